@@ -6,7 +6,7 @@ import time
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, metric, promise
+from fleet import Broken, ask, metric, promise
 
 
 def batch_job_beside_a_context(nodes, pool):
@@ -96,6 +96,21 @@ def test_a_prompt_that_would_be_late_moves_over_a_link_with_jitter(nodes, pool):
     promise(answer.result().status == 200, answer.result())
 
 
+@pytest.mark.xfail(reason="doomed_job_moves_to_worse_worker", raises=Broken, strict=False)
+def test_a_prompt_stays_through_a_passing_shortage_if_the_other_workers_stall(nodes, pool):
+    """Whether it shows depends on where the pauses fall, so it may pass."""
+    router, short = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 250_000), max_tokens=1, timeout=90)
+    eventually(lambda: metric(short, "worker_open_jobs"), "the job")
+    others = [nodes.worker() for _ in range(2)]
+    nodes.ready()
+    for worker, times in zip(others, [(0.9, 0.1), (1.2, 3)], strict=True):
+        pool.submit(starve, worker, answer, *times)
+    starve(short, pool.submit(time.sleep, 7), 0.25, 0.25)
+    promise(answer.result().status == 200, answer.result())
+
+
 def test_a_prompt_leaves_a_worker_before_its_shortage_grows(nodes, pool):
     """Its worker has half of a CPU for 4.5 s and then a tenth. The other is sound."""
     router, starved = nodes.router(), nodes.worker()
@@ -176,18 +191,37 @@ def test_streams_outlast_long_pauses_of_their_worker(nodes, pool, count, tokens,
     prompts, seen = [prompt_of(it, tokens) for it in range(count)], set()
     statuses = [ask(router, it, max_tokens=1).status for it in prompts]
     assert set(statuses) == {200}
+    worker.call("/test/speed", {"speed": 1})
     note = {"stream": True, "on_event": lambda it: seen.add(id(it))}
     streams = [pool.submit(ask, router, it, max_tokens=150, **note) for it in prompts]
     eventually(lambda: len(seen) == count, "their tokens")
-    worker.call("/test/speed", {"speed": 1})
     for _ in range(2):
         nodes.worker("--decode-tokens-per-s", 20)
     nodes.ready()
+    assert not any(it.done() for it in streams)
     for seconds in pauses:
         with worker.paused():
             time.sleep(seconds)
         time.sleep(0.5)
     assert all(it.result().is_whole for it in streams)
+
+
+def test_unstreamed_answers_outlast_a_worker_that_wakes_briefly(nodes, pool):
+    """The other worker can take them all in time, unless it loses two seconds."""
+    router, worker = nodes.router(), nodes.worker("--speed", 20, "--decode-tokens-per-s", 20)
+    nodes.ready()
+    prompts = [prompt_of(it, 12_000) for it in range(8)]
+    assert {ask(router, it, max_tokens=1).status for it in prompts} == {200}
+    worker.call("/test/speed", {"speed": 1})
+    answers = [pool.submit(ask, router, it, max_tokens=200) for it in prompts]
+    eventually(lambda: metric(worker, "worker_open_jobs") == len(prompts), "the jobs")
+    nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    with worker.paused():
+        time.sleep(4)
+    time.sleep(0.1)
+    with worker.paused():
+        assert {it.result().status for it in answers} == {200}
 
 
 def test_a_job_leaves_a_starved_worker_while_it_copies(nodes, pool):

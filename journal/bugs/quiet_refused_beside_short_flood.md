@@ -1,15 +1,16 @@
-# A quiet tenant's cold prompt was refused beside a mild flood of short jobs
+# A quiet tenant's cold prompt is refused beside a mild flood of short jobs (open)
 
 **Found by** an independent test of clients' records (by a model).
 
-**How it showed.** One tenant sent prompts of under 2,000 tokens at 1.15 to 1.3 times the fleet's compute. Another sent 20,000 or 30,000 tokens
-every several seconds, and now and then got 429, as `over_share` or at its deadline.
+**How it shows.** One tenant sends prompts of under 2,000 tokens at 1.15 to 1.3 times the fleet's compute. Another sends 20,000 or 30,000 tokens
+every several seconds, and now and then gets 429, as `over_share` or at its deadline. That was so in 3 of 24 random runs.
 
-**Cause** (from reading). Blame went by the tokens that a tenant added to the door's queue, where one long prompt can outweigh a mild flood. And while that prompt was held, its own
-wait raised its tenant's usage, until it could no longer pass the flood's jobs.
+**Cause** (from reading). Blame goes by the tokens that a tenant adds to the door's queue, where one long prompt can outweigh a mild flood. And while that prompt is held, its own
+wait raises its tenant's usage, until it can no longer pass the flood's jobs.
 
-**Fix.** Beside tenants that add many requests, one that adds fewer than two is not blamed. A lone request's wait counts only against its tenant's next.
+**Tried and undone** (e40ddfb). A tenant that added fewer than two requests was not blamed beside a flood, and a lone request's wait counted only against its tenant's next. The failing seeds passed.
+But a second test (by a model, `long_flood_escapes_blame`) sent 100,000 tokens every 1.2 s, which never came to two. That flood was hardly shed, and a quiet tenant was refused in 3 runs of 8, and in none before.
 
-**Tests.** `one_long_prompt_is_not_blamed_for_a_flood_of_short_ones` and `a_lone_requests_wait_counts_only_against_its_tenants_next` in `admission/tests.rs`.
+**Not tried.** Sparing a tenant that has only one request open, in place of going by its growth.
 
-**Cost.** Beside a flood, a tenant that adds under one long prompt a second is not shed, so those wait for their turn or their deadline.
+**Test.** `one_long_prompt_is_not_blamed_for_a_flood_of_short_ones` in `admission/tests.rs`, which is expected to fail.

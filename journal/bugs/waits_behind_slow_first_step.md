@@ -10,6 +10,6 @@
 
 **Test.** `test_an_unstreamed_request_behind_a_slow_step_in_the_last_seat_waits_ten_seconds`, and the model's `slow_steps_lose_no_answer_and_hide_no_wait_for_good`. Its longest wait with slow steps fell from over 300 s to 15.2 s.
 
-**Cost.** A request that joins the queue under about a second late is no longer noticed. Over the model's unordered engines, 3 answers of 16,000 are [taken for the request that they passed](answer_taken_for_the_request_it_passed.md), where 2 were.
+**Cost.** A request that joins the queue under about a second late is no longer noticed. Over the model's unordered engines, 3 answers of 16,000 are [taken for the request that they passed](answer_taken_for_the_request_it_passed.md), where 2 were. A second test (by a model, `late_joiner_window_widened`) delayed a request by 0.6 to 1.8 s on its way to the scheduler, and the running answer that had passed it was refused in 18 runs of 23, and in none before. A slow step gives the same readings. The fix stays, because the wait had no limit and needed only a cold prompt.
 
-**What is left.** A request that reaches the engine just before its deadline is refused only once the counts show it, two steps and two readings later. In 5 of the model's 600 runs, all with 64 seats, one waited longer than that, for a cause that was not traced. In 24 runs of the tester's random load, 15 of them with seeds that had failed, four first tokens came after 10.4 to 14.1 s. Those were not traced either. `slow_steps_keep_no_request_waiting_past_ten_seconds` is expected to fail, as part of [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md).
+**What is left.** The test's bound of 16 s is fitted to its worst seed. With steps of 0.5 s, a second reader saw the model wait for 25 s. A request that reaches the engine just before its deadline is refused only once the counts show it, two steps and two readings later. In 5 of the model's 600 runs, all with 64 seats, one waited longer than that, for a cause that was not traced. In 24 runs of the tester's random load, 15 of them with seeds that had failed, four first tokens came after 10.4 to 14.1 s. Those were not traced either. `slow_steps_keep_no_request_waiting_past_ten_seconds` is expected to fail, as part of [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md).

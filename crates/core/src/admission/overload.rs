@@ -115,23 +115,10 @@ struct Growth {
     total: i32,
     /// The requests by which it has lately grown in a period.
     usual_growth: f32,
-    /// By how much each tenant's part of the queue has lately grown, and the tenants that had at
-    /// least half of the mean part at the end of the last period.
-    parts: HashMap<TenantTag, Part>,
+    /// The work by which each tenant's part of the queue has lately grown, and the tenants that
+    /// had at least half of the mean part at the end of the last period.
+    parts: HashMap<TenantTag, f32>,
     blamed: HashSet<TenantTag>,
-}
-
-#[derive(Default)]
-struct Part {
-    work: f32,
-    requests: f32,
-}
-
-impl Part {
-    fn add(&mut self, requests: f32, work: u32) {
-        self.work += requests * work as f32;
-        self.requests += requests;
-    }
 }
 
 impl Growth {
@@ -153,18 +140,13 @@ impl Growth {
         if !has_grown {
             return *self = Self::default();
         }
-        self.parts.retain(|_, part| part.work > 0.0);
-        let half_mean = |of: fn(&Part) -> f32| {
-            self.parts.values().map(of).sum::<f32>() / (2 * self.parts.len()) as f32
-        };
-        // One long prompt can outweigh a mild flood of short ones, which is what holds it up.
-        let (much, many) = (half_mean(|it| it.work), half_mean(|it| it.requests).min(2.0));
-        let is_large = |it: &Part| it.work >= much && it.requests.max(1.0) >= many;
-        self.blamed = self.parts.iter().filter(|it| is_large(it.1)).map(|it| *it.0).collect();
+        self.parts.retain(|_, work| *work > 0.0);
+        let mean = self.parts.values().sum::<f32>() / self.parts.len() as f32;
+        self.blamed = self.parts.iter().filter(|it| 2.0 * it.1 >= mean).map(|it| *it.0).collect();
         // A part of one token is forgotten, so that only recent tenants take memory.
-        self.parts.retain(|_, part| {
-            (part.work, part.requests) = (part.work / 2.0, part.requests / 2.0);
-            part.work >= 1.0
+        self.parts.retain(|_, work| {
+            *work /= 2.0;
+            *work >= 1.0
         });
         self.usual_growth = (self.usual_growth + self.growth.0 as f32) / 2.0;
         (self.since, self.growth, self.passed) = (Some(now), (0, 0.0), 0.0);
@@ -175,7 +157,7 @@ impl Growth {
     /// A request of so much work has begun to wait.
     fn held(&mut self, now: Time, tenant: TenantTag, work: u32) {
         self.advance(now);
-        self.parts.entry(tenant).or_default().add(1.0, work);
+        *self.parts.entry(tenant).or_default() += work as f32;
         self.since.get_or_insert(now);
         self.growth = (self.growth.0 + 1, self.growth.1 + work as f32);
     }
@@ -194,7 +176,7 @@ impl Growth {
         if self.since.is_some() {
             self.passed += work as f32;
             if was_held {
-                self.parts.entry(tenant).or_default().add(-1.0, work);
+                *self.parts.entry(tenant).or_default() -= work as f32;
                 self.growth = (self.growth.0 - 1, self.growth.1 - work as f32);
             }
         }

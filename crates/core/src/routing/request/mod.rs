@@ -353,10 +353,14 @@ impl Request {
         }
     }
 
+    fn due(&self) -> Time {
+        self.waiting_since + DEADLINE + self.demands.extra_wait
+    }
+
     /// An unstreamed answer keeps whatever little time its wait has left it, so one that runs is
     /// given the usual silence for its next report.
     pub fn deadline(&self) -> Time {
-        let due = self.waiting_since + DEADLINE + self.demands.extra_wait;
+        let due = self.due();
         let seen = self.attempt.iter().chain(&self.spares).filter_map(|it| it.seen_running).max();
         seen.map_or(due, |seen| due.max(seen.min(due) + SILENCE))
     }

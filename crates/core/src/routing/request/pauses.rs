@@ -30,15 +30,14 @@ impl Request {
         } else if let Some(attempt) = self.attempt.filter(|_| is_long && !self.was_spared) {
             // Those reports may hold the answer, or say that the time was all the request's own. A
             // small prompt has no such time, so it keeps its limit while that can be done.
-            let (mut until, limit) =
-                (stall.end + READING, self.deadline() + (PROMISED_WAIT - DEADLINE));
+            let (mut until, limit) = (stall.end + READING, self.due() + (PROMISED_WAIT - DEADLINE));
             let is_small = |pool: &Pool, query: &Query<'_>| {
                 pool.catalog().is_none() && query.tokens <= SMALL_PROMPT_TOKENS
             };
             if stall.end < limit && attempt.own.is_zero() && router.query(is_small) {
                 until = until.min(limit - REPLYING);
             }
-            let lacking = until - self.deadline();
+            let lacking = until - self.due();
             self.waiting_since += lacking;
             self.was_spared = !lacking.is_zero();
         }

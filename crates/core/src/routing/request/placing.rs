@@ -240,8 +240,8 @@ impl Request {
         let is_better = |it: &Candidate| !it.is_suspect || now - heard >= 2 * SILENCE;
         let step = self.leave(AttemptError::Silent, router, is_better);
         // A pause cannot be told from a hang, and a worker that is decoding needs no time to go on.
-        // But an answer whose waits add up cannot afford to go back again and again.
-        let may_resume = attempt.token_time.is_some() && heard - self.waiting_since < SILENCE;
+        // But an unstreamed answer's waits add up, so it cannot afford to go back in vain.
+        let may_resume = attempt.token_time.is_some() && self.demands.is_streamed;
         match step.ended {
             Some(_) => self.spares.extend(may_resume.then_some(attempt)),
             None => self.attempt = Some(attempt),

@@ -78,6 +78,22 @@ fn an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_r
 }
 
 #[test]
+fn after_its_routers_pause_such_an_answer_has_time_for_its_reports_to_be_read() {
+    let mut rig = Rig::new(1);
+    rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
+    rig.start(Input::Timer);
+    rig.router.now += 8 * SECOND;
+    for halves in 1..=4 {
+        rig.router.now += SECOND / 2;
+        rig.step(Input::Update(Update::Progress(halves * SECOND / 2)));
+    }
+    rig.router.stall = rig.router.now..rig.router.now + 3 * SECOND;
+    rig.router.now = rig.router.stall.end;
+    assert!(!matches!(rig.step(Input::Timer), Action::Refuse(_)));
+    assert!(rig.request.deadline() - rig.router.now >= SECOND / 2);
+}
+
+#[test]
 fn an_overload_sheds_an_unstreamed_request_that_waits_in_an_engine_and_none_that_may_run() {
     for (own, expected) in [(Duration::ZERO, true), (SECOND, false)] {
         let (mut rig, mut held) = (Rig::new(2), Vec::new());
