@@ -173,11 +173,12 @@ fn number_in(name: &str) -> Option<u64> {
 }
 
 impl Shard {
-    /// Whether somebody has put back files that are neither in use nor `shelved`.
-    pub(super) fn has_unknown_files(&self, shelved: &[Unused]) -> io::Result<bool> {
+    /// Whether somebody has put back files that are neither in use nor set `aside`.
+    pub(super) fn has_unknown_files(&self, aside: &[&[Unused]]) -> io::Result<bool> {
         let files = &self.folder.files;
         let (found, state) = (files.list()?, self.state.lock());
-        let idle = state.pending.unused.iter().chain(&state.arriving).chain(shelved);
+        let aside = aside.iter().copied().flatten();
+        let idle = state.pending.unused.iter().chain(&state.arriving).chain(aside);
         let known = state.catalog.files().map(|(_, file)| file).chain(idle.map(|it| it.file));
         let mut known: Vec<_> = known.map(|file| file.number).collect();
         drop(state);

@@ -103,7 +103,7 @@ pub struct Log {
     /// The digests of the segments that should be there, and of those that are.
     expected: u64,
     present: u64,
-    /// The folder did not say which segments it should have, or had others.
+    /// The folder did not say which segments it should have, had others, or was given their files.
     may_lack_segments: bool,
 }
 
@@ -210,6 +210,11 @@ impl Log {
     pub fn may_lack_heads(&self) -> bool {
         let is_torn = |held: &Held| held.segment.is_torn;
         self.is_in_doubt() && (self.may_lack_segments || self.segments.values().any(is_torn))
+    }
+
+    /// Somebody has put engines' files into the folder, so their segments may follow.
+    pub fn expect_segments(&mut self) {
+        self.may_lack_segments = true;
     }
 
     /// Stops expecting the segments that have not come back.

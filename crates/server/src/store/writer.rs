@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::MutexGuard;
 use quillpath_core::store::{Catalog, Head, Restore, RunId, RunRef};
 
@@ -16,7 +16,7 @@ use super::log::Log;
 use super::migrate;
 use super::pending::Pending;
 use super::reader::Piece;
-use super::shard::{Settings, Shard, State};
+use super::shard::{Gone, Settings, Shard, State};
 
 /// How long writes gather before they go to the disk, and so about what a crash loses.
 const LINGER: Duration = Duration::from_millis(50);
@@ -170,7 +170,12 @@ impl Shard {
         if disk.is_outdated && is_quiet {
             self.leave_replaced_segments(&mut disk.log)?;
             self.flush(&mut disk.log)?;
+            let own: HashSet<_> =
+                self.state.lock().pending.unused.iter().map(|it| it.file.number).collect();
             *disk = self.open_disk()?;
+            if disk.unclaimed.iter().any(|it| !own.contains(&it.file.number)) {
+                disk.log.expect_segments();
+            }
         }
         if !disk.unclaimed.is_empty() && !disk.log.may_lack_heads() {
             self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
@@ -322,7 +327,6 @@ impl Shard {
 
     /// Takes a step towards wiping the tenants that are gone. Returns whether more are needed.
     pub(super) fn purge(&self, disk: &mut Disk) -> Result<bool> {
-        let Disk { log, unclaimed, shelved, .. } = disk;
         let Some(gone) = self.state.lock().purge() else { return Ok(false) };
         let is_gone = |owner| gone.covers(owner);
         if self.update(|state| state.catalog.purge(is_gone, RUNS_PER_STEP)) {
@@ -332,11 +336,12 @@ impl Shard {
         if self.state.lock().arriving.iter().any(|it| is_gone(it.owner)) {
             return Ok(false);
         }
-        let theirs = shelved.extract_if(.., |it| is_gone(it.owner));
+        let theirs = disk.shelved.extract_if(.., |it| is_gone(it.owner));
         self.state.lock().pending.unused.extend(theirs);
-        if !log.awaits_heads(&gone) || !log.may_lack_heads() {
-            self.state.lock().pending.unused.extend(unclaimed.drain(..));
+        if !disk.unclaimed.is_empty() && !self.may_get_heads(disk, &gone)? {
+            self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
         }
+        let Disk { log, unclaimed, shelved, .. } = disk;
         if self.delete_files(FILE_BYTES_PER_STEP, 0)? {
             return Ok(true);
         }
@@ -352,8 +357,12 @@ impl Shard {
         if has_scrubbed || !log.is_whole() {
             return Ok(has_scrubbed);
         }
+        let holds_back_files = !unclaimed.is_empty() && !log.spares_strays(&gone);
+        if holds_back_files && !disk.is_outdated {
+            self.ensure_all_open(log)?;
+        }
         ensure!(
-            !log.is_tainted(&gone) && (unclaimed.is_empty() || log.spares_strays(&gone)),
+            !log.is_tainted(&gone) && !holds_back_files,
             "some records have no head, and may be another tenant's that are being restored"
         );
         // Segments that were deleted must not come back either.
@@ -364,18 +373,36 @@ impl Shard {
             "files that must be erased are away with their folder, and have ten minutes to return"
         );
         if !disk.is_outdated && !log.spares_strays(&gone) {
-            disk.is_outdated = self.has_unknown_files(shelved)?;
+            disk.is_outdated = self.has_unknown_files(&[shelved])?;
         }
         if self.look_for_returns(disk) || disk.is_outdated {
             return Ok(!disk.is_outdated);
         }
-        if let Some(number) = disk.log.unopened()? {
-            let [records, heads] = self.folder.segment_files(number);
-            bail!("{} and {} must both be there, or neither", records.display(), heads.display());
-        }
+        self.ensure_all_open(&disk.log)?;
         disk.log.note_purged(&gone);
         self.update(|state| state.is_purging = state.gone != gone);
         Ok(false)
+    }
+
+    /// Whether the unclaimed files may still get their heads. When the wait is over, it looks for
+    /// whatever has been copied in meanwhile. That leads to a new opening, and so to a new wait.
+    fn may_get_heads(&self, disk: &mut Disk, gone: &Gone) -> Result<bool> {
+        if disk.is_outdated || disk.log.awaits_heads(gone) && disk.log.may_lack_heads() {
+            return Ok(true);
+        }
+        if self.look_for_returns(disk) || disk.is_outdated || disk.log.unopened()?.is_some() {
+            return Ok(true);
+        }
+        disk.is_outdated = self.has_unknown_files(&[&disk.shelved, &disk.unclaimed])?;
+        Ok(disk.is_outdated)
+    }
+
+    fn ensure_all_open(&self, log: &Log) -> Result<()> {
+        if let Some(number) = log.unopened()? {
+            let [records, heads] = self.folder.segment_files(number);
+            bail!("{} and {} must both be there, or neither", records.display(), heads.display());
+        }
+        Ok(())
     }
 
     /// Takes back what the folder holds.

@@ -200,10 +200,12 @@ impl Run {
             self.start();
             self.expect(|it| it.written, "a kill in a purge");
         }
+        // What a power cut leaves looks like a copy in progress, which is waited for.
+        if self.node().disk.log.may_lack_heads() {
+            self.node().disk.log.let_pass(STALLED);
+        }
         wait_until(|| {
             self.work(u64::MAX);
-            // What a power cut leaves looks like a copy in progress, which is waited for.
-            self.node().disk.log.let_pass(STALLED);
             !self.node().store.0.is_retiring()
         });
         let later = files(self.dir.path()).into_iter().flat_map(fs::File::open);
