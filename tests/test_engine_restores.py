@@ -1,4 +1,4 @@
-"""A purge while engines' files are being copied back, ahead of the segments that name them."""
+"""Purges and starts while engines' files are copied back, ahead of the segments that name them."""
 
 import shutil
 import signal
@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from cluster import binary, eventually
 from engines import ask, await_saves, metric, running, token_ids
+from fleet import known_bug, promise
 from hazards import ENGINE_TOKENS
 from test_plugin import TOKENS, folder_of_weights
 
@@ -108,3 +109,21 @@ def test_a_purge_spares_files_while_their_segment_has_one_file_of_two(scene):
     assert not scene.purge_globex()
     scene.copy([heads])
     scene.expect(BLOCKS)
+
+
+@known_bug("restart_erases_restored_files")
+def test_a_restart_spares_files_that_are_copied_into_a_store_in_use(scene):
+    shutil.rmtree(scene.data)
+    scene.start()
+    scene.save()
+    scene.await_blocks(BLOCKS_PER_PROMPT)
+    scene.store.signal(signal.SIGTERM)
+    scene.store.process.wait()
+    scene.copy(scene.files)
+    scene.start()
+    # The copy pauses, for far less than a store waits.
+    time.sleep(2)
+    scene.copy(scene.segments)
+    left = sum(scene.home(it).exists() for it in scene.files)
+    promise(left == BLOCKS, f"{left} of {BLOCKS} files are left")
+    scene.expect(BLOCKS_PER_PROMPT + BLOCKS)
