@@ -6,6 +6,7 @@ import zlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import ask, status_of
@@ -74,13 +75,13 @@ def test_many_tenants_first_requests_get_nobody_refused(nodes):
     assert not bad, f"after {len(sent)} requests: {Counter(bad).most_common(3)}"
 
 
-def test_one_tenants_first_request_holds_up_no_other_beside_a_large_file(nodes):
+@pytest.mark.parametrize("idle_s", [0, 5])
+def test_one_tenants_first_request_holds_up_no_other_beside_a_large_file(nodes, idle_s):
     nodes.list_tenants("quiet", *(f"t{number}" for number in range(300_000)))
     router, _ = nodes.router(), nodes.worker()
     nodes.ready()
     assert ask(router, [1], "quiet", max_tokens=1).status == 200
-    # Until the router has reviewed that.
-    time.sleep(5)
+    time.sleep(idle_s)
     waits = []
     for number in range(20):
         tenant = f"t{number}" if number % 2 else "quiet"

@@ -13,7 +13,8 @@ is cancelled. An unstreamed answer keeps none, since its waits add up. Nor does 
 be done twice. A move is also priced without a copy from the silent worker, or from any that has failed the request.
 
 **Failed at first.** An unstreamed answer could go back once. A worker that woke for 0.1 s then cost it 2 s, and up to 3 of 8 were refused (`going_back_refuses_unstreamed`, found by a model).
-The same reader saw that half of the test's streams were over before its first pause. They now run at normal speed, and the test checks that none has ended.
+Sparing only streams then let one whose tokens were held for a `stop` string go back without end (`held_stream_goes_back_until_refused`, likewise). It keeps no spare once it has lost 2 s.
+The first reader also saw that half of the test's streams were over before its first pause. They now run at normal speed, and the test checks that none has ended.
 
 **Tests.** `test_streams_outlast_long_pauses_of_their_worker` in `tests/test_moves.py`, and the three on silent workers at the end of `routing/tests/waits.rs`.
 

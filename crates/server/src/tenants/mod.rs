@@ -34,6 +34,8 @@ const KEYLESS: &str = Tenant::OPEN;
 #[derive(Default)]
 pub struct Tenants {
     file: Option<(PathBuf, RwLock<Listing>)>,
+    /// What the file held at the start, until following it begins.
+    first_contents: Mutex<Vec<u8>>,
     freshness: Freshness,
     ledger: SharedLedger,
     roster: Mutex<Roster>,
@@ -73,17 +75,19 @@ impl Drop for Watch {
 impl Tenants {
     /// Without a file, every key is its own tenant.
     pub fn open(path: Option<&Path>) -> Result<Self> {
-        let read = |path: &Path| {
-            let listing = file::parse(path, std::fs::read(path).map_err(|e| e.to_string()))?;
+        let mut tenants = Self::default();
+        if let Some(path) = path {
+            let contents = std::fs::read(path).map_err(|error| error.to_string());
+            let listing = file::parse(path, contents.clone())?;
             ensure!(
                 !listing.tenants.is_empty(),
                 "cannot use the tenants file {}: no tenants; add [tenants.NAME] and \
                  keys = [\"KEY\"] below it",
                 path.display()
             );
-            Ok((path.to_owned(), RwLock::new(listing)))
-        };
-        let tenants = Self { file: path.map(read).transpose()?, ..Self::default() };
+            tenants.file = Some((path.to_owned(), RwLock::new(listing)));
+            tenants.first_contents = contents.unwrap_or_default().into();
+        }
         tenants.recall(None)?;
         Ok(tenants)
     }

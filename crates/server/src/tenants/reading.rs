@@ -111,14 +111,15 @@ impl Tenants {
     async fn reload(&self, path: &Path, listing: &RwLock<Listing>) -> ! {
         let mut ticks = interval(READING_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut last = Ok(std::mem::take(&mut *self.first_contents.lock()));
         // A bad file says nothing of who is missing. Nor does a blank one, which is being written.
-        let (mut last, mut is_evidence) = (None, false);
+        let mut is_evidence = true;
         loop {
             ticks.tick().await;
             let (began, contents) = (Instant::now(), read(path).await);
             let gap = began - *self.freshness.read_at.borrow();
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
-            if last.as_ref() != Some(&contents) {
+            if last != contents {
                 let second = second_look(path).await;
                 let parsed = parse(path, second.clone()).await;
                 is_evidence = parsed.is_ok() && !is_blank(&second);
@@ -126,7 +127,7 @@ impl Tenants {
                     Ok(new) => self.replace(listing, new, watched),
                     Err(error) => error!("the earlier tenants stay in force: {error:#}"),
                 }
-                last = Some(second);
+                last = second;
             } else if self.roster.lock().is_waiting() {
                 self.review(&listing.read(), watched);
             }

@@ -24,7 +24,10 @@ impl Request {
         let is_long = stall.end - stall.start >= LONG;
         (self.woke, self.is_belated) = (stall.end, is_long && self.waiting_since < stall.end);
         let part_since = |time: Time| stall.end - stall.start.max(time);
-        self.attempt.iter_mut().for_each(|it| it.heard += part_since(it.heard));
+        if let Some(attempt) = &mut self.attempt {
+            attempt.heard += part_since(attempt.heard);
+            attempt.seen_running = attempt.seen_running.map(|it| it + part_since(it));
+        }
         if self.head.is_some() {
             self.waiting_since += part_since(self.waiting_since);
         } else if let Some(attempt) = self.attempt.filter(|_| is_long && !self.was_spared) {

@@ -240,8 +240,9 @@ impl Request {
         let is_better = |it: &Candidate| !it.is_suspect || now - heard >= 2 * SILENCE;
         let step = self.leave(AttemptError::Silent, router, is_better);
         // A pause cannot be told from a hang, and a worker that is decoding needs no time to go on.
-        // But an unstreamed answer's waits add up, so it cannot afford to go back in vain.
-        let may_resume = attempt.token_time.is_some() && self.demands.is_streamed;
+        // But going back in vain adds to an unstreamed answer's one wait, or to a held stream's.
+        let can_afford = self.demands.is_streamed && heard - self.waiting_since < SILENCE;
+        let may_resume = attempt.token_time.is_some() && can_afford;
         match step.ended {
             Some(_) => self.spares.extend(may_resume.then_some(attempt)),
             None => self.attempt = Some(attempt),

@@ -78,7 +78,7 @@ fn an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_r
 }
 
 #[test]
-fn after_its_routers_pause_such_an_answer_has_time_for_its_reports_to_be_read() {
+fn after_its_routers_pause_such_an_answer_has_the_usual_silence_too() {
     let mut rig = Rig::new(1);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
     rig.start(Input::Timer);
@@ -90,7 +90,7 @@ fn after_its_routers_pause_such_an_answer_has_time_for_its_reports_to_be_read() 
     rig.router.stall = rig.router.now..rig.router.now + 3 * SECOND;
     rig.router.now = rig.router.stall.end;
     assert!(!matches!(rig.step(Input::Timer), Action::Refuse(_)));
-    assert!(rig.request.deadline() - rig.router.now >= SECOND / 2);
+    assert_eq!(rig.request.deadline() - rig.router.now, 2 * SECOND);
 }
 
 #[test]

@@ -362,14 +362,34 @@ fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
     }
 }
 
+fn streaming() -> Rig {
+    let (mut rig, (share, extra_wait, needs)) = (Rig::new(2), Default::default());
+    let (rank, output) = (Rank(1), 0..1000);
+    let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
+    rig.request = Request::new(rig.router.now, demands);
+    rig
+}
+
+#[test]
+fn a_stream_whose_tokens_are_held_back_goes_back_to_a_silent_worker_only_once() {
+    let mut rig = streaming();
+    rig.begin_answer(false);
+    rig.router.now += 2 * SECOND;
+    rig.start(Input::Timer);
+    rig.router.now += SECOND;
+    let next = Update::Tokens(vec![Seed([0; 32]).token(1)]);
+    assert_eq!(rig.request.hear_spare(rig.router.now, 0, Some(&next)), Spare::Promoted);
+    assert!(matches!(rig.step(Input::Update(next)), Action::Tokens(_)));
+    rig.router.now += 2 * SECOND;
+    rig.start(Input::Timer);
+    assert_eq!(rig.request.spares(), 0);
+}
+
 #[test]
 fn a_silent_worker_goes_on_with_its_stream_unless_the_next_has_sent_a_token() {
     let next = Update::Tokens(vec![Seed([0; 32]).token(1)]);
     for (has_begun, fate) in [(false, Spare::Promoted), (true, Spare::Dropped)] {
-        let (mut rig, (share, extra_wait, needs)) = (Rig::new(2), Default::default());
-        let (rank, output) = (Rank(1), 0..1000);
-        let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
-        rig.request = Request::new(rig.router.now, demands);
+        let mut rig = streaming();
         rig.begin_answer(true);
         rig.router.now += 2 * SECOND;
         rig.start(Input::Timer);
