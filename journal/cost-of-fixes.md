@@ -71,6 +71,15 @@ This build also checks a request's key before each attempt, and has the hybrid m
 | Worker, 36,000 token ids, ms | 0.507, 0.542, 0.548 | 0.552, 0.543, 0.553 | +2% |
 | Worker, the same never seen, ms | 10.1, 10.5, 9.3 | 11.3, 11.2, 12.1 | **+12%** |
 
+## f3e83f2 against 9bb35fe
+
+The method is the same, with the second command alone. Other scripts ran in the same command, so CPU was not comparable.
+
+| 24 workers at 96% of their ceiling | 9bb35fe | f3e83f2 |
+|---|---|---|
+| Extra wait at p90, ms | 73, 74, 76 | 73, 76, 71 |
+| Extra wait at p99, s | 0.53, 0.56, 0.61 | 0.56, 0.61, 0.58 |
+
 ## Not timed
 
 Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.
