@@ -6,7 +6,7 @@ import time
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, metric, promise
+from fleet import ask, metric, promise
 
 
 def batch_job_beside_a_context(nodes, pool):
@@ -96,9 +96,8 @@ def test_a_prompt_that_would_be_late_moves_over_a_link_with_jitter(nodes, pool):
     promise(answer.result().status == 200, answer.result())
 
 
-@pytest.mark.xfail(reason="doomed_job_moves_to_worse_worker", raises=Broken, strict=False)
 def test_a_prompt_stays_through_a_passing_shortage_if_the_other_workers_stall(nodes, pool):
-    """Whether it shows depends on where the pauses fall, so it may pass."""
+    """It may try one of them, and then does best to go back."""
     router, short = nodes.router(), nodes.worker()
     nodes.ready()
     answer = pool.submit(ask, router, prompt_of(1, 250_000), max_tokens=1, timeout=90)
@@ -108,6 +107,30 @@ def test_a_prompt_stays_through_a_passing_shortage_if_the_other_workers_stall(no
     for worker, times in zip(others, [(0.9, 0.1), (1.2, 3)], strict=True):
         pool.submit(starve, worker, answer, *times)
     starve(short, pool.submit(time.sleep, 7), 0.25, 0.25)
+    promise(answer.result().status == 200, answer.result())
+
+
+def test_a_long_prompt_does_not_tour_workers_that_are_all_slow(nodes, pool):
+    """Each has 69% of the time, so the prompt loses 6 s on any, and more with every move."""
+    router, workers = nodes.router(), [nodes.worker() for _ in range(7)]
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 200_000), max_tokens=1)
+    list(pool.map(lambda it: starve(it, answer, 0.1, 0.19), workers))
+    promise(answer.result().status == 200, answer.result())
+
+
+def test_a_prompt_moves_on_from_a_second_starved_worker(nodes, pool):
+    router, first = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 120_000), max_tokens=1)
+    eventually(lambda: metric(first, "worker_open_jobs"), "the job")
+    second = nodes.worker()
+    nodes.ready()
+    pool.submit(starve, first, answer, 0.45, 0.05)
+    eventually(lambda: metric(second, "worker_open_jobs"), "the move")
+    nodes.worker()
+    nodes.ready()
+    starve(second, answer, 0.45, 0.05)
     promise(answer.result().status == 200, answer.result())
 
 

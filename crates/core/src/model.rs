@@ -139,12 +139,17 @@ fn pbkdf2(password: &[u8; 32], salt: &[u8], rounds: u32) -> [u8; 32] {
     let mut block = [[0; 64]];
     block[0][..32].copy_from_slice(&sum);
     (block[0][32], block[0][62]) = (0x80, 3);
+    // No closures here: whether they are inlined depends on the build, and a core falls behind if not.
     for _ in 1..rounds {
         for mut state in keyed {
             compress256(&mut state, &block);
-            block[0][..32].copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+            for at in 0..8 {
+                block[0][4 * at..][..4].copy_from_slice(&state[at].to_be_bytes());
+            }
         }
-        sum = from_fn(|i| sum[i] ^ block[0][i]);
+        for at in 0..32 {
+            sum[at] ^= block[0][at];
+        }
     }
     sum
 }

@@ -4,6 +4,9 @@
 //! too. So a job that would keep its deadline where it is moves only if it would also keep it without
 //! those blocks, and never to a worker whose probes suggest that it stalls. If the move turns out
 //! badly all the same, it goes back. A job that is sure to be late where it is has nothing to lose.
+//!
+//! Every move takes a copy out of the deadline. So a prompt that lags again after one move no longer
+//! takes an idle worker's word for its pace, and moves on only if it is sure to be late.
 
 use std::time::Duration;
 
@@ -18,15 +21,20 @@ const FASTER: f32 = 1.25;
 const SLIGHTLY_FASTER: f32 = 1.01;
 /// The allowance for error in an estimate that has to keep a deadline.
 const MARGIN: f32 = 1.25;
+/// A prompt that has moved in vain bets on a worker that may stall only if that claims to be so many
+/// times as fast as the one that it left. Otherwise it does better there, since a shortage may pass.
+const FAR_FASTER: f32 = 3.0;
 
 impl Request {
-    /// `left` is the delay that the worker expects, if the job stays.
+    /// `left` is the delay that the worker expects, if the job stays. Before the attempt's first token
+    /// that includes the job's own compute.
     pub(super) fn leave_slow(&mut self, left: Duration, router: &mut impl Surroundings) -> Step {
         let (now, is_bound) = (router.now(), self.is_bound_to_engine());
         let stay = Step { ended: None, action: Action::Wait };
         let Some(attempt) = self.attempt.as_mut().filter(|_| !is_bound) else { return stay };
         attempt.heard = now;
         let (slot, has_tokens) = (attempt.slot, attempt.token_time.is_some());
+        let has_own_time = !attempt.own.is_zero();
         let (pace, is_engine) = router.query(|pool, _| (pool.pace(slot), pool.catalog().is_some()));
         let (left_s, time_s) = (left.as_secs_f32(), (self.deadline() - now).as_secs_f32());
         let is_pressed = self.head.is_some() && self.deadline() - now < DEADLINE / 2;
@@ -39,9 +47,18 @@ impl Request {
             return stay;
         }
         self.attempt.iter_mut().for_each(|it| it.is_doubted = can_stay);
+        let has_moved = self.has_left_slow;
+        let fallback = left_behind.filter(|_| has_moved);
+        let fallback_pace = fallback.map_or(0.0, |it| router.query(|pool, _| pool.pace(it)));
         let is_better = |it: &Candidate| {
             if Some(it.slot) == left_behind && !has_tokens {
                 return 2.0 * it.estimate.first_token() < left_s;
+            }
+            let gain_s = left_s * (1.0 - pace / it.pace);
+            let is_late = (if has_own_time { gain_s } else { left_s }) > MARGIN * time_s;
+            let arrives_in_time = it.estimate.wait() + it.estimate.copy.seconds < time_s;
+            if has_moved && !(is_late && arrives_in_time) {
+                return false;
             }
             // An engine lags for want of a seat, so what counts is whether another has one.
             let wait = it.estimate.wait().max(it.estimate.seat_wait);
@@ -50,7 +67,8 @@ impl Request {
             let is_gamble = match it.may_stall && !is_engine {
                 true if can_stay => true,
                 true => {
-                    let is_doomed = left_s * (1.0 - pace / it.pace) > MARGIN * time_s;
+                    let is_doomed =
+                        gain_s > MARGIN * time_s && it.pace > FAR_FASTER * fallback_pace;
                     !is_doomed && 2.0 * (first_token_s + it.tokens.peer as f32 / it.pace) > time_s
                 }
                 false => can_stay && MARGIN * first_token_s > time_s,
@@ -60,6 +78,8 @@ impl Request {
                 && !is_gamble
                 && first_token_s < left_s
         };
-        self.leave(AttemptError::Slow, router, is_better)
+        let step = self.leave(AttemptError::Slow, router, is_better);
+        self.has_left_slow |= step.ended.is_some() && !is_engine && !has_tokens;
+        step
     }
 }

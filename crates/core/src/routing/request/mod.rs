@@ -221,6 +221,8 @@ pub struct Request {
     full: Option<Slot>,
     /// The worker that it last left while that still had the job, unless it was going back.
     left_behind: Option<Slot>,
+    /// Since the last token, its prompt has left a stand-in that was short of CPU.
+    has_left_slow: bool,
     is_stranded: bool,
     usage: Option<EngineUsage>,
 }
@@ -249,6 +251,7 @@ impl Request {
             faults,
             full,
             left_behind: None,
+            has_left_slow: false,
             is_stranded,
             usage,
         }
@@ -517,7 +520,7 @@ impl Request {
         self.demands.output.start += tokens.len() as u32;
         self.spares.clear();
         self.set_stranded(false);
-        self.refusals = 0;
+        (self.refusals, self.has_left_slow) = (0, false);
         self.failed.clear();
         Ok(Action::Tokens(tokens))
     }

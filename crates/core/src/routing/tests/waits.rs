@@ -350,6 +350,38 @@ fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_i
     }
 }
 
+/// A long prompt has left one of three workers, and lags on the next with 7.3 s to spare.
+fn moved_in_vain(paces: [f32; 2]) -> (Rig, [Slot; 3]) {
+    let mut rig = Rig::new(3).with_prompt(240_000);
+    let first = rig.start(Input::Timer).slot;
+    rig.router.pool.pong(Time::ZERO, first, Time::ZERO);
+    rig.router.pool.report(Time::ZERO, first, at_pace(paces[0]));
+    let second = rig.start(Input::Update(Update::Lagging(16 * SECOND.div_f32(paces[0])))).slot;
+    rig.router.now += 3 * SECOND;
+    rig.step(Input::Update(Update::Progress(SECOND)));
+    rig.router.pool.report(rig.router.now, second, at_pace(paces[1]));
+    (rig, [first, second, Slot(3 - first.0 - second.0)])
+}
+
+#[test]
+fn a_prompt_that_has_moved_in_vain_moves_on_only_if_it_would_be_late() {
+    for (pace, moves) in [(0.75, false), (0.5, true)] {
+        let (mut rig, [.., third]) = moved_in_vain([pace; 2]);
+        let action = rig.step(Input::Update(Update::Lagging(15 * SECOND.div_f32(pace))));
+        assert_eq!(matches!(action, Action::Start(it) if it.slot == third), moves, "{pace}");
+    }
+}
+
+#[test]
+fn a_prompt_that_has_moved_in_vain_prefers_a_mild_shortage_to_a_worker_that_may_stall() {
+    for (pace, goes_back) in [(0.5, true), (0.25, false)] {
+        let (mut rig, [first, _, third]) = moved_in_vain([pace, 0.1]);
+        rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
+        let next = rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot;
+        assert_eq!(next, if goes_back { first } else { third });
+    }
+}
+
 #[test]
 fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
     for (tokens, moves) in [(100_000, true), (200_000, false)] {
