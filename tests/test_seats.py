@@ -96,3 +96,32 @@ def test_a_first_token_that_comes_just_in_time_is_not_held_back_in_an_engine_wit
     engine.on_request, engine.on_probe = lambda *_: time.sleep(7.7), lambda *_: time.sleep(3)
     answer = ask(router, ids(8, 300), "busy", stream=True, max_tokens=200)
     promise(answer.is_whole, (answer.status, answer.ended))
+
+
+@pytest.mark.parametrize(
+    "is_shared",
+    [False, pytest.param(True, marks=known_bug("hold_refuses_with_room"))],
+    ids=["one tenant", "shared"],
+)
+def test_a_stream_that_comes_from_a_stalled_engine_is_not_held_until_it_is_refused(nodes, is_shared):
+    """It loses 3 s in one engine, and has its first token from the other after 5 s more."""
+    nodes.list_tenants("quiet", "busy")
+    router, [engine] = bridged(nodes, 1)
+    assert ask(router, ids(0, 300), "quiet" if is_shared else "busy", stream=True).is_whole
+    begun = set()
+    for seed in range(1, 8):
+        body = {"stream": True, "max_tokens": 1500, "on_event": lambda _, it=seed: begun.add(it)}
+        in_background(lambda it=seed, body=body: ask(router, ids(it, 300), "busy", **body))
+    eventually(lambda: len(begun) == 7, "seven streams to begin")
+    hung = nodes.engine(on_request=lambda handler, _: handler.rank.awake.clear())
+    nodes.bridge(hung)
+    nodes.ready()
+
+    def begin_late(*_):
+        engine.on_probe = lambda *_: time.sleep(3)
+        time.sleep(sent + 8 - time.monotonic())
+
+    engine.on_request, sent = begin_late, time.monotonic()
+    answer = ask(router, ids(8, 300), "busy", stream=True, max_tokens=200)
+    assert hung.seen and len(engine.seen) == 9
+    promise(answer.is_whole and answer.began < 10, (answer.status, answer.ended))

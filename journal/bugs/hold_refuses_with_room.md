@@ -11,3 +11,4 @@
 **Test.** `test_a_first_token_that_comes_just_in_time_is_not_held_back_in_an_engine_with_room`.
 
 **What is left.** A bridge does not know how long a request waited before it came. One that had lost over 2.3 s elsewhere can still be held until it is refused, within its ten seconds. Setting the hold's time aside would answer it after them, and was rejected.
+`test_a_stream_that_comes_from_a_stalled_engine_is_not_held_until_it_is_refused` shows it, and is expected to fail on a shared engine: the stream loses 3 s in a hung engine, has its first token at 8 s, and gets 429 at 9.3 s. A fix needs the router's order to say how much time is left.

@@ -10,6 +10,16 @@
 
 **Test.** `test_two_slow_requests_are_answered_by_two_engines` and `test_a_mix_with_long_delays_is_answered_as_it_is_directly`, both expected to fail. The second runs the seeded mix with its first delays (4, 3.5 and 2.5 s), which had been shortened after it failed, and with longer ones (4, 6 and 5 s). The first delays lose a request only now and then, so alone they make neither a steady pass nor a steady failure. The longer ones lose about a quarter.
 
-On paper, with a second ask after h seconds and steps of s, the next request is lost once 2s - h passes 9.3, and a request in a hung engine once h + s does. Asking at 5 s would pass the first test, but would lose the request of [hung_spare_displaces_live_attempt](hung_spare_displaces_live_attempt.md) if that may have caused the hang. It was not built.
+On paper, with a second ask after h seconds and steps of s, the next request is lost once 2s - h passes 9.3, and a request in a hung engine once h + s does. Asking at 5 s would pass the first test, but would lose the request of [hung_spare_displaces_live_attempt](hung_spare_displaces_live_attempt.md) if that may have caused the hang.
+
+**Tried and dropped: asking later.** A request that may be the cause waited 5 s or 6.8 s before its second ask. These are single runs on real processes, on a busy machine.
+
+| Second ask after | Lost from the mix (first delays, seeds 1 and 2; longer ones, seeds 3 and 4) | Two slow requests | A hung engine's request, with a step of 2, 4 or 6 s at the other |
+|---|---|---|---|
+| 3 s | 0, 2, 5, 0 | Fails | 200, 200, 200 |
+| 5 s | 0, 1, 11, 2 | Fails | 200, 200, 429 |
+| 6.8 s | 1, 3, 5, 0 | Passes | 200, 429, 429 |
+
+No time serves both. A hung engine's request that needs 6 s must be at the other engine by 4 s, and the first of two slow requests must not be there before 4.5 s. Until then the two engines send the same bytes.
 
 **The first test passed now and then,** in 3 of 24 runs. The second request waited behind the first, had its own step set aside, and began after 10.6 to 11.1 s. The test now also demands that it begins within ten seconds, as it does directly. Behind the first it cannot begin before 10.5 s.
