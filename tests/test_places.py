@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import Fleet, ask, credit, in_background, promise
+from fleet import Fleet, ask, credit, in_background, known_bug, promise
 from stepping import Stepping
 from test_stalls import bridged, has_answered, ids, passed_over, stall
 
@@ -373,3 +373,44 @@ def test_an_unstreamed_answer_that_waited_long_outlives_a_brief_pause_of_its_bri
     with bridge.paused():
         time.sleep(1.2)
     promise(has_answered(answer.result(), 400), answer.result().ended)
+
+
+def running_after_a_long_wait(nodes, pool):
+    """Twelve unstreamed answers of 14 s, which have waited 7.7 s for seats and run for 3 s."""
+    router, engine, bridge = stepping(nodes, 12)
+    leaves = threading.Event()
+    body = {"stream": True, "max_tokens": 3000, "on_event": lambda _: leaves.is_set()}
+    for seed in range(12):
+        in_background(lambda it=seed: ask(router, ids(it, 30), **body))
+    eventually(lambda: engine.clients == 12 and engine.counts == (12, 0), "the seats to fill")
+    answers = [pool.submit(ask, router, ids(it, 30), max_tokens=700) for it in range(12, 24)]
+    time.sleep(7.7)
+    leaves.set()
+    time.sleep(3)
+    assert not any(it.done() for it in answers)
+    return router, engine, bridge, answers
+
+
+@pytest.mark.parametrize(
+    "later",
+    [0, pytest.param(0.7, marks=known_bug("bridge_wakes_after_router"))],
+    ids=["with the router", "after the router"],
+)
+def test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes(nodes, pool, later):
+    router, engine, bridge, answers = running_after_a_long_wait(nodes, pool)
+    with bridge.paused():
+        with router.paused():
+            time.sleep(3)
+        time.sleep(later)
+    statuses = [it.result().status for it in answers]
+    promise(all(has_answered(it.result(), 700) for it in answers), statuses)
+    assert engine.clients == 24
+
+
+def test_a_bridges_pause_earns_no_time_for_answers_whose_engine_has_frozen(nodes, pool):
+    router, engine, bridge, answers = running_after_a_long_wait(nodes, pool)
+    engine.thawed.clear()
+    with bridge.paused(), router.paused():
+        time.sleep(3)
+    eventually(lambda: all(it.done() for it in answers), "the refusals", 4)
+    assert {it.result().status for it in answers} <= {429, 503}

@@ -103,7 +103,9 @@ def test_a_first_token_that_comes_just_in_time_is_not_held_back_in_an_engine_wit
     [False, pytest.param(True, marks=known_bug("hold_refuses_with_room"))],
     ids=["one tenant", "shared"],
 )
-def test_a_stream_that_comes_from_a_stalled_engine_is_not_held_until_it_is_refused(nodes, is_shared):
+def test_a_stream_that_comes_from_a_stalled_engine_is_not_held_until_it_is_refused(
+    nodes, is_shared
+):
     """It loses 3 s in one engine, and has its first token from the other after 5 s more."""
     nodes.list_tenants("quiet", "busy")
     router, [engine] = bridged(nodes, 1)

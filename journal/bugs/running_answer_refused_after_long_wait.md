@@ -8,7 +8,9 @@
 
 **Fix.** While the last report shows an unstreamed answer to run, the router waits the usual 2 s for the next, for spare attempts too. That begins once 0.7 s are set aside: until then a refusal is within the ten seconds, and the bridge may be about to find that the request waits. A bridge brings the time up to date before it reports, or its first report after a pause would show none.
 
-**Failed at first.** A router's pause topped the time up to a deadline that now had those 2 s in it, and so added too little. After a pause of 2 s, 104 of 108 such answers were refused (`router_pause_refuses_running_answer`, found by a model). It now goes by the plain deadline. The pause does not count towards the 2 s either, since the bridge may wake later than the router (`bridge_wakes_after_router`, likewise). `after_its_routers_pause_such_an_answer_has_the_usual_silence_too` checks both.
+**Failed at first.** A router's pause topped the time up to a deadline that now had those 2 s in it, and so added too little. After a pause of 2 s, 104 of 108 such answers were refused (`router_pause_refuses_running_answer`, found by a model). It now goes by the plain deadline. The pause does not count towards the 2 s either, since the bridge may wake later than the router (`bridge_wakes_after_router`, likewise). `after_its_routers_pause_such_an_answer_has_the_usual_silence_too` checks both, and the test after it does so for a spare attempt, which had been left out.
+
+**Still open.** That did not cure `bridge_wakes_after_router`. After a pause of 2 s a bridge takes its engine not to answer, so its first report repeats the old time, and the router concludes that the answer has stopped. `test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes` gets 12 refusals of 12, and is expected to fail.
 
 **Test.** `test_an_unstreamed_answer_that_waited_long_outlives_a_brief_pause_of_its_bridge`, and `an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_runs`.
 

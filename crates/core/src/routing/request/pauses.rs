@@ -24,7 +24,7 @@ impl Request {
         let is_long = stall.end - stall.start >= LONG;
         (self.woke, self.is_belated) = (stall.end, is_long && self.waiting_since < stall.end);
         let part_since = |time: Time| stall.end - stall.start.max(time);
-        if let Some(attempt) = &mut self.attempt {
+        for attempt in self.attempt.iter_mut().chain(&mut self.spares) {
             attempt.heard += part_since(attempt.heard);
             attempt.seen_running = attempt.seen_running.map(|it| it + part_since(it));
         }

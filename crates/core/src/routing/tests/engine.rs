@@ -94,6 +94,24 @@ fn after_its_routers_pause_such_an_answer_has_the_usual_silence_too() {
 }
 
 #[test]
+fn after_its_routers_pause_an_answer_that_runs_as_a_spare_has_the_usual_silence() {
+    let mut rig = Rig::new(2);
+    rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
+    rig.start(Input::Timer);
+    rig.start(stalled());
+    rig.router.now += 8 * SECOND;
+    for halves in 1..=4 {
+        rig.router.now += SECOND / 2;
+        rig.step(Input::Update(Update::Progress(Duration::ZERO)));
+        rig.request.hear_spare(rig.router.now, 0, Some(&Update::Progress(halves * SECOND / 2)));
+    }
+    rig.router.stall = rig.router.now..rig.router.now + 3 * SECOND;
+    rig.router.now = rig.router.stall.end;
+    assert!(!matches!(rig.step(Input::Timer), Action::Refuse(_)));
+    assert_eq!(rig.request.deadline() - rig.router.now, 2 * SECOND);
+}
+
+#[test]
 fn an_overload_sheds_an_unstreamed_request_that_waits_in_an_engine_and_none_that_may_run() {
     for (own, expected) in [(Duration::ZERO, true), (SECOND, false)] {
         let (mut rig, mut held) = (Rig::new(2), Vec::new());
