@@ -214,6 +214,35 @@ def test_a_store_that_workers_cannot_reach_is_reported_until_they_can(nodes):
     eventually(has_health("degraded"), "a report after a failed save", 30)
 
 
+def await_report(router):
+    def problems():
+        return router.call("/status").json()["health"]["problems"]
+
+    report = ["1 store is out of some workers' reach: store-0."]
+    eventually(lambda: problems() == report, "the report", 40)
+
+
+@pytest.mark.parametrize("role", ["worker", "router"])
+def test_a_store_that_advertises_another_nodes_address_is_reported(nodes, role):
+    router, _ = nodes.router(), nodes.worker()
+    nodes.store("--advertise", nodes[f"{role}-0"].listen)
+    nodes.ready()
+    await_report(router)
+
+
+def test_a_store_whose_open_links_go_silent_is_reported(nodes):
+    router, _, listen = nodes.router(), nodes.worker("--speed", 100), nodes.address()
+    proxy = nodes.proxy(listen)
+    store = nodes.store("--advertise", proxy.address, listen=listen)
+    nodes.ready()
+    save(router, [store], None, prompt_of(1, TOKENS))
+    # The worker's first look at a new store comes within a second.
+    time.sleep(3)
+    with proxy.cut():
+        assert ask(router, prompt_of(2, TOKENS), max_tokens=1).status == 200
+        await_report(router)
+
+
 def test_a_store_that_has_left_the_lists_is_still_waited_for_by_a_purge(nodes):
     nodes.list_tenants("acme")
     router, leaver, _ = nodes.router(), nodes.store(), nodes.worker("--speed", 100)

@@ -5,27 +5,46 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures_util::future::join_all;
-use quillpath_core::wire::{Member, ToRouter};
-use tokio::time::sleep;
+use quillpath_core::wire::{FetchId, FromStore, Member, ToRouter, ToStore};
+use tokio::time::{sleep, timeout};
 
 use super::Uplink;
+use crate::link::Network;
 
 const PAUSE: Duration = Duration::from_secs(1);
+/// One store is asked after so many pauses, though nothing is known against it. A link that is open
+/// or unused does not show that it leads nowhere.
+const PAUSES_PER_CHECK: usize = 10;
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+
+/// Asks a question that needs no disk. Any node would shake hands.
+async fn answers(network: &Network, store: &Member) -> bool {
+    let Ok((sender, mut receiver)) = network.dial(&store.address).await else { return false };
+    _ = sender.send(&ToStore::Offer { id: FetchId(0), chunks: Vec::new() });
+    let answer = timeout(ANSWER_LIMIT, receiver.recv()).await;
+    sender.close();
+    matches!(answer, Ok(Some(FromStore::Held { .. })))
+}
 
 impl Uplink {
-    /// Dials each store when it joins, and again for as long as the last dial to it has failed. One
-    /// failure says little, since a store stops listening before it is off the list.
+    /// Asks each store when it joins, when a dial to it has failed, and for as long as it does not
+    /// answer. One failure says little, since a store stops listening before it is off the list.
     pub async fn report_unreached_stores(self) {
         let network = &self.0.network.clone().for_stores();
         let (mut failed, mut told) = (HashSet::default(), false);
-        loop {
+        // Nodes that start together check different stores, at different times.
+        for turn in usize::from(fastrand::u16(..)).. {
             sleep(PAUSE).await;
             let stores = self.0.stores.borrow().clone();
             let doubtful = network.unreached_among(stores.iter().map(|it| it.address.clone()));
-            let dials = stores.into_iter().filter(|it| doubtful.contains(&it.address));
-            let dials = dials.map(async |store: Member| {
-                let dialled = network.dial::<(), ()>(&store.address).await;
-                dialled.map(|(sender, _)| sender.close()).is_err().then_some(store)
+            let checked = (turn % PAUSES_PER_CHECK == 0)
+                .then(|| stores.get(turn / PAUSES_PER_CHECK % stores.len().max(1)))
+                .flatten();
+            let is_due = |it: &&Member| {
+                doubtful.contains(&it.address) || failed.contains(*it) || checked == Some(it)
+            };
+            let dials = stores.iter().filter(is_due).map(async |store: &Member| {
+                (!answers(network, store).await).then(|| store.clone())
             });
             let fails: HashSet<_> = join_all(dials).await.into_iter().flatten().collect();
             let names: Vec<Arc<str>> =
