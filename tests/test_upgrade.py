@@ -115,6 +115,23 @@ def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_purged(
         assert not any(metric(store, "store_blocks ") for store in cluster.stores)
 
 
+def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed(nodes):
+    shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)
+    nodes.list_tenants("acme", "globex")
+    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
+    router = nodes.router(*secret)
+    store = nodes.store(*secret, "--data", nodes.folder / "stores/store-0")
+    nodes.worker(*secret)
+    nodes.ready()
+    held = metric(store, "store_blocks ")
+    nodes.list_tenants("acme", "newcomer")
+    eventually(lambda: "were removed" in router.log(), "the first removal", 30)
+    time.sleep(1)
+    assert metric(store, "store_blocks ") == held > 0
+    nodes.list_tenants("newcomer")
+    eventually(lambda: not metric(store, "store_blocks "), "the erasing", 30)
+
+
 @known_bug("purge_leaves_copies")
 def test_a_purge_erases_the_blocks_of_a_release_that_named_no_owner():
     archive = Path(__file__).parent / "releases/674b11b.tar.gz"
