@@ -10,13 +10,12 @@ from pathlib import Path
 import pytest
 from cluster import binary, eventually
 from engines import ask, await_saves, metric, running, token_ids
-from fleet import known_bug, promise
 from hazards import ENGINE_TOKENS
 from test_plugin import TOKENS, folder_of_weights
 
 BLOCKS_PER_PROMPT = 23
 BLOCKS = 4 * BLOCKS_PER_PROMPT
-# For how long a purge waits for a copy that makes no progress.
+# Seconds for which a copy may well stall.
 STALLED = 20
 
 
@@ -111,19 +110,18 @@ def test_a_purge_spares_files_while_their_segment_has_one_file_of_two(scene):
     scene.expect(BLOCKS)
 
 
-@known_bug("restart_erases_restored_files")
-def test_a_restart_spares_files_that_are_copied_into_a_store_in_use(scene):
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_a_restart_spares_files_that_are_copied_into_a_store_in_use(scene, ending):
     shutil.rmtree(scene.data)
     scene.start()
     scene.save()
     scene.await_blocks(BLOCKS_PER_PROMPT)
-    scene.store.signal(signal.SIGTERM)
+    eventually(lambda: not metric(scene.store, "store_queued_bytes"), "the heads")
+    scene.store.signal(ending)
     scene.store.process.wait()
     scene.copy(scene.files)
     scene.start()
     # The copy pauses, for far less than a store waits.
     time.sleep(2)
     scene.copy(scene.segments)
-    left = sum(scene.home(it).exists() for it in scene.files)
-    promise(left == BLOCKS, f"{left} of {BLOCKS} files are left")
     scene.expect(BLOCKS_PER_PROMPT + BLOCKS)

@@ -1,6 +1,7 @@
 """Purges beside restored segments. The store's Rust tests try every order of copying."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -107,12 +108,14 @@ def test_an_old_purge_spares_other_tenants_in_a_half_restored_segment(nodes):
     eventually(lambda: not on_disk(scene.store, "acme", ACME), "the erasing of the rest")
 
 
-def test_a_new_purge_waits_for_heads_that_are_being_restored(nodes):
+@pytest.mark.parametrize("stall_s", [0, 25])
+def test_a_new_purge_waits_for_heads_that_are_being_restored(nodes, stall_s):
     scene = Restore(nodes)
     scene.store.stop()
     finish = scene.copy_half_of_heads()
     scene.start()
     assert not scene.purge()
+    time.sleep(stall_s)
     finish()
     eventually(lambda: not metric(scene.store, "store_purging"), "the purge")
     assert not on_disk(scene.store, "acme", ACME)

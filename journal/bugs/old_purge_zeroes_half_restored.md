@@ -8,7 +8,7 @@
 
 **Fix.** The file `last-purge` holds a digest of the owners that were gone when a purge last ended. While that is unchanged, records and files with no known owner are spared for the ten minutes after an opening, and swept then. Heads that name a purged tenant are still scrubbed at once.
 
-**Test.** `only_a_new_purge_erases_the_records_behind_half_restored_heads` in `crates/server/src/store/tests/returns.rs`.
+**Test.** `half_restored_heads_hold_up_no_old_purge_and_no_purge_erases_their_records` in `crates/server/src/store/tests/returns.rs`.
 
 **Cost.** A new purge still erases what has no head, [after a wait](purge_beside_heads_only_restore.md), and so does the first start on a folder of an earlier release.
 

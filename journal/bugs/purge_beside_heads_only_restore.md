@@ -20,4 +20,4 @@
 
 **Cost.** A power cut can leave what looks like half a copy, so a purge in the first 20 s after such a start waits. The model test skips that time. A scrub reads what it has zeroed.
 
-**What is left.** If the store has never seen the heads, and their copy stalls for over 20 s during a new purge, they count as lost. Nothing in a record names its tenant, so the only other choice is never to confirm.
+**Since then.** [The wait has become ten minutes](stalled_restore_is_zeroed.md), because a copy can stall for longer than 20 s.

@@ -13,3 +13,5 @@
 **Tests.** `tests/test_engine_restores.py` has the three cases.
 
 **Cost.** A purge that finds files put back without their heads is confirmed 20 to 40 s after the last one arrives. Until then the store reads its folder again every 20 s, and takes no writes while it does.
+
+**Since then.** [One rule](restart_erases_restored_files.md) has replaced the digest and this wait.

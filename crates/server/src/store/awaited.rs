@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use quillpath_core::Owner;
+
 use super::log::DOUBT;
 
 /// Some tens of megabytes. Past it, the oldest are left for the next start to find.
@@ -11,8 +13,8 @@ const FILES_PER_LOOK: usize = 1_024;
 
 #[derive(Default)]
 pub struct Awaited {
-    /// By their numbers, each with whether purges wait for it.
-    files: BTreeMap<u64, bool>,
+    /// By their numbers, each with its owner if that is known, and whether purges wait for it.
+    files: BTreeMap<u64, (Option<Owner>, bool)>,
     /// Since when purges wait. Later files do not renew it: the folder may be gone for good.
     waited_since: Option<Instant>,
     /// Where the next look begins.
@@ -20,17 +22,22 @@ pub struct Awaited {
 }
 
 impl Awaited {
-    pub fn add(&mut self, number: u64, holds_up_purges: bool) {
-        *self.files.entry(number).or_default() |= holds_up_purges;
+    pub fn add(&mut self, number: u64, owner: Option<Owner>, holds_up_purges: bool) {
+        let file = self.files.entry(number).or_default();
+        *file = (owner.or(file.0), file.1 || holds_up_purges);
         self.waited_since = self.waited_since.or(holds_up_purges.then(Instant::now));
         if self.files.len() > MAX_FILES {
             self.files.pop_first();
         }
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = (u64, Option<Owner>)> + '_ {
+        self.files.iter().filter(|it| it.1.0.is_some()).map(|(&number, it)| (number, it.0))
+    }
+
     pub fn forget(&mut self, is_back: impl Fn(&u64) -> bool) {
         self.files.retain(|number, _| !is_back(number));
-        self.waited_since = self.waited_since.filter(|_| self.files.values().any(|&waits| waits));
+        self.waited_since = self.waited_since.filter(|_| self.files.values().any(|it| it.1));
     }
 
     /// The files to look for now. Each has its turn.

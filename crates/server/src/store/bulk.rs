@@ -107,7 +107,7 @@ impl Shard {
     }
 
     /// A write that is refused from the start closes its link, which stops the bytes that follow.
-    fn receive_file(
+    pub(super) fn receive_file(
         &self,
         block: &ChunkWrite,
         bytes: u32,

@@ -61,6 +61,11 @@ impl Files {
         self.folder(file.number).join(file.number.to_string())
     }
 
+    /// The number that the next file gets.
+    pub fn next(&self) -> u64 {
+        self.next.load(Ordering::Relaxed)
+    }
+
     pub fn name(&self, bytes: u32) -> Filed {
         Filed { number: self.next.fetch_add(1, Ordering::Relaxed), bytes }
     }
@@ -143,7 +148,7 @@ impl Files {
                 Some(true) => _ = catalog.discard(run),
                 None => {
                     catalog.discard(run);
-                    awaited.add(file.number, false);
+                    awaited.add(file.number, None, false);
                 }
             }
         }
@@ -235,7 +240,8 @@ impl Shard {
                 // A file that was refused has no owner, and may never have been made.
                 let is_away = !files.has_folder_of(unused.file);
                 if is_away || unused.owner.is_some() {
-                    files.awaited.lock().add(unused.file.number, is_away && unused.owner.is_some());
+                    let Unused { file, owner } = unused;
+                    files.awaited.lock().add(file.number, owner, is_away && owner.is_some());
                 }
             }
             outcome => {

@@ -31,8 +31,8 @@ const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
 pub enum Mark {
     /// Above the number of every segment so far, including those that are away.
     NextSegment,
-    /// The digest of the numbers of the segments that should be there.
-    Segments,
+    /// The segment and the offset of records whose heads are about to be written, if there are any.
+    Appending,
     /// The digest of the owners that were gone when a purge last ended.
     LastPurge,
 }
@@ -106,7 +106,7 @@ impl Folder {
     fn mark_file(&self, mark: Mark) -> PathBuf {
         self.path.join(match mark {
             Mark::NextSegment => "next-segment",
-            Mark::Segments => "segment-digest",
+            Mark::Appending => "appending",
             Mark::LastPurge => "last-purge",
         })
     }
@@ -125,6 +125,10 @@ impl Folder {
     pub fn next_segment(&self, found: &BTreeSet<u32>) -> u32 {
         let marked = self.mark(Mark::NextSegment).filter(|&it| it < MAX_SEGMENTS.into());
         found.last().map_or(0, |last| last + 1).max(marked.unwrap_or(0) as u32)
+    }
+
+    pub fn loose_files(&self) -> PathBuf {
+        self.path.join("loose-files")
     }
 
     pub fn database(&self) -> PathBuf {

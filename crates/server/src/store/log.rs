@@ -17,10 +17,14 @@ use super::shard::Gone;
 
 /// About the most that a power cut loses.
 const UNSYNCED_BYTES: u64 = 32 << 20;
-/// For this long after the opening, what seems to be missing may still be put back.
+/// What is missing may still be put back, until other programs have left the folder alone for this
+/// long since the opening.
 pub const DOUBT: Duration = Duration::from_secs(600);
-/// A copy that has made no progress for this long no longer holds up a purge.
-pub const STALLED: Duration = Duration::from_secs(20);
+/// The same for a purge, if corruption explains why heads are missing. It leaves room for a repair
+/// that is under way.
+pub const REPAIR: Duration = Duration::from_secs(20);
+/// The value of [`Mark::Appending`] between writes.
+const NOT_APPENDING: u64 = u64::MAX;
 
 /// A little more than a run takes on disk, its head included.
 pub fn cost(size: Size) -> u64 {
@@ -30,12 +34,6 @@ pub fn cost(size: Size) -> u64 {
 /// That would keep every later segment shut, and the node's links too.
 fn is_out_of_files(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
-}
-
-/// Taking a number in and taking it out are the same step.
-fn digest(numbers: impl IntoIterator<Item = u32>) -> u64 {
-    let scatter = |number: u32| fastrand::Rng::with_seed(number.into()).u64(..);
-    numbers.into_iter().fold(0, |digest, number| digest ^ scatter(number))
 }
 
 struct Held {
@@ -85,8 +83,8 @@ pub struct Log {
     folder: Arc<Folder>,
     segment_bytes: u64,
     segments: BTreeMap<u32, Held>,
-    /// When it was opened, or last found that somebody else had written to it.
-    doubted: Instant,
+    /// When it was opened, or last found that somebody else had written to it, until the doubt ends.
+    doubted: Option<Instant>,
     /// The segment that takes the next runs. It may not exist yet.
     newest: u32,
     /// The segments that could not be opened. Their files are left alone.
@@ -100,11 +98,8 @@ pub struct Log {
     vacated: Vec<Place>,
     /// The digest of the last purge that has ended, be it before the opening.
     last_purge: Option<u64>,
-    /// The digests of the segments that should be there, and of those that are.
-    expected: u64,
-    present: u64,
-    /// The folder did not say which segments it should have, had others, or was given their files.
-    may_lack_segments: bool,
+    /// Some of the heads were corrupt at the opening.
+    is_corrupt: bool,
 }
 
 impl Log {
@@ -114,6 +109,11 @@ impl Log {
         segment_bytes: u64,
         mut found: impl FnMut(Head, Place),
     ) -> io::Result<Self> {
+        if let Some(mark) = folder.mark(Mark::Appending).filter(|&it| it != NOT_APPENDING) {
+            // If this fails, the records are in doubt like any others that have no head.
+            _ = Segment::undo_append(&folder, (mark >> 32) as u32, mark as u32);
+            folder.set_mark(Mark::Appending, NOT_APPENDING);
+        }
         let (numbers, mut segments, mut unread) = (folder.segments()?, BTreeMap::new(), Vec::new());
         for &number in &numbers {
             let mut live = 0;
@@ -141,19 +141,16 @@ impl Log {
                 }
             }
         }
-        let (marked, present) = (folder.mark(Mark::Segments), digest(numbers.iter().copied()));
         Ok(Self {
-            expected: marked.unwrap_or(present),
-            present,
-            may_lack_segments: marked != Some(present),
             // An old segment may end in heads whose records were lost, so none is appended to.
             newest: folder.next_segment(&numbers),
             last_purge: folder.mark(Mark::LastPurge),
             folder,
             segment_bytes,
+            is_corrupt: segments.values().any(|held| held.segment.is_corrupt),
             inherited: segments.keys().copied().collect(),
             segments,
-            doubted: Instant::now(),
+            doubted: Some(Instant::now()),
             unread,
             unsynced: BTreeSet::new(),
             unsynced_bytes: 0,
@@ -168,7 +165,20 @@ impl Log {
 
     /// Whether what was missing at the opening may still be put back.
     pub fn is_in_doubt(&self) -> bool {
-        self.doubted.elapsed() < DOUBT
+        self.doubted.is_some()
+    }
+
+    /// Whether the doubt has lasted its time.
+    pub fn has_waited(&self) -> bool {
+        self.doubted.is_some_and(|since| since.elapsed() >= DOUBT)
+    }
+
+    pub fn renew_doubt(&mut self) {
+        self.doubted = Some(Instant::now());
+    }
+
+    pub fn end_doubt(&mut self) {
+        self.doubted = None;
     }
 
     /// Whether what has no known owner may stay for now. A purge that has ended left nothing of its
@@ -177,9 +187,10 @@ impl Log {
         self.is_in_doubt() && self.last_purge == Some(gone.digest)
     }
 
-    /// Whether it is too early to give up on missing heads, and erase what they may name.
+    /// Whether it is too early for a purge to give up on missing heads, and erase what they may name.
     pub fn awaits_heads(&self, gone: &Gone) -> bool {
-        self.spares_strays(gone) || self.doubted.elapsed() < STALLED || !self.is_whole()
+        let may_come = |since: Instant| !self.is_corrupt || since.elapsed() < REPAIR;
+        self.doubted.is_some_and(may_come) || self.spares_strays(gone) || !self.is_whole()
     }
 
     /// Whether any segment may still have records of the owners that are gone.
@@ -197,36 +208,13 @@ impl Log {
 
     #[cfg(test)]
     pub fn let_pass(&mut self, time: Duration) {
-        self.doubted -= time.min(DOUBT.saturating_sub(self.doubted.elapsed()));
+        self.doubted = self.doubted.map(|it| it - time.min(DOUBT.saturating_sub(it.elapsed())));
     }
 
     pub fn note_purged(&mut self, gone: &Gone) {
         if self.last_purge.replace(gone.digest) != Some(gone.digest) {
             self.folder.set_mark(Mark::LastPurge, gone.digest);
         }
-    }
-
-    /// Whether heads that are missing may still be put back.
-    pub fn may_lack_heads(&self) -> bool {
-        let is_torn = |held: &Held| held.segment.is_torn;
-        self.is_in_doubt() && (self.may_lack_segments || self.segments.values().any(is_torn))
-    }
-
-    /// Somebody has put engines' files into the folder, so their segments may follow.
-    pub fn expect_segments(&mut self) {
-        self.may_lack_segments = true;
-    }
-
-    /// Stops expecting the segments that have not come back.
-    pub fn end_doubt(&mut self) {
-        self.expected = self.present;
-        self.folder.set_mark(Mark::Segments, self.expected);
-    }
-
-    fn note_made_or_deleted(&mut self, number: u32) {
-        self.present ^= digest([number]);
-        self.expected ^= digest([number]);
-        self.folder.set_mark(Mark::Segments, self.expected);
     }
 
     /// The lengths of each segment's records and heads that this log has synced.
@@ -259,7 +247,7 @@ impl Log {
         self.segments.values_mut().for_each(|it| it.segment.look_for_change());
         let has_any = self.segments.values().any(|it| it.segment.is_changed);
         if has_any {
-            self.doubted = Instant::now();
+            self.renew_doubt();
         }
         has_any
     }
@@ -338,12 +326,14 @@ impl Log {
             let segment = Segment::create(&self.folder, number)
                 .inspect_err(|error| self.newest += u32::from(!is_out_of_files(error)))?;
             self.folder.set_mark(Mark::NextSegment, u64::from(number) + 1);
-            self.note_made_or_deleted(number);
             self.segments.insert(number, Held::new(segment, 0, 0));
         }
         let held = self.segments.get_mut(&number).expect("it was just opened");
         let added: u64 = runs.iter().map(|(head, _)| cost(head.size())).sum();
-        let places = held.segment.append(runs).inspect_err(|_| self.newest += 1)?;
+        self.folder.set_mark(Mark::Appending, u64::from(number) << 32 | held.segment.records_end());
+        let places = held.segment.append(runs);
+        self.folder.set_mark(Mark::Appending, NOT_APPENDING);
+        let places = places.inspect_err(|_| self.newest += 1)?;
         held.live += added;
         self.unsynced.insert(number);
         self.unsynced_bytes += added;
@@ -469,7 +459,6 @@ impl Log {
         }
         segment.delete()?;
         self.segments.remove(&number);
-        self.note_made_or_deleted(number);
         self.finish(number);
         Ok(())
     }

@@ -12,6 +12,7 @@ mod gate;
 mod handover;
 mod leaving;
 mod log;
+mod loose;
 mod metrics;
 mod migrate;
 mod peers;

@@ -27,6 +27,9 @@ const CHECKSUM_BYTES: usize = 4;
 /// More than the longest entry. It bounds the search for the next entry after damage.
 const MAX_ENTRY_BYTES: usize = 400;
 
+/// So many zeros in a row are no part of an entry. A copy that is made in pieces leaves them.
+const HOLE: [u8; 16] = [0; _];
+
 /// Places in the pairs that describe a segment's two files.
 const RECORDS: usize = 0;
 const HEADS: usize = 1;
@@ -98,6 +101,10 @@ struct Heads {
     named: u64,
     /// It accounts for all of the records, names none that are missing, and ends with an entry.
     is_whole: bool,
+    /// Nothing more will come: it is whole but for what is corrupt, or what a scrub has given up.
+    is_final: bool,
+    /// An entry is all there, and fails its checksum. No copy that is under way looks like that.
+    is_corrupt: bool,
     /// The owners of the heads whose records lie beyond the end of their file.
     lack_records: HashSet<Option<Owner>>,
     /// Something other than zeros lies between two entries.
@@ -109,26 +116,39 @@ struct Heads {
 impl Heads {
     fn parse(bytes: Vec<u8>, records_bytes: u64) -> Self {
         let mut heads = Self { bytes, ..Self::default() };
-        let (mut erased, mut parsed) = (0, 0);
+        let (mut erased, mut parsed) = (None, 0);
+        // Since the last run, and the bytes of records that such damage accounts for.
+        let (mut has_damage, mut has_hole, mut lost) = (false, false, 0);
         for (entry, at) in Entry::all(&heads.bytes) {
-            heads.is_damaged |= heads.bytes[parsed..at.start].iter().any(|&byte| byte != 0);
+            let between = &heads.bytes[parsed..at.start];
+            has_damage |= between.iter().any(|&byte| byte != 0);
+            has_hole |= between.windows(HOLE.len()).any(|it| it == HOLE);
+            heads.is_damaged |= has_damage;
             parsed = at.end;
             match entry {
                 Entry::Stored(at, head) if u64::from(at) < heads.end => {
                     heads.replacing.insert(at, head);
                 }
                 Entry::Stored(at, head) if extent(at, &head).end <= records_bytes => {
+                    if has_damage && !has_hole {
+                        heads.is_corrupt = true;
+                        lost += u64::from(at) - heads.end;
+                    }
+                    (has_damage, has_hole) = (false, false);
                     heads.end = extent(at, &head).end;
                     heads.named += heads.end - u64::from(at);
                 }
                 Entry::Stored(_, head) => _ = heads.lack_records.insert(head.label.owner),
                 Entry::Freed(offset) => _ = heads.freed.insert(offset),
-                Entry::Erased(bytes) => erased = bytes,
+                Entry::Erased(bytes) => erased = Some(bytes),
             }
         }
         heads.is_cut = heads.bytes[parsed..].iter().any(|&byte| byte != 0);
-        heads.is_whole =
-            heads.named + erased == records_bytes && heads.lack_records.is_empty() && !heads.is_cut;
+        let fits =
+            |lost| !heads.is_cut && heads.named + erased.unwrap_or(0) + lost == records_bytes;
+        let has_records = heads.lack_records.is_empty();
+        heads.is_whole = fits(0) && has_records;
+        heads.is_final = (fits(0) || fits(lost)) && (has_records || erased.is_some());
         heads
     }
 
@@ -213,6 +233,7 @@ pub struct Segment {
     /// The two files do not fit each other, as after a power cut or in the middle of a restore.
     pub is_torn: bool,
     pub is_damaged: bool,
+    pub is_corrupt: bool,
     /// The lengths of the records and the heads at the last sync.
     pub synced: [u64; 2],
     /// The offsets of runs whose end is not yet on disk.
@@ -254,6 +275,7 @@ impl Segment {
             is_half_scrubbed: false,
             is_torn: false,
             is_damaged: false,
+            is_corrupt: false,
             synced: [0; 2],
             freed: Vec::new(),
             labels: Vec::new(),
@@ -285,7 +307,7 @@ impl Segment {
         segment.has_strays = heads.named != segment.records_bytes;
         segment.is_torn = !heads.is_whole || heads.bytes.is_empty();
         segment.owners.clone_from(&heads.lack_records);
-        segment.is_damaged = heads.is_damaged;
+        (segment.is_damaged, segment.is_corrupt) = (heads.is_damaged, heads.is_corrupt);
         for (offset, head) in heads.runs() {
             segment.owners.insert(head.label.owner);
             if !heads.freed.contains(&offset) {
@@ -293,6 +315,18 @@ impl Segment {
             }
         }
         Ok(segment)
+    }
+
+    /// Erases the records from `offset` on, if a kill came between them and their heads.
+    pub fn undo_append(folder: &Folder, number: u32, offset: u32) -> io::Result<()> {
+        let ([records, heads], offset) = (folder.segment_files(number), u64::from(offset));
+        let records = open(&records)?;
+        let length = records.metadata()?.len();
+        if length > offset && Heads::parse(fs::read(heads)?, offset).is_whole {
+            zero_all_but(&records, length, std::iter::once(0..offset))?;
+            records.set_len(offset)?;
+        }
+        Ok(())
     }
 
     /// Whether all that is there is what a crash in [`delete`](Self::delete) leaves.
@@ -360,6 +394,11 @@ impl Segment {
 
     pub fn bytes(&self) -> u64 {
         self.records_bytes + self.heads_bytes
+    }
+
+    /// Where the next run will lie.
+    pub fn records_end(&self) -> u64 {
+        self.records_bytes
     }
 
     /// The runs that were written here, held or not.
@@ -461,7 +500,7 @@ impl Segment {
 
     /// Overwrites with zeros the runs of the owners that are gone, and the strays. A run is known by
     /// its head in the file, or by being `held`. While the store `awaits_heads`, strays are spared
-    /// unless the file of heads is whole.
+    /// unless the file of heads is final.
     pub fn scrub(
         &mut self,
         is_gone: impl Fn(Option<Owner>) -> bool,
@@ -493,7 +532,7 @@ impl Segment {
         let unnamed = gaps(end, runs.values().map(|it| it.0.clone()));
         let has_strays =
             heads.is_damaged || heads.is_cut || self.has_data(&unnamed).unwrap_or(true);
-        let may_get_heads = awaits_heads && !heads.is_whole;
+        let may_get_heads = awaits_heads && !heads.is_final;
         let mut gone = runs.values().filter(|it| is_gone(it.1)).map(|it| &it.0);
         // Such a run's head stays, to say whose its records are when they come.
         let is_awaited = |run: &Range<u64>| may_get_heads && run.end > end;

@@ -1,3 +1,4 @@
+mod headless;
 mod losses;
 mod model;
 mod restores;

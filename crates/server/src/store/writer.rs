@@ -2,21 +2,27 @@
 //! wipes the blocks of tenants that are gone.
 //!
 //! No error deletes anything. The store serves what it holds, takes no writes, and tries again.
+//!
+//! Records and files that have no head may be any tenant's, and their heads may be on their way back
+//! from a backup. They stay while the log is in doubt, and no new purge is confirmed beside them,
+//! unless there is evidence of another cause: the store has noted that it left them so, or heads
+//! have failed their checksums.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::MutexGuard;
 use quillpath_core::store::{Catalog, Head, Restore, RunId, RunRef};
 
 use super::cleaning::{self, Cleaner};
 use super::files::{Unused, jump};
 use super::log::Log;
+use super::loose::Loose;
 use super::migrate;
 use super::pending::Pending;
 use super::reader::Piece;
-use super::shard::{Gone, Settings, Shard, State};
+use super::shard::{Settings, Shard, State};
 
 /// How long writes gather before they go to the disk, and so about what a crash loses.
 const LINGER: Duration = Duration::from_millis(50);
@@ -37,12 +43,13 @@ pub(super) struct Disk {
     /// After an error, cleaning rests until then.
     pub cleans_from: Instant,
     pub checked: Instant,
-    /// The engines' files whose runs were shelved at the opening. They stay while the log is in doubt.
+    /// The engines' files that were of no use at the opening, and whose owners are known. They stay
+    /// while the log is in doubt.
     shelved: Vec<Unused>,
-    /// The log was in doubt at the last look.
-    was_in_doubt: bool,
-    /// The engines' files that no head named at the opening. They stay while heads may come back.
+    /// The same for those of which nothing is known.
     unclaimed: Vec<Unused>,
+    /// As it was last written.
+    loose: Loose,
     /// Files have come back, so the folder is read again once the queue is empty.
     is_outdated: bool,
 }
@@ -105,27 +112,39 @@ impl Shard {
                 break;
             }
         }
-        if let Some(Err(error)) = disk.as_mut().map(|disk| self.flush(&mut disk.log)) {
+        if let Some(Err(error)) = disk.as_mut().map(|disk| self.flush(disk)) {
             tracing::warn!("the last sync failed: {error}");
         }
     }
 
-    pub(super) fn flush(&self, log: &mut Log) -> std::io::Result<()> {
+    pub(super) fn flush(&self, Disk { log, loose, .. }: &mut Disk) -> std::io::Result<()> {
         self.take_notes(self.state.lock(), log);
+        self.list_loose_files(loose);
         let purge = self.state.lock().purge();
         log.sync_all(purge.as_ref())
+    }
+
+    /// It comes between taking the notes and writing them, so that a file is listed before it loses
+    /// its head.
+    fn list_loose_files(&self, written: &mut Loose) {
+        let next = self.folder.files.next();
+        let loose = Loose::of(&self.state.lock(), next);
+        if loose != *written {
+            *written = loose.write(&self.folder).map(|()| loose).unwrap_or_default();
+        }
     }
 
     /// Writes a batch of the queue and takes a step of cleaning, with `free` bytes of free disk.
     /// Returns whether more is due at once.
     pub(super) fn step(&self, disk: &mut Disk, free: u64) -> Result<bool> {
         self.take_back_files(disk)?;
-        let Disk { log, cleaner, .. } = disk;
+        let Disk { log, cleaner, loose, .. } = disk;
         // The evictions that made room for a batch reach the disk first, so a kill undoes none.
         let state = self.state.lock();
         let (batch, is_stopping) = (self.batch(&state, state.pending.runs()), state.stopping);
         let purge = state.purge();
         self.take_notes(state, log);
+        self.list_loose_files(loose);
         log.write_notes(purge.as_ref());
 
         let is_full = free < self.room.least_free();
@@ -169,23 +188,11 @@ impl Shard {
         drop(state);
         if disk.is_outdated && is_quiet {
             self.leave_replaced_segments(&mut disk.log)?;
-            self.flush(&mut disk.log)?;
-            let own: HashSet<_> =
-                self.state.lock().pending.unused.iter().map(|it| it.file.number).collect();
+            self.flush(disk)?;
             *disk = self.open_disk()?;
-            if disk.unclaimed.iter().any(|it| !own.contains(&it.file.number)) {
-                disk.log.expect_segments();
-            }
         }
-        if !disk.unclaimed.is_empty() && !disk.log.may_lack_heads() {
-            self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
-        }
-        if !disk.log.is_in_doubt() && std::mem::take(&mut disk.was_in_doubt) {
-            disk.log.end_doubt();
-            let mut state = self.state.lock();
-            state.pending.unused.extend(disk.shelved.drain(..));
-            // For the strays that have been spared.
-            state.is_purging |= state.gone != <_>::default();
+        if disk.log.has_waited() {
+            self.end_doubt(disk);
         }
         if disk.checked.elapsed() >= SECOND {
             self.look_for_returns(disk);
@@ -193,12 +200,28 @@ impl Shard {
         Ok(())
     }
 
+    /// Gives up what has found no head, unless a last look shows that a copy is still under way.
+    fn end_doubt(&self, disk: &mut Disk) {
+        let files = disk.shelved.len() + disk.unclaimed.len();
+        let segments = disk.log.usage().filter(|it| it.is_doubtful).count();
+        if files + segments > 0 {
+            if self.may_get_heads(disk).unwrap_or(true) {
+                return disk.log.renew_doubt();
+            }
+            tracing::info!(files, segments, "nothing more was put back, so what is of no use goes");
+        }
+        disk.log.end_doubt();
+        let mut state = self.state.lock();
+        state.pending.unused.extend(disk.shelved.drain(..).chain(disk.unclaimed.drain(..)));
+        // For the strays that have been spared.
+        state.is_purging |= state.gone != <_>::default();
+    }
+
     /// Returns whether somebody else has written to a segment.
     fn look_for_returns(&self, disk: &mut Disk) -> bool {
         disk.checked = Instant::now();
         disk.is_outdated |= disk.log.is_outdated() || self.folder.files.has_returns();
         let is_changed = disk.log.look_for_changes();
-        disk.was_in_doubt |= is_changed;
         disk.is_outdated = disk.is_outdated || self.check_changed_segments(&mut disk.log);
         is_changed
     }
@@ -338,7 +361,10 @@ impl Shard {
         }
         let theirs = disk.shelved.extract_if(.., |it| is_gone(it.owner));
         self.state.lock().pending.unused.extend(theirs);
-        if !disk.unclaimed.is_empty() && !self.may_get_heads(disk, &gone)? {
+        if !(disk.unclaimed.is_empty()
+            || disk.log.awaits_heads(&gone)
+            || self.may_get_heads(disk)?)
+        {
             self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
         }
         let Disk { log, unclaimed, shelved, .. } = disk;
@@ -363,7 +389,8 @@ impl Shard {
         }
         ensure!(
             !log.is_tainted(&gone) && !holds_back_files,
-            "some records have no head, and may be another tenant's that are being restored"
+            "some records or files have no head, and may be another tenant's that are being restored. \
+             They are erased once the folder has been left alone for ten to twenty minutes"
         );
         // Segments that were deleted must not come back either.
         self.folder.sync()?;
@@ -384,12 +411,8 @@ impl Shard {
         Ok(false)
     }
 
-    /// Whether the unclaimed files may still get their heads. When the wait is over, it looks for
-    /// whatever has been copied in meanwhile. That leads to a new opening, and so to a new wait.
-    fn may_get_heads(&self, disk: &mut Disk, gone: &Gone) -> Result<bool> {
-        if disk.is_outdated || disk.log.awaits_heads(gone) && disk.log.may_lack_heads() {
-            return Ok(true);
-        }
+    /// Whether anything has been copied in that the store has not read yet.
+    fn may_get_heads(&self, disk: &mut Disk) -> Result<bool> {
         if self.look_for_returns(disk) || disk.is_outdated || disk.log.unopened()?.is_some() {
             return Ok(true);
         }
@@ -428,10 +451,10 @@ impl Shard {
                 "cannot mark the folder's format, so run no earlier release on it: {error}"
             );
         }
+        let mut owners: HashMap<_, _> = self.folder.files.awaited.lock().owners().collect();
         let mut unclaimed = self.folder.files.reconcile(&mut catalog)?;
         let removed = catalog.take_removed();
-        let owners: HashMap<_, _> =
-            removed.iter().filter_map(|run| Some((run.file?.number, run.owner))).collect();
+        owners.extend(removed.iter().filter_map(|run| Some((run.file?.number, run.owner))));
         let is_named = |it: &mut Unused| owners.contains_key(&it.file.number);
         let with_owner = |it: Unused| Unused { owner: owners[&it.file.number], ..it };
         let mut shelved: Vec<_> = unclaimed.extract_if(.., is_named).map(with_owner).collect();
@@ -443,10 +466,13 @@ impl Shard {
             unclaimed.clear();
             shelved.clear();
         }
+        let loose = Loose::take(&self.folder);
+        let own: Vec<_> = unclaimed.extract_if(.., |it| loose.has(it.file.number)).collect();
         let cleaner = Cleaner::new(self, &log, catalog.file_bytes())?;
         let _replaced = self.update(|state| {
             catalog.succeed(&state.catalog);
             (state.pending, state.takes_writes) = (Pending::default(), true);
+            state.pending.unused.extend(own);
             state.is_purging |= state.gone != <_>::default();
             state.to_sync.start = RunId(0);
             let files = std::mem::replace(&mut state.files, log.files().collect());
@@ -461,8 +487,8 @@ impl Shard {
             cleans_from: now,
             checked: now,
             shelved,
-            was_in_doubt: true,
             unclaimed,
+            loose: Loose::default(),
             is_outdated,
         })
     }

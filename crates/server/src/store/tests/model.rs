@@ -7,7 +7,7 @@ use fastrand::Rng;
 
 use super::losses::{Stepped, contents};
 use super::*;
-use crate::store::log::STALLED;
+use crate::store::log::DOUBT;
 
 const CHUNKS: usize = 600;
 const TENANTS: usize = 4;
@@ -34,14 +34,26 @@ struct Run {
     generations: [u32; TENANTS],
     ledger: Ledger,
     synced: HashMap<u32, [u64; 2]>,
+    /// No other fault may make a purge wait.
+    has_lost_power: bool,
 }
 
 impl Run {
     fn new(seed: u64, size: u64) -> Self {
         let (random, dir) = (Rng::with_seed(seed), tempdir().unwrap());
-        let (generations, ledger, synced) = Default::default();
+        let (generations, ledger, synced, has_lost_power) = Default::default();
         let chunks = vec![Chunk::default(); CHUNKS];
-        let mut run = Self { random, dir, size, node: None, chunks, generations, ledger, synced };
+        let mut run = Self {
+            random,
+            dir,
+            size,
+            node: None,
+            chunks,
+            generations,
+            ledger,
+            synced,
+            has_lost_power,
+        };
         (0..CHUNKS).for_each(|at| run.renew(at));
         run.start();
         run
@@ -135,7 +147,7 @@ impl Run {
         // Cleaning rests after an error, and writes may have to wait for it.
         wait_until(|| self.node().drain_with(|| u64::MAX).is_ok());
         let Stepped { store, disk } = self.node();
-        store.0.flush(&mut disk.log).unwrap();
+        store.0.flush(disk).unwrap();
         self.expect(|it| it.held, "the last writes");
         self.chunks.iter_mut().for_each(|it| it.durable = it.held);
     }
@@ -152,6 +164,7 @@ impl Run {
 
     /// Each file keeps some or none of what was not synced.
     fn cut_power(&mut self) {
+        self.has_lost_power = true;
         let folder = self.node.take().unwrap().store.0.folder.clone();
         for (&number, lengths) in self.synced.iter().collect::<std::collections::BTreeMap<_, _>>() {
             for (path, &synced) in folder.segment_files(number).iter().zip(lengths) {
@@ -201,8 +214,8 @@ impl Run {
             self.expect(|it| it.written, "a kill in a purge");
         }
         // What a power cut leaves looks like a copy in progress, which is waited for.
-        if self.node().disk.log.may_lack_heads() {
-            self.node().disk.log.let_pass(STALLED);
+        if self.has_lost_power && self.node().disk.log.usage().any(|it| it.is_doubtful) {
+            self.node().disk.log.let_pass(DOUBT);
         }
         wait_until(|| {
             self.work(u64::MAX);

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use super::losses::{Stepped, has};
 use super::*;
-use crate::store::log::{DOUBT, STALLED};
+use crate::store::log::DOUBT;
 
 const RECORDS: usize = 0;
 const HEADS: usize = 1;
@@ -199,7 +199,7 @@ fn play(case: Case) {
     if case.parity == 0 {
         assert!(
             scene.purge(true) || {
-                scene.node().disk.log.let_pass(STALLED);
+                scene.node().disk.log.let_pass(DOUBT);
                 scene.work(true)
             }
         );
@@ -252,13 +252,13 @@ fn an_old_purge_at_any_point_of_a_restore_from_after_it() {
 }
 
 #[test]
-fn a_purge_gives_up_on_heads_whose_copy_has_stalled() {
+fn a_purge_gives_up_on_heads_that_never_come() {
     let mut scene = Scene::new(0);
     Copy::of(&scene.paths[HEADS]).advance();
     scene.start();
     assert!(!scene.purge(true));
     assert_eq!(scene.on_disk(&scene.others), scene.others.len());
-    scene.node().disk.log.let_pass(STALLED);
+    scene.node().disk.log.let_pass(DOUBT);
     assert!(scene.work(true));
     assert_eq!(scene.on_disk(&scene.purged), 0);
 }

@@ -43,8 +43,8 @@ fn writes_beside_a_half_restored_file_cost_none_of_its_runs() {
 }
 
 #[test]
-fn only_a_new_purge_erases_the_records_behind_half_restored_heads() {
-    for (purged, is_kept) in [("globex", true), ("initech", false)] {
+fn half_restored_heads_hold_up_no_old_purge_and_no_purge_erases_their_records() {
+    for (purged, is_old) in [("globex", true), ("initech", false)] {
         let dir = tempdir().unwrap();
         let store = Store::open(dir.path(), 100_000);
         store.purge("globex");
@@ -54,12 +54,12 @@ fn only_a_new_purge_erases_the_records_behind_half_restored_heads() {
         let restore = halve(segments(dir.path())[0].with_extension("heads"));
         let store = Store::open(dir.path(), 100_000);
         store.purge(purged);
-        store.settle();
-        assert_eq!(is_on_disk(dir.path(), &chunks[39]), is_kept);
-        if is_kept {
-            restore();
-            await_whole(&store, &chunks);
+        if is_old {
+            store.settle();
         }
+        restore();
+        await_whole(&store, &chunks);
+        store.settle();
     }
 }
 

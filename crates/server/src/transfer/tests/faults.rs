@@ -63,7 +63,9 @@ fn a_restart_drops_runs_without_files_and_erases_files_without_runs() {
     drop(store);
     let files = rig.files("a");
     let missing = fs::read(&files[5]).unwrap();
-    fs::rename(&files[5], files[5].with_file_name("69")).unwrap();
+    // One of the numbers that the store was about to give out, as after a kill.
+    let number: u64 = files[5].file_name().unwrap().to_str().unwrap().parse().unwrap();
+    fs::rename(&files[5], files[5].with_file_name((number + 64).to_string())).unwrap();
     let store = rig.store("a", 100);
     assert!(store.holder().snapshot().1.is_empty());
     assert_eq!((client.held(&blocks, 0, 0, patiently()), read(&client, &blocks)), (5, 5));

@@ -192,24 +192,6 @@ fn files_outlast_starts_without_the_segment_that_names_them() {
 }
 
 #[test]
-fn a_purge_erases_files_that_were_put_back_under_a_running_store() {
-    let (rig, kept) = (Rig::new(), chain("u", 2, 2, 4));
-    let (store, client) = (rig.store("a", 20), rig.client());
-    assert_eq!(write(&client, &chain("t", 1, 1, 4)), 4);
-    let backup: Vec<_> =
-        rig.files("a").into_iter().map(|it| (fs::read(&it).unwrap(), it)).collect();
-    assert_eq!(write(&client, &kept), 4);
-    let mut ledger = Ledger::default();
-    for _ in 0..2 {
-        backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-        ledger.purge("t", Duration::ZERO);
-        store.holder().retire(&ledger.retired());
-        wait_until(|| !store.holder().is_retiring());
-        assert_eq!((rig.files("a").len(), read(&client, &kept)), (4, 4));
-    }
-}
-
-#[test]
 fn a_purge_spares_the_files_whose_heads_are_being_restored() {
     let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 8));
     let (store, client) = (rig.store("a", 20), rig.client());

@@ -1,0 +1,231 @@
+//! What has no head is erased at once if the store left it so, and is otherwise kept while in doubt.
+
+use std::io::Write;
+
+use fastrand::Rng;
+use quillpath_core::store::Filed;
+
+use super::losses::{Stepped, has};
+use super::*;
+use crate::store::folder::Mark;
+use crate::store::log::{DOUBT, REPAIR};
+
+const FILE_BYTES: u32 = 4_096;
+const ALMOST: Duration = DOUBT.saturating_sub(Duration::from_secs(60));
+
+impl Stepped {
+    /// An engine's block.
+    fn save(&self, tenant: &str, family: u32) {
+        let block = ChunkWrite::new(label(tenant), &chunk(family, 0, 1), 0, Bytes::new());
+        let fill = |mut file: &fs::File| file.write_all(&[7; FILE_BYTES as usize]);
+        self.store.0.receive_file(&block, FILE_BYTES, false, fill).unwrap();
+    }
+
+    fn files(&self) -> Vec<Filed> {
+        self.store.0.state.lock().catalog.files().map(|it| it.1).collect()
+    }
+
+    /// Returns whether all purges are confirmed.
+    fn work(&mut self) -> bool {
+        for _ in 0..12 {
+            self.disk.checked -= Duration::from_secs(1);
+            _ = (self.step(u64::MAX), self.store.0.purge(&mut self.disk));
+        }
+        !self.store.0.is_retiring()
+    }
+
+    fn work_after(&mut self, time: Duration) -> bool {
+        self.disk.log.let_pass(time);
+        self.work()
+    }
+}
+
+fn engine_files(data: &Path) -> Vec<PathBuf> {
+    files(&data.join("blocks-v3")).iter().flat_map(|folder| files(folder)).collect()
+}
+
+fn copy(paths: &[PathBuf], from: &Path, to: &Path) {
+    for path in paths {
+        let home = to.join(path.strip_prefix(from).unwrap());
+        fs::create_dir_all(home.parent().unwrap()).and_then(|()| fs::copy(path, home)).unwrap();
+    }
+}
+
+/// Eight of `acme`'s blocks, of which the second segment has the heads.
+fn backup() -> (tempfile::TempDir, [PathBuf; 2]) {
+    let dir = tempdir().unwrap();
+    Store::open(dir.path(), 100_000).write(&chunk(99, 0, 64));
+    let mut node = Stepped::open(dir.path(), 100_000);
+    (0..8).for_each(|family| node.save("acme", family));
+    node.drain();
+    let segment = node.store.0.folder.segment_files(1);
+    (dir, segment)
+}
+
+#[test]
+fn files_that_come_ahead_of_their_heads_outlast_kills_and_purges() {
+    let ((backup, segment), dir) = (backup(), tempdir().unwrap());
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.save("globex", 50);
+    node.drain();
+    copy(&engine_files(backup.path()), backup.path(), dir.path());
+    for _ in 0..3 {
+        drop(node);
+        node = Stepped::open(dir.path(), 100_000);
+        assert!(node.work());
+        node.store.purge("initech");
+        assert!(!node.work_after(ALMOST));
+    }
+    copy(&segment, backup.path(), dir.path());
+    assert!(node.work());
+    assert_eq!(node.files().len(), 9);
+}
+
+#[test]
+fn a_copy_that_takes_longer_than_the_doubt_loses_no_file() {
+    let ((backup, segment), dir) = (backup(), tempdir().unwrap());
+    let files = engine_files(backup.path());
+    copy(&files[..1], backup.path(), dir.path());
+    let mut node = Stepped::open(dir.path(), 100_000);
+    for file in files[1..].chunks(1).chain(segment.chunks(1)) {
+        copy(file, backup.path(), dir.path());
+        node.work_after(DOUBT);
+    }
+    assert_eq!(node.files().len(), 8);
+}
+
+#[test]
+fn a_backups_list_of_loose_files_condemns_none() {
+    let (from, dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut source = Stepped::open(from.path(), 100_000);
+    source.drain();
+    copy(&[source.store.0.folder.loose_files()], from.path(), dir.path());
+    (0..8).for_each(|family| source.save("acme", family));
+    source.drain();
+    copy(&engine_files(from.path()), from.path(), dir.path());
+    Stepped::open(dir.path(), 100_000).work();
+    assert_eq!(engine_files(dir.path()).len(), 8);
+}
+
+#[test]
+fn a_purge_erases_files_that_were_put_back_under_a_running_store() {
+    let ((backup, _), dir) = (backup(), tempdir().unwrap());
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.save("globex", 50);
+    assert!(node.work_after(DOUBT));
+    copy(&engine_files(backup.path()), backup.path(), dir.path());
+    node.store.purge("acme");
+    assert!(!node.work());
+    assert!(node.work_after(DOUBT));
+    assert_eq!((engine_files(dir.path()).len(), node.files().len()), (1, 1));
+}
+
+#[test]
+fn files_that_a_kill_leaves_without_heads_hold_up_no_purge() {
+    let (mut random, dir, mut left) = (Rng::with_seed(1), tempdir().unwrap(), 0);
+    for life in 0..60 {
+        // It holds some twenty files, so they are evicted and written over.
+        let mut node = Stepped::open(dir.path(), 2_000);
+        left += engine_files(dir.path()).len() - node.files().len();
+        node.store.purge(&format!("stranger-{life}"));
+        assert!(node.work(), "life {life}");
+        for family in 0..random.u32(..40) {
+            node.save(["acme", "globex"][random.usize(..2)], 100 * life + family);
+            if random.u8(..4) == 0 {
+                node.step(u64::MAX).unwrap();
+            }
+        }
+    }
+    assert!(left > 0);
+}
+
+#[test]
+fn records_that_a_kill_leaves_without_heads_hold_up_no_purge() {
+    for written in [0, 2] {
+        let (dir, last) = (tempdir().unwrap(), chunk(9, 0, 64));
+        let mut node = Stepped::open(dir.path(), 100_000);
+        (0..written).for_each(|family| node.store.write_for("globex", &chunk(family, 0, 64)));
+        node.drain();
+        let folder = node.store.0.folder.clone();
+        let paths = folder.segment_files(0);
+        let [offset, heads] = paths.each_ref().map(|it| it.metadata().map_or(0, |it| it.len()));
+        node.store.write_for("acme", &last);
+        node.drain();
+        fs::File::options().write(true).open(&paths[1]).unwrap().set_len(heads).unwrap();
+        folder.set_mark(Mark::Appending, offset);
+        let opened = fs::File::open(&paths[0]).unwrap();
+        drop((node, folder));
+
+        let mut node = Stepped::open(dir.path(), 100_000);
+        node.store.purge("acme");
+        assert!(node.work());
+        assert!(!has(&losses::contents(&opened), &last));
+        assert!((0..written).all(|family| node.store.held(&chunk(family, 0, 64)) == 64));
+    }
+}
+
+/// Purges a stranger beside `globex`'s heads as `spoil` leaves them. Returns whether that is confirmed
+/// after `time`, and whether all records are still there.
+fn purge_beside(time: Duration, spoil: impl Fn(&mut Vec<u8>)) -> (bool, bool) {
+    let (dir, chunks) = (tempdir().unwrap(), [0, 1, 2, 3].map(|it| chunk(it, 0, 64)));
+    let mut node = Stepped::open(dir.path(), 100_000);
+    chunks.iter().for_each(|keys| node.store.write_for("globex", keys));
+    node.drain();
+    let [records, heads] = node.store.0.folder.segment_files(0);
+    drop(node);
+    let mut bytes = fs::read(&heads).unwrap();
+    spoil(&mut bytes);
+    fs::write(&heads, bytes).unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.store.purge("acme");
+    node.work();
+    let is_confirmed = node.work_after(time);
+    let bytes = fs::read(records).unwrap();
+    (is_confirmed, chunks.iter().all(|keys| has(&bytes, keys)))
+}
+
+#[test]
+fn a_purge_spares_records_while_the_copy_of_their_heads_stalls() {
+    for cut in (0..1_100).step_by(53) {
+        assert_eq!(purge_beside(ALMOST, |it| it.truncate(cut)), (false, true), "cut at {cut}");
+        let hole = |it: &mut Vec<u8>| it[cut..cut + 64].fill(0);
+        assert_eq!(purge_beside(ALMOST, hole), (false, true), "hole at {cut}");
+    }
+}
+
+#[test]
+fn a_head_that_fails_its_checksum_holds_up_no_purge() {
+    assert_eq!(purge_beside(Duration::ZERO, |it| it[400] ^= 1), (true, false));
+}
+
+#[test]
+fn heads_that_are_corrupt_and_cut_hold_up_a_purge_only_briefly() {
+    let spoil = |heads: &mut Vec<u8>| {
+        heads[100] ^= 1;
+        heads.truncate(800);
+    };
+    assert_eq!(purge_beside(Duration::ZERO, spoil), (false, true));
+    assert_eq!(purge_beside(REPAIR, spoil), (true, false));
+}
+
+#[test]
+fn records_that_were_given_up_are_not_awaited_after_each_start() {
+    let dir = tempdir().unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    (0..4).for_each(|family| node.store.write_for("globex", &chunk(family, 0, 64)));
+    node.drain();
+    let [records, _] = node.store.0.folder.segment_files(0);
+    fs::File::options().write(true).open(records).unwrap().set_len(8_000).unwrap();
+    for (tenant, time) in [("acme", DOUBT), ("globex", Duration::ZERO)] {
+        drop(node);
+        node = Stepped::open(dir.path(), 100_000);
+        node.store.purge(tenant);
+        assert!(node.work_after(time));
+    }
+}
+
+#[test]
+#[should_panic(expected = "abandoned_restore_is_erased")]
+fn a_purge_spares_records_however_long_the_copy_of_their_heads_stalls() {
+    assert!(purge_beside(DOUBT, |it| it.truncate(400)).1, "abandoned_restore_is_erased");
+}
