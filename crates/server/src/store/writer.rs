@@ -183,7 +183,9 @@ impl Shard {
 
     /// Reads the folder again if files have come back to it.
     fn take_back_files(&self, disk: &mut Disk) -> Result<()> {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        // A write that came in during the opening would be lost with the old catalog.
+        state.takes_writes &= !disk.is_outdated;
         let is_quiet = !state.pending.has_changes() && state.arriving.is_empty();
         drop(state);
         if disk.is_outdated && is_quiet {

@@ -101,3 +101,22 @@ fn a_folder_in_the_place_of_a_file_is_no_reason_to_read_the_segments_again() {
     (0..20).for_each(|name| fs::write(heads.join(name.to_string().repeat(40)), "").unwrap());
     assert!(!store.disk.log.is_outdated());
 }
+
+#[test]
+fn a_store_takes_no_write_that_reading_its_folder_again_would_lose() {
+    let (dir, keys) = (tempdir().unwrap(), chunk(0, 0, 64));
+    let mut node = Stepped::open(dir.path(), 1_000);
+    let (shard, stray) = (node.store.0.clone(), dir.path().join("blocks-v3/5/5"));
+    fs::create_dir(stray.parent().unwrap()).and_then(|()| fs::write(stray, "a block")).unwrap();
+    node.store.purge("globex");
+    shard.purge(&mut node.disk).unwrap();
+    // The opening that this leads to stops at a pipe.
+    let pipe = dir.path().join("last-purge");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| shard.step(&mut node.disk, u64::MAX).unwrap());
+        let _reached = fs::File::options().write(true).open(pipe).unwrap();
+        node.store.write_for("acme", &keys);
+    });
+    assert!(node.store.held(&keys) == 64 || shard.metrics.dropped_no_disk.get() == 1);
+}
