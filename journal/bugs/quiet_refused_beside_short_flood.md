@@ -1,4 +1,4 @@
-# A quiet tenant's cold prompt is refused beside a mild flood of short jobs (open)
+# A quiet tenant's cold prompt is refused beside a mild flood of short jobs (open if it has two)
 
 **Found by** an independent test of clients' records (by a model).
 
@@ -11,6 +11,12 @@ wait raises its tenant's usage, until it can no longer pass the flood's jobs.
 **Tried and undone** (e40ddfb). A tenant that added fewer than two requests was not blamed beside a flood, and a lone request's wait counted only against its tenant's next. The failing seeds passed.
 But a second test (by a model, `long_flood_escapes_blame`) sent 100,000 tokens every 1.2 s, which never came to two. That flood was hardly shed, and a quiet tenant was refused in 3 runs of 8, and in none before.
 
-**Not tried.** Sparing a tenant that has only one request open, in place of going by its growth.
+**Fix, in part.** A tenant that has only one request open is not shed for want of workers, while tenants have more than two each on average. So a flood gains one request at most, and a crowd of tenants with one each is still shed.
+A lone request's wait again counts only against its tenant's next. The quiet tenant was refused in 1 of 16 seeded runs of 50 s, against 8 before. Beside the flood of 100,000 tokens it was refused in none of 6, before or after, and as much of that flood was answered.
 
-**Test.** `one_long_prompt_is_not_blamed_for_a_flood_of_short_ones` in `admission/tests.rs`, which is expected to fail.
+**What is left.** The door's queue still blames the long prompt's tenant. In the one run that failed, its prompt was shed after 5.1 s, which by the code needs a second to have come.
+
+**Cost.** A flooding tenant's only request may wait until its deadline, where it was refused after 0.25 s.
+
+**Tests.** `a_tenants_only_request_is_not_shed_beside_a_flood_however_long_it_is` and `a_lone_requests_wait_counts_only_against_its_tenants_next` in `admission/tests.rs`.
+`one_long_prompt_is_not_blamed_for_a_flood_of_short_ones` beside them is still expected to fail.

@@ -199,10 +199,13 @@ impl Door {
 
 impl State {
     /// The line lets a quiet tenant go first. But on engines even its hits wait for workers, so
-    /// there it must also be heavy.
+    /// there it must also be heavy. One long prompt can outweigh the mild flood that holds it up, and
+    /// grow heavy by waiting, so that is not enough.
     fn blames(&mut self, tenant: TenantTag) -> bool {
         self.overloads.iter_mut().any(|it| it.blames(self.now, tenant))
-            && (!self.line.is_empty() || self.shares.standing(self.now, tenant, false).is_heavy)
+            && (!self.line.is_empty()
+                || self.shares.standing(self.now, tenant, false).is_heavy
+                    && !self.shares.is_sparing(tenant, self.entries.len()))
     }
 
     /// A cut takes longer to notice than a request to shed, and the fleet is not called busy on old news.

@@ -20,6 +20,16 @@ struct Class {
     /// The recent means of its requests that had no first token, and of those being served.
     mean_waiting: f32,
     in_service: f32,
+    /// What `queued` was when a request came that has had no other beside it since.
+    queued_before: Option<f32>,
+}
+
+impl Class {
+    /// How many of its requests have lately been in queues. A lone request's own wait is left out,
+    /// or being held would cost it the place that it is waiting for.
+    fn queued(&self) -> f32 {
+        (self.mean_waiting - self.in_service).min(self.queued_before.unwrap_or(f32::MAX))
+    }
 }
 
 /// The two times from which a request holds something until it ends.
@@ -107,6 +117,12 @@ impl Shares {
         self.accounts.get(&tenant).map_or(Time::ZERO, |account| account.opened)
     }
 
+    /// Whether the tenant has one request open, and that is under half of the mean, of `open` in all.
+    pub fn is_sparing(&self, tenant: TenantTag, open: usize) -> bool {
+        self.accounts.get(&tenant).is_some_and(|it| it.ages[0].count == 1)
+            && open > 2 * self.ages[0].count as usize
+    }
+
     pub fn begin(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since) {
         let own = &mut self.account(now, tenant).ages[since as usize];
         own.add(1, now, 1.0 / weight);
@@ -127,11 +143,14 @@ impl Shares {
     }
 
     pub fn begin_wait(&mut self, now: Time, tenant: TenantTag, is_long: bool) {
-        self.account(now, tenant).classes[usize::from(is_long)].waiting += 1;
+        let class = &mut self.account(now, tenant).classes[usize::from(is_long)];
+        class.queued_before = (class.waiting == 0).then(|| class.queued());
+        class.waiting += 1;
     }
 
     pub fn end_wait(&mut self, now: Time, tenant: TenantTag, is_long: bool) {
-        self.account(now, tenant).classes[usize::from(is_long)].waiting -= 1;
+        let class = &mut self.account(now, tenant).classes[usize::from(is_long)];
+        (class.waiting, class.queued_before) = (class.waiting - 1, None);
     }
 
     pub fn hold_long(&mut self, now: Time, tenant: TenantTag, change: i32) {
@@ -160,7 +179,7 @@ impl Shares {
         let half_mean = self.ages.map(|it| it.at(now) / f64::from(2 * it.count.max(1)) - 1e-6);
         let account = self.account(now, tenant);
         let classes = account.classes[..=usize::from(is_long)].iter();
-        let queued = classes.clone().map(|it| it.mean_waiting - it.in_service).fold(0.0, f32::max);
+        let queued = classes.clone().map(Class::queued).fold(0.0, f32::max);
         let served_s: f32 = classes.map(|it| it.served_s).sum();
         let own = account.classes[usize::from(is_long)];
         // The means take seconds to show a tenant that has just filled every worker.

@@ -271,3 +271,32 @@ fn one_long_prompt_is_not_blamed_for_a_flood_of_short_ones() {
     assert!(overload.blames(now, flood));
     assert!(!overload.blames(now, quiet), "quiet_refused_beside_short_flood");
 }
+
+#[test]
+fn a_tenants_only_request_is_not_shed_beside_a_flood_however_long_it_is() {
+    for (open, is_blamed) in [(1, false), (3, true)] {
+        let (door, mut now, mut flood) = (Door::default(), Time::ZERO, Vec::new());
+        // The weights make the waiting prompt heavy, as seconds of age otherwise would.
+        let held = |now, tenant, tokens| {
+            let ticket = door.enter(now, TenantTag(tenant), [10.0, 1.0][tenant as usize]);
+            ticket.hold(now, tokens);
+            ticket
+        };
+        let long = Vec::from_iter((0..open).map(|_| held(now, 1, 100_000 / open)));
+        for _ in 0..50 {
+            flood.push(held(now, 0, 1_700));
+            now += 50 * STEP;
+        }
+        assert_eq!(long[0].is_blamed(now), is_blamed, "{open}");
+    }
+}
+
+#[test]
+fn a_lone_requests_wait_counts_only_against_its_tenants_next() {
+    let (door, later) = (Door::default(), Time::ZERO + 4000 * STEP);
+    let usage = |ticket: &Ticket, now| ticket.look(now, Priority::Interactive, 30_000).0.usage;
+    let first = door.enter(Time::ZERO, TenantTag(0), 1.0);
+    assert_eq!([Time::ZERO, later].map(|now| usage(&first, now)), [0.0; 2]);
+    drop(first);
+    assert!(usage(&door.enter(later, TenantTag(0), 1.0), later) > 13.0);
+}
