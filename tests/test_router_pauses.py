@@ -7,7 +7,7 @@ import httpx2
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, metric, promise
+from fleet import Broken, ask, metric, promise
 
 
 @pytest.mark.parametrize("kind", ["long prompt", "engine's unstreamed answer"])
@@ -82,3 +82,20 @@ def test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it(nodes
     after = refused_after(clients[1], 2)
     done.append(True)
     assert during.result() < 10 and after > 9
+
+
+@pytest.mark.xfail(reason="second_stall_hides_first", raises=Broken, strict=False)
+def test_an_engines_finished_stream_outlasts_a_second_pause_of_its_router(nodes, pool):
+    """It ends during the first, after which the bridge gives the link up. Whether the bug shows
+    depends on how much the router reads between the two, so it may pass."""
+    router, seen = nodes.router(), []
+    nodes.bridge(nodes.engine())
+    nodes.ready()
+    note = {"stream": True, "on_event": seen.append}
+    answer = pool.submit(ask, router, prompt_of(1, 40), max_tokens=400, **note)
+    eventually(lambda: seen, "its tokens")
+    for seconds in (13, 0.6):
+        with router.paused():
+            time.sleep(seconds)
+        time.sleep(0.0005)
+    promise(answer.result().is_whole, answer.result())

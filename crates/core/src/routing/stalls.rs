@@ -21,6 +21,7 @@ pub struct Stalls {
     seen: AtomicU64,
     began: AtomicU64,
     ended: AtomicU64,
+    total: AtomicU64,
     /// The last tick, the last that was late, and the first after a stall at which it was calm.
     ticked: AtomicU64,
     was_late: AtomicU64,
@@ -31,8 +32,8 @@ impl Stalls {
     pub const TICK: Duration = Duration::from_millis(100);
 
     pub fn new(now: Time) -> Self {
-        let [began, ended, ticked, was_late, caught_up] = Default::default();
-        Self { seen: now.as_nanos().into(), began, ended, ticked, was_late, caught_up }
+        let [began, ended, total, ticked, was_late, caught_up] = Default::default();
+        Self { seen: now.as_nanos().into(), began, ended, total, ticked, was_late, caught_up }
     }
 
     pub fn tick(&self, now: Time) {
@@ -51,13 +52,27 @@ impl Stalls {
         let seen = time(&self.seen);
         if now - seen > GAP {
             self.began.store(seen.as_nanos(), Ordering::Release);
-            self.ended.fetch_max(now.as_nanos(), Ordering::Release);
+            // Several threads may notice the same one.
+            let counted = Time::from_nanos(self.ended.fetch_max(now.as_nanos(), Ordering::Release));
+            self.total.fetch_add((now - seen.max(counted)).as_nanos() as u64, Ordering::Release);
         }
         if now - seen >= Self::TICK {
             self.seen.fetch_max(now.as_nanos(), Ordering::Release);
         }
         let ended = time(&self.ended);
         time(&self.began)..ended
+    }
+
+    /// The length of all that have been noticed.
+    pub fn total(&self) -> Duration {
+        Duration::from_nanos(self.total.load(Ordering::Acquire))
+    }
+
+    /// The latest stall, lengthened by any others since the [total](Self::total) was `known`. The
+    /// router may not get round to a request between two of them.
+    pub fn since(&self, now: Time, known: Duration) -> Range<Time> {
+        let Range { start, end } = self.woke(now);
+        start.min(end - self.total().saturating_sub(known))..end
     }
 
     /// When a request that was `read` at that time may really have arrived.
@@ -95,6 +110,17 @@ mod tests {
             assert_eq!(stalls.woke(ms(tick * 200)).end, ms(13_200));
         }
         assert_eq!(stalls.arrival(ms(18_000), ms(18_000)), ms(18_000));
+    }
+
+    #[test]
+    fn a_short_stall_does_not_hide_a_long_one_from_a_request_that_missed_it() {
+        let stalls = Stalls::new(ms(1_000));
+        let before = stalls.total();
+        stalls.tick(ms(12_000));
+        let between = stalls.total();
+        stalls.tick(ms(12_200));
+        assert_eq!(stalls.since(ms(12_800), before), ms(1_200)..ms(12_800));
+        assert_eq!(stalls.since(ms(12_800), between), ms(12_200)..ms(12_800));
     }
 
     /// Whether a request is aged that is read so long after a pause of 13 s, with ticks so far apart.

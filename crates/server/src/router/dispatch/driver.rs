@@ -42,6 +42,8 @@ struct Context {
     shared: Arc<Shared>,
     model: InUse,
     request: Request,
+    /// For how long the router had stood still in all, at the request's last step.
+    stalled: Duration,
 }
 
 impl Surroundings for Context {
@@ -50,7 +52,7 @@ impl Surroundings for Context {
     }
 
     fn stall(&self, now: Time) -> Range<Time> {
-        self.shared.stalls.woke(now)
+        self.shared.stalls.since(now, self.stalled)
     }
 
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
@@ -81,7 +83,8 @@ impl Driver {
         };
         let state = routing::Request::new(arrived, demands);
         let (attempt, spares, worker, credit, first, was_delivered) = Default::default();
-        let context = Context { shared, model: InUse::new(model), request };
+        let stalled = shared.stalls.total();
+        let context = Context { shared, model: InUse::new(model), request, stalled };
         let mut driver = Self {
             state,
             context,
@@ -119,7 +122,7 @@ impl Driver {
                 _ = tokio::time::timeout(patience, locating).await;
                 self.lookup_time = self.lookup_time.saturating_sub(clock::now() - asked);
             }
-            let Context { shared, model, request } = &self.context;
+            let Context { shared, model, request, .. } = &self.context;
             let time_left = self.state.deadline() - clock::now();
             if model.spec.is_engine()
                 && may_route(&input)
@@ -129,6 +132,7 @@ impl Driver {
                 names.renew(needs, &model.spec.name, &request.namespace.tenant, time_left);
             }
             let Step { ended, action } = self.state.step(input, &mut self.context);
+            self.context.stalled = self.context.shared.stalls.total();
             if let Some(error) = ended {
                 self.context.shared.count(error);
                 if let Some(mut attempt) = self.attempt.take() {
