@@ -1,12 +1,13 @@
 """Jobs that must leave a worker which is busy with others, or short of CPU, for an idle one."""
 
 import itertools
+import threading
 import time
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, metric, promise
+from fleet import Broken, ask, metric, promise
 
 
 def batch_job_beside_a_context(nodes, pool):
@@ -281,3 +282,22 @@ def test_a_queued_prompt_moves_to_a_worker_that_has_come_free(nodes, pool):
     for turn in turns:
         assert ask(router, turn, max_tokens=1).status == 200
     promise(queued.result().status == 200, queued.result())
+
+
+@pytest.mark.xfail(reason="healed_cut_still_ends_streams", raises=Broken)
+def test_a_stream_outlasts_a_cut_after_which_only_new_connections_pass(nodes, pool):
+    """The old ones are as if in TCP's back-off. The network is back after 6 s."""
+    router, seen = nodes.router(), []
+    link = nodes.proxy(router.listen)
+    nodes.worker("--routers", link.address, "--decode-tokens-per-s", 20)
+    nodes.ready()
+    note = {"stream": True, "on_event": seen.append}
+    answer = pool.submit(ask, router, prompt_of(1, 100), max_tokens=100, **note)
+    eventually(lambda: seen, "its tokens")
+    old = link.flowing
+    nodes.callback(old.set)
+    old.clear()
+    time.sleep(6)
+    link.flowing = threading.Event()
+    link.flowing.set()
+    promise(answer.result().is_whole, answer.result())
