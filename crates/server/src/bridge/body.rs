@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
+use super::relay::Truncation;
 use super::scrub::{passes, without_media_ids};
 
 /// Fields that would make a notice more than one unstreamed token.
@@ -51,12 +52,20 @@ pub struct Outgoing {
     pub answers: u32,
     /// The most tokens of its prompt that vLLM is to keep. A negative number leaves that to vLLM.
     kept_tokens: Option<i64>,
+    /// Only if the engine may cut one of its prompts unasked.
+    pub truncation: Option<Truncation>,
 }
 
-/// The length of a batch, without reading a lone prompt's ids.
-fn count_prompts(prompt: &RawValue) -> Option<u32> {
+/// The prompts of a batch, without reading a lone prompt's ids.
+fn batch(prompt: &RawValue) -> Option<Vec<&RawValue>> {
     prompt.get().strip_prefix('[')?.trim_start().strip_prefix(['[', '"'])?;
-    serde_json::from_str::<Vec<&RawValue>>(prompt.get()).ok()?.len().try_into().ok()
+    serde_json::from_str(prompt.get()).ok()
+}
+
+/// A text has no more tokens than bytes, and its quotes stand for those that frame it.
+fn most_tokens(prompt: &RawValue) -> usize {
+    let json = prompt.get();
+    if json.starts_with('[') { json.split(',').count() } else { json.len() }
 }
 
 /// What a bridge puts in a request.
@@ -67,12 +76,14 @@ pub struct Changes<'a> {
     pub transfer_params: Option<Value>,
     /// Only the prompt matters, so the answer is cut to the least that engines allow.
     pub is_notice: bool,
+    /// As in the engine's [`Listing`](super::engine::Listing).
+    pub cuts_prompts_at: Option<u32>,
 }
 
 impl Outgoing {
     /// Keeps every field, known or not, but those that decide how the engine caches and reports.
     pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
-        let Changes { salt, model, transfer_params, is_notice } = changes;
+        let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at } = changes;
         let mut given = allowed_fields(body)?;
         if is_notice {
             given.retain(|name, _| !OF_THE_ANSWER.contains(&name.as_str()));
@@ -93,17 +104,27 @@ impl Outgoing {
         let stream = field(&given, "stream") == Some(true);
         let mut options = inner("stream_options").transpose()?.unwrap_or_default();
         let wants_usage = field(&options, "include_usage") == Some(true);
-        if stream && !wants_usage {
-            // It has no effect without `include_usage`, and must not gain one.
+        // It has no effect without `include_usage`, and must not gain one.
+        let wants_counts = wants_usage && field(&options, "continuous_usage_stats") == Some(true);
+        let batch = given.get("prompt").and_then(|it| batch(it));
+        let prompts = batch.as_ref().map_or(1, |it| it.len().try_into().unwrap_or(u32::MAX));
+        // A batch's count is a sum, which can pass the limit although no prompt does.
+        let longest = batch.and_then(|it| it.into_iter().map(most_tokens).max());
+        let cut_at = cuts_prompts_at.filter(|&at| longest.is_none_or(|it| it >= at as usize));
+        if stream && (!wants_usage || cut_at.is_some()) {
             options.remove("continuous_usage_stats");
+            if cut_at.is_some() {
+                // A cut then shows with the first token, before the client has any.
+                set(&mut options, "continuous_usage_stats", &true)?;
+            }
             set(&mut options, "include_usage", &true)?;
             set(&mut fields, "stream_options", &options)?;
         }
-        let prompts = given.get("prompt").and_then(|it| count_prompts(it)).unwrap_or(1);
         let answers = prompts.saturating_mul(field(&given, "n").unwrap_or(1));
         let kept_tokens = field(&given, "truncate_prompt_tokens");
+        let truncation = cut_at.map(|at| Truncation::new(at, prompts > 1, !wants_counts));
         let body = serde_json::to_vec(&fields)?.into();
-        Ok(Self { body, stream, wants_usage, answers, kept_tokens })
+        Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation })
     }
 
     /// Whether the engine computes only part of a prompt of so many tokens.
@@ -164,6 +185,13 @@ pub fn with_trailing_fields(chunk: &[u8], usage: &[u8]) -> Option<Bytes> {
     moved.first_key_value()?;
     fields.append(&mut moved);
     Some([b"data: ", &serde_json::to_vec(&fields).ok()?[..], b"\n\n"].concat().into())
+}
+
+/// An event's data as it would be if nobody had asked for counts in each event.
+pub fn without_usage(data: &[u8]) -> Option<Bytes> {
+    let mut fields = object(data).ok()?;
+    set(&mut fields, "usage", &Value::Null).ok()?;
+    Some(serde_json::to_vec(&fields).ok()?.into())
 }
 
 /// The status of an error that the engine has put in a stream.

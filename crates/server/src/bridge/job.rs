@@ -195,17 +195,20 @@ impl RelayJob {
                 self.reject(403, &barred.to_string())
             });
         }
-        let (salt, model) = {
+        let (salt, model, cuts_prompts_at) = {
             let mut state = self.bridge.state.lock();
             let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
             let model = state.listing.name_for(model, adapter.as_deref());
-            (state.mirror.salt(namespace), model)
+            (state.mirror.salt(namespace), model, state.listing.cuts_prompts_at)
         };
         let (own_salt, transfer_params, is_notice) =
             (salt.clone(), self.transfer_params(), *is_notice);
         let rewriting = work_on(body.clone(), move |body| {
             let (salt, model) = (own_salt.as_deref(), Some(&*model));
-            Outgoing::new(&body, Changes { salt, model, transfer_params, is_notice })
+            Outgoing::new(
+                &body,
+                Changes { salt, model, transfer_params, is_notice, cuts_prompts_at },
+            )
         });
         let request = match rewriting.await? {
             Ok(request) => request,
@@ -228,9 +231,9 @@ impl RelayJob {
         } else if request.stream && self.gathers_stream() {
             self.relay_to_stop(response, forecast).await
         } else if request.stream {
-            self.relay_stream(response, forecast, request.wants_usage).await
+            self.relay_stream(response, forecast, request.wants_usage, request.truncation).await
         } else {
-            self.relay_whole(response, forecast).await
+            self.relay_whole(response, forecast, request.truncation).await
         }
     }
 

@@ -10,6 +10,10 @@ use serde_json::Value;
 /// Where servers put a model's window in `/v1/models`.
 const WINDOW_FIELDS: [&str; 5] =
     ["/max_model_len", "/meta/n_ctx", "/context_length", "/context_window", "/max_context_length"];
+/// SGLang's longest prompt is at least so much shorter than its window.
+const SGLANG_RESERVE: u32 = 6;
+/// For some models SGLang leaves a few tokens of a prompt out of its count: three for Kimi K3.
+const SGLANG_UNCOUNTED: u32 = 8;
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Listing {
@@ -18,6 +22,8 @@ pub struct Listing {
     base: Option<String>,
     pub kind: EngineKind,
     pub window: Option<u32>,
+    /// If the engine may cut a long prompt and not say so, the fewest tokens that it then counts.
+    pub cuts_prompts_at: Option<u32>,
     pub aliases: BTreeSet<String>,
     pub adapters: BTreeSet<String>,
     /// How many requests llama.cpp runs at once.
@@ -132,6 +138,12 @@ impl Listing {
         // the model's context.
         let limits = ["/default_generation_settings/n_ctx", "/max_total_num_tokens"].map(number);
         self.window = limits.into_iter().chain([self.window]).flatten().filter(|&it| it > 0).min();
+        if self.kind.is_sglang() && (settings.is_null() || settings["allow_auto_truncate"] == true)
+        {
+            let by_window = self.window.map(|it| it.saturating_sub(SGLANG_RESERVE));
+            let longest = number("/max_req_input_len").or(by_window);
+            self.cuts_prompts_at = longest.map(|it| it.saturating_sub(SGLANG_UNCOUNTED));
+        }
         self.slots = number("/total_slots");
         self.cannot_force_calls = settings["chat_template_caps"]["supports_tool_calls"] == false;
         if self.kind.is_sglang()

@@ -3,6 +3,7 @@
 mod cut;
 mod sse;
 mod stream;
+mod truncation;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use quillpath_core::wire::{EngineResponse, EngineUsage, Update};
 use serde_json::json;
 use tokio::time::sleep;
 
+pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};
 use super::body::Usage;
 use super::ending::{Aborted, Choices};
@@ -54,6 +56,7 @@ impl RelayJob {
         &self,
         response: Response<Incoming>,
         forecast: Forecast,
+        truncation: Option<Truncation>,
     ) -> anyhow::Result<Update> {
         let content_type = content_type(&response);
         let body = match read_whole(response.into_body()).await {
@@ -73,6 +76,11 @@ impl RelayJob {
             }
             read => read?,
         };
+        if let Some((truncation, usage)) = truncation.zip(usage.as_ref())
+            && let Err(error) = truncation.check_total(usage.counts.prompt)
+        {
+            return Ok(self.judge_error(400, JSON.into(), error));
+        }
         Ok(self.end_whole(content_type, body, usage, forecast).await)
     }
 

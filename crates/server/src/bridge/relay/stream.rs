@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::cut::meets_stop;
 use super::sse::{Event, Events, data_event};
-use super::{Counted, Forecast, JSON, content_type, error_body};
+use super::{Counted, Forecast, JSON, Truncation, content_type, error_body};
 use crate::bridge::body::{Usage, streamed_error, with_trailing_fields};
 use crate::bridge::ending::{Aborted, Choices, says_nothing};
 use crate::bridge::job::RelayJob;
@@ -114,6 +114,7 @@ impl RelayJob {
         response: Response<Incoming>,
         forecast: Forecast,
         wants_usage: bool,
+        mut truncation: Option<Truncation>,
     ) -> anyhow::Result<Update> {
         let content_type = Some(content_type(&response));
         let (held, has_begun, own) = Default::default();
@@ -140,7 +141,14 @@ impl RelayJob {
                 Some(at) => timeout(at - now(), events.next()).await.ok(),
                 None => Some(events.next().await),
             };
-            let Some(event) = event.transpose()? else { continue };
+            let event = match (event.transpose()?, &mut truncation) {
+                (None, _) => continue,
+                (Some(Event::Data(data)), Some(truncation)) => match truncation.check_event(data) {
+                    Ok(data) => Event::Data(data),
+                    Err(error) => return Ok(stream.fail(400, error)),
+                },
+                (Some(event), _) => event,
+            };
             if let Some(chunk) = last_chunk.take() {
                 let whole = match &event {
                     Event::Data(data) if Usage::find(data).is_some() => {
