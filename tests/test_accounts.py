@@ -436,6 +436,7 @@ def charge_for(nodes, router, engine, events, **body):
 
 
 CHAT = {"messages": [{"role": "user", "content": "a"}], "max_tokens": 5000}
+LONG = {"max_tokens": 5000}
 #: It has no spaces, so only a vocabulary can tell its tokens.
 DENSE = "f(x)+g(y)*h(z);" * 100
 
@@ -473,6 +474,41 @@ def test_but_no_stream_is_charged_for_more_than_its_engine_wrote(nodes, flags):
     assert charge([DENSE], max_tokens=9) == 9
     if not flags:
         assert charge([" правительство", "中华人民"] * 20) <= 50
+
+
+def calling(arguments):
+    return {"delta": {"tool_calls": [{"index": 0, "function": {"arguments": arguments}}]}}
+
+
+def test_escaped_arguments_are_charged_as_the_text_that_they_stand_for(nodes):
+    router, engine = with_engine(nodes, router_flags=["--tokenizer", VOCABULARY])
+    text = 'мир 中文 😀 "\\u" \r\n' * 15
+    counted = ask(router, f'"{text}"~', "acme", path="/tokenize", add_special_tokens=False)
+    escaped = json.dumps(text)
+    # An event may end anywhere in an escape.
+    for size in (len(escaped), 23):
+        events = [calling(escaped[at : at + size]) for at in range(0, len(escaped), size)]
+        assert charge_for(nodes, router, engine, events, **CHAT) == json.loads(counted.body)["count"]
+
+
+def test_only_an_echo_is_left_out_of_the_charge(nodes):
+    router, engine = with_engine(nodes)
+    words = " the" * 50
+    for echo in (0, 0.0, "0", "false", "Off", "n", True, 1, "yes"):
+        tokens = charge_for(nodes, router, engine, [{"text": words}], prompt=[1], echo=echo, **LONG)
+        assert tokens == 2 if echo in (1, "yes") else tokens >= 50, (echo, tokens)
+    for choice in (calling(words), {"delta": {"reasoning": words}}):
+        assert charge_for(nodes, router, engine, [choice], echo=True, **CHAT) >= 50
+
+
+@pytest.mark.parametrize(
+    ("text", "least"),
+    [(DENSE, 600), ("1234567890" * 90, 300), ("😀🎉🚀" * 100, 100), ("路由器把请求发给引擎" * 30, 100)],
+    ids=["code", "digits", "emoji", "chinese"],
+)
+def test_text_without_spaces_is_charged_without_a_vocabulary(nodes, text, least):
+    router, engine = with_engine(nodes)
+    assert charge_for(nodes, router, engine, [{"text": text}], prompt=[1], **LONG) >= least
 
 
 @pytest.mark.parametrize(

@@ -173,6 +173,15 @@ struct Reader<'a> {
     objection: Option<Fault>,
 }
 
+/// vLLM and SGLang read a flag as Pydantic does, which also takes 0, 1 and some words.
+fn is_true_to_engines(value: &Value) -> bool {
+    let words = ["1", "on", "t", "true", "y", "yes"];
+    match value.as_str() {
+        Some(word) => words.iter().any(|it| it.eq_ignore_ascii_case(word)),
+        None => value.is_true(),
+    }
+}
+
 impl Reader<'_> {
     fn body(mut self, bytes: Bytes, ids: Option<UnreadIds>, effort: Effort) -> Read<Body> {
         let (kind, fields) = (self.kind, self.fields);
@@ -208,9 +217,9 @@ impl Reader<'_> {
         let is_approximate = self.objection.is_some() || has_suffix;
 
         let is_native = settings.is_none();
+        let echoes_prompt = is_native && fields.get("echo").is_some_and(is_true_to_engines);
         // As vLLM reads them. A chat's `top_logprobs` is 0 unless it is given.
-        let is_echoed = matches!(fields.read("echo", flag), Ok(Some(true)))
-            && (kind == Kind::Chat || fields.get("logprobs").is_some());
+        let is_echoed = echoes_prompt && (kind == Kind::Chat || fields.get("logprobs").is_some());
         let is_scored = is_native && (is_echoed || fields.get("prompt_logprobs").is_some());
         let choices = if is_native { fields.read("n", integer)?.unwrap_or(1) } else { 1 };
         if choices != 1 {
@@ -224,9 +233,7 @@ impl Reader<'_> {
         Ok(Body {
             model: fields.read("model", name)?,
             stream: fields.read("stream", flag)?.unwrap_or(false),
-            // Engines also take 1 and "true".
-            echoes_prompt: is_native
-                && !matches!(fields.read("echo", flag), Ok(None | Some(false))),
+            echoes_prompt,
             max_tokens: self.max_tokens()?,
             stop: self.stop()?,
             cache_salt: fields.read("cache_salt", name)?.unwrap_or_default(),

@@ -14,6 +14,7 @@ mod dialect;
 mod digits;
 mod encoder;
 mod error;
+mod estimate;
 mod fit;
 mod formats;
 mod identity;
@@ -31,6 +32,7 @@ mod source;
 mod template;
 mod text;
 mod tokenizer;
+mod unpooled;
 mod whole;
 
 pub use body::{Body, Kind, StreamOptions};

@@ -14,11 +14,12 @@ use tokenizers::{EncodeOptions, Override};
 use crate::body::Input;
 use crate::cost::Effort;
 use crate::cuts::Cuts;
+use crate::estimate::fewest_tokens;
 use crate::identity::identify;
 use crate::rendering::{Reader, Rendering};
 use crate::template::Template;
 use crate::text::utf8;
-use crate::{BadRequest, Body, Day, Kind};
+use crate::{BadRequest, Body, Day, Kind, unpooled};
 
 const VOCABULARY: &str = include_str!("../vocabulary/tokenizer.json");
 /// Engines can serve a model with one of these in place of `tokenizer.json`.
@@ -32,6 +33,8 @@ const OTHER_VOCABULARIES: [&str; 6] = [
 ];
 
 const MAX_COUNTED_BYTES: usize = 64 << 10;
+/// The working memory for a longer text is not kept.
+const MAX_POOLED_BYTES: usize = 64 << 10;
 
 pub struct Tokenizer {
     pub id: TokenizerId,
@@ -248,17 +251,21 @@ impl Tokenizer {
         let mut options = EncodeOptions::default().with_add_special_tokens(add_special_tokens);
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let mut tokens = Vec::with_capacity(text.len() / 3);
-        (self.vocabulary.encode_into(text, &options, &mut tokens)).map_err(|error| {
+        let is_pooled = text.len() <= MAX_POOLED_BYTES;
+        let encoding = match is_pooled {
+            true => self.vocabulary.encode_into(text, &options, &mut tokens),
+            false => unpooled::encode_into(&self.vocabulary, text, &mut tokens),
+        };
+        encoding.map_err(|error| {
             BadRequest::new(format_args!("cannot tokenise the prompt: {error}"))
         })?;
-        Ok(tokens.into_iter().map(u32::from).collect())
+        let mut ids = Vec::from_iter(tokens.into_iter().map(u32::from));
+        if add_special_tokens && !is_pooled {
+            let [before, after] = self.frame();
+            ids = [before, ids, after].concat();
+        }
+        Ok(ids)
     }
-}
-
-/// No token spans two words, and in scripts without spaces a token averages well under 16 bytes.
-fn fewest_tokens(text: &str) -> usize {
-    let letters = text.chars().filter(|it| it.is_alphanumeric()).map(char::len_utf8);
-    text.split_whitespace().count().max(letters.sum::<usize>() / 16)
 }
 
 /// Settings such as `bos_token`, each a string or an object with its `content`.

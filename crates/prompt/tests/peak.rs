@@ -35,7 +35,6 @@ const SHAPES: [(Kind, &str, &str); 15] = [
 ];
 
 #[test]
-#[should_panic(expected = "tokeniser_keeps_scratch")]
 fn a_giant_word_leaves_no_memory_behind() {
     let _alone = ALONE.lock();
     let tokenizer = Tokenizer::load(None).unwrap();
@@ -43,7 +42,7 @@ fn a_giant_word_leaves_no_memory_behind() {
     let before = ALLOCATOR.current_usage();
     tokenizer.encode_text(&"q".repeat(900_000)).unwrap();
     let kept = ALLOCATOR.current_usage().saturating_sub(before);
-    assert!(kept < 10 << 20, "tokeniser_keeps_scratch: {kept} bytes");
+    assert!(kept < 10 << 20, "{kept} bytes");
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub struct StreamedText {
     /// Each answer's first text repeats the prompt.
     echoes_prompt: bool,
     /// By the answer's index.
-    uncounted: BTreeMap<u32, String>,
+    answers: BTreeMap<u32, Answer>,
     tokens: u32,
 }
 
@@ -53,50 +53,87 @@ struct Function {
     arguments: Option<String>,
 }
 
-impl Choice {
-    fn into_text(self) -> String {
+/// One answer of the stream.
+#[derive(Default)]
+struct Answer {
+    uncounted: String,
+    has_begun: bool,
+    /// The start of an escape in a call's arguments, which the next event may finish.
+    escape: String,
+}
+
+impl Answer {
+    fn add(&mut self, choice: Choice, echoes_prompt: bool) {
         let Delta { content, reasoning, reasoning_content, tool_calls } =
-            self.delta.unwrap_or_default();
-        let mut text =
-            reasoning.filter(|it| !it.is_empty()).or(reasoning_content).unwrap_or_default();
-        text.extend(self.text.as_deref().or(content.as_deref()));
-        let calls = tool_calls.into_iter().flatten().filter_map(|call| call.function?.arguments);
-        calls.for_each(|arguments| text.extend(without_escapes(&arguments)));
+            choice.delta.unwrap_or_default();
+        let reasoning = reasoning.filter(|it| !it.is_empty()).or(reasoning_content);
+        reasoning.iter().flat_map(|it| it.chars()).for_each(|it| self.push(it));
+        let text = choice.text.or(content).unwrap_or_default();
+        if echoes_prompt && !self.has_begun {
+            self.has_begun = !text.is_empty();
+        } else {
+            text.chars().for_each(|it| self.push(it));
+        }
+        for arguments in tool_calls.into_iter().flatten().filter_map(|it| it.function?.arguments) {
+            arguments.chars().for_each(|it| self.push_json(it));
+        }
+    }
+
+    fn push(&mut self, next: char) {
+        self.has_begun = true;
         // It stands for a part of a character, and may take more tokens than that part did.
-        text.retain(|it| it != char::REPLACEMENT_CHARACTER);
-        text
+        if next != char::REPLACEMENT_CHARACTER {
+            self.uncounted.push(next);
+        }
+    }
+
+    /// An engine's parser may have written escapes for plain characters, which took fewer tokens.
+    fn push_json(&mut self, next: char) {
+        if self.escape.is_empty() && next != '\\' {
+            return self.push(next);
+        }
+        self.escape.push(next);
+        if let Some(plain) = unescaped(&self.escape) {
+            self.escape.clear();
+            self.push(plain);
+        }
     }
 }
 
-/// An engine's parser may have written them for plain characters, which took fewer tokens.
-fn without_escapes(json: &str) -> impl Iterator<Item = char> {
-    let mut chars = json.chars();
-    std::iter::from_fn(move || match chars.next()? {
-        '\\' => match chars.next()? {
-            'u' => chars.nth(3).map(|_| ' '),
-            'n' => Some('\n'),
-            't' => Some('\t'),
-            other => Some(other),
-        },
+/// The character that an escape stands for, once it is whole.
+fn unescaped(escape: &str) -> Option<char> {
+    const UNIT_BYTES: usize = r"\u0000".len();
+    let unit = |number: usize| {
+        let digits = escape.get(number * UNIT_BYTES + 2..(number + 1) * UNIT_BYTES);
+        digits.and_then(|it| u16::from_str_radix(it, 16).ok())
+    };
+    match escape.chars().nth(1)? {
+        'u' => {
+            let is_pair = matches!(unit(0), Some(0xd800..0xdc00));
+            (escape.len() >= UNIT_BYTES * if is_pair { 2 } else { 1 }).then(|| {
+                let plain = char::decode_utf16([0, 1].into_iter().map_while(unit)).next();
+                plain.and_then(Result::ok).unwrap_or(char::REPLACEMENT_CHARACTER)
+            })
+        }
+        'n' => Some('\n'),
+        'r' => Some('\r'),
+        't' => Some('\t'),
         other => Some(other),
-    })
+    }
 }
 
 impl StreamedText {
     pub fn new(tokenizer: Arc<Tokenizer>, echoes_prompt: bool) -> Self {
-        Self { tokenizer, echoes_prompt, uncounted: BTreeMap::new(), tokens: 0 }
+        Self { tokenizer, echoes_prompt, answers: BTreeMap::new(), tokens: 0 }
     }
 
     /// Reads an event's data, and gives the tokens that have been counted so far.
     pub fn read(&mut self, json: &[u8]) -> u32 {
         let Ok(Chunk { choices }) = serde_json::from_slice(json) else { return self.tokens };
-        for (index, text) in choices.into_iter().map(|it| (it.index, it.into_text())) {
-            if text.is_empty() {
-                continue;
-            }
-            let is_echo = self.echoes_prompt && !self.uncounted.contains_key(&index);
-            let uncounted = self.uncounted.entry(index).or_default();
-            uncounted.push_str(if is_echo { "" } else { &text });
+        for choice in choices {
+            let answer = self.answers.entry(choice.index).or_default();
+            answer.add(choice, self.echoes_prompt);
+            let uncounted = &mut answer.uncounted;
             if uncounted.len() >= SLICE_BYTES {
                 let tokens = self.tokenizer.count_answer(&std::mem::take(uncounted));
                 self.tokens = self.tokens.saturating_add(tokens);
@@ -106,7 +143,7 @@ impl StreamedText {
     }
 
     pub fn total(self) -> u32 {
-        let rest = self.uncounted.values().map(|text| self.tokenizer.count_answer(text));
+        let rest = self.answers.values().map(|it| self.tokenizer.count_answer(&it.uncounted));
         rest.fold(self.tokens, u32::saturating_add)
     }
 }
