@@ -364,8 +364,8 @@ def test_text_that_a_resumed_stream_repeats_is_counted(nodes):
     assert lines[0]["output_tokens"] == 100
 
 
-def with_engine(nodes, *bridge_flags, router_flags=(), **settings):
-    nodes.list_tenants(acme="output_tokens_per_minute = 1000")
+def with_engine(nodes, *bridge_flags, router_flags=(), limit=1000, **settings):
+    nodes.list_tenants(acme=f"output_tokens_per_minute = {limit}")
     router, engine = nodes.router(*router_flags), nodes.engine(**settings)
     nodes.bridge(engine, *bridge_flags)
     nodes.ready()
@@ -481,18 +481,20 @@ def calling(arguments):
 
 
 def test_escaped_arguments_are_charged_as_the_text_that_they_stand_for(nodes):
-    router, engine = with_engine(nodes, router_flags=["--tokenizer", VOCABULARY])
+    router, engine = with_engine(nodes, router_flags=["--tokenizer", VOCABULARY], limit=100_000)
     text = 'мир 中文 😀 "\\u" \r\n' * 15
     counted = ask(router, f'"{text}"~', "acme", path="/tokenize", add_special_tokens=False)
     escaped = json.dumps(text)
     # An event may end anywhere in an escape.
     for size in (len(escaped), 23):
         events = [calling(escaped[at : at + size]) for at in range(0, len(escaped), size)]
-        assert charge_for(nodes, router, engine, events, **CHAT) == json.loads(counted.body)["count"]
+        assert (
+            charge_for(nodes, router, engine, events, **CHAT) == json.loads(counted.body)["count"]
+        )
 
 
 def test_only_an_echo_is_left_out_of_the_charge(nodes):
-    router, engine = with_engine(nodes)
+    router, engine = with_engine(nodes, limit=100_000)
     words = " the" * 50
     for echo in (0, 0.0, "0", "false", "Off", "n", True, 1, "yes"):
         tokens = charge_for(nodes, router, engine, [{"text": words}], prompt=[1], echo=echo, **LONG)
@@ -503,7 +505,12 @@ def test_only_an_echo_is_left_out_of_the_charge(nodes):
 
 @pytest.mark.parametrize(
     ("text", "least"),
-    [(DENSE, 600), ("1234567890" * 90, 300), ("😀🎉🚀" * 100, 100), ("路由器把请求发给引擎" * 30, 100)],
+    [
+        (DENSE, 600),
+        ("1234567890" * 90, 300),
+        ("😀🎉🚀" * 100, 100),
+        ("路由器把请求发给引擎" * 30, 100),
+    ],
     ids=["code", "digits", "emoji", "chinese"],
 )
 def test_text_without_spaces_is_charged_without_a_vocabulary(nodes, text, least):

@@ -9,6 +9,7 @@ import anthropic
 import pytest
 from engine import MODEL
 from fleet import ask, known_bug, promise
+from test_stalls import bridged
 
 QUESTION = {"role": "user", "content": "Go."}
 VOCABULARY = Path(__file__).parents[1] / "crates/prompt/vocabulary/tokenizer.json"
@@ -279,3 +280,116 @@ def test_a_call_that_fills_its_own_engines_window_is_not_finished(nodes):
     large.stop()
     answer = ask(router, path="/v1/responses", input="Go.")
     assert json.loads(answer.body)["status"] == "incomplete"
+
+
+def endings(router, stop=(), **more):
+    """How a request with a tool ends in both formats."""
+    more |= {"model": MODEL}
+    asked = {"messages": [QUESTION], "tools": [READ], "max_tokens": 99, "stop_sequences": stop}
+    message = ask(router, path="/v1/messages", **asked, **more)
+    tools = [{"type": "function", "name": "read"}]
+    response = ask(router, path="/v1/responses", input="Go.", tools=tools, stop=stop, **more)
+    if more.get("stream"):
+        last = message.events[-2][2]["delta"], response.events[-1][2]["response"]
+    else:
+        last = json.loads(message.body), json.loads(response.body)
+    return last[0]["stop_reason"], last[1]["status"]
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_call_that_a_stop_string_may_have_cut_is_not_finished(nodes, stream):
+    router = answering(nodes, calling('{"path": "a"}'), finish="tool_calls", stop_reason="END")
+    assert endings(router, ["END"], stream=stream) == ("max_tokens", "incomplete")
+    # It is then a stop string of the model's own.
+    assert endings(router, ["OTHER"], stream=stream) == ("tool_use", "completed")
+
+
+@pytest.mark.parametrize(
+    ("reason", "expected"),
+    [("length", ("max_tokens", "incomplete")), ("tool_calls", ("tool_use", "completed"))],
+)
+def test_a_call_that_reaches_the_engines_own_limit_is_not_finished(nodes, reason, expected):
+    """Only vLLM's stream gives the true reason."""
+
+    def on_request(handler, body):
+        call, usage = calling('{"path": "a"}'), {"prompt_tokens": 20, "completion_tokens": 30}
+        if not body.get("stream"):
+            choice = {"message": call, "finish_reason": "tool_calls"}
+            return handler.reply({"choices": [choice], "usage": usage})
+        handler.open_stream()
+        handler.data({"choices": [{"index": 0, "delta": call, "finish_reason": reason}]})
+        return handler.close_stream(usage)
+
+    router = nodes.router()
+    nodes.bridge(nodes.engine(on_request=on_request))
+    nodes.ready()
+    assert endings(router) == expected
+    message = messages_of(router).create(
+        model=MODEL, max_tokens=99, messages=[QUESTION], tools=[READ]
+    )
+    assert (message.content[0].input, message.usage.output_tokens) == ({"path": "a"}, 30)
+
+
+@pytest.mark.parametrize("always_cuts", [False, True])
+def test_an_answer_that_quotes_the_end_of_thinking_is_kept_or_refused(nodes, always_cuts):
+    def shown(chat):
+        def text(content, reasoning_content=None, **_):
+            is_cut = always_cuts or not reasoning_content
+            return content.split("</think>")[-1] if is_cut else content
+
+        return [text(**it) for it in chat["messages"]]
+
+    _, send = behind_template(nodes, shown)
+    said = {"role": "assistant", "content": "Wait. It splits on `</think>`, wrongly."}
+    answer = send(messages=[QUESTION, said, QUESTION])
+    assert answer.status == (400 if always_cuts else 200) and "Wait." in answer.body, answer.body
+
+
+def aborting(handler, body):
+    """vLLM's whole response hides any other reason once it has parsed a call."""
+    call = calling('{"path": "a"}')
+    if not body.get("stream"):
+        return handler.reply({"choices": [{"message": call, "finish_reason": "tool_calls"}]})
+    handler.open_stream()
+    handler.data({"choices": [{"index": 0, "delta": call, "finish_reason": "abort"}]})
+    return handler.close_stream()
+
+
+def test_a_converted_call_that_the_engine_aborts_is_not_finished(nodes):
+    router, _ = bridged(nodes, 1, on_request=aborting)
+    answer = ask(router, path="/v1/messages", messages=[QUESTION], tools=[READ], max_tokens=99)
+    assert answer.status == 503, answer.body
+
+
+@known_bug("cut_call_in_whole_chat")
+def test_nor_is_one_in_an_unstreamed_chat(nodes):
+    router, engines = bridged(nodes, 1, on_request=aborting)
+    tools = [{"type": "function", "function": {"name": "read"}}]
+    answer = ask(router, messages=[QUESTION], tools=tools)
+    assert engines[0].seen and answer.status in (200, 503), answer.body
+    promise(answer.status == 503, answer.body)
+
+
+def test_llama_cpp_does_not_give_a_prefills_reasoning_back(nodes):
+    router = answering(nodes, {"content": "One, two", "reasoning_content": "Hm."}, owner="llamacpp")
+    thought = {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "Hm."}]}
+    begun = {"role": "assistant", "status": "incomplete", "content": "One,"}
+    answer = ask(router, path="/v1/responses", input=[QUESTION, thought, begun])
+    assert " two" in answer.body and "Hm." not in answer.body, answer.body
+    assert "Hm." in ask(router, path="/v1/responses", input=[QUESTION]).body
+
+
+def test_llama_cpp_is_sent_nothing_that_it_would_misread(nodes, tmp_path):
+    shutil.copy(VOCABULARY, tmp_path)
+    template = "{# tool_reference #}{{ tools }}{{ messages }}"
+    (tmp_path / "chat_template.jinja").write_text(template)
+    router, engine = nodes.router("--tokenizer", tmp_path), nodes.engine(owner="llamacpp")
+    nodes.bridge(engine)
+    nodes.ready()
+    send = partial(ask, router, path="/v1/messages", max_tokens=2, tools=[READ])
+    found = RESULT | {"content": [{"type": "tool_reference", "tool_name": "read"}]}
+    answer = send(messages=[*TURN[:2], {"role": "user", "content": [found]}], stop_sequences=[""])
+    assert answer.status == 200, answer.body
+    assert "stop" not in engine.seen[0] and "tool_reference" not in json.dumps(engine.seen[0])
+    statuses = [send(messages=[QUESTION], skip_special_tokens=it).status for it in (True, False)]
+    assert statuses == [200, 400]

@@ -59,7 +59,9 @@ def is_refused(answer):
 
 
 @pytest.mark.parametrize("stream", [False, True])
-@pytest.mark.parametrize(("longest", "settings"), [(1500, {}), (1500, {"uncounted": 3}), (LONGEST, {"has_page": False})])
+@pytest.mark.parametrize(
+    ("longest", "settings"), [(1500, {}), (1500, {"uncounted": 3}), (LONGEST, {"has_page": False})]
+)
 def test_a_prompt_that_the_engine_cuts_is_refused(nodes, stream, longest, settings):
     router, _ = bridged(nodes, 1, **sglang(longest, **settings))
     for path in PATHS:

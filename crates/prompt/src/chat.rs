@@ -99,6 +99,10 @@ impl Chat {
         Self { messages, add_generation_prompt: true, ..Self::default() }
     }
 
+    pub fn may_call(&self) -> bool {
+        self.tools.is_some() && self.tool_choice.as_ref().and_then(Value::as_str) != Some("none")
+    }
+
     /// The first part that only an engine can read, and the position of its message.
     pub fn first_opaque_part(&self) -> Option<(usize, &Value)> {
         self.messages.iter().enumerate().find_map(|(position, message)| {
@@ -161,6 +165,23 @@ pub(crate) fn without_billing_line(text: Text) -> Option<Text> {
         return Some(text);
     }
     text.split_once('\n').map(|(_, rest)| rest).filter(|rest| !rest.is_empty()).map(Text::from)
+}
+
+impl Tool {
+    /// Whether a template may leave it out until a search has found it.
+    pub fn is_deferred(&self) -> bool {
+        let given = Record::of(&self.function).and_then(|it| it.get("defer_loading"));
+        given.is_some_and(Value::is_true) || self.defer_loading == Some(true)
+    }
+
+    pub fn set_description(&mut self, change: impl FnOnce(Option<Text>) -> Text) {
+        let Some(given) = Record::of(&self.function) else { return };
+        let description = change(given.get("description").and_then(Text::of));
+        let function = (Record::default().with_fields(given, &["name"]))
+            .with("description", description)
+            .with_fields(given, &["parameters", "strict", "defer_loading"]);
+        self.function = function.into();
+    }
 }
 
 impl From<Text> for Content {

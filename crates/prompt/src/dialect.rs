@@ -39,20 +39,29 @@ impl Body {
         self.dialect == Dialect::LlamaCpp && self.is_converted() && !self.stop.is_empty()
     }
 
+    /// Whether only a stream shows if an answer has run out in a call. vLLM's whole response says
+    /// `tool_calls` even then, and its parsers of tags leave out the parameter that was cut.
+    fn hides_cut_calls(&self) -> bool {
+        let may_call = matches!(&self.content.input, Input::Chat(chat) if chat.may_call());
+        self.dialect == Dialect::Vllm && !self.stream && may_call
+    }
+
     /// A converted request's settings, as the engine is sent them.
     pub(crate) fn engine_settings<'a>(&self, settings: &'a Record) -> Cow<'a, Record> {
         let settings = self.dialect.settings(settings);
-        if !self.leaves_stops_to_router() {
+        let streamed = if self.leaves_stops_to_router() {
+            // The stream may be left before its usage, which these timings also give.
+            without_stops(&settings).with("timings_per_token", true)
+        } else if self.hides_cut_calls() {
+            settings.into_owned()
+        } else if self.dialect == Dialect::LlamaCpp {
+            // Any that are left are empty, and it would stop at once.
+            return Cow::Owned(without_stops(&settings));
+        } else {
             return settings;
-        }
-        let mut streamed = Record::default();
-        for (name, value) in settings.fields().iter().filter(|(name, _)| &**name != "stop") {
-            streamed.set(name.clone(), value.clone());
-        }
+        };
         let options = Record::default().with("include_usage", true);
-        // The stream may be left before its usage, which these timings also give.
-        let streamed = streamed.with("stream", true).with("timings_per_token", true);
-        Cow::Owned(streamed.with("stream_options", options))
+        Cow::Owned(streamed.with("stream", true).with("stream_options", options))
     }
 
     /// Refuses what the dialect has no words for, as encoding it for an engine would.
@@ -67,15 +76,17 @@ impl Dialect {
     /// Refuses a converted request's setting that only vLLM has, as the others ignore it silently.
     pub(crate) fn check_settings(self, settings: &Record) -> Result<(), BadRequest> {
         const BUDGET: &str = "thinking_token_budget";
+        const SKIP: &str = "skip_special_tokens";
         let all = [BUDGET, "structured_outputs", "include_stop_str_in_output"];
         let more: &[_] = match self {
             Self::Vllm => return Ok(()),
             Self::Sglang | Self::OldSglang => &[],
-            Self::LlamaCpp => &["min_tokens", "repetition_penalty", "stop_token_ids"],
+            Self::LlamaCpp => &["min_tokens", "repetition_penalty", "stop_token_ids", SKIP],
         };
         // Zero equals false. As a least number of tokens it asks for nothing, but not as a budget.
         let asks = |name: &str| {
-            settings.get(name).is_some_and(|it| name == BUDGET || *it != Value::from(false))
+            let usual = Value::from(name == SKIP);
+            settings.get(name).is_some_and(|it| name == BUDGET || *it != usual)
         };
         match all.iter().chain(more).find(|name| asks(name)) {
             None => Ok(()),
@@ -148,15 +159,23 @@ impl Dialect {
     }
 }
 
+fn without_stops(settings: &Record) -> Record {
+    let kept = settings.fields().iter().filter(|(name, _)| &**name != "stop");
+    kept.fold(Record::default(), |mut record, (name, value)| {
+        record.set(name.clone(), value.clone());
+        record
+    })
+}
+
 fn ends_with_answer(chat: &Chat) -> bool {
     chat.messages.last().is_some_and(|message| message.is("assistant"))
 }
 
-fn name_of(function: &Value) -> Option<Value> {
+pub(crate) fn name_of(function: &Value) -> Option<Value> {
     function.get_attr("name").ok()
 }
 
-fn chosen_tool(chat: &Chat) -> Option<Value> {
+pub(crate) fn chosen_tool(chat: &Chat) -> Option<Value> {
     name_of(&chat.tool_choice.as_ref()?.get_attr("function").ok()?)
 }
 

@@ -9,6 +9,7 @@ use std::iter::{from_fn, once};
 
 use minijinja::Value;
 
+use crate::Dialect;
 use crate::chat::{Call, Chat, Content, Message, Part, Tool};
 use crate::json::{self, Layout, Record};
 use crate::text::{Text, utf8};
@@ -17,6 +18,7 @@ use crate::whole::Check;
 /// The efforts of both APIs, from the least.
 const EFFORTS: [&str; 7] = ["minimal", "low", "medium", "high", "xhigh", "ultra", "max"];
 const NO_EFFORT: &str = "none";
+const SWITCHES: [&str; 2] = ["enable_thinking", "thinking"];
 /// These label text that a template takes only in another role.
 const TOOLS: &str = "[The tools that you can call]";
 const RESULT: &str = "[The tool's result]";
@@ -34,7 +36,6 @@ pub(crate) struct Abilities {
     needs_answers: bool,
     /// Whether it prints the opening system message only at times, or never.
     drops_system: bool,
-    drops_tools: bool,
     drops_calls: bool,
     drops_results: bool,
     /// Whether it prints only one call in a message, or refuses more.
@@ -47,6 +48,8 @@ pub(crate) struct Abilities {
     knows_no_effort: bool,
     /// Whether only an effort makes its model think.
     needs_effort: bool,
+    /// Whether it has the switch `thinking`, which not every engine derives from an effort.
+    has_thinking_switch: bool,
     pub check: Check,
 }
 
@@ -71,6 +74,10 @@ impl Abilities {
             ..Self::default()
         };
         abilities.probe_parts(&render);
+        let [on, off] = [true, false].map(|it| {
+            render(&Chat { variables: Record::default().with("thinking", it), ..sample(&["user"]) })
+        });
+        abilities.has_thinking_switch = on != off;
         if source.contains("reasoning_effort") {
             abilities.probe_efforts(source, render);
         }
@@ -84,7 +91,7 @@ impl Abilities {
             .with("parameters", json::typed("object").with("properties", Record::default()));
         let tools = Some(vec![Tool { function: function.into(), defer_loading: None }]);
         let offering = |roles| Chat { tools: tools.clone(), ..sample(roles) };
-        self.drops_tools = omits(&offering(&["user"]), "<tool>");
+        self.check.drops_tools = omits(&offering(&["user"]), "<tool>");
         self.drops_system = !prints(&sample(&["system", "user"]), "<0>")
             || omits(&offering(&["system", "user", "assistant", "tool"]), "<0>");
 
@@ -133,7 +140,7 @@ impl Abilities {
             && render(&Chat { variables, ..question.clone() }) == with(NO_EFFORT);
     }
 
-    pub fn fit<'a>(&self, chat: &'a Chat) -> Cow<'a, Chat> {
+    pub fn fit<'a>(&self, chat: &'a Chat, dialect: Dialect) -> Cow<'a, Chat> {
         let mut fitted = Cow::Borrowed(chat);
         if !chat.is_converted {
             return fitted;
@@ -142,10 +149,19 @@ impl Abilities {
         if effort != chat.reasoning_effort.as_deref() {
             fitted.to_mut().reasoning_effort = effort.map(Text::from);
         }
-        if chat.messages.iter().any(Message::has_references) {
-            self.spell_out_references(fitted.to_mut());
+        if let Some(thinks) = chat.reasoning_effort.as_deref().map(|it| it != NO_EFFORT)
+            && SWITCHES.iter().all(|it| chat.variables.get(it).is_none())
+            // Engines would take the effort that stands in for none as a wish to think.
+            && (self.has_thinking_switch || !thinks && effort != Some(NO_EFFORT))
+        {
+            for switch in SWITCHES {
+                fitted.to_mut().variables.set(switch.into(), thinks.into());
+            }
         }
-        if self.drops_tools && chat.tools.is_some() {
+        if chat.messages.iter().any(Message::has_references) {
+            self.spell_out_references(fitted.to_mut(), dialect);
+        }
+        if self.check.drops_tools && chat.tools.is_some() {
             describe_tools(fitted.to_mut());
         }
         let has_calls = |it: &Message| !it.calls.is_empty() || it.is("tool");
@@ -212,7 +228,9 @@ impl Abilities {
 
     /// Replaces references to tools with their definitions. Even templates that print those
     /// themselves lose any text beside them, and any tool that is no longer offered.
-    fn spell_out_references(&self, chat: &mut Chat) {
+    fn spell_out_references(&self, chat: &mut Chat, dialect: Dialect) {
+        // llama.cpp refuses such a part before its template sees it.
+        let takes_references = self.takes_references && dialect != Dialect::LlamaCpp;
         let functions = chat.tools.iter().flatten().filter_map(|tool| Record::of(&tool.function));
         // Each definition is taken once, so that many references cannot multiply its length.
         let mut unseen: HashMap<_, _> =
@@ -220,7 +238,7 @@ impl Abilities {
         for message in chat.messages.iter_mut().filter(|it| it.has_references()) {
             let parts = &message.content.parts;
             let is_printed = |part: &Part| matches!(part, Part::ToolReference(name) if unseen.contains_key(&**name));
-            if self.takes_references && parts.iter().all(is_printed) {
+            if takes_references && parts.iter().all(is_printed) {
                 continue;
             }
             let lines = parts.iter().map(|part| match part {

@@ -46,4 +46,4 @@ pub use error::BadRequest;
 pub use formats::responses::{ToolAlias, ToolKind};
 pub use prompt::Prompt;
 pub use tokenizer::{Tokenizer, Tokens};
-pub use whole::{mark, marks_in};
+pub use whole::{mark, marked_text, marks_in};

@@ -138,8 +138,8 @@ impl Tokenizer {
 
     fn arranged<'a>(&self, chat: &'a Chat, reader: Reader, dialect: Dialect) -> Cow<'a, Chat> {
         dialect.adapt(match self.known_template(chat, reader) {
-            Some(template) => template.abilities.fit(chat),
-            None => Abilities::default().fit(chat),
+            Some(template) => template.abilities.fit(chat, dialect),
+            None => Abilities::default().fit(chat, dialect),
         })
     }
 

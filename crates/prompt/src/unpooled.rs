@@ -95,7 +95,7 @@ mod tests {
             metaspace("never", true),
             json!({"type": "Sequence", "pretokenizers": steps}),
         ];
-        let added = |id, content, is_normalized| {
+        let added = |id, content, is_normalized: bool| {
             json!({"id": id, "content": content, "normalized": is_normalized, "special": !is_normalized,
                 "single_word": false, "lstrip": false, "rstrip": false})
         };

@@ -1,16 +1,19 @@
-//! Checks that a template has printed every text and call of a chat.
+//! Checks that a template has printed every text and call of a chat, and its tools.
 //!
 //! Fitting a chat to its template mends the losses that small chats show. This catches the rest.
 //! Finding a text in the prompt proves nothing, as the same words may come from elsewhere.
 
 use std::collections::HashSet;
+use std::fmt::Arguments;
 
 use crate::BadRequest;
-use crate::chat::{Chat, Message, Part};
-use crate::text::{Text, utf8};
+use crate::chat::{Chat, Message, Part, Tool};
+use crate::dialect::{chosen_tool, name_of};
+use crate::text::utf8;
 
 /// It is only letters, so that no template escapes it.
 const MARK: &str = "qpmark";
+const THOUGHT: [&str; 2] = ["<think>", "</think>"];
 
 /// What stands in for the piece of this number.
 pub fn mark(number: usize) -> String {
@@ -22,52 +25,92 @@ pub fn marks_in(rendered: &str) -> HashSet<usize> {
     rendered.split(MARK).flat_map(str::parse).collect()
 }
 
+/// Whether an answer's text only mentions the tag that ends reasoning. An engine that has no parser
+/// for reasoning leaves that in the text, and its opening tag may have been part of the prompt.
+pub(crate) fn quotes_thinking_tag(text: &str) -> bool {
+    let Some((before, after)) = text.split_once(THOUGHT[1]) else { return false };
+    let is_alone = before.ends_with('\n') && after.starts_with('\n');
+    let ends_reasoning = is_alone && !before.contains(THOUGHT[0]);
+    !ends_reasoning && !before.trim_start().starts_with(THOUGHT[0])
+}
+
+/// What stands in for a text, with the marks that `mark` gives for its parts. If its answer
+/// `has_reasoning` of its own, it keeps the tags at which templates cut.
+pub fn marked_text(
+    text: &str,
+    has_reasoning: bool,
+    mut mark: impl FnMut(&str) -> String,
+) -> String {
+    let mut mark =
+        |part: &str| if part.trim().is_empty() { part.into() } else { mark(part.trim()) };
+    let [opening, closing] = THOUGHT;
+    let is_quoted = has_reasoning && quotes_thinking_tag(text);
+    match text.rsplit_once(closing).filter(|_| is_quoted) {
+        None => mark(text),
+        Some((before, after)) => match before.split_once(opening) {
+            None => mark(before) + closing + &mark(after),
+            Some((first, inner)) => mark(first) + opening + &mark(inner) + closing + &mark(after),
+        },
+    }
+}
+
 /// Reasoning is not checked, since models expect that of earlier turns to be dropped.
 #[derive(Default)]
 pub(crate) struct Check {
     /// Whether the template takes the text beside a call for reasoning, and drops it as it does that.
     pub forgets_preambles: bool,
+    /// Whether it prints no tools, so that they are written into a message.
+    pub drops_tools: bool,
 }
 
 impl Check {
     /// The same chat with a numbered mark in place of each piece, which shows wherever it is printed.
     pub fn marked(&self, chat: &Chat) -> Chat {
-        let mut marks = (0..).map(|number| Text::from(mark(number)));
-        let mut marked = chat.clone();
-        for message in &mut marked.messages {
-            let is_exempt = self.forgets_preambles && !message.calls.is_empty();
-            let texts = message.content.parts.iter_mut().filter_map(|part| match part {
-                Part::Text(text) if !is_exempt => Some(text),
-                _ => None,
-            });
-            let pieces = texts.chain(message.calls.iter_mut().map(|call| &mut call.name));
-            let pieces = pieces.filter(|piece| !piece.trim().is_empty());
-            pieces.zip(&mut marks).for_each(|(piece, mark)| *piece = mark);
-        }
-        marked
+        self.mark_pieces(chat, |_, _| {})
     }
 
     /// Names the first piece of `chat` whose mark is not in the rendering of [`Self::marked`].
     pub fn verify(&self, chat: &Chat, rendered: &[u8]) -> Result<(), BadRequest> {
-        let shown = marks_in(utf8(rendered));
-        let pieces = chat.messages.iter().flat_map(|it| self.pieces(it).map(move |to| (it, to)));
-        match pieces.enumerate().find(|(number, _)| !shown.contains(number)) {
-            None => Ok(()),
-            Some((_, (message, piece))) => Err(BadRequest::new(format_args!(
-                "the model's chat template leaves out this part of a `{}` message: `{:.80}`",
-                &*message.role,
-                piece.trim()
-            ))),
-        }
+        let (shown, mut missing) = (marks_in(utf8(rendered)), None);
+        self.mark_pieces(chat, |number, piece| {
+            if missing.is_none() && !shown.contains(&number) {
+                let message = format_args!("the model's chat template leaves out {piece}");
+                missing = Some(BadRequest::new(message));
+            }
+        });
+        missing.map_or(Ok(()), Err)
     }
 
-    fn pieces<'a>(&self, message: &'a Message) -> impl Iterator<Item = &'a Text> {
-        let is_exempt = self.forgets_preambles && !message.calls.is_empty();
-        let texts = message.content.parts.iter().filter_map(move |part| match part {
-            Part::Text(text) if !is_exempt => Some(text),
-            _ => None,
-        });
-        let pieces = texts.chain(message.calls.iter().map(|call| &call.name));
-        pieces.filter(|piece| !piece.trim().is_empty())
+    /// `note` is given the number of each mark, and what it stands for.
+    fn mark_pieces(&self, chat: &Chat, mut note: impl FnMut(usize, Arguments)) -> Chat {
+        let (mut marked, mut count) = (chat.clone(), 0);
+        let mut add = |piece: Arguments| {
+            note(count, piece);
+            count += 1;
+            mark(count - 1)
+        };
+        for Message { role, content, calls, reasoning, .. } in &mut marked.messages {
+            let is_exempt = self.forgets_preambles && !calls.is_empty();
+            let texts = content.parts.iter_mut().filter_map(|part| match part {
+                Part::Text(text) if !is_exempt => Some(text),
+                _ => None,
+            });
+            let role = &**role;
+            for piece in texts.chain(calls.iter_mut().map(|call| &mut call.name)) {
+                let mark =
+                    |it: &str| add(format_args!("this part of a `{role}` message: `{it:.80}`"));
+                *piece = marked_text(piece, reasoning.is_some(), mark).into();
+            }
+        }
+        // Templates print all of the tools or none, but for deferred ones and those not chosen.
+        let chosen = chosen_tool(chat);
+        let must_show = |tool: &&mut Tool| {
+            !tool.is_deferred() && (chosen.is_none() || name_of(&tool.function) == chosen)
+        };
+        let tool = marked.tools.iter_mut().flatten().find(must_show);
+        if let Some(tool) = tool.filter(|_| chat.may_call() && !self.drops_tools) {
+            tool.set_description(|_| add(format_args!("the tools")).into());
+        }
+        marked
     }
 }

@@ -205,8 +205,9 @@ pub struct Relay {
     /// It was converted for a template that the router lacks, and that may leave out a part of it.
     pub is_unchecked: bool,
     /// If there are any, the body asks for a stream, which the bridge is to end at the first of
-    /// these strings. It sends that as one piece unless the client streams too.
+    /// these strings.
     pub cut_at: Vec<String>,
+    /// Otherwise the bridge sends any stream that the body asks for as one piece.
     pub client_streams: bool,
     /// The LoRA adapter that the request names.
     pub adapter: Option<String>,

@@ -7,6 +7,7 @@
 pub(crate) mod anthropic;
 mod conversation;
 pub(crate) mod openai;
+mod pairing;
 pub(crate) mod responses;
 mod toolbox;
 

@@ -1,5 +1,7 @@
 //! The functions that a request offers the model, and its rules about calling them.
 
+use std::collections::{HashMap, HashSet};
+
 use minijinja::Value;
 
 use super::{NOT_CARRIED, Translation};
@@ -34,6 +36,8 @@ pub(super) struct Toolbox {
     pub routine_grammar_of: Option<Text>,
     /// Whether the provider was to search among the deferred tools. All are then shown at once.
     pub loads_all: bool,
+    /// What is said of a group of functions, and their names.
+    pub groups: Vec<(Text, Vec<Text>)>,
 }
 
 impl Toolbox {
@@ -97,10 +101,22 @@ impl Toolbox {
     ) -> Read<()> {
         let is_offered = |name: &str| self.withdrawn.get(name).is_some_and(|it| !it.is_true());
         let functions = self.functions.fields().iter().filter(|(name, _)| is_offered(name));
-        let tools = Vec::from_iter(functions.map(|(_, function)| Tool {
-            function: if self.loads_all { loaded(function) } else { function.clone() },
-            defer_loading: None,
-        }));
+        let (names, mut tools): (Vec<_>, Vec<_>) = functions
+            .map(|(name, it)| (&**name, Tool { function: it.clone(), defer_loading: None }))
+            .unzip();
+        let chosen = match &choice {
+            Some(Choice::Named(chosen)) => names.iter().position(|name| *name == &**chosen),
+            _ => None,
+        };
+        // A model cannot be made to call a tool that it does not see.
+        let loads_all = self.loads_all
+            || matches!(choice, Some(Choice::Required)) && tools.iter().all(Tool::is_deferred);
+        for (place, tool) in tools.iter_mut().enumerate() {
+            if loads_all || chosen == Some(place) {
+                tool.function = loaded(&tool.function);
+            }
+        }
+        describe_groups(&self.groups, &names, &mut tools, chosen);
         let needs_search = match choice {
             None | Some(Choice::Auto) => tools.is_empty(),
             Some(Choice::Required) => true,
@@ -140,6 +156,27 @@ impl Toolbox {
             *settings = std::mem::take(settings).with_some("parallel_tool_calls", is_parallel);
         }
         Ok(())
+    }
+}
+
+/// Each group is described once, with the one of its tools that the model is surest to see. A later
+/// description replaces an earlier one.
+fn describe_groups(
+    groups: &[(Text, Vec<Text>)],
+    names: &[&str],
+    tools: &mut [Tool],
+    chosen: Option<usize>,
+) {
+    let places: HashMap<_, _> =
+        names.iter().copied().zip(0..).filter(|_| !groups.is_empty()).collect();
+    let mut described = HashSet::new();
+    for (about, members) in groups.iter().rev() {
+        let members = members.iter().filter_map(|name| places.get(&**name).copied());
+        let surest =
+            members.min_by_key(|&it: &usize| (Some(it) != chosen, tools[it].is_deferred()));
+        if let Some(place) = surest.filter(|&it| described.insert(it)) {
+            tools[place].set_description(|own| Text::join([about].into_iter().chain(&own), "\n\n"));
+        }
     }
 }
 

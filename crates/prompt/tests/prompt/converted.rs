@@ -311,9 +311,9 @@ fn calls_that_are_taken_one_at_a_time_each_come_before_their_result() {
     let messages = json!(on(&single, &session())["messages"].as_array().unwrap()[2..6]);
     assert_eq!(
         column(&messages, "/tool_calls/0/id"),
-        json!(["call00002", null, "call00001", null])
+        json!(["call00001", null, "call00002", null])
     );
-    assert_eq!(column(&messages, "/tool_call_id"), json!([null, "call00002", null, "call00001"]));
+    assert_eq!(column(&messages, "/tool_call_id"), json!([null, "call00001", null, "call00002"]));
 }
 
 #[test]

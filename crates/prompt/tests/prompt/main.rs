@@ -3,6 +3,7 @@ mod calls;
 mod converted;
 mod engines;
 mod formats;
+mod meanings;
 mod memo;
 mod real;
 mod requests;

@@ -19,7 +19,7 @@ use super::Bridge;
 use super::blocks::Permit;
 use super::body::{Changes, Outgoing};
 use super::health::TICK;
-use super::relay::Forecast;
+use super::relay::{Forecast, is_event_stream};
 use super::state::State;
 use crate::clock::now;
 use crate::uplink::RouterLink;
@@ -228,9 +228,9 @@ impl RelayJob {
         let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;
         if !response.status().is_success() {
             self.relay_error(response).await
-        } else if request.stream && self.gathers_stream() {
-            self.relay_to_stop(response, forecast).await
-        } else if request.stream {
+        } else if request.stream && !self.relay.client_streams && is_event_stream(&response) {
+            self.relay_gathered(response, forecast).await
+        } else if request.stream && self.relay.client_streams {
             self.relay_stream(response, forecast, request.wants_usage, request.truncation).await
         } else {
             self.relay_whole(response, forecast, request.truncation).await
@@ -274,7 +274,7 @@ impl RelayJob {
         request: &Outgoing,
     ) -> anyhow::Result<Forecast> {
         let window = self.bridge.state.lock().listing.window;
-        let is_streamed = request.stream && !self.gathers_stream();
+        let is_streamed = request.stream && self.relay.client_streams;
         let is_truncated = request.truncates(self.relay.prompt_tokens, window);
         let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
         let (bridge, mut sliced) = (&self.bridge, 0);

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use quillpath_core::wire::Update;
-use quillpath_prompt::{mark, marks_in};
+use quillpath_prompt::{mark, marked_text, marks_in};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -43,31 +43,33 @@ struct Marked {
 struct Marker(Vec<Piece>);
 
 impl Marker {
-    fn add(&mut self, description: String, beside_call: Option<usize>) -> Value {
+    fn add(&mut self, description: String, beside_call: Option<usize>) -> String {
         self.0.push(Piece { description, beside_call });
-        mark(self.0.len() - 1).into()
-    }
-
-    fn replace(&mut self, piece: &mut Value, role: &str, beside_call: Option<usize>) {
-        if let Some(text) = piece.as_str().map(str::trim).filter(|it| !it.is_empty()) {
-            *piece =
-                self.add(format!("this part of a `{role}` message: `{text:.80}`"), beside_call);
-        }
+        mark(self.0.len() - 1)
     }
 
     fn mark_message(&mut self, message: &mut Value, at: usize) {
         let role = message["role"].as_str().unwrap_or_default().to_owned();
+        let has_reasoning = message.get("reasoning_content").is_some();
+        let mut replace = |piece: &mut Value, beside_call| {
+            let mark = |it: &str| {
+                self.add(format!("this part of a `{role}` message: `{it:.80}`"), beside_call)
+            };
+            if let Some(text) = piece.as_str() {
+                *piece = marked_text(text, has_reasoning, mark).into();
+            }
+        };
         let beside_call = message.get("tool_calls").map(|_| at);
         match message.get_mut("content") {
             Some(Value::Array(parts)) => {
                 for part in parts {
                     match part.get_mut("text") {
-                        Some(text) => self.replace(text, &role, beside_call),
+                        Some(text) => replace(text, beside_call),
                         None => *part = json!({"type": "text", "text": "media"}),
                     }
                 }
             }
-            Some(text) => self.replace(text, &role, beside_call),
+            Some(text) => replace(text, beside_call),
             None => {}
         }
         // Models expect the reasoning of earlier turns to be dropped.
@@ -77,7 +79,7 @@ impl Marker {
         let calls = message.get_mut("tool_calls").and_then(Value::as_array_mut);
         for call in calls.into_iter().flatten().filter_map(|it| it.get_mut("function")) {
             let mut name = call["name"].clone();
-            self.replace(&mut name, &role, None);
+            replace(&mut name, None);
             *call = json!({"name": name, "arguments": "{}"});
         }
     }

@@ -70,21 +70,24 @@ impl Tools {
         each::<_, ()>(tools, |tool| {
             let tool = object(tool)?;
             if tool.need("type", string)? != "namespace" {
-                return self.add(tool, None, None);
+                return self.add(tool, None);
             }
             only(tool, &[&["type", "name", "description", "tools"]])?;
             let namespace = tool.need("name", namespace)?;
-            // It is said once, with the first of them.
-            let mut about = (tool.read("description", string)?.filter(|it| !it.is_empty()))
-                .map(|it| format!("About all `{namespace}__` tools: {it}").into());
+            let (about, first) = (tool.read("description", string)?, self.added.len());
             tool.need("tools", |all| {
-                each(all, |it| self.add(object(it)?, Some(namespace), about.take()))
-            })
+                each::<_, ()>(all, |it| self.add(object(it)?, Some(namespace)))
+            })?;
+            if let Some(about) = about.filter(|it| !it.is_empty()) {
+                let about = format!("About all `{namespace}__` tools: {about}").into();
+                self.offered.groups.push((about, self.added[first..].to_vec()));
+            }
+            Ok(())
         })?;
         Ok(std::mem::take(&mut self.added))
     }
 
-    fn add(&mut self, tool: &Record, namespace: Option<&str>, about: Option<Text>) -> Read<()> {
+    fn add(&mut self, tool: &Record, namespace: Option<&str>) -> Read<()> {
         let with = |known: &[&str]| {
             only(
                 tool,
@@ -139,7 +142,7 @@ impl Tools {
             kind,
         })?;
         self.added.push(function.clone());
-        self.offered.define(function, [about, description, more], parameters, tool)
+        self.offered.define(function, [description, more], parameters, tool)
     }
 
     /// A tool may be defined again, but no other may take its function's name.

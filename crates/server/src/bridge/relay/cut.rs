@@ -1,4 +1,5 @@
-//! Ending llama.cpp's stream at a stop string that it was not told of.
+//! Streams that show what a whole response would hide: which stop string llama.cpp has met, and
+//! that vLLM has run out in a call.
 //!
 //! If the client does not stream, the events reach the router together. Until then another engine
 //! can be asked, as for any unstreamed answer.
@@ -35,10 +36,6 @@ pub fn meets_stop(scanner: &mut StopScanner, chunk: &Value) -> bool {
 }
 
 impl RelayJob {
-    pub(in crate::bridge) fn gathers_stream(&self) -> bool {
-        !self.relay.cut_at.is_empty() && !self.relay.client_streams
-    }
-
     /// Closes the stream, and waits for its slot to be free. A session's next turn would otherwise
     /// be given another slot, and miss.
     pub(super) async fn hang_up(&self, events: Events) {
@@ -57,7 +54,7 @@ impl RelayJob {
     }
 
     /// Returns the job's last update, which it has not sent.
-    pub(in crate::bridge) async fn relay_to_stop(
+    pub(in crate::bridge) async fn relay_gathered(
         &self,
         response: Response<Incoming>,
         forecast: Forecast,

@@ -225,6 +225,10 @@ pub(super) fn error_body(message: &str, kind: &str) -> Bytes {
     json!({"error": {"message": message, "type": kind}}).to_string().into()
 }
 
+pub(super) fn is_event_stream(response: &Response<Incoming>) -> bool {
+    content_type(response).starts_with("text/event-stream")
+}
+
 fn content_type(response: &Response<Incoming>) -> String {
     let value = response.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     value.unwrap_or(JSON).to_owned()

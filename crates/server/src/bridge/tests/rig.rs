@@ -304,6 +304,7 @@ impl Rig {
     ) -> JobId {
         let patience = Duration::from_secs(9);
         let root = namespace.root(self.spy.0.lock().model.as_ref().unwrap());
+        let asks_for_stream = memchr::memmem::find(&body, br#""stream":true"#).is_some();
         let relay = Relay {
             namespace: namespace.clone(),
             path: "/v1/completions".into(),
@@ -314,7 +315,7 @@ impl Rig {
             can_hit: true,
             is_unchecked: false,
             cut_at: Vec::new(),
-            client_streams: false,
+            client_streams: asks_for_stream,
             adapter: None,
             alias: None,
             cached_anywhere: cached as u32,

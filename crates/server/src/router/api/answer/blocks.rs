@@ -107,6 +107,10 @@ impl Blocks {
         known
     }
 
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
     /// `is_at_limit` says that the answer has all the tokens that it may have. A last call with no
     /// arguments was then about to get them. Unstreamed, even one that looks whole may lack some,
     /// since parsers of tags leave out the one that was cut.

@@ -13,6 +13,7 @@ use super::blocks::{Blocks, CallDelta};
 use super::relay::{collect, next_relayed};
 use super::reply::{Source, Writer, broken_off};
 use super::stop::StopScanner;
+use crate::router::api::body::EVENT_STREAM;
 use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, Ending, Finish, Usage};
 use crate::router::api::metering::tally::Tally;
@@ -80,6 +81,8 @@ pub struct Translated<A> {
     blocks: Blocks,
     /// Only if the engine was asked for a stream with no stop strings.
     scanner: Option<StopScanner>,
+    /// Whether the engine has sent a stream, which it may be asked for although the client did not.
+    is_stream: bool,
     finish: Option<Finish>,
     usage: Usage,
 }
@@ -90,6 +93,7 @@ impl<A: Answer> Translated<A> {
         let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
         let Wording { repeated, cut_at, .. } = wording;
         let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
+        let is_stream = answer.relay_head().is_some_and(|(_, it)| it.starts_with(EVENT_STREAM));
         let (buffer, blocks, finish) = Default::default();
         Self {
             answer: Some(answer),
@@ -99,13 +103,14 @@ impl<A: Answer> Translated<A> {
             buffer,
             blocks,
             scanner,
+            is_stream,
             finish,
             usage,
         }
     }
 
     fn reads_chunks(&self, writer: &Writer) -> bool {
-        writer.is_streamed() || self.scanner.is_some()
+        writer.is_streamed() || self.is_stream
     }
 
     /// The stop string at which the router has cut the answer.
@@ -133,12 +138,15 @@ impl<A: Answer> Translated<A> {
         for Choice { delta, finish_reason, stop_reason } in chunk.choices.into_iter().take(1) {
             self.usage.output_tokens += 1;
             let reasoning = delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
-            self.blocks.text(Block::Reasoning, &reasoning.unwrap_or_default(), writer);
             let (text, repeated) = (delta.content.unwrap_or_default(), &*self.repeated);
             // Its template may have trimmed the opening.
             let new = [repeated, repeated.trim_start(), repeated.trim()]
                 .into_iter()
                 .find_map(|it| text.strip_prefix(it));
+            // What comes before a repeated opening is repeated too.
+            if new.is_none() || repeated.trim().is_empty() {
+                self.blocks.text(Block::Reasoning, &reasoning.unwrap_or_default(), writer);
+            }
             let (new, calls) = (new.unwrap_or(&text), delta.tool_calls.unwrap_or_default());
             let finish_reason = finish_reason.filter(|reason| !reason.is_empty());
             let is_last = finish_reason.is_some() || !calls.is_empty();
@@ -220,9 +228,12 @@ impl<A: Answer> Source for Translated<A> {
         let room = self.window.map(|window| window.saturating_sub(prompt_tokens));
         let is_at_limit =
             self.asking.max_tokens.into_iter().chain(room).any(|it| output_tokens == it);
+        let shows_cuts = writer.is_streamed() || self.scanner.is_some();
         let finish = match self.finish.take().ok_or_else(broken_off)? {
             // Some of vLLM's parsers report a call as made even if the answer ran out in it.
-            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, reads_chunks) => {
+            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, shows_cuts) => Finish::Length,
+            // The engine may have met it in a call, which its parser has then closed.
+            Finish::Stop(Some(_)) if self.blocks.has_calls() && self.cut_at().is_none() => {
                 Finish::Length
             }
             finish => finish,

@@ -1,0 +1,132 @@
+//! Converted requests whose parts a template would give another meaning, or hide.
+
+use quillpath_prompt::Kind;
+use serde_json::{Value, json};
+
+use crate::converted::{MESSAGES, column, function, on, response, said};
+use crate::formats::{parse, sent};
+use crate::requests::configured;
+
+/// Words such as `a` are calls, `A` their results, and `.` a message from the user.
+fn turns(items: &str) -> Value {
+    let item = |word: &str| match word {
+        "." => said("user", "."),
+        _ if word == word.to_lowercase() => {
+            json!({"type": "function_call", "call_id": word, "name": word, "arguments": "{}"})
+        }
+        _ => {
+            json!({"type": "function_call_output", "call_id": word.to_lowercase(), "output": word})
+        }
+    };
+    items.split(' ').map(item).collect()
+}
+
+fn refusal(template: &str, (kind, body): &(Kind, Value)) -> Option<String> {
+    let tokenizer = configured(json!({"chat_template": template}));
+    tokenizer.encode(&parse(*kind, body)).err().map(|it| it.to_string())
+}
+
+#[test]
+fn results_take_the_places_of_their_calls() {
+    for (given, expected) in [
+        (". a b c C A B", ". a b c A B C"),
+        (". a b B A . b a B A", ". a b A B . b a B A"),
+        (". a b a B A A", ". a b a A B A"),
+        (". a b A A B", ". a b A A B"),
+        (". a b c C B .", ". b c a B C ."),
+        (". a b B . c A C", ". b a B . c C [The result of the earlier call `a` {}]\nA"),
+    ] {
+        let chat = sent(Kind::Responses, &json!({"input": turns(given)}));
+        let words = chat["messages"].as_array().unwrap().iter().flat_map(|message| {
+            match message["tool_calls"].as_array() {
+                Some(calls) => Vec::from_iter(calls.iter().map(|it| &it["id"])),
+                None => vec![&message["content"]],
+            }
+        });
+        assert_eq!(Vec::from_iter(words.flat_map(Value::as_str)).join(" "), expected, "{given}");
+    }
+}
+
+#[test]
+fn a_quoted_end_of_thinking_cuts_no_answer() {
+    let template = |condition: &str| {
+        "{% for m in messages %}{% if @ %}{{ m.content.split('</think>')[-1] }}\
+         {% else %}{{ m.content }}{% endif %}{% endfor %}"
+            .replace('@', condition)
+    };
+    let after = |text| response(json!({"input": [said("assistant", text), said("user", "a")]}));
+    let (careful, careless) = (template("not m.reasoning_content"), template("true"));
+    for text in ["Wait for `</think>`.", "Wait:\n<think>\nb\n</think>\n"] {
+        assert_eq!(on(&careful, &after(text))["messages"][0]["reasoning_content"], "\n");
+        assert_eq!(refusal(&careful, &after(text)), None);
+        assert!(refusal(&careless, &after(text)).is_some_and(|it| it.contains("Wait")));
+    }
+    for reasoned in ["<think>Hm.</think>b", "Hm.\n</think>\n\nb"] {
+        assert!(on(&careful, &after(reasoned))["messages"][0]["reasoning_content"].is_null());
+        assert_eq!(refusal(&careless, &after(reasoned)), None);
+    }
+}
+
+#[test]
+fn tools_that_a_template_prints_only_at_times_are_missed() {
+    let template = "{% for m in messages %}{% if m.role == 'user' %}{{ tools }}{% endif %}\
+        {{ m.content }}{{ m.tool_calls }}{% endfor %}";
+    let request = |role, choice| {
+        response(
+            json!({"input": [said(role, "a")], "tools": [function("f")], "tool_choice": choice}),
+        )
+    };
+    assert!(
+        refusal(template, &request("developer", "auto")).is_some_and(|it| it.contains("tools"))
+    );
+    assert_eq!(refusal(template, &request("developer", "none")), None);
+    assert_eq!(refusal(template, &request("user", "auto")), None);
+}
+
+fn deferred(name: &str) -> Value {
+    json!({"type": "function", "name": name, "defer_loading": true})
+}
+
+#[test]
+fn a_tool_that_must_be_called_is_not_deferred() {
+    for (choice, expected) in [
+        (json!({"type": "function", "name": "g"}), json!([true, null])),
+        (json!("required"), json!([null, null])),
+        (json!("auto"), json!([true, true])),
+    ] {
+        let tools = [deferred("f"), deferred("g")];
+        let chat =
+            sent(Kind::Responses, &json!({"input": "a", "tools": tools, "tool_choice": choice}));
+        assert_eq!(column(&chat["tools"], "/function/defer_loading"), expected);
+    }
+}
+
+#[test]
+fn a_namespace_is_described_with_a_tool_that_is_shown() {
+    let g = json!({"type": "function", "namespace": "db", "name": "g"});
+    let only_g = json!({"type": "allowed_tools", "mode": "auto", "tools": [g]});
+    let about = "About all `db__` tools: Take care.\n\nAbout g";
+    for (first, choice, expected) in [
+        (deferred("f"), json!("auto"), json!([null, about])),
+        (function("f"), only_g, json!([about])),
+        (function("f"), g, json!(["About f", about])),
+    ] {
+        let tools = json!([{"type": "namespace", "name": "db", "description": "Take care.",
+            "tools": [first, function("g")]}]);
+        let chat =
+            sent(Kind::Responses, &json!({"input": "a", "tools": tools, "tool_choice": choice}));
+        assert_eq!(column(&chat["tools"], "/function/description"), expected);
+    }
+}
+
+#[test]
+fn an_effort_sets_the_switches_that_an_engine_would_not() {
+    let switches = |template: &str, effort| {
+        let request = response(json!({"reasoning": {"effort": effort}}));
+        on(&format!("{template}{MESSAGES}"), &request)["chat_template_kwargs"].clone()
+    };
+    let both = |is_on| json!({"enable_thinking": is_on, "thinking": is_on});
+    assert_eq!(switches("{{ reasoning_effort }}{{ enable_thinking }}", "none"), both(false));
+    assert_eq!(switches("{{ thinking }}", "high"), both(true));
+    assert_eq!(switches("{{ enable_thinking }}", "high"), Value::Null);
+}
