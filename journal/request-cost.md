@@ -30,5 +30,5 @@ The estimate is far above what ordinary text takes: a body of 1 MB is charged ov
 for one. We tried on paper to tell ordinary text by its spaces, but a long word can be put together from parts with other
 fields between them. A router with only a few hundred MB therefore refuses bodies that it could have served.
 
-The tokeniser keeps its working memory between calls, up to about 85 MiB for each thread after the worst of these. That
-is bounded, but is not charged to any request.
+The tokeniser kept its working memory between calls, up to about 85 MiB for each thread after the worst of these. That
+was not charged to any request, and `bugs/tokeniser_keeps_scratch.md` says how it is freed.

@@ -12,5 +12,4 @@
 
 **Cost.** A text that cannot be taken in steps visits a thread once more. So do `/tokenize` and `count_tokens`, which at first were left out and now take the same two stages: `test_a_small_router_counts_the_tokens_of_a_body_that_it_has_room_for`.
 
-**What stays.** After one giant word the tokeniser keeps up to 85 MiB for each thread, outside the limit. Its pool is private, and is freed only with the whole vocabulary. Loading that again after each such word would take more memory than it frees, and let any client make a router do so.
-The library's model cannot be cloned either. `a_giant_word_leaves_no_memory_behind` is expected to fail, as `tokeniser_keeps_scratch`.
+**Later.** `tokeniser_keeps_scratch.md` covers the working memory that the tokeniser kept outside the limit.

@@ -8,7 +8,7 @@
 
 **Fix.** The bridge removes the field, so no client can choose this. For a request with limits or a log, the router also counts the text of each answer, its reasoning and its calls' arguments with the model's tokeniser, a KiB at a time. The charge is the larger of that count and the events, until the engine gives its own. So that no tenant is overcharged, the count leaves out an echoed prompt, the escapes in arguments and replacement characters, and stops at `max_tokens`.
 
-**What is left.** A router that was not given the model's tokeniser counts words, or one token for 16 bytes of letters if that is more. That is too few, but no longer falls as the interval grows. The embedded vocabulary would count too many in other scripts. Tokens that an engine's parser hides are not seen at all.
+**What is left.** A router that was not given the model's tokeniser counts runs of letters, digits and marks (`cancelled_stream_undercharged.md`). That is too few, but no longer falls as the interval grows. The embedded vocabulary would count too many in other scripts. Tokens that an engine's parser hides are not seen at all.
 
 **Considered.** Asking for usage in every event (`continuous_usage_stats`) would be exact. But with a reasoning parser, vLLM 0.32 then walks all the tokens so far in Python for each event (`count_reasoning_tokens`), so a long answer costs its server quadratic time. Scaling events by the engine's usual ratio would invent a bill.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_prompt_that_the_engine_truncated_earns_no_credit_for_the_rest`.
 
-**Cost.** A session of truncated prompts is not kept on its engine. Truncation that only an engine's own flag causes, as SGLang's `--allow-auto-truncate`, is still not seen.
+**Cost.** A session of truncated prompts is not kept on its engine. `sglang_cuts_prompt.md` covers truncation that an engine's own flag causes.

@@ -29,9 +29,15 @@ pub fn marks_in(rendered: &str) -> HashSet<usize> {
 /// for reasoning leaves that in the text, and its opening tag may have been part of the prompt.
 pub(crate) fn quotes_thinking_tag(text: &str) -> bool {
     let Some((before, after)) = text.split_once(THOUGHT[1]) else { return false };
-    let is_alone = before.ends_with('\n') && after.starts_with('\n');
-    let ends_reasoning = is_alone && !before.contains(THOUGHT[0]);
-    !ends_reasoning && !before.trim_start().starts_with(THOUGHT[0])
+    let is_mentioned = match before.chars().next_back() {
+        Some(quote @ ('`' | '"' | '\'')) => after.starts_with(quote),
+        last => last == Some(' '),
+    };
+    (is_mentioned || before.contains(THOUGHT[0])) && !opens_with_thought(text)
+}
+
+fn opens_with_thought(text: &str) -> bool {
+    text.trim_start().starts_with(THOUGHT[0])
 }
 
 /// What stands in for a text, with the marks that `mark` gives for its parts. If its answer
@@ -44,7 +50,7 @@ pub fn marked_text(
     let mut mark =
         |part: &str| if part.trim().is_empty() { part.into() } else { mark(part.trim()) };
     let [opening, closing] = THOUGHT;
-    let is_quoted = has_reasoning && quotes_thinking_tag(text);
+    let is_quoted = has_reasoning && !opens_with_thought(text);
     match text.rsplit_once(closing).filter(|_| is_quoted) {
         None => mark(text),
         Some((before, after)) => match before.split_once(opening) {
@@ -95,11 +101,12 @@ impl Check {
                 Part::Text(text) if !is_exempt => Some(text),
                 _ => None,
             });
-            let role = &**role;
+            let (role, has_reasoning) =
+                (&**role, reasoning.as_ref().is_some_and(|it| !it.is_empty()));
             for piece in texts.chain(calls.iter_mut().map(|call| &mut call.name)) {
                 let mark =
                     |it: &str| add(format_args!("this part of a `{role}` message: `{it:.80}`"));
-                *piece = marked_text(piece, reasoning.is_some(), mark).into();
+                *piece = marked_text(piece, has_reasoning, mark).into();
             }
         }
         // Templates print all of the tools or none, but for deferred ones and those not chosen.

@@ -61,7 +61,7 @@ fn a_quoted_end_of_thinking_cuts_no_answer() {
         assert_eq!(refusal(&careful, &after(text)), None);
         assert!(refusal(&careless, &after(text)).is_some_and(|it| it.contains("Wait")));
     }
-    for reasoned in ["<think>Hm.</think>b", "Hm.\n</think>\n\nb"] {
+    for reasoned in ["<think>Hm.</think>b", "Hm.\n</think>\n\nb", "Say `b`</think>b"] {
         assert!(on(&careful, &after(reasoned))["messages"][0]["reasoning_content"].is_null());
         assert_eq!(refusal(&careless, &after(reasoned)), None);
     }

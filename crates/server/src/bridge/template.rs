@@ -50,7 +50,7 @@ impl Marker {
 
     fn mark_message(&mut self, message: &mut Value, at: usize) {
         let role = message["role"].as_str().unwrap_or_default().to_owned();
-        let has_reasoning = message.get("reasoning_content").is_some();
+        let has_reasoning = message.get("reasoning_content").is_some_and(|it| it != "");
         let mut replace = |piece: &mut Value, beside_call| {
             let mark = |it: &str| {
                 self.add(format!("this part of a `{role}` message: `{it:.80}`"), beside_call)
