@@ -14,6 +14,7 @@ from clients import prompt_of
 from cluster import ROOT, binary, eventually
 from engine import MODEL
 from fleet import ask, in_background, known_bug, metric, promise
+from tenancy import purge
 
 #: So many, that each router is the arbiter of some.
 TENANTS = [f"t{number}" for number in range(24)]
@@ -621,3 +622,26 @@ def test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds(nodes, pool):
     with other.paused():
         events = [it.result().events for it in answers]
     assert max(it[-1][0] - it[-2][0] for it in events) < 10
+
+
+def test_a_purge_puts_no_error_after_the_end_of_an_engines_stream(nodes):
+    router, _ = with_engine(nodes, limit=10**9, token_time=0)
+    over = threading.Event()
+
+    def stream(number):
+        bodies = []
+        while not over.is_set():
+            bodies.append(ask(router, [number], "acme", max_tokens=1, stream=True).body)
+        return bodies
+
+    with ThreadPoolExecutor(16) as pool:
+        streams = pool.map(stream, range(16))
+        try:
+            for _ in range(40):
+                lines = len(nodes.logged(router))
+                eventually(lambda lines=lines: nodes.logged(router)[lines + 16 :], "more answers")
+                purge(router, "acme")
+        finally:
+            over.set()
+        ends = {it.partition("[DONE]")[2] for it in itertools.chain(*streams) if "[DONE]" in it}
+    assert ends == {"\n\n"}

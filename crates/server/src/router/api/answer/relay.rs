@@ -95,19 +95,22 @@ pub async fn respond(
 }
 
 fn streamed(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<Reply> {
-    let body = stream::unfold(Some((answer, tally, true)), |state| async {
-        let (mut answer, mut tally, between_events) = state?;
+    let body = stream::unfold(Some((answer, tally, true, false)), |state| async {
+        // Nothing may follow the last piece, not even news that its tenant has been removed.
+        let (mut answer, mut tally, between_events, _) =
+            state.filter(|(.., has_ended)| !has_ended)?;
         match next_relayed(&mut answer, &mut tally).await {
             Ok(Some(bytes)) => {
                 if bytes.starts_with(ERROR_EVENT) {
                     tally.record_failure("engine_error").await;
                     return Some((bytes, None));
                 }
-                if answer.is_finished() {
+                let has_ended = answer.is_finished();
+                if has_ended {
                     tally.record(Outcome::Answered).await;
                 }
                 let between_events = bytes.ends_with(b"\n\n");
-                Some((bytes, Some((answer, tally, between_events))))
+                Some((bytes, Some((answer, tally, between_events, has_ended))))
             }
             Ok(None) => {
                 tally.record(Outcome::Answered).await;
