@@ -345,6 +345,11 @@ def test_an_answer_that_quotes_the_end_of_thinking_is_kept_or_refused(nodes, alw
     assert answer.status == (400 if always_cuts else 200) and "Wait." in answer.body, answer.body
 
 
+def test_a_call_that_ends_on_its_last_token_is_doubted_only_if_it_is_unstreamed(nodes):
+    router = answering(nodes, calling('{"path": "a"}'), finish="tool_calls", tokens=99)
+    assert [endings(router, stream=it)[0] for it in (True, False)] == ["tool_use", "max_tokens"]
+
+
 def aborting(handler, body):
     """vLLM's whole response hides any other reason once it has parsed a call."""
     call = calling('{"path": "a"}')
