@@ -398,3 +398,15 @@ def test_llama_cpp_is_sent_nothing_that_it_would_misread(nodes, tmp_path):
     assert "stop" not in engine.seen[0] and "tool_reference" not in json.dumps(engine.seen[0])
     statuses = [send(messages=[QUESTION], skip_special_tokens=it).status for it in (True, False)]
     assert statuses == [200, 400]
+
+
+@known_bug("tools_dropped_unseen")
+def test_tools_that_a_template_drops_at_a_word_are_missed(nodes):
+    def shown(chat):
+        return ["/override" in json.dumps(chat["messages"]) or chat.get("tools"), chat["messages"]]
+
+    _, send = behind_template(nodes, shown)
+    assert "parameters" in send(messages=[QUESTION], tools=[READ]).body
+    answer = send(system="/override", messages=[QUESTION], tools=[READ])
+    assert answer.status in (200, 400), answer.body
+    promise(answer.status == 400 or "parameters" in answer.body, answer.body)

@@ -10,4 +10,4 @@
 
 **Test.** The three tests about tools in `crates/prompt/tests/prompt/meanings.rs`.
 
-**What stays.** SmolLM3's template drops the tools when the system text says `/system_override`, which the marks hide. Templates that print only part of a schema, such as no `$defs`, are not noticed. Neither was tried.
+**What stays.** SmolLM3's template drops the tools when the system text says `/system_override`, which the marks hide. Templates that print only part of a schema, such as no `$defs`, are not noticed. Neither was tried. `test_tools_that_a_template_drops_at_a_word_are_missed` is expected to fail, as `tools_dropped_unseen`.
