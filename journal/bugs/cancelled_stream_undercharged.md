@@ -11,3 +11,5 @@
 **Test.** `test_escaped_arguments_are_charged_as_the_text_that_they_stand_for` and the two after it.
 
 **What is left.** Without a vocabulary the count is meant to be too low, so that nobody is overcharged. Escapes that the model itself wrote count as their characters. With a true `echo`, the tokens in each answer's first event count as one.
+
+**Tried.** At a third of a token for each kana, stock Japanese phrases were charged 734 tokens where XLM-R's vocabulary needs 403, so kana cost a sixth. Samples of JSON, Chinese and Russian came to 57 to 70% of that vocabulary's count.

@@ -34,6 +34,8 @@ impl Run {
             _ if is_repeat => 0,
             Self::Space => 0,
             Self::Marks => TOKEN / 6,
+            // Whole phrases in kana are single tokens.
+            Self::Letters if ('\u{3040}'..='\u{30ff}').contains(&it) => TOKEN / 6,
             // From here on are symbols, emoji and the scripts of East Asia.
             Self::Letters if it >= '\u{2000}' => TOKEN / 3,
             Self::Letters => it.len_utf8() * TOKEN / 16,
@@ -68,7 +70,7 @@ mod tests {
         for text in words.into_iter().chain(rules.iter().map(String::as_str)) {
             assert_eq!(fewest_tokens(text), 1, "{text}");
         }
-        assert_eq!(fewest_tokens(""), 0);
+        assert_eq!(["", "ありがとうございます"].map(fewest_tokens), [0, 1]);
     }
 
     #[test]
