@@ -14,6 +14,9 @@ That left the ledger one message, so about 500,000 live tenants still stopped no
 differ are sent, about 4,000 tenants to a message. Routers that join each other trade in the same way, where they had sent the whole ledger every two seconds. What a book says of its heritage
 comes last, since a router that heard it first would give out caches without knowing their former keys.
 
-**What is left.** The parts do not wait for the link, so a node that has none of them needs them to fit 128 MiB. By their size that is about 1.5 million tenants. It has not been tried.
+The parts did not wait for the link, and were cut by the number of tenants. With 2.2 million tenants no worker ever linked, since the backlog passed 128 MiB. Nor did one with 16,000 tenants of 500 keys, since a part passed 32 MiB.
+Parts are now cut by their bytes, and each is encoded only when the link has written all before it. Nothing passes them, so a node still has the ledger before it is told that it has caught up.
+
+**What is left.** A part is at least a shard, which is a 256th of the tenants, and [must fit a message](key_history_stops_cluster.md).
 
 **Tests.** `the_ledger_forgets_old_holders_and_no_purge` and `a_large_ledger_travels_in_parts_and_only_where_it_differs` in `crates/core/src/ledger/tests/edits.rs`, and `tests/test_large_ledger.py`.

@@ -9,7 +9,7 @@ use super::shards::Digests;
 use super::tenure::hash;
 use super::{ClusterId, Ledger, Models};
 
-const PART_TENANTS: usize = 4096;
+const PART_BYTES: usize = 256 << 10;
 
 /// A few kilobytes that show which parts of two copies are the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ impl Ledger {
     pub fn into_parts(mut self) -> Vec<Self> {
         let mut parts = Vec::new();
         for (&cluster, book) in &mut self.books {
-            while let Some(tenures) = book.tenures.split_off(PART_TENANTS) {
+            while let Some(tenures) = book.tenures.split_off(PART_BYTES) {
                 let books = [(cluster, Book::of(tenures))].into();
                 parts.push(Self { cluster: self.cluster, books, ..Self::default() });
             }

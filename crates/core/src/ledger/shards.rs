@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use super::tenure::hash;
+use super::tenure::hash_and_size;
 use crate::TenantTag;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,7 +14,13 @@ use crate::TenantTag;
 struct Shard<V> {
     entries: BTreeMap<TenantTag, Arc<V>>,
     #[serde(skip)]
-    digest: OnceLock<u64>,
+    digest_and_size: OnceLock<(u64, usize)>,
+}
+
+impl<V: Serialize> Shard<V> {
+    fn digest_and_size(&self) -> (u64, usize) {
+        *self.digest_and_size.get_or_init(|| hash_and_size(&self.entries))
+    }
 }
 
 impl<V: Eq> PartialEq for Shard<V> {
@@ -33,7 +39,8 @@ pub(super) type Digests = BTreeMap<u8, u64>;
 #[serde(transparent)]
 pub(super) struct Shards<V: Eq>(BTreeMap<u8, Arc<Shard<V>>>);
 
-fn shard_of(tag: TenantTag) -> u8 {
+/// Changes cost least if those to one shard are made together.
+pub fn shard_of(tag: TenantTag) -> u8 {
     tag.0 as u8
 }
 
@@ -59,7 +66,7 @@ impl<V: Clone + Default + Eq> Shards<V> {
             return;
         }
         let shard = Arc::make_mut(self.0.entry(shard_of(tag)).or_default());
-        shard.digest.take();
+        shard.digest_and_size.take();
         if new != nothing {
             // A clone has no spare capacity.
             shard.entries.insert(tag, Arc::new(new.clone()));
@@ -87,8 +94,7 @@ impl<V: Clone + Default + Eq> Shards<V> {
 
 impl<V: Clone + Default + Eq + Serialize> Shards<V> {
     pub fn digests(&self) -> Digests {
-        let digest = |shard: &Shard<V>| *shard.digest.get_or_init(|| hash(&shard.entries));
-        self.0.iter().map(|(&number, shard)| (number, digest(shard))).collect()
+        self.0.iter().map(|(&number, shard)| (number, shard.digest_and_size().0)).collect()
     }
 
     pub fn drop_known(&mut self, known: &Digests) {
@@ -96,13 +102,13 @@ impl<V: Clone + Default + Eq + Serialize> Shards<V> {
         self.0.retain(|number, _| ours.get(number) != known.get(number));
     }
 
-    /// Takes whole shards away until they have `entries` between them, if there are more than that.
-    pub fn split_off(&mut self, entries: usize) -> Option<Self> {
+    /// Takes whole shards away until they have `bytes` between them, if there are more than that.
+    pub fn split_off(&mut self, bytes: usize) -> Option<Self> {
         let mut taken = 0;
-        let mut numbers = self.0.iter().rev().map(|(number, it)| (*number, it.entries.len()));
-        let (first, _) = numbers.find(|(_, count)| {
-            taken += count;
-            taken > entries
+        let mut numbers = self.0.iter().rev().map(|(number, it)| (*number, it.digest_and_size().1));
+        let (first, _) = numbers.find(|(_, size)| {
+            taken += size;
+            taken > bytes
         })?;
         Some(Self(self.0.split_off(&first)))
     }

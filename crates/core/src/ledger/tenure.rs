@@ -17,8 +17,13 @@ const MARK: u64 = 1 << 63;
 const HOLDER_BITS: u64 = (1 << 40) - 1;
 
 pub(super) fn hash(value: &impl Serialize) -> u64 {
-    let hash = Sha256::digest(postcard::to_stdvec(value).expect("plain data can be encoded"));
-    bytemuck::pod_read_unaligned(&hash[..8])
+    hash_and_size(value).0
+}
+
+/// The size is that on the wire.
+pub(super) fn hash_and_size(value: &impl Serialize) -> (u64, usize) {
+    let bytes = postcard::to_stdvec(value).expect("plain data can be encoded");
+    (bytemuck::pod_read_unaligned(&Sha256::digest(&bytes)[..8]), bytes.len())
 }
 
 /// The id of the holder whose blocks an earlier release kept under `generation`.

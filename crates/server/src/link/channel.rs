@@ -1,5 +1,6 @@
 //! The two halves of an open link. Neither holds a buffer while the link is idle.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::mem::{MaybeUninit, take};
@@ -22,12 +23,13 @@ use tracing::warn;
 
 use super::Urgency;
 use super::handshake::{Peer, Proved, Stream};
-use super::line::{Leaving, Line, Place, Progress, Waiting};
+use super::line::{Encode, Leaving, Line, Place, Progress, Waiting};
 use crate::clock;
 
 /// A message that is sent in turn waits in the line if it would take the backlog past this.
 const ROOM_BYTES: usize = 1 << 20;
-/// A link closes rather than hold more unwritten bytes than this. Its line does not count.
+/// A link closes rather than hold more unwritten bytes than this. Messages that are yet to be encoded do
+/// not count.
 pub const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// A link closes if the other end takes none of its bytes for this long.
 pub const STALL_LIMIT: Duration = Duration::from_secs(10);
@@ -39,6 +41,9 @@ pub struct Closed;
 
 #[derive(Default)]
 struct Outbox {
+    /// Messages that leave before `queued`, each with the bytes that were queued before it.
+    deferred: VecDeque<(Vec<u8>, Encode)>,
+    deferred_bytes: usize,
     queued: Vec<u8>,
     line: Line,
     /// When a part of the line last left.
@@ -55,7 +60,16 @@ struct Outbox {
 
 impl Outbox {
     fn backlog(&self) -> usize {
-        self.queued.len() + self.writing
+        self.deferred_bytes + self.queued.len() + self.writing
+    }
+
+    /// The next bytes to write, and the deferred message that follows them.
+    fn take_next(&mut self) -> (Vec<u8>, Option<Encode>) {
+        let Some((bytes, encode)) = self.deferred.pop_front() else {
+            return (take(&mut self.queued), None);
+        };
+        self.deferred_bytes -= bytes.len();
+        (bytes, Some(encode))
     }
 }
 
@@ -133,19 +147,27 @@ async fn write_until_finished(shared: &Shared, write: &mut WriteHalf<Stream>) ->
     let mut leaving: Option<Leaving> = None;
     loop {
         let next = shared.wait(|outbox| {
-            outbox.writing = outbox.queued.len();
+            let (bytes, deferred) = outbox.take_next();
+            outbox.writing = bytes.len();
+            if deferred.is_some() {
+                return Some((bytes, deferred, false, Default::default()));
+            }
             let has_line = leaving.is_some() || !outbox.line.is_empty();
             (outbox.writing > 0 || has_line || outbox.finished)
-                .then(|| (take(&mut outbox.queued), has_line, outbox.line.call(leaving.is_none())))
+                .then(|| (bytes, None, has_line, outbox.line.call(leaving.is_none())))
         });
-        let (mut bytes, has_line, (light, heavy)) = next.await;
-        if bytes.is_empty() && !has_line {
-            break;
-        }
+        let (mut bytes, deferred, has_line, (light, heavy)) = next.await;
         let unfit = |error| {
             warn!("closing a link: {error}");
             io::ErrorKind::InvalidData
         };
+        if let Some(encode) = deferred {
+            encode(&mut bytes).map_err(unfit)?;
+            // A fast link never makes the writer wait, and other links share its thread.
+            tokio::task::yield_now().await;
+        } else if bytes.is_empty() && !has_line {
+            break;
+        }
         for Waiting { encode, .. } in light {
             encode(&mut bytes).map_err(unfit)?;
         }
@@ -226,6 +248,21 @@ impl<T: Serialize> Sender<T> {
 }
 
 impl<T: Serialize + Send + 'static> Sender<T> {
+    /// Queues the parts of something that may be larger than any backlog. Each but the last is
+    /// encoded only once all before it has been written. Nothing passes them.
+    pub fn send_parts(&self, mut parts: impl DoubleEndedIterator<Item = T>) {
+        let (shared, last) = (&self.handle.0, parts.next_back());
+        for part in parts {
+            let outbox = &mut *shared.outbox.lock();
+            if !outbox.closed {
+                let encode = Box::new(move |bytes: &mut Vec<u8>| frame::encode(&part, bytes));
+                outbox.deferred_bytes += outbox.queued.len();
+                outbox.deferred.push_back((take(&mut outbox.queued), encode));
+            }
+        }
+        last.inspect(|part| _ = self.send(part));
+    }
+
     /// Sends a message whose size, about `weight` bytes, or whose frequency a client decides. If
     /// the link has no room it waits in line, and later messages pass it until it has left.
     pub fn send_in_turn(&self, tenant: TenantTag, message: T, weight: usize) -> Option<InLine> {

@@ -18,7 +18,7 @@ pub const TURN_BYTES: usize = 256 << 10;
 /// What a tenant may send for each round of the tenants. It saves up for a larger message.
 const ROUND_BYTES: usize = 32 << 10;
 
-type Encode = Box<dyn FnOnce(&mut Vec<u8>) -> Result<(), frame::Error> + Send>;
+pub type Encode = Box<dyn FnOnce(&mut Vec<u8>) -> Result<(), frame::Error> + Send>;
 
 /// When a heavy message began to leave, and the fraction of it that has.
 pub type Progress = Arc<Mutex<Option<(Time, f32)>>>;

@@ -159,7 +159,7 @@ impl Dialler {
         let told = shared.ledger.get();
         let mut parts = in_parts(told.beyond(&outline));
         let last = parts.next_back().expect("there is a part");
-        parts.for_each(|part| _ = sender.send(&ToRouter::Ledger(part)));
+        sender.send_parts(parts.map(ToRouter::Ledger));
         let _ = sender.send(&ToRouter::Hello {
             member,
             role,
@@ -212,7 +212,7 @@ impl Dialler {
         let mut ledger = self.shared.ledger.subscribe();
         loop {
             let current = ledger.wait_for(|current| !Arc::ptr_eq(current, &told)).await?.clone();
-            in_parts(current.news_for(&told)).for_each(|it| _ = sender.send(&ToRouter::Ledger(it)));
+            sender.send_parts(in_parts(current.news_for(&told)).map(ToRouter::Ledger));
             told = current;
         }
     }

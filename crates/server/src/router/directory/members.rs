@@ -59,10 +59,12 @@ impl Node {
     /// Sends a node that has just said hello whatever its copy of the ledger lacks. Even if that is
     /// nothing it must confirm, since it may still be erasing.
     fn catch_up(&mut self, ours: &Ledger, theirs: &Outline) {
-        for part in in_parts(ours.beyond(theirs)) {
-            self.unconfirmed.push_back(0);
-            let _ = self.sender.send(&FromRouter::Ledger(part));
-        }
+        self.send_ledger(in_parts(ours.beyond(theirs)), 0);
+    }
+
+    fn send_ledger(&mut self, parts: impl DoubleEndedIterator<Item = Box<Ledger>>, edition: u64) {
+        let parts = parts.inspect(|_| self.unconfirmed.push_back(edition));
+        self.sender.send_parts(parts.map(FromRouter::Ledger));
     }
 }
 
@@ -246,15 +248,16 @@ impl Members {
             return false;
         }
         self.edition += 1;
-        for part in in_parts(ledger.news_for(&self.told_ledger)) {
-            let frame = Frame::new(&FromRouter::Ledger(part));
-            for node in self.nodes.values_mut() {
-                node.unconfirmed.push_back(self.edition);
-                match &frame {
-                    Ok(frame) => _ = node.sender.send_frame(frame),
-                    // It must not go on as if it had been told.
-                    Err(_) => node.sender.close(),
-                }
+        let mut parts = Vec::from_iter(in_parts(ledger.news_for(&self.told_ledger)));
+        // Most news has only this part, which is encoded once for all.
+        let last = Frame::new(&FromRouter::Ledger(parts.pop().expect("there is a part")));
+        for node in self.nodes.values_mut() {
+            node.send_ledger(parts.iter().cloned(), self.edition);
+            node.unconfirmed.push_back(self.edition);
+            match &last {
+                Ok(frame) => _ = node.sender.send_frame(frame),
+                // It must not go on as if it had been told.
+                Err(_) => node.sender.close(),
             }
         }
         self.told_ledger = ledger;

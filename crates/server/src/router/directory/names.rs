@@ -141,8 +141,7 @@ impl Directory {
     pub(super) async fn trade_ledgers(&self, network: &Network, router: &str) -> Result<()> {
         let (sender, mut receiver) = network.dial(router).await?;
         let theirs = self.take_ledger(&sender, &mut receiver, router).await?;
-        let parts = in_parts(self.ledger.get().beyond(&theirs));
-        parts.for_each(|part| _ = sender.send(&ToRouter::Ledger(part)));
+        sender.send_parts(in_parts(self.ledger.get().beyond(&theirs)).map(ToRouter::Ledger));
         // Its answer shows that it has merged them.
         self.take_ledger(&sender, &mut receiver, router).await.map(drop)
     }
@@ -178,8 +177,7 @@ impl Directory {
                 }
                 ToRouter::Outline(theirs) => {
                     let ours = self.ledger.get();
-                    let parts = in_parts(ours.beyond(&theirs));
-                    parts.for_each(|part| _ = sender.send(&FromRouter::Ledger(part)));
+                    sender.send_parts(in_parts(ours.beyond(&theirs)).map(FromRouter::Ledger));
                     let _ = sender.send(&FromRouter::Outline(ours.outline().into()));
                 }
                 _ => return,
