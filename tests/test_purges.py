@@ -223,3 +223,16 @@ def test_a_purge_succeeds_beside_a_router_that_drains(nodes):
             assert purged.returncode == 0, purged
             assert "event: error" in ended.result().body
         stopping.result()
+
+
+def test_a_purge_outlasts_an_older_ledger_that_is_restored_under_a_running_store(nodes):
+    list_keys(nodes, acme=["a"])
+    router, _, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    path = nodes.folder / store.name / "ledger.json"
+    eventually(lambda: path.exists() and "holders" in path.read_text(), "the tenant's entry")
+    backup = path.read_text()
+    assert purge(router, "acme").returncode == 0
+    path.write_text(backup)
+    eventually(lambda: '"has_purge":true' in path.read_text(), "the purge to be written again", 10)

@@ -6,14 +6,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use quillpath_core::ledger::{ClusterId, Ledger, Retired, Saved};
 use quillpath_core::model::ModelSpec;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::link::Network;
-use crate::state::StateFile;
+use crate::state::{Stamp, StateFile, on_own_thread};
 
 const FILE: &str = "ledger.json";
 /// Routers of releases 4998ff3 and 9bb35fe kept their tenants' keys here. It is now an empty folder,
@@ -28,6 +29,7 @@ const TOUCH: Duration = Duration::from_millis(500);
 const REST_PER_TENANT: Duration = Duration::from_micros(20);
 const LONGEST_REST: Duration = Duration::from_secs(1);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
+const FILE_CHECK: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct SharedLedger {
@@ -167,13 +169,27 @@ async fn keep_saved(
     file: StateFile,
     saved: watch::Sender<Arc<Ledger>>,
 ) {
-    let mut is_failing = false;
+    let (mut is_failing, mut stamp) = (false, None);
     loop {
-        let unsaved = current.wait_for(|ledger| !ledger.news_for(&saved.borrow()).is_empty()).await;
-        let Ok(ledger) = unsaved.map(|ledger| ledger.clone()) else { return };
-        match file.save_in_background(ledger.clone()).await {
-            Ok(()) => {
-                is_failing = false;
+        let unsaved = current.wait_for(|ledger| !ledger.news_for(&saved.borrow()).is_empty());
+        let ledger = match timeout(FILE_CHECK, unsaved.map_ok(|ledger| ledger.clone())).await {
+            Ok(Ok(ledger)) => ledger,
+            Ok(Err(_)) => return,
+            Err(_) => {
+                let (file, ours) = (file.clone(), saved.borrow().clone());
+                let Ok(found) = on_own_thread(move || look_at(&file, stamp, &ours)).await else {
+                    continue;
+                };
+                stamp = found.0;
+                found.1.into_iter().for_each(|older| _ = saved.send_replace(older.into()));
+                continue;
+            }
+        };
+        let (copy, written) = (file.clone(), ledger.clone());
+        let saving = on_own_thread(move || copy.save(&written).map(|()| copy.stamp())).await;
+        match saving.unwrap_or_else(|error| Err(error.into())) {
+            Ok(new) => {
+                (is_failing, stamp) = (false, new);
                 let tenants = ledger.tenant_count();
                 saved.send_replace(ledger);
                 rest_after_saving(tenants).await;
@@ -186,6 +202,19 @@ async fn keep_saved(
             }
         }
     }
+}
+
+/// The file's stamp, and its ledger if a restore has put an older one there. One that knows more than
+/// this node does is left for its next start.
+fn look_at(
+    file: &StateFile,
+    last: Option<Stamp>,
+    ours: &Ledger,
+) -> (Option<Stamp>, Option<Ledger>) {
+    let stamp = file.stamp();
+    let found = (stamp != last).then(|| file.peek::<Saved>()).flatten();
+    let found = found.map(|it| it.in_cluster(ours.cluster));
+    (stamp, found.filter(|it| it.news_for(ours).is_empty()))
 }
 
 pub async fn rest_after_saving(tenants: usize) {

@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+
+pub type Stamp = (u64, i64, i64);
 
 #[derive(Clone)]
 pub struct StateFile {
@@ -20,6 +23,13 @@ pub struct StateFile {
 struct Checked {
     crc32: u32,
     contents: Box<RawValue>,
+}
+
+impl Checked {
+    fn whole(bytes: &[u8]) -> Option<Self> {
+        let is_whole = |it: &Self| crc32fast::hash(it.contents.get().as_bytes()) == it.crc32;
+        serde_json::from_slice(bytes).ok().filter(is_whole)
+    }
 }
 
 impl StateFile {
@@ -42,16 +52,24 @@ impl StateFile {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(T::default()),
             read => read.with_context(|| format!("cannot read {shown}"))?,
         };
-        let value = (serde_json::from_slice(&bytes).ok())
-            .filter(|file: &Checked| crc32fast::hash(file.contents.get().as_bytes()) == file.crc32)
-            .and_then(|file| {
-                let text = file.contents.get();
-                serde_json::from_str(text).or_else(|_| serde_json::from_str(text).map(convert)).ok()
-            });
+        let value = Checked::whole(&bytes).and_then(|file| {
+            let text = file.contents.get();
+            serde_json::from_str(text).or_else(|_| serde_json::from_str(text).map(convert)).ok()
+        });
         Ok(value.unwrap_or_else(|| {
             tracing::error!("{shown} is damaged, so this node starts without it");
             T::default()
         }))
+    }
+
+    /// What the file holds, if it is there and whole.
+    pub fn peek<T: DeserializeOwned>(&self) -> Option<T> {
+        serde_json::from_str(Checked::whole(&fs::read(&self.path).ok()?)?.contents.get()).ok()
+    }
+
+    /// Changes whenever the file is written or replaced.
+    pub fn stamp(&self) -> Option<Stamp> {
+        fs::metadata(&self.path).ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()))
     }
 
     pub fn save(&self, value: &impl Serialize) -> Result<()> {
