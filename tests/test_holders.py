@@ -381,3 +381,18 @@ def test_a_router_that_was_cut_off_from_a_purge_gives_a_waiting_request_no_hit(n
         eventually(lambda: purge(router, "acme").returncode == 0, "a confirmed purge", 60)
         hit = hit_of_held_request(away, "a", pool)
     assert hit() == 0
+
+
+def test_keys_that_are_added_faster_than_news_travels_keep_the_cache(nodes):
+    keys = ["first"]
+    list_keys(nodes, acme=keys)
+    routers = [nodes.router() for _ in range(4)]
+    nodes.worker("--routers", ",".join(nodes.proxy(it.listen, 0.03).address for it in routers))
+    nodes.ready()
+    assert [cached(router, "first", PROMPT) for router in routers] == [0, WHOLE, WHOLE, WHOLE]
+    for number in range(150):
+        keys.append(f"key-{number}")
+        list_keys(nodes, acme=keys)
+        time.sleep(0.05)
+    eventually(lambda: all(reads(router, keys[-1]) for router in routers), "the last edit")
+    assert [cached(router, keys[-1], PROMPT) for router in routers] == [WHOLE] * 4

@@ -1,6 +1,7 @@
 """The ledger of a cluster with very many tenants."""
 
 import json
+import shutil
 import time
 import zlib
 from collections import Counter
@@ -10,9 +11,23 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import ask, status_of
-from tenancy import cached, list_keys
+from tenancy import cached, list_keys, send
 
 TENANTS = 600_000
+
+
+def fill_ledger(folder, copies):
+    """Gives a stopped router's ledger so many copies of its one entry, and returns its length."""
+    ledger = json.loads((folder / "ledger.json").read_text())["contents"]
+    (book,) = ledger["books"].values()
+    (entry,) = (it for shard in book["tenures"].values() for it in shard.values())
+    for tag in range(2**63, 2**63 + copies):
+        book["tenures"].setdefault(str(tag % 256), {})[str(tag)] = "ENTRY"
+    text, entry = (json.dumps(it, separators=(",", ":")) for it in (ledger, entry))
+    text = text.replace('"ENTRY"', entry)
+    checked = f'{{"crc32":{zlib.crc32(text.encode())},"contents":{text}}}'
+    (folder / "ledger.json").write_text(checked)
+    return len(text)
 
 
 def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
@@ -24,13 +39,7 @@ def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
     eventually(lambda: "holders" in path.read_text(), "the tenant's entry")
     router.kill()
     worker.kill()
-    ledger = json.loads(path.read_text())["contents"]
-    (book,) = ledger["books"].values()
-    (entry,) = (it for shard in book["tenures"].values() for it in shard.values())
-    for tag in range(2**63, 2**63 + TENANTS):
-        book["tenures"].setdefault(str(tag % 256), {})[str(tag)] = entry
-    text = json.dumps(ledger, separators=(",", ":"))
-    path.write_text(f'{{"crc32":{zlib.crc32(text.encode())},"contents":{text}}}')
+    length = fill_ledger(path.parent, TENANTS)
     router.start().answers("/live")
     assert "damaged" not in router.log()
     path.unlink()
@@ -45,7 +54,7 @@ def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
     nodes.ready()
     assert [cached(router, "a", prompt_of(2, 65)) for _ in range(2)] == [0, 64]
     path = nodes.folder / "empty/ledger.json"
-    eventually(lambda: path.exists() and path.stat().st_size > len(text) * 0.9, "the whole ledger")
+    eventually(lambda: path.exists() and path.stat().st_size > length * 0.9, "the whole ledger")
 
 
 def test_many_tenants_first_requests_get_nobody_refused(nodes):
@@ -88,3 +97,47 @@ def test_one_tenants_first_request_holds_up_no_other_beside_a_large_file(nodes, 
         waits.append(ask(router, [1], tenant, max_tokens=1).ended)
         time.sleep(0.1)
     assert max(waits) < 0.3, [round(it, 2) for it in waits]
+
+
+def test_a_ledger_that_is_larger_than_a_links_backlog_travels_both_ways(nodes):
+    """It takes 160 MB on the wire, in few entries."""
+    list_keys(nodes, acme=["a", *(f"spare-{number}" for number in range(499))])
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready()
+    cached(router, "a", prompt_of(1, 64))
+    folder = nodes.folder / router.name
+    eventually(lambda: "holders" in (folder / "ledger.json").read_text(), "the tenant's entry")
+    router.kill(), worker.kill()
+    length = fill_ledger(folder, 16_000)
+    router.start().answers("/live"), worker.start()
+    nodes.ready()
+    assert cached(router, "a", prompt_of(2, 65)) == 0
+    router.kill()
+    shutil.rmtree(folder)
+    router.start()
+    nodes.ready()
+    assert cached(router, "a", prompt_of(2, 65)) == 64
+    path = folder / "ledger.json"
+    eventually(lambda: path.exists() and path.stat().st_size > length * 0.99, "all of it", 60)
+    router.kill()
+    shutil.rmtree(folder)
+
+
+@pytest.mark.parametrize("edited", [1, 300_000])
+def test_an_edit_of_a_large_file_revokes_keys_at_once_and_holds_up_no_other(nodes, pool, edited):
+    keys = {f"t{number}": [f"old-{number}"] for number in range(300_000)} | {"quiet": ["quiet"]}
+    list_keys(nodes, **keys)
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    assert [send(router, key, [1]).status for key in ["quiet", "old-0"]] == [200, 200]
+    list_keys(nodes, **keys | {f"t{number}": [f"new-{number}"] for number in range(edited)})
+    began, quiet, revoked = time.monotonic(), [], []
+    while len(revoked) < 20 or "reloaded" not in router.log():
+        assert time.monotonic() < began + 60
+        quiet.append(send(router, "quiet", [1]))
+        if time.monotonic() > began + 0.5 and len(revoked) < 100:
+            revoked.append(pool.submit(send, router, "old-0", [1]))
+        time.sleep(0.05)
+    assert {it.result().status for it in revoked} == {401}
+    assert {it.status for it in quiet} == {200} and max(it.ended for it in quiet) < 0.8
+    assert send(router, "new-0", [1]).status == 200

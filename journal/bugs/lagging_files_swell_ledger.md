@@ -10,4 +10,6 @@ In one such run a tenant had 14 living holders, with up to 10 trails each. Every
 **Fix.** None yet. Not counting late lists brings the leak back. Removing a holder while an earlier one is reached by the same keys would stop its growth, and would erase the cache that is used
 whenever the earlier one is in doubt again. A safe cure is to cut off the opening of the trails once every router has passed it, which needs their consent as an erasure does.
 
-**Test.** `ten_rotations_beside_files_that_lag_leave_a_small_entry` in `crates/core/src/ledger/tests/lags.rs`, which is expected to fail.
+[Joining forks](quick_edits_lose_cache.md) does not cure it, since a step that brings a key back must fill no gap. Under quick edits such forks also pass the limit on trails, and the cache is lost.
+
+**Test.** `ten_rotations_beside_files_that_lag_leave_a_small_entry` in `crates/core/src/ledger/tests/lags.rs`, and `so_they_do_if_routers_files_lag` in `races.rs` beside it. Both are expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins with what the router read at its start. No request then took 40 ms, in six runs.
 
-**What is left.** A real edit of so large a file takes the same path, so it probably holds requests as long. That was not measured.
+A real edit [held requests too](large_edit_stalls_requests.md).
 
 **Test.** `test_one_tenants_first_request_holds_up_no_other_beside_a_large_file` in `tests/test_large_ledger.py`, which now also runs without the sleep.

@@ -180,8 +180,7 @@ impl Holder {
 
     fn step(&mut self, own: &mut Trail, keys: &Keys, listed: &Keys) {
         let is_change = !own.ends_in(keys);
-        let put_back = keys.intersection(listed).copied().filter(|&key| own.has_dropped(key));
-        let put_back = put_back.collect();
+        let put_back = own.dropped(keys.intersection(listed));
         *own = self.fullest(&own.then_read(keys, &put_back));
         if !is_change || !own.is_whole() {
             return;
@@ -197,6 +196,12 @@ impl Holder {
             match trail.accounts_for(own) {
                 true => *own = self.fullest(&trail),
                 false => self.enter(&trail),
+            }
+        }
+        // Each later step is added to both sides of a fork, so the next fork would double them.
+        for trail in self.trails.clone() {
+            if let Some(joined) = own.joined(&trail) {
+                *own = self.fullest(&joined);
             }
         }
     }

@@ -37,9 +37,10 @@ pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::models::{Models, TokenizerId};
 pub use self::outline::Outline;
 pub use self::retired::Retired;
-pub use self::roster::{Entries, Movement, Roster, TIME_TO_END_REQUESTS, TIME_TO_REMOVE};
+pub use self::roster::{Change, Entries, Movement, Roster, TIME_TO_END_REQUESTS, TIME_TO_REMOVE};
 pub use self::saved::Saved;
 pub use self::seats::Seat;
+pub use self::shards::shard_of;
 pub use self::vetting::{Applicant, Verdict, Vetting};
 use crate::model::ModelSpec;
 

@@ -23,17 +23,30 @@ pub const TIME_TO_END_REQUESTS: Duration = Duration::from_millis(2500);
 pub const TIME_TO_REMOVE: Duration = Duration::from_millis(7500);
 /// A router that has not consented to an erasure for so long is taken to be gone for good.
 pub(super) const TIME_TO_GIVE_UP: Duration = Duration::from_secs(3600);
+/// A review reports no more absences than this, since first requests wait for it.
+const MOST_REPORTS: usize = 4096;
 
 /// The keys of each name in a tenants file.
 pub type Entries<'a> = BTreeMap<&'a Arc<str>, &'a Keys>;
+
+/// A name's keys, or `None` if it is not in the file.
+pub type Change<'a> = (&'a Arc<str>, Option<&'a Keys>);
 
 /// A router keeps it on disk, to notice what changed while it was down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
     names: Shards<Sighting>,
     seat: Option<Seat>,
+    /// Those that are complete.
     #[serde(skip)]
     readings: u64,
+    /// The earliest reading that lost a tenant which the present one has again. The file is then
+    /// still being written, so the time starts afresh for those that vanished with it or later.
+    /// Those that vanished before are not held up, or rewrites could put off a removal for ever.
+    #[serde(skip)]
+    refilled_from: Option<u64>,
+    #[serde(skip)]
+    is_behind: bool,
     #[serde(skip)]
     has_tenants: bool,
     #[serde(skip)]
@@ -56,6 +69,7 @@ struct Absence {
     lasted: Duration,
     /// The part of that in which the file had other tenants. An empty one erases nothing.
     among_others: Duration,
+    is_overdue: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +130,11 @@ impl Roster {
         !self.awaited.is_empty() || !self.missing.is_empty()
     }
 
+    /// Whether the last review has left work for the next.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
     pub fn name_count(&self) -> usize {
         self.names.len()
     }
@@ -129,24 +148,50 @@ impl Roster {
         ledger: &mut Ledger,
         unix_time: Duration,
     ) -> Vec<(Arc<str>, Movement)> {
+        let known = self.names.iter().map(|(_, sighting)| &sighting.name);
+        let gone = Vec::from_iter(known.filter(|&name| !file.contains_key(name)).cloned());
+        let listed = file.iter().map(|(&name, &keys)| (name, Some(keys)));
+        let changes = listed.chain(gone.iter().map(|name| (name, None)));
         if ledger.has_unclaimed_heritage() && !file.is_empty() {
             ledger.claim_heritage(file.iter().map(|(name, keys)| (&***name, *keys)));
         }
-        (self.readings, self.has_tenants) = (self.readings + 1, !file.is_empty());
-        let (refilled_from, mut movements) = (self.refilled_from(file), Vec::new());
-        for (&name, &keys) in file {
-            movements.extend(self.list(name, keys).map(|movement| (name.clone(), movement)));
-        }
-        self.prolong_absences(watched, refilled_from, ledger, unix_time, &mut movements);
-        for (tag, sighting) in self.names.iter() {
-            if !file.contains_key(&sighting.name) && !self.missing.contains_key(&tag) {
-                let mut absence = Absence { since: self.readings, ..Absence::default() };
+        self.read_rest(changes, !file.is_empty(), watched, ledger, unix_time)
+    }
+
+    /// Takes in some of the entries in which a reading differs from the last.
+    pub fn read_part<'a>(
+        &mut self,
+        changes: impl Iterator<Item = Change<'a>>,
+        ledger: &mut Ledger,
+        unix_time: Duration,
+    ) -> Vec<(Arc<str>, Movement)> {
+        let movements = self.note(changes);
+        self.conclude(movements, Duration::ZERO, ledger, unix_time)
+    }
+
+    /// Takes in the others, which completes the reading. A heritage is left for the next review.
+    pub fn read_rest<'a>(
+        &mut self,
+        changes: impl Iterator<Item = Change<'a>>,
+        has_tenants: bool,
+        watched: Duration,
+        ledger: &mut Ledger,
+        unix_time: Duration,
+    ) -> Vec<(Arc<str>, Movement)> {
+        let mut movements = self.note(changes);
+        let refilled_from = self.refilled_from.take();
+        (self.readings, self.has_tenants) = (self.readings + 1, has_tenants);
+        for absence in self.missing.values_mut() {
+            if absence.since == self.readings {
                 // It went at some time since the last reading.
-                absence.extend(watched / 2, self.has_tenants);
-                self.missing.insert(tag, absence);
-                movements.push((sighting.name.clone(), Movement::Vanished));
+                absence.extend(watched / 2, has_tenants);
+            } else if refilled_from.is_some_and(|it| it <= absence.since) {
+                *absence = Absence { since: absence.since, ..Absence::default() };
+            } else {
+                absence.extend(watched, has_tenants);
             }
         }
+        self.report_absences(ledger, unix_time, &mut movements);
         self.conclude(movements, watched, ledger, unix_time)
     }
 
@@ -163,13 +208,34 @@ impl Roster {
             return self.read(&file(), watched, ledger, unix_time);
         }
         let mut movements = Vec::new();
-        self.prolong_absences(watched, None, ledger, unix_time, &mut movements);
+        self.missing.values_mut().for_each(|absence| absence.extend(watched, self.has_tenants));
+        self.report_absences(ledger, unix_time, &mut movements);
         self.conclude(movements, watched, ledger, unix_time)
+    }
+
+    fn note<'a>(&mut self, changes: impl Iterator<Item = Change<'a>>) -> Vec<(Arc<str>, Movement)> {
+        let moved = |(name, keys): Change| {
+            let movement = match keys {
+                Some(keys) => self.list(name, keys)?,
+                None => self.miss(TenantTag::of(name))?,
+            };
+            Some((name.clone(), movement))
+        };
+        changes.filter_map(moved).collect()
+    }
+
+    fn miss(&mut self, tag: TenantTag) -> Option<Movement> {
+        (self.names.get(tag).is_some() && !self.missing.contains_key(&tag)).then(|| {
+            self.missing.insert(tag, Absence { since: self.readings + 1, ..Absence::default() });
+            Movement::Vanished
+        })
     }
 
     fn list(&mut self, name: &Arc<str>, keys: &Keys) -> Option<Movement> {
         let tag = TenantTag::of(name);
-        let was_missing = self.missing.remove(&tag).is_some();
+        let missing_since = self.missing.remove(&tag).map(|absence| absence.since);
+        self.refilled_from = self.refilled_from.into_iter().chain(missing_since).min();
+        let was_missing = missing_since.is_some();
         let Some(sighting) = self.names.get(tag) else {
             self.names.update(tag, |it| *it = Sighting::of(name.clone(), keys));
             return Some(Movement::Added);
@@ -187,20 +253,18 @@ impl Roster {
         })
     }
 
-    fn prolong_absences(
+    fn report_absences(
         &mut self,
-        watched: Duration,
-        refilled_from: Option<u64>,
         ledger: &mut Ledger,
         unix_time: Duration,
         movements: &mut Vec<(Arc<str>, Movement)>,
     ) {
+        let most = movements.len() + MOST_REPORTS;
         self.missing.retain(|&tag, absence| {
-            if refilled_from.is_some_and(|it| it <= absence.since) {
-                *absence = Absence { since: absence.since, ..Absence::default() };
+            let Some(movement) = (movements.len() < most).then(|| absence.report()).flatten()
+            else {
                 return true;
-            }
-            let Some(movement) = absence.extend(watched, self.has_tenants) else { return true };
+            };
             let sighting = self.names.get(tag).expect("a missing name has been seen");
             movements.push((sighting.name.clone(), movement));
             if movement == Movement::Removed {
@@ -214,6 +278,7 @@ impl Roster {
             }
             movement != Movement::Removed
         });
+        self.is_behind = movements.len() == most;
     }
 
     /// Acts on the names that have moved, and on those of which the ledger has news.
@@ -299,14 +364,6 @@ impl Roster {
         ledger.book_mut().seats = seats;
         has_erased
     }
-
-    /// The earliest reading that lost a tenant which `file` has again. The file is then still being
-    /// written, so the time starts afresh for those that vanished with it or later. Those that
-    /// vanished before are not held up, or repeated rewrites could put off a removal for ever.
-    fn refilled_from(&self, file: &Entries) -> Option<u64> {
-        let is_back = |tag| self.names.get(tag).is_some_and(|it| file.contains_key(&it.name));
-        self.missing.iter().filter(|it| is_back(*it.0)).map(|it| it.1.since).min()
-    }
 }
 
 /// Completes the ids that an earlier release saved, where `new` has their keys.
@@ -316,14 +373,17 @@ fn widened(old: &Keys, new: &Keys) -> Keys {
 }
 
 impl Absence {
-    fn extend(&mut self, by: Duration, has_others: bool) -> Option<Movement> {
-        let was_overdue = self.lasted >= TIME_TO_END_REQUESTS;
+    fn extend(&mut self, by: Duration, has_others: bool) {
         self.lasted += by;
         self.among_others += if has_others { by } else { Duration::ZERO };
+    }
+
+    fn report(&mut self) -> Option<Movement> {
         if self.among_others >= TIME_TO_REMOVE {
-            Some(Movement::Removed)
-        } else {
-            (self.lasted >= TIME_TO_END_REQUESTS && !was_overdue).then_some(Movement::Overdue)
+            return Some(Movement::Removed);
         }
+        let was_overdue =
+            std::mem::replace(&mut self.is_overdue, self.lasted >= TIME_TO_END_REQUESTS);
+        (self.is_overdue && !was_overdue).then_some(Movement::Overdue)
     }
 }

@@ -45,7 +45,7 @@ impl Sighting {
     /// Whether `holder` still has the name, for all that this router's own file has shown.
     pub fn stands_by(&self, holder: &Holder) -> bool {
         self.places.get(&holder.id).is_some_and(|place| place.stands_by)
-            || holder.is_open() && self.keys().is_none_or(|keys| holder.admits(keys))
+            || holder.is_open() && self.keys().is_some_and(|keys| holder.admits(keys))
     }
 
     pub fn has_stood_by(&self, holder: &Holder) -> bool {

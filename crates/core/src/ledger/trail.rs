@@ -6,6 +6,8 @@
 //! A list that has come before may be a late reading of that step, or a new edit. Either guess can
 //! hide a revocation, so trails are kept under both, and keys must pass both.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::holder::{KeyId, Keys};
@@ -13,7 +15,7 @@ use super::holder::{KeyId, Keys};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Step {
     /// In order.
-    keys: Box<[KeyId]>,
+    keys: Arc<[KeyId]>,
     /// It has none of the keys before it, but no router saw those go. Its file may be an old one.
     is_guess: bool,
     /// A router found a dropped key here that it had not seen go. Its file may be an old one, so
@@ -27,8 +29,18 @@ impl Step {
         Self { keys: keys.iter().copied().collect(), is_guess: false, is_return: false }
     }
 
+    fn lists(&self, key: KeyId) -> bool {
+        self.keys.binary_search(&key).is_ok()
+    }
+
     fn has(&self, key: KeyId) -> bool {
-        self.keys.contains(&key) || self.keys.contains(&key.short())
+        self.lists(key) || self.lists(key.short())
+    }
+
+    /// How many keys only one of the two has.
+    fn distance(&self, other: &Self) -> usize {
+        let shared = self.keys.iter().filter(|&&key| other.lists(key)).count();
+        self.keys.len() + other.keys.len() - 2 * shared
     }
 
     fn accounts_for(&self, other: &Self) -> bool {
@@ -66,8 +78,10 @@ impl End<'_> {
 
     /// Whether `keys` have one of the holder's, and none that may have had the name without it.
     fn admits<'k>(&self, mut keys: impl Iterator<Item = &'k KeyId> + Clone) -> bool {
-        let is_stranger = |&key| !self.held.has(key) && self.others.iter().any(|it| it.has(key));
-        !self.is_broken() && !keys.clone().any(is_stranger) && keys.any(|&key| self.held.has(key))
+        let is_stranger = |&key| self.others.iter().any(|it| it.has(key)) && !self.held.has(key);
+        !self.is_broken()
+            && (self.others.is_empty() || !keys.clone().any(is_stranger))
+            && keys.any(|&key| self.held.has(key))
     }
 }
 
@@ -123,20 +137,21 @@ impl Trail {
     }
 
     pub fn has_had(&self, key: KeyId) -> bool {
-        self.0.iter().any(|step| step.keys.contains(&key))
+        self.0.iter().any(|step| step.lists(key))
     }
 
-    /// Whether the name has had `key`, and the holder has it no more.
-    pub fn has_dropped(&self, key: KeyId) -> bool {
-        self.has_had(key) && !self.end().held.has(key)
+    /// Those of `keys` that the name has had, and the holder has no more.
+    pub fn dropped<'k>(&self, keys: impl Iterator<Item = &'k KeyId>) -> Keys {
+        let held = self.end().held;
+        keys.copied().filter(|&key| !held.has(key) && self.has_had(key)).collect()
     }
 
     /// What a list that may be late says to this trail. It brings back no key but those `put_back`.
     pub fn believes(&self, keys: &Keys, put_back: &Keys) -> Keys {
-        let is_stale = |key: &KeyId| {
-            self.1 == Repeat::Late && self.has_dropped(*key) && !put_back.contains(key)
-        };
-        keys.iter().copied().filter(|key| !is_stale(key)).collect()
+        match self.1 {
+            Repeat::Late => keys - &self.dropped(keys.difference(put_back)),
+            Repeat::New => keys.clone(),
+        }
     }
 
     pub fn passes(&self, keys: &Keys) -> bool {
@@ -193,6 +208,38 @@ impl Trail {
 
     pub fn accounts_for(&self, other: &Self) -> bool {
         self.steps_for(other).is_some()
+    }
+
+    /// One trail for two that have parted and met again, if a key stayed wherever they were apart.
+    /// Nobody knows the order of those steps, and in no order are they a hand-over.
+    pub fn joined(&self, other: &Self) -> Option<Self> {
+        if self.1 != other.1 || self.last() != other.last() {
+            return None;
+        }
+        let (mut sides, mut steps) = ([&self.0[..], &other.0[..]], Vec::new());
+        let mut stayed: Option<Vec<KeyId>> = None;
+        while let [[ours, ..], [theirs, ..]] = sides {
+            if ours == theirs {
+                steps.push(ours.clone());
+                (sides, stayed) = (sides.map(|side| &side[1..]), None);
+                continue;
+            }
+            // A step that the other side has yet to come to waits for it. Otherwise the smaller
+            // change is first: in the wrong order, a key that is added seems to go and come back.
+            let change = |step: &Step| steps.last().map(|before| step.distance(before));
+            let is_ours = (sides[1].contains(ours), change(ours), ours)
+                < (sides[0].contains(theirs), change(theirs), theirs);
+            let step = sides[usize::from(!is_ours)].split_off_first()?;
+            let stayed = stayed.get_or_insert_with(|| step.keys.to_vec());
+            stayed.retain(|&key| step.lists(key));
+            if stayed.is_empty() || step.is_return {
+                return None;
+            }
+            steps.push(step.clone());
+        }
+        let joined = Self(steps.into(), self.1);
+        let is_sound = |it: &Self| it.is_whole() && joined.accounts_for(it);
+        (is_sound(self) && is_sound(other) && joined.is_whole()).then_some(joined)
     }
 
     /// The shortest opening of this trail that accounts for `other`.

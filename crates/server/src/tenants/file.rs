@@ -1,13 +1,16 @@
 //! The tenants file.
 
 use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use quillpath_core::TenantTag;
 use quillpath_core::admission::Share;
-use quillpath_core::ledger::{Entries, KeyId, Keys};
+use quillpath_core::ledger::{Entries, KeyId, Keys, shard_of};
 use quillpath_core::quota::{Limits, Measure};
 use quillpath_core::scheduler::Priority;
 use sha2::{Digest, Sha256};
@@ -34,11 +37,47 @@ impl Listing {
     pub fn entries(&self) -> Entries<'_> {
         self.tenants.iter().map(|(name, settings)| (name, &settings.keys)).collect()
     }
+
+    pub fn entry(&self, key: &KeyHash) -> Option<(&Arc<str>, &Settings)> {
+        // While an edit is being taken in, `keys` still has those that it revokes.
+        (self.tenants.get_key_value(self.keys.get(key)?))
+            .filter(|(_, settings)| settings.keys.contains(&KeyId::from_hash(key)))
+    }
+
+    /// The names that come, go or have other keys in `new`.
+    pub fn changes_to(&self, new: &Self) -> Vec<Arc<str>> {
+        let has_changed = |(name, now): &(&Arc<str>, &Settings)| {
+            self.tenants.get(*name).is_none_or(|old| old.keys != now.keys)
+        };
+        let listed = new.tenants.iter().filter(has_changed).map(|it| it.0);
+        let gone = self.tenants.keys().filter(|&name| !new.tenants.contains_key(name));
+        let mut names = Vec::from_iter(listed.chain(gone).cloned());
+        names.sort_by_cached_key(|name| shard_of(TenantTag::of(name)));
+        names
+    }
 }
 
-#[derive(Default, PartialEq)]
+/// A hash of the text from one heading to the next. A valid file that has that text gives the keys
+/// in it to the same tenant, whatever else it has, and finding that out takes no parser.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Section(u64);
+
+pub fn sections(bytes: &[u8]) -> impl Iterator<Item = (Range<usize>, Section)> {
+    let lines = memchr::memchr_iter(b'\n', bytes).map(|newline| newline + 1);
+    let is_heading =
+        |&line: &usize| bytes[line..].iter().find(|it| !b" \t".contains(it)) == Some(&b'[');
+    lines.filter(is_heading).chain([bytes.len()]).scan(0, |start, end| {
+        let range = std::mem::replace(start, end)..end;
+        let text = bytes[range.clone()].trim_ascii_end();
+        Some((range, Section(foldhash::quality::FixedState::default().hash_one(text))))
+    })
+}
+
+#[derive(Clone, Default, PartialEq)]
 pub struct Settings {
     pub keys: Keys,
+    /// The one that has its keys.
+    pub section: Option<Section>,
     pub share: Share,
     pub limits: Limits,
     pub max_wait: Option<Duration>,
@@ -78,7 +117,7 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         offset: error.span().map_or(0, |span| span.start),
         problem: error.message().to_owned(),
     })?;
-    let mut listing = Listing::default();
+    let (mut listing, sections) = (Listing::default(), Vec::from_iter(sections(bytes)));
     for (heading, tenants) in file.get_ref() {
         let ("tenants", DeValue::Table(tenants)) = (&**heading.get_ref(), tenants.get_ref()) else {
             return Err(fault(heading, "expected a heading of the form [tenants.NAME]"));
@@ -86,6 +125,10 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         for (name, settings) in tenants {
             let tenant = Arc::<str>::from(&**name.get_ref());
             let (listed, mut settings) = entry(name, settings.get_ref())?;
+            settings.section = listed.first().zip(listed.last()).and_then(|(first, last)| {
+                let at = sections.partition_point(|it| it.0.end <= first.span().start);
+                sections.get(at).filter(|it| last.span().end <= it.0.end).map(|it| it.1)
+            });
             for key in listed {
                 let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
                 let secret = secret.ok_or_else(|| {

@@ -33,7 +33,7 @@ const KEYLESS: &str = Tenant::OPEN;
 
 #[derive(Default)]
 pub struct Tenants {
-    file: Option<(PathBuf, RwLock<Listing>)>,
+    file: Option<(PathBuf, Arc<RwLock<Listing>>)>,
     /// What the file held at the start, until following it begins.
     first_contents: Mutex<Vec<u8>>,
     freshness: Freshness,
@@ -85,7 +85,7 @@ impl Tenants {
                  keys = [\"KEY\"] below it",
                 path.display()
             );
-            tenants.file = Some((path.to_owned(), RwLock::new(listing)));
+            tenants.file = Some((path.to_owned(), Arc::new(RwLock::new(listing))));
             tenants.first_contents = contents.unwrap_or_default().into();
         }
         tenants.recall(None)?;
@@ -117,8 +117,8 @@ impl Tenants {
         let name = match (&self.file, key.map(hash)) {
             (Some((_, listing)), hash) => {
                 let listing = listing.read();
-                let name = listing.keys.get(&hash?)?;
-                return Some(then(name.clone(), &listing.tenants[name].keys));
+                let (name, settings) = listing.entry(&hash?)?;
+                return Some(then(name.clone(), &settings.keys));
             }
             (None, Some(hash)) => hex::encode(&hash[..NAME_BYTES]).into(),
             (None, None) => KEYLESS.into(),

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
-use quillpath_core::ledger::{Ledger, Movement, OldRoster, Roster, Seat};
+use quillpath_core::ledger::{Change, Ledger, Movement, OldRoster, Roster, Seat};
 use tokio::sync::watch;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
 use tracing::{error, info, warn};
 
 use super::Tenants;
-use super::file::{self, Listing};
-use crate::ledger::{OLD_ROSTER_FILE, is_upgraded, rest_after_saving, unix_time};
+use super::file::{self, Listing, Section, hash};
+use crate::ledger::{OLD_ROSTER_FILE, SharedLedger, is_upgraded, rest_after_saving, unix_time};
 use crate::state::StateFile;
 
 pub(super) const READING_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,19 +31,57 @@ const LONGEST_TRUNCATION: Duration = Duration::from_millis(180);
 const HUNG_DISK: Duration = Duration::from_secs(1);
 /// News of the ledger takes no more than one part in so many of the time.
 const REVIEW_SHARE: u32 = 20;
+/// An edit is taken in so many names at a time, and requests get a turn in between.
+const PART_NAMES: usize = 1024;
+const TURN: Duration = Duration::from_millis(1);
 const ROSTER_FILE: &str = "roster.json";
 
 pub(super) struct Freshness {
-    /// When the last reading began.
-    read_at: watch::Sender<Instant>,
-    /// Set by the first request that has to wait for the next.
+    seen: watch::Sender<Seen>,
+    /// Set by the first request that has to wait for the disk's next answer.
     patience: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone)]
+struct Seen {
+    /// When the reading that is in force began.
+    read_at: Instant,
+    /// A large file takes seconds to parse. Meanwhile this has when it was last read, and its sections.
+    glance: Option<(Instant, Arc<HashSet<Section>>)>,
+    is_parsing: bool,
 }
 
 impl Default for Freshness {
     fn default() -> Self {
-        Self { read_at: watch::Sender::new(Instant::now()), patience: Mutex::default() }
+        let seen =
+            watch::Sender::new(Seen { read_at: Instant::now(), glance: None, is_parsing: false });
+        Self { seen, patience: Mutex::default() }
     }
+}
+
+impl Freshness {
+    fn note(&self, change: impl FnOnce(&mut Seen)) {
+        self.patience.lock().take();
+        self.seen.send_modify(change);
+    }
+}
+
+/// A new reading, and the names whose keys it changes.
+pub(super) struct Edit {
+    new: Listing,
+    names: Vec<Arc<str>>,
+    is_news: bool,
+}
+
+impl Edit {
+    pub(super) fn of(old: &Listing, new: Listing) -> Self {
+        let names = old.changes_to(&new);
+        Self { is_news: !names.is_empty() || new != *old, new, names }
+    }
+}
+
+fn changes<'a>(names: &'a [Arc<str>], new: &'a Listing) -> impl Iterator<Item = Change<'a>> {
+    names.iter().map(|name| (name, new.tenants.get(name).map(|settings| &settings.keys)))
 }
 
 type Contents = Result<Vec<u8>, String>;
@@ -54,32 +94,53 @@ fn is_blank(contents: &Contents) -> bool {
     contents.as_ref().is_ok_and(|bytes| bytes.trim_ascii().is_empty())
 }
 
-async fn second_look(path: &Path) -> Contents {
+/// Also gives the ledger as it was just before.
+async fn second_look(path: &Path, ledger: &SharedLedger) -> (Arc<Ledger>, Contents) {
     let began = Instant::now();
     loop {
         sleep(SECOND_LOOK).await;
-        let contents = read(path).await;
+        let (known, contents) = (ledger.get(), read(path).await);
         if !is_blank(&contents) || began.elapsed() >= LONGEST_TRUNCATION {
-            return contents;
+            return (known, contents);
         }
     }
 }
 
-async fn parse(path: &Path, contents: Contents) -> Result<Listing> {
-    let path = path.to_owned();
-    tokio::task::spawn_blocking(move || file::parse(&path, contents)).await?
+async fn parse(path: &Path, contents: Contents, old: &Arc<RwLock<Listing>>) -> Result<Edit> {
+    let (path, old) = (path.to_owned(), old.clone());
+    spawn_blocking(move || file::parse(&path, contents).map(|new| Edit::of(&old.read(), new)))
+        .await?
 }
 
 impl Tenants {
-    /// Returns at once, unless the router has been paused since it last read its file.
-    pub async fn fresh(&self) {
-        let (Freshness { read_at, patience }, now) = (&self.freshness, Instant::now());
-        let is_fresh = |at: &Instant| now < *at + LONGEST_GAP;
-        if self.file.is_some() && !is_fresh(&read_at.borrow()) {
-            let deadline = *patience.lock().get_or_insert(now + HUNG_DISK);
-            let mut readings = read_at.subscribe();
+    /// Returns at once, unless the router has been paused since it last read its file, or is still
+    /// parsing a file in which the entry of `key` may have changed.
+    pub async fn fresh(&self, key: Option<&[u8]>) {
+        let Some((_, listing)) = &self.file else { return };
+        let (Freshness { seen, patience }, now) = (&self.freshness, Instant::now());
+        let is_recent = |at: Instant| now < at + LONGEST_GAP;
+        if is_recent(seen.borrow().read_at) {
+            return;
+        }
+        let (mut seen, key) = (seen.subscribe(), key.map(hash));
+        loop {
+            let section = key.and_then(|key| listing.read().entry(&key)?.1.section);
+            let Seen { read_at, glance, is_parsing } = seen.borrow_and_update().clone();
+            let found_at =
+                glance.filter(|it| section.is_some_and(|own| it.1.contains(&own))).map(|it| it.0);
+            if is_recent(read_at) || found_at.is_some_and(is_recent) {
+                return;
+            }
             // Boxed, so that other requests carry no room for it.
-            let _ = Box::pin(timeout_at(deadline, readings.wait_for(is_fresh))).await;
+            let changed = Box::pin(seen.changed());
+            if is_parsing && found_at.is_none() {
+                _ = changed.await;
+                continue;
+            }
+            let deadline = *patience.lock().get_or_insert(Instant::now() + HUNG_DISK);
+            if Box::pin(timeout_at(deadline, changed)).await.is_err() {
+                return;
+            }
         }
     }
 
@@ -98,7 +159,7 @@ impl Tenants {
     async fn answer_news(&self, listing: &RwLock<Listing>) -> ! {
         let mut news = self.ledger.subscribe();
         loop {
-            self.fresh().await;
+            self.fresh(None).await;
             let began = Instant::now();
             self.review(&listing.read(), Duration::ZERO);
             sleep(began.elapsed() * REVIEW_SHARE).await;
@@ -108,7 +169,7 @@ impl Tenants {
 
     /// It compares contents, because neither timestamps nor file notifications survive every way
     /// of replacing a file, such as a Kubernetes secret's swap of links.
-    async fn reload(&self, path: &Path, listing: &RwLock<Listing>) -> ! {
+    async fn reload(&self, path: &Path, listing: &Arc<RwLock<Listing>>) -> ! {
         let mut ticks = interval(READING_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut last = Ok(std::mem::take(&mut *self.first_contents.lock()));
@@ -117,35 +178,101 @@ impl Tenants {
         loop {
             ticks.tick().await;
             let (began, contents) = (Instant::now(), read(path).await);
-            let gap = began - *self.freshness.read_at.borrow();
+            let gap = began - self.freshness.seen.borrow().read_at;
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
             if last != contents {
-                let second = second_look(path).await;
-                let parsed = parse(path, second.clone()).await;
-                is_evidence = parsed.is_ok() && !is_blank(&second);
-                match parsed {
-                    Ok(new) => self.replace(listing, new, watched),
-                    Err(error) => error!("the earlier tenants stay in force: {error:#}"),
+                let (known, second) = second_look(path, &self.ledger).await;
+                let taking = async {
+                    let edit = parse(path, second.clone(), listing).await?;
+                    self.replace(listing, edit, known, watched).await;
+                    anyhow::Ok(())
+                };
+                let taken = tokio::select! {
+                    taken = taking => taken,
+                    never = self.glance(path) => never,
+                };
+                is_evidence = taken.is_ok() && !is_blank(&second);
+                if let Err(error) = taken {
+                    error!("the earlier tenants stay in force: {error:#}");
                 }
                 last = second;
-            } else if self.roster.lock().is_waiting() {
-                self.review(&listing.read(), watched);
+            } else {
+                if self.roster.lock().is_waiting() {
+                    self.review(&listing.read(), watched);
+                }
+                self.freshness.note(|seen| seen.glance = None);
             }
-            self.freshness.read_at.send_replace(began);
-            self.freshness.patience.lock().take();
+            self.freshness.note(|seen| (seen.read_at, seen.is_parsing) = (began, false));
+            if self.roster.lock().is_behind() {
+                ticks.reset_after(TURN);
+            }
         }
     }
 
-    pub(super) fn replace(&self, listing: &RwLock<Listing>, new: Listing, watched: Duration) {
-        // Throughout, so that no request is enrolled under keys that the review has just seen go.
+    /// Goes on reading the file while an edit is taken in, for the tenants that it leaves alone.
+    async fn glance(&self, path: &Path) -> ! {
+        let (mut last, mut sections) = (Arc::default(), Arc::<HashSet<_>>::default());
+        loop {
+            let (began, bytes) = (Instant::now(), read(path).await.unwrap_or_default());
+            if bytes != *last {
+                last = Arc::new(bytes);
+                let bytes = last.clone();
+                let found = spawn_blocking(move || file::sections(&bytes).map(|it| it.1).collect());
+                sections = Arc::new(found.await.unwrap_or_default());
+            }
+            self.freshness.note(|seen| {
+                (seen.glance, seen.is_parsing) = (Some((began, sections.clone())), true)
+            });
+            sleep_until(began + READING_INTERVAL).await;
+        }
+    }
+
+    /// Each name changes in the listing and the roster under one lock, so that no request is
+    /// enrolled under keys that the roster has just seen go.
+    ///
+    /// The reading follows what was `known` when it was made. Set after a later one that another
+    /// router has told of since, it would revoke the keys which that adds.
+    pub(super) async fn replace(
+        &self,
+        listing: &RwLock<Listing>,
+        edit: Edit,
+        known: Arc<Ledger>,
+        watched: Duration,
+    ) {
+        let Edit { new, names, is_news } = edit;
+        let mut parts = names.chunks(PART_NAMES);
+        let rest = parts.next_back().unwrap_or_default();
+        let mut known = Some(known);
+        for part in parts {
+            // Going back past the parts would take as long as all of them.
+            known = None;
+            self.replace_part(&mut listing.write(), part, &new);
+            sleep(TURN).await;
+        }
+        let (has_tenants, keys) = (!new.tenants.is_empty(), new.keys.len());
         let mut current = listing.write();
-        self.take_in(&new, watched);
+        self.act_from(known, |roster, ledger| {
+            roster.read_rest(changes(rest, &new), has_tenants, watched, ledger, unix_time())
+        });
         let old = std::mem::replace(&mut *current, new);
+        self.review(&current, Duration::ZERO);
         drop(current);
-        match &*listing.read() {
-            new if *new == old => {}
-            new if new.tenants.is_empty() => warn!("the tenants file is empty, so no key works"),
-            new => info!(keys = new.keys.len(), "reloaded the tenants file"),
+        // Freeing a large one takes long too.
+        spawn_blocking(move || drop((old, names)));
+        match (is_news, has_tenants) {
+            (false, _) => {}
+            (true, false) => warn!("the tenants file is empty, so no key works"),
+            (true, true) => info!(keys, "reloaded the tenants file"),
+        }
+    }
+
+    fn replace_part(&self, current: &mut Listing, names: &[Arc<str>], new: &Listing) {
+        self.act_on(|roster, ledger| roster.read_part(changes(names, new), ledger, unix_time()));
+        for name in names {
+            match new.tenants.get(name) {
+                Some(settings) => current.tenants.insert(name.clone(), settings.clone()),
+                None => current.tenants.remove(name),
+            };
         }
     }
 
@@ -162,9 +289,19 @@ impl Tenants {
     }
 
     fn act_on(&self, step: impl FnOnce(&mut Roster, &mut Ledger) -> Vec<(Arc<str>, Movement)>) {
+        self.act_from(None, step);
+    }
+
+    fn act_from(
+        &self,
+        earlier: Option<Arc<Ledger>>,
+        step: impl FnOnce(&mut Roster, &mut Ledger) -> Vec<(Arc<str>, Movement)>,
+    ) {
         let mut roster = self.roster.lock();
         roster.is_out_of_touch = !self.ledger.is_in_touch();
-        let movements = self.revise(|ledger| step(&mut roster, ledger));
+        let mut ledger = Arc::unwrap_or_clone(earlier.unwrap_or_else(|| self.ledger.get()));
+        let movements = step(&mut roster, &mut ledger);
+        self.ledger.merge(&ledger);
         if !movements.is_empty() {
             self.roster_changed.notify_one();
         }

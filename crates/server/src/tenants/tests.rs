@@ -3,7 +3,7 @@ use quillpath_core::scheduler::Priority;
 
 use tokio::time::sleep;
 
-use super::reading::READING_INTERVAL;
+use super::reading::{Edit, READING_INTERVAL};
 use super::*;
 
 fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
@@ -65,9 +65,14 @@ fn a_mistake_names_its_line_and_never_a_key() {
 }
 
 /// Replaces the file's contents, as a reload does.
-fn reload(tenants: &Tenants, text: &str) {
+async fn reload(tenants: &Tenants, text: &str) {
+    reload_from(tenants, text, tenants.ledger.get()).await;
+}
+
+async fn reload_from(tenants: &Tenants, text: &str, known: Arc<Ledger>) {
     let (path, listing) = tenants.file.as_ref().unwrap();
-    tenants.replace(listing, file::parse(path, Ok(text.into())).unwrap(), Duration::ZERO);
+    let edit = Edit::of(&listing.read(), file::parse(path, Ok(text.into())).unwrap());
+    tenants.replace(listing, edit, known, Duration::ZERO).await;
 }
 
 const OTHER: &str = "[tenants.other]\nkeys = ['other']\n";
@@ -76,15 +81,15 @@ fn acme_with(key: &str) -> String {
     format!("{OTHER}[tenants.acme]\nkeys = ['{key}']")
 }
 
-#[test]
-fn a_share_has_defaults_and_follows_the_file() {
+#[tokio::test]
+async fn a_share_has_defaults_and_follows_the_file() {
     let (tenants, other) = (open(OTHER).unwrap(), Tenant::new("other"));
     assert_eq!(tenants.share(&other), Share { weight: 1.0, priority: Priority::Interactive });
     for (settings, weight, priority) in [
         ("weight = 1_000", 1000.0, Priority::Interactive),
         ("weight = 0.25\npriority = 'batch'", 0.25, Priority::Batch),
     ] {
-        reload(&tenants, &format!("{OTHER}{settings}\n[tenants.plain]\nkeys = []"));
+        reload(&tenants, &format!("{OTHER}{settings}\n[tenants.plain]\nkeys = []")).await;
         assert_eq!(tenants.share(&other), Share { weight, priority });
     }
     assert_eq!(tenants.identify(Some(b"other")).unwrap().as_str(), "other");
@@ -221,7 +226,7 @@ async fn a_file_that_is_not_being_read_holds_requests_up_once() {
     sleep(Duration::from_secs(5)).await;
     for wait in [1, 0] {
         let began = tokio::time::Instant::now();
-        tenants.fresh().await;
+        tenants.fresh(None).await;
         assert_eq!(began.elapsed().as_secs(), wait);
     }
 }
@@ -234,7 +239,7 @@ async fn a_router_that_wakes_reads_its_file_before_it_acts_on_news() {
     let [awake, sleeper] = ["awake", "sleeper"].map(|name| {
         Tenants::open(Some(file.path())).unwrap().in_cluster(ledger.clone(), None, name).unwrap()
     });
-    reload(&awake, &acme_with("old', 'new"));
+    reload(&awake, &acme_with("old', 'new")).await;
     let first = awake.enrol(Some(b"new"));
     std::fs::write(&file, acme_with("new")).unwrap();
     sleep(Duration::from_secs(5)).await;
@@ -242,13 +247,46 @@ async fn a_router_that_wakes_reads_its_file_before_it_acts_on_news() {
     // The news that lay in its sockets comes in order.
     _ = tokio::join!(tokio::time::timeout(SOON, sleeper.follow()), async {
         sleep(Duration::from_millis(5)).await;
-        reload(&awake, &acme_with("new"));
+        reload(&awake, &acme_with("new")).await;
     });
     assert_eq!([&awake, &sleeper].map(|it| it.enrol(Some(b"new"))), [first.clone(), first]);
 }
 
-#[test]
-fn a_purge_takes_a_key_for_its_tenant_and_refuses_one_that_has_left() {
+#[tokio::test]
+async fn readings_that_are_overtaken_by_another_routers_revoke_no_key() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, acme_with("0")).unwrap();
+    let ledger = SharedLedger::default();
+    let [quick, slow] = ["quick", "slow"].map(|name| {
+        Tenants::open(Some(file.path())).unwrap().in_cluster(ledger.clone(), None, name).unwrap()
+    });
+    let first = quick.enrol(Some(b"0"));
+    let up_to =
+        |last| acme_with(&Vec::from_iter((0..=last).map(|it: u32| it.to_string())).join("', '"));
+    for edit in (1..60).step_by(3) {
+        let known = ledger.get();
+        reload(&quick, &up_to(edit + 1)).await;
+        reload_from(&slow, &up_to(edit), known).await;
+        reload(&quick, &up_to(edit + 2)).await;
+        reload(&slow, &up_to(edit + 2)).await;
+    }
+    reload(&quick, &acme_with("5")).await;
+    assert_eq!(quick.enrol(Some(b"5")), first);
+}
+
+#[tokio::test]
+async fn a_holder_that_begins_while_a_reading_is_parsed_is_ended_by_it() {
+    let tenants = open(acme_with("old', 'revoked")).unwrap();
+    let known = tenants.ledger.get();
+    let first = tenants.enrol(Some(b"old"));
+    reload_from(&tenants, &acme_with("old"), known).await;
+    assert_eq!(tenants.enrol(Some(b"old")), first);
+    reload(&tenants, &acme_with("revoked")).await;
+    assert_ne!(tenants.enrol(Some(b"revoked")), first);
+}
+
+#[tokio::test]
+async fn a_purge_takes_a_key_for_its_tenant_and_refuses_one_that_has_left() {
     let names = |tenants: &Tenants, text| tenants.to_purge(text).map(|names| names.join(" ")).ok();
     let keyless = Tenants::open(None).unwrap();
     assert_eq!(names(&keyless, "abc").unwrap(), "ba7816bf8f01cfea");
@@ -257,6 +295,6 @@ fn a_purge_takes_a_key_for_its_tenant_and_refuses_one_that_has_left() {
     let listed = open(acme_with("key")).unwrap();
     listed.enrol(Some(b"key"));
     assert_eq!(names(&listed, "key").unwrap(), "acme");
-    reload(&listed, OTHER);
+    reload(&listed, OTHER).await;
     assert_eq!([names(&listed, "acme"), names(&listed, "key")], [Some("acme".into()), None]);
 }

@@ -398,9 +398,19 @@ fn routers_that_keep_up_erase_every_earlier_holder_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "shut_out_name_keeps_earlier_holder")]
 fn routers_that_keep_up_erase_the_earlier_holders_of_names_without_keys_too() {
     check_each_calm_step("shut_out_name_keeps_earlier_holder", |world| {
         world.successors_of_kept(&world.nodes_after_an_hour()).is_empty()
     });
+}
+
+#[test]
+#[should_panic(expected = "further_seeds_find_leaks")]
+fn histories_beyond_the_usual_seeds_hold_too() {
+    let histories = [(1543, Weather::Rough), (2142, Weather::Rough), (15610, Weather::Wild)];
+    let holds = |(seed, weather)| std::panic::catch_unwind(|| run(seed, weather)).is_ok();
+    assert!(
+        histories.into_iter().chain([(5229, Weather::Wild)]).all(holds),
+        "further_seeds_find_leaks"
+    );
 }

@@ -313,7 +313,6 @@ fn a_hand_over_that_only_new_routers_find_is_erased_in_the_end() {
 }
 
 #[test]
-#[should_panic(expected = "shut_out_name_keeps_earlier_holder")]
 fn a_hand_over_that_only_new_routers_find_is_erased_though_the_name_is_then_shut_out() {
     let is_erased_beside = |file| {
         let (mut old, first) = single();
@@ -424,6 +423,42 @@ fn a_rotation_is_retried_at_a_router_that_missed_the_first_attempt() {
     };
     assert!(is_kept(false));
     assert!(is_kept(true), "put_back_at_newer_router");
+}
+
+/// The first router's readings are also those of a hand-over to key 2, before key 1 was let in again.
+#[test]
+#[should_panic(expected = "rotation_finished_at_start_goes_cold")]
+fn a_router_finds_a_rotations_last_step_at_its_start_while_the_other_is_down() {
+    let (mut absent, mut other, first) = pair();
+    other.read("a12");
+    absent.restart(1, ClusterId::default());
+    absent.read("a2");
+    absent.hear(&other.ledger);
+    assert!(absent.serve("a") == first, "rotation_finished_at_start_goes_cold");
+}
+
+/// The second router's readings are also those of a file that has yet to get key 2.
+#[test]
+#[should_panic(expected = "revocation_read_by_restarted_router_is_ignored")]
+fn a_router_that_missed_a_keys_addition_is_the_only_one_to_read_its_revocation() {
+    let (mut one, mut other, first) = pair();
+    one.read("a12");
+    come_back(&mut other, "a1", &mut one);
+    come_back(&mut one, "a2", &mut other);
+    assert!(one.serve("a") != first, "revocation_read_by_restarted_router_is_ignored");
+}
+
+/// The first router's readings are also those of a file that skipped to the end of a rotation.
+#[test]
+#[should_panic(expected = "new_holder_falls_back_to_old_cache")]
+fn a_new_holder_keeps_its_own_cache_when_the_last_holders_key_is_let_in_for_a_while() {
+    let (mut one, mut other, _) = pair();
+    read_and_tell(&mut other, "a12", &mut one);
+    one.read("a3");
+    let next = one.serve("a");
+    come_back(&mut other, "a13", &mut one);
+    read_and_tell(&mut other, "a3", &mut one);
+    assert!(one.serve("a") == next, "new_holder_falls_back_to_old_cache");
 }
 
 #[test]

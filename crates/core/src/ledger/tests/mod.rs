@@ -2,6 +2,7 @@ mod edits;
 mod faults;
 mod lags;
 mod oracle;
+mod races;
 mod rivals;
 mod upgrade;
 
@@ -84,6 +85,10 @@ impl Node {
                 0 => self.roster.read(&file(), READING, &mut self.ledger, self.clock),
                 _ => self.roster.review(file, READING, &mut self.ledger, self.clock),
             });
+            while self.roster.is_behind() {
+                let (file, ledger) = (|| self.file.iter().collect(), &mut self.ledger);
+                movements.extend(self.roster.review(file, Duration::ZERO, ledger, self.clock));
+            }
         }
         movements
     }

@@ -59,6 +59,15 @@ fn an_old_roster_that_missed_a_rotation_does_not_spoil_it() {
     assert!(router.serve("n") == old("n", 0), "stale_old_folder_loses_cache_at_upgrade");
 }
 
+/// Key 7 was rotated out while one router was stopped, and is given the name during the upgrade. The
+/// folders and the file are those of the last test, with the other folder as the stale one.
+#[test]
+fn an_old_roster_that_missed_a_revocation_does_not_excuse_a_hand_over() {
+    let [mut stale, mut router] = [r#"{"n":[55]}"#, r#"{"n":[54]}"#].map(|it| upgraded(it, "n7"));
+    stale.meet(&mut router);
+    assert!(router.serve("n") != old("n", 0) && stale.serve("n") != old("n", 0));
+}
+
 #[test]
 fn a_ledger_that_has_records_of_keys_gives_the_cache_to_those_that_were_held() {
     let (router, first) = super::edits::single();

@@ -58,7 +58,7 @@ impl Parts {
             return Err(Failure::bad_request(format!("`tenant` is over {MAX_NAME_BYTES} bytes")));
         }
         let tenants = self.api.tenants();
-        tenants.fresh().await;
+        tenants.fresh(None).await;
         let names = tenants.to_purge(&tenant).map_err(Failure::bad_request)?;
         let unlisted = !tenants.admits(&names[0]);
         let tenant = (!unlisted && names.len() == 1).then(|| names[0].clone());

@@ -97,7 +97,7 @@ impl Head {
     }
 
     pub async fn identify(&mut self, tenants: &Tenants) {
-        tenants.fresh().await;
+        tenants.fresh(self.key.as_deref()).await;
         self.tenant = tenants.identify(self.key.as_deref());
     }
 
@@ -129,7 +129,7 @@ impl Head {
         tenants: &Tenants,
         may_be_served: bool,
     ) -> Result<Tenant, ApiError> {
-        tenants.fresh().await;
+        tenants.fresh(self.key.as_deref()).await;
         tenants.informed(self.key.as_deref()).await;
         let find = if may_be_served { Tenants::enrol } else { Tenants::identify };
         find(tenants, self.key.as_deref()).ok_or_else(|| self.unauthorised())

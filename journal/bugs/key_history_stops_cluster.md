@@ -1,0 +1,15 @@
+# Ordinary edits of keys stopped the cluster (partly open)
+
+**Found by** an independent test of the operator's tools (by a model). 9bb35fe does not have it.
+
+**How it showed.** 1,000 tenants with 50 keys each had one key rotated 33 times. Every tenant then got 503 for good, since no link could carry the ledger.
+
+**Cause.** A trail keeps every list in full, and a message had 4,096 tenants whatever their size.
+
+**Fix.** Parts are [cut by their bytes](large_ledger_stops_cluster.md).
+
+**What is left.** One shard must still fit 32 MiB. One tenant passes that when the lengths of all the lists that it has had add up to about 1.7 million, as after 84 edits of 20,000 keys.
+
+**Not tried.** Sending each step as its difference from the last, which changes the wire. Sending a holder's trails apart would not do: a router that had only some would admit keys that the others bar.
+
+**Test.** `a_tenant_that_is_given_many_keys_one_by_one_fits_a_message` in `crates/core/src/ledger/tests/races.rs`, which is expected to fail.
