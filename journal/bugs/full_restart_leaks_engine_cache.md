@@ -17,6 +17,7 @@ copy is lost, every cache starts cold. Each router draws a nonce, and where seve
 - Requests with no key, at routers with no tenants file, carry no salt, so that they hit what the engine cached before it had a bridge. A new
   bridge cannot tell that from blocks whose purge is forgotten. There is only one holder of that name, so nothing crosses tenants. Salting them too would cure it, and
   would break the promise that they share that earlier cache. A marker prompt left in the engine at a purge would not: the engine may evict it, and a miss proves nothing.
+  So the two promises exclude each other: new nodes with empty folders stand before an engine that has an unsalted prompt, which must hit if it was never purged, and miss if it was.
 
 **Cost.** Losing every ledger now empties engines' caches. One surviving node of any role is enough to keep them.
 

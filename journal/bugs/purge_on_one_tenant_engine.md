@@ -17,6 +17,10 @@ engine's caches have been emptied, so another `--name` is the operator's word fo
 **What cannot be fixed.** If every ledger is lost, or the bridge comes back under a new name by itself, nothing differs from an engine that has just been emptied and bridged.
 `test_an_engine_without_salts_is_kept_from_the_next_holder_when_every_ledger_is_lost` in `tests/test_tenants.py` is expected to fail.
 
+An engine need not say whether it has served anything. So a bridge with no record gets the same answers from a used engine as from a new one, unless it guesses a prompt. It must serve the new one, and cannot make the used one miss without changing the prompt.
+
+**Not tried.** An engine with counters does show that it has been used, and a bridge with no record could refuse it until it is restarted. That would also lock out the same holder after a loss of the ledger or an upgrade, and the bridge's own trial counts as use.
+
 **Cost.** A purge of that tenant always exits with 1. Handing the engine over takes a new name for its bridge.
 
 **Test.** `test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out` in `tests/test_purges.py`, and the two that begin with `test_a_bridge_that_restarts` in `tests/test_tenants.py`.

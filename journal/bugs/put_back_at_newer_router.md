@@ -6,7 +6,8 @@
 
 **Cause.** The second router's readings are also those of a file that is late with the first "AB", before a hand-over to the revoked B. That fix made the case of an added router cold. The case of a restarted one was cold already.
 
-**Why the fix stays.** The two histories look alike to every node, and a leak is worse than a cold cache.
+**Why no fix is possible.** Let the file go "A, AB, A, B", and let the new router's copy lag: it starts at the first A, reads AB late, and skips to B. Each router reads the same lists at the same moments as above, and B must miss.
+A build that marked no step as a return kept the cache here, and failed both tests of that leak. A leak is worse than a cold cache.
 
 **Random histories on real routers,** before and after that fix: one shared file lost 27 and then 4 caches, lagging files 197 and 205, and routers that read one at a time 76 and 85.
 The last kind also gave 25 and 24 hits to a next holder. Those that the tester traced reuse an earlier key, and look just like a rotation. It did not trace all.

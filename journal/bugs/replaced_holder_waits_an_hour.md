@@ -8,4 +8,7 @@
 
 **Tried.** Erasing on one router's word is what 9bb35fe did. No reading of the others' files can tell the two histories apart, so the choice is between a late erasure and a lost cache. `purge` does not wait.
 
+**Why no fix is possible.** A router goes from A to B while the other is silent. Either the file did just that, or it went "A, AB, B" and only the other read AB. Until that one speaks, every other node has seen the same in both,
+and one needs an erasure that the other forbids. A build that did not wait for silent routers erased live caches in three of the four kinds of seeded history.
+
 **Test.** Two that are expected to fail, in `crates/core/src/ledger/tests/lags.rs` and `faults.rs`. The seeded histories check after each step that an hour's wait erases every earlier holder and no current one.
