@@ -14,6 +14,7 @@
 **Tried first.** The join alone passed a simulation and failed on real routers. So did ordering the joined steps by their keys' hashes: "51 keys, 50 keys" made a router take key 51 for one that had come back.
 
 **What is left.** Trails still hold [every list in full](key_history_stops_cluster.md), so 400 such edits make a ledger of some megabytes, and can slow requests by seconds on busy routers.
+Eight routers of a development build on four cores kept the cache, but still gave both tenants 503 after the 330th.
 Forks that come from [files that lag](lagging_files_swell_ledger.md) are not joined.
 
 **Tests.** `crates/core/src/ledger/tests/races.rs`, `readings_that_are_overtaken_by_another_routers_revoke_no_key` in `crates/server/src/tenants/tests.rs`, and
