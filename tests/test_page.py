@@ -292,7 +292,7 @@ def test_a_fleet_whose_clients_time_out_is_not_called_healthy(page, nodes):
     with repeating(*[client(f"t{number}") for number in range(12)] * 4):
         expect(page.locator("#problems")).to_contain_text("time out before a first token")
         expect(page.locator("#health")).to_have_text("outage")
-        expect(page.locator("#saturation")).to_contain_text(re.compile(r"[1-9]\d\d%"))
+        expect(page.locator("#saturation")).to_contain_text(re.compile(r"[1-9]\d\d(\.\d)?%"))
 
 
 @pytest.mark.parametrize("others_tokens", [200, 1000], ids=["idle", "busy"])
