@@ -1,9 +1,12 @@
 """A command that is given a cluster's folder reaches that cluster, and all of its data."""
 
 import shutil
+from types import SimpleNamespace
 
 from clients import KEYS, complete, prompt_of, quillpath, sources
-from cluster import up
+from cluster import eventually, up
+from fleet import known_bug, promise
+from test_store_damage import on_disk
 
 SMALL = ["--workers", 1, "--store-blocks", 10_000, "--profile", "light"]
 
@@ -27,6 +30,27 @@ def test_up_refuses_a_folder_whose_data_it_would_leave_behind(tmp_path):
     flags = ["--dir", tmp_path, "--port", 0, "--ready-timeout", 5, "--advertise", "127.0.0.1"]
     refused = quillpath("up", *SMALL, *flags, "--worker-arg=--no-such-flag")
     assert refused.returncode == 1 and "stores/store-0" in refused.stderr, refused
+
+
+@known_bug("fewer_stores_escape_purge")
+def test_a_purge_is_not_confirmed_beside_a_store_that_up_has_left_out(tmp_path):
+    prompts = [prompt_of(seed, 2048) for seed in range(24)]
+
+    def in_second_store(cluster):
+        return on_disk(SimpleNamespace(data=cluster.folder / "stores/store-1"), "acme", prompts)
+
+    with up(*SMALL, "--stores", 2, tenants=KEYS) as cluster:
+        for prompt in prompts:
+            complete(cluster.routers[0], prompt)
+        eventually(lambda: in_second_store(cluster), "blocks in the second store")
+        cluster.launcher.terminate()
+        cluster.launcher.wait()
+        of_the_run = shutil.ignore_patterns("cluster.json", "up.lock")
+        shutil.copytree(cluster.folder, tmp_path / "copy", ignore=of_the_run)
+    archive = shutil.make_archive(tmp_path / "copy", "tar", tmp_path / "copy")
+    with up(*SMALL, "--stores", 1, tenants=KEYS, unpack=archive) as cluster:
+        purged = quillpath("purge", "acme", "--dir", cluster.folder)
+        promise(purged.returncode or not in_second_store(cluster), purged)
 
 
 def test_up_does_not_replace_a_link_to_a_secret_that_is_away(tmp_path):
