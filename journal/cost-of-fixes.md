@@ -80,6 +80,22 @@ The method is the same, with the second command alone. Other scripts ran in the 
 | Extra wait at p90, ms | 73, 74, 76 | 73, 76, 71 |
 | Extra wait at p99, s | 0.53, 0.56, 0.61 | 0.56, 0.61, 0.58 |
 
+## a39e31e against 9bb35fe
+
+This build also tokenises long texts in another way, and has the stand-in's inner loop inlined again. The method is the same, with the first command alone.
+
+| CPU | 9bb35fe | a39e31e | Medians |
+|---|---|---|--:|
+| Router, a chat of 100 tokens, ms | 0.165, 0.156, 0.160 | 0.188, 0.189, 0.183 | **+18%** |
+| Router, a chat of 36,000 tokens, ms | 0.440, 0.404, 0.346 | 0.503, 0.488, 0.480 | **+21%** |
+| Router, 36,000 token ids, ms | 0.412, 0.378, 0.354 | 0.493, 0.459, 0.460 | **+22%** |
+| Router, the same never seen, ms | 1.95, 1.76, 1.70 | 1.93, 1.75, 1.78 | +1% |
+| Router, a chat of 260,000 tokens never seen, ms | 14.4, 14.7, 13.0 | 13.4, 13.9, 14.4 | -3% |
+| Router, 200 tool calls as Messages, ms | 3.03, 2.91, 2.87 | 3.18, 2.97, 3.50 | **+9%** |
+| Router, a token of 1,000 paced streams, µs | 23.0, 20.0, 20.2 | 22.2, 21.9, 23.1 | +10% |
+| Worker, 36,000 token ids, ms | 0.581, 0.522, 0.540 | 0.574, 0.530, 0.560 | +4% |
+| Worker, the same never seen, ms | 12.8, 9.7, 9.6 | 8.6, 8.9, 9.4 | -8% |
+
 ## Not timed
 
 Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.
