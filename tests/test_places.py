@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import Fleet, ask, credit, in_background, known_bug, promise
+from fleet import Fleet, ask, credit, in_background, promise
 from stepping import Stepping
 from test_stalls import bridged, has_answered, ids, passed_over, stall
 
@@ -391,11 +391,7 @@ def running_after_a_long_wait(nodes, pool):
     return router, engine, bridge, answers
 
 
-@pytest.mark.parametrize(
-    "later",
-    [0, pytest.param(0.7, marks=known_bug("bridge_wakes_after_router"))],
-    ids=["with the router", "after the router"],
-)
+@pytest.mark.parametrize("later", [0, 0.7], ids=["with the router", "after the router"])
 def test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes(nodes, pool, later):
     router, engine, bridge, answers = running_after_a_long_wait(nodes, pool)
     with bridge.paused():

@@ -10,7 +10,7 @@
 
 **Failed at first.** A router's pause topped the time up to a deadline that now had those 2 s in it, and so added too little. After a pause of 2 s, 104 of 108 such answers were refused (`router_pause_refuses_running_answer`, found by a model). It now goes by the plain deadline. The pause does not count towards the 2 s either, since the bridge may wake later than the router (`bridge_wakes_after_router`, likewise). `after_its_routers_pause_such_an_answer_has_the_usual_silence_too` checks both, and the test after it does so for a spare attempt, which had been left out.
 
-**Still open.** That did not cure `bridge_wakes_after_router`. After a pause of 2 s a bridge takes its engine not to answer, so its first report repeats the old time, and the router concludes that the answer has stopped. `test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes` gets 12 refusals of 12, and is expected to fail.
+That did not cure [`bridge_wakes_after_router`](bridge_wakes_after_router.md), which needed a change in the bridge too.
 
 **Test.** `test_an_unstreamed_answer_that_waited_long_outlives_a_brief_pause_of_its_bridge`, and `an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_runs`.
 

@@ -164,6 +164,11 @@ impl Pulse {
         self.answered.is_some_and(|answered| now - answered < PROOF_LIFE)
     }
 
+    /// Whether it may seem silent only because the bridge has just woken from a pause.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        !self.is_answering(now) && now - self.woke < PROOF_LIFE
+    }
+
     /// Whether it has not answered for so long, or has hung.
     pub fn is_lost(&self, now: Time, patience: Duration) -> bool {
         let unanswered = now - self.answered.unwrap_or_default().max(self.woke);
@@ -230,6 +235,21 @@ mod tests {
                 assert_eq!(pulse.is_lost(now, Duration::ZERO), at > 90 + grace);
             }
         }
+    }
+
+    #[test]
+    fn after_a_pause_of_its_bridge_an_engine_is_awaited_until_it_answers_or_is_lost() {
+        let mut pulse = Pulse::new(second(10), true);
+        pulse.checked(second(10), true);
+        for at in 14..18 {
+            pulse.tick(second(at), true);
+            assert_eq!(pulse.is_awaited(second(at)), at < 16);
+            assert_eq!(pulse.is_lost(second(at), Duration::ZERO), at >= 16);
+        }
+        pulse.tick(second(20), true);
+        assert!(pulse.is_awaited(second(20)));
+        pulse.responded(second(20));
+        assert!(!pulse.is_awaited(second(20)));
     }
 
     #[test]

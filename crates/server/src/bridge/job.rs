@@ -149,9 +149,10 @@ impl RelayJob {
     /// Returns only if the engine is lost, or the job has to make way.
     async fn show_progress(&self) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
+        let mut report_at = now() + PROGRESS_INTERVAL;
         loop {
             if *is_up.borrow() {
-                let _ = timeout(PROGRESS_INTERVAL, is_up.wait_for(|is_up| !is_up)).await;
+                let _ = timeout(TICK.max(report_at - now()), is_up.wait_for(|is_up| !is_up)).await;
             } else {
                 sleep(TICK).await;
             }
@@ -177,8 +178,13 @@ impl RelayJob {
                 Some(Advice::Move(lag)) => Some(Update::Lagging(lag)),
                 None => state.queue.lag(now, self.ticket).map(Update::Lagging),
             };
+            // Routers take a report that adds little time to mean that the answer has stopped.
+            let is_known = is_streaming || !state.pulse.is_awaited(now);
             drop(state);
-            self.router.send(self.id, Update::Progress(own));
+            if is_known && now >= report_at {
+                report_at = now + PROGRESS_INTERVAL;
+                self.router.send(self.id, Update::Progress(own));
+            }
             news.into_iter().for_each(|news| self.router.send(self.id, news));
         }
     }
