@@ -98,11 +98,7 @@ def test_a_first_token_that_comes_just_in_time_is_not_held_back_in_an_engine_wit
     promise(answer.is_whole, (answer.status, answer.ended))
 
 
-@pytest.mark.parametrize(
-    "is_shared",
-    [False, pytest.param(True, marks=known_bug("hold_refuses_with_room"))],
-    ids=["one tenant", "shared"],
-)
+@pytest.mark.parametrize("is_shared", [False, True], ids=["one tenant", "shared"])
 def test_a_stream_that_comes_from_a_stalled_engine_is_not_held_until_it_is_refused(
     nodes, is_shared
 ):

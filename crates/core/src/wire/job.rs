@@ -225,6 +225,8 @@ pub struct Relay {
     #[serde(with = "packed")]
     pub short_hashes: Vec<ShortHash>,
     pub terms: Terms,
+    /// Until the request's deadline, when the order was made.
+    pub time_left: Duration,
 }
 
 impl Relay {

@@ -306,6 +306,7 @@ impl Bridge {
                 .collect(),
             body_bytes: relay.body.len(),
             terms: relay.terms,
+            time_left: relay.time_left,
         };
         let has_weights =
             relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));

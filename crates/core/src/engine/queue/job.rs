@@ -26,6 +26,8 @@ pub struct Entry {
     pub chunk_hashes: Vec<ShortHash>,
     pub body_bytes: usize,
     pub terms: Terms,
+    /// Until its router's deadline, when it came.
+    pub time_left: Duration,
 }
 
 impl Entry {

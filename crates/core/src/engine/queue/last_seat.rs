@@ -15,8 +15,8 @@ use crate::scheduler::Answers;
 
 /// A probe that waits shows in two readings of the gauges within this.
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
-/// An older request has too little time left to be held in an engine that has not been found full.
-const OLDEST_HELD: Duration = Duration::from_secs(7);
+/// In an engine that has not been found full, a hold ends so long before the request's deadline.
+const MARGIN: Duration = Duration::from_millis(2300);
 
 /// What is noted of a stream that may have taken the last seat.
 #[derive(Clone, Copy)]
@@ -76,7 +76,7 @@ impl Queue {
             job.most_allowed().is_zero() && taken > job.seats && reserve(taken, answers) > 0;
         let until = match self.seats.limit() {
             Some(_) => now + LONGEST_HOLD,
-            None => (now + LONGEST_HOLD).min(job.arrived + OLDEST_HELD),
+            None => (now + LONGEST_HOLD).min(job.arrived + job.entry.time_left - MARGIN),
         };
         (may_leave && now < self.shared_until).then_some(Hold { taken, until })
     }

@@ -24,6 +24,7 @@ pub fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
         chunk_hashes,
         body_bytes,
         terms,
+        time_left: crate::routing::DEADLINE,
     }
 }
 
@@ -761,6 +762,25 @@ fn a_tenants_first_stream_is_held_for_the_last_seat_only_if_it_has_others_by_the
         });
         let ticket = Vec::from_iter(tickets)[7];
         assert_eq!(queue.seating(at(0), ticket), expected);
+    }
+}
+
+#[test]
+fn a_hold_for_the_last_seat_ends_well_before_the_time_that_the_request_has_left() {
+    for (left, held) in [(9300, 2000), (3300, 1000), (1000, 0)] {
+        let mut queue = Queue::default();
+        queue.observe(at(0), counts(0, 0));
+        let tickets = ["quiet"].into_iter().chain(["busy"; 7]).map(|tenant| {
+            let entry = Entry { time_left: Duration::from_millis(left), ..lasting(tenant) };
+            let ticket = queue.admit(at(0), entry).unwrap();
+            queue.ready(ticket, false, true);
+            queue.next_turn(at(0), |_| false).unwrap();
+            queue.began(at(0), ticket);
+            ticket
+        });
+        let ticket = Vec::from_iter(tickets)[7];
+        let end = (0..3000).find(|&ms| queue.seating(at(ms), ticket) == Seating::Stay);
+        assert_eq!(end, Some(held));
     }
 }
 

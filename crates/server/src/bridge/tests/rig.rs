@@ -324,6 +324,7 @@ impl Rig {
             is_notice: false,
             short_hashes: root.chain(&vec![0; cached]).map(BlockKey::short_hash).collect(),
             terms: Terms { max_wait: patience, ..Terms::default() },
+            time_left: patience,
         };
         let id = JobId(self.ids.fetch_add(1, Ordering::Relaxed));
         self.order(id, Order::Relay(Box::new(relay)));

@@ -157,7 +157,8 @@ impl Driver {
                     let request = &self.context.request;
                     let offer = model.spec.is_engine().then(|| model.pool.offer(slot)).flatten();
                     let wording = request.wordings.for_engine(offer.as_ref().map(|it| it.manner()));
-                    let order = self.context.order(route, self.state.output(), wording).await;
+                    let (output, deadline) = (self.state.output(), self.state.deadline());
+                    let order = self.context.order(route, output, deadline, wording).await;
                     self.attempt =
                         order.and_then(|it| shared.workers.begin(slot, model, it, request));
                     if let Some((attempt, wording)) = self.attempt.as_mut().zip(wording.cloned()) {
@@ -315,6 +316,7 @@ impl Context {
         &self,
         route: Route,
         output: Range<u32>,
+        deadline: Time,
         wording: Option<&Wording>,
     ) -> Option<Order> {
         let Request { namespace, prompt, path, headers, .. } = &self.request;
@@ -339,6 +341,7 @@ impl Context {
                 is_notice: output.is_empty(),
                 short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
                 terms,
+                time_left: deadline - clock::now(),
             })));
         }
         let prompt =
