@@ -6,10 +6,11 @@
 
 **Cause.** After a pause of 2 s a bridge has no recent word from its engine, so its first report repeated the old time. The router took the answer to have stopped, and dropped its 2 s of grace. A bridge whose engine seemed down also reported every 0.1 s, and a report that adds so little has the same effect.
 
-**Fix.** A bridge that has woken reports nothing on a job that is not yet streaming until it hears its engine, or has been awake for 2 s. Reports are half a second apart, whatever the engine's state.
+**Fix.** A bridge that has woken reports nothing on a job that is not yet streaming until it hears its engine, or has been awake for 1 s. Reports are half a second apart, whatever the engine's state.
 
 **Failed at first.** Leaving the router's pause out of the 2 s was needed, but not enough.
+A wait of 2 s outlasted the router's grace, so answers in a frozen engine ended one by one. In the test of that, whose engine freezes its server and not its scheduler, the first to end gave a probe its seat, and the probe's reply kept the rest for 7 s. Now all are reported at the same moment, within the grace.
 
-**Test.** `test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes`, and `after_a_pause_of_its_bridge_an_engine_is_awaited_until_it_answers_or_is_lost`. `test_a_bridges_pause_earns_no_time_for_answers_whose_engine_has_frozen` checks the other side.
+**Test.** `test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes`, and `after_a_pause_of_its_bridge_an_engine_is_awaited_for_a_second_at_most`. `test_a_bridges_pause_earns_no_time_for_answers_whose_engine_has_frozen` checks the other side.
 
-**Cost.** If the engine froze during the pause, the router waits out its grace, so the refusal comes up to 2 s later. The grace is no longer than before: a bridge that is silent for 2 s of its router's waking time still loses such answers.
+**Cost.** If the engine froze during the pause, the refusal comes up to 1 s later. An engine that needs over 1 s to answer its woken bridge at all is still taken to be silent. The grace is no longer than before: a bridge that is silent for 2 s of its router's waking time still loses such answers.

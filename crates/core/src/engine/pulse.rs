@@ -20,6 +20,8 @@ pub const LONGEST_UNSEEN: Duration = Duration::from_secs(300);
 const UNSTIRRED_GRACE: Duration = Duration::from_secs(2);
 /// A longer gap between two ticks is a pause of the bridge itself.
 const PAUSE: Duration = Duration::from_secs(1);
+/// After one, the engine has so long to be heard. A router's patience may last only 1.5 s more.
+const AWAITED: Duration = Duration::from_secs(1);
 /// An engine that has been killed may go on accepting connections for so long.
 const DYING: Duration = Duration::from_secs(1);
 
@@ -164,9 +166,9 @@ impl Pulse {
         self.answered.is_some_and(|answered| now - answered < PROOF_LIFE)
     }
 
-    /// Whether it may seem silent only because the bridge has just woken from a pause.
-    pub fn is_awaited(&self, now: Time) -> bool {
-        !self.is_answering(now) && now - self.woke < PROOF_LIFE
+    /// By when it must answer, if it may seem silent only because the bridge has just woken.
+    pub fn awaited_until(&self, now: Time) -> Option<Time> {
+        Some(self.woke + AWAITED).filter(|&until| now < until && !self.is_answering(now))
     }
 
     /// Whether it has not answered for so long, or has hung.
@@ -238,18 +240,17 @@ mod tests {
     }
 
     #[test]
-    fn after_a_pause_of_its_bridge_an_engine_is_awaited_until_it_answers_or_is_lost() {
+    fn after_a_pause_of_its_bridge_an_engine_is_awaited_for_a_second_at_most() {
         let mut pulse = Pulse::new(second(10), true);
         pulse.checked(second(10), true);
         for at in 14..18 {
             pulse.tick(second(at), true);
-            assert_eq!(pulse.is_awaited(second(at)), at < 16);
-            assert_eq!(pulse.is_lost(second(at), Duration::ZERO), at >= 16);
+            assert_eq!(pulse.awaited_until(second(at)), (at == 14).then_some(second(15)));
         }
         pulse.tick(second(20), true);
-        assert!(pulse.is_awaited(second(20)));
+        assert_eq!(pulse.awaited_until(second(20)), Some(second(21)));
         pulse.responded(second(20));
-        assert!(!pulse.is_awaited(second(20)));
+        assert_eq!(pulse.awaited_until(second(20)), None);
     }
 
     #[test]

@@ -149,12 +149,12 @@ impl RelayJob {
     /// Returns only if the engine is lost, or the job has to make way.
     async fn show_progress(&self) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
-        let mut report_at = now() + PROGRESS_INTERVAL;
+        let (mut report_at, mut awaited) = (now() + PROGRESS_INTERVAL, None::<Time>);
         loop {
             if *is_up.borrow() {
                 let _ = timeout(TICK.max(report_at - now()), is_up.wait_for(|is_up| !is_up)).await;
             } else {
-                sleep(TICK).await;
+                sleep(awaited.map_or(TICK, |until| TICK.min(until - now()))).await;
             }
             let (mut state, now) = (self.bridge.state.lock(), now());
             let is_streaming = state.streaming.contains(&self.ticket);
@@ -179,9 +179,9 @@ impl RelayJob {
                 None => state.queue.lag(now, self.ticket).map(Update::Lagging),
             };
             // Routers take a report that adds little time to mean that the answer has stopped.
-            let is_known = is_streaming || !state.pulse.is_awaited(now);
+            awaited = state.pulse.awaited_until(now).filter(|_| !is_streaming);
             drop(state);
-            if is_known && now >= report_at {
+            if awaited.is_none() && now >= report_at {
                 report_at = now + PROGRESS_INTERVAL;
                 self.router.send(self.id, Update::Progress(own));
             }
