@@ -100,8 +100,9 @@ class CallsTools(Front):
         else:
             call = {"id": "call-1", "function": {"name": "weather", "arguments": arguments}}
             finish, whole = "tool_calls", {"reasoning": "Ask.", "tool_calls": [call]}
-            # For a client that does not stream, a call that takes all of its tokens may be cut.
-            usage = usage | {"completion_tokens": 7}
+            if not body.get("stream"):
+                # Unstreamed, a call that takes all of its tokens may have been cut.
+                usage = usage | {"completion_tokens": 7}
             calls = [call | {"function": {"name": "weather"}}]
             calls += [{"function": {"arguments": letter}} for letter in arguments]
             deltas = [{"reasoning": "Ask."}, *({"tool_calls": [it | {"index": 0}]} for it in calls)]

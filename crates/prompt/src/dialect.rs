@@ -39,29 +39,21 @@ impl Body {
         self.dialect == Dialect::LlamaCpp && self.is_converted() && !self.stop.is_empty()
     }
 
-    /// Whether only a stream shows if an answer has run out in a call. vLLM's whole response says
-    /// `tool_calls` even then, and its parsers of tags leave out the parameter that was cut.
-    fn hides_cut_calls(&self) -> bool {
-        let may_call = matches!(&self.content.input, Input::Chat(chat) if chat.may_call());
-        self.dialect == Dialect::Vllm && !self.stream && may_call
-    }
-
     /// A converted request's settings, as the engine is sent them.
     pub(crate) fn engine_settings<'a>(&self, settings: &'a Record) -> Cow<'a, Record> {
         let settings = self.dialect.settings(settings);
-        let streamed = if self.leaves_stops_to_router() {
-            // The stream may be left before its usage, which these timings also give.
-            without_stops(&settings).with("timings_per_token", true)
-        } else if self.hides_cut_calls() {
-            settings.into_owned()
-        } else if self.dialect == Dialect::LlamaCpp {
-            // Any that are left are empty, and it would stop at once.
-            return Cow::Owned(without_stops(&settings));
-        } else {
+        if self.dialect != Dialect::LlamaCpp {
             return settings;
-        };
+        }
+        // The router looks for all but the empty ones, at which llama.cpp would stop at once.
+        let settings = without_stops(&settings);
+        if !self.leaves_stops_to_router() {
+            return Cow::Owned(settings);
+        }
         let options = Record::default().with("include_usage", true);
-        Cow::Owned(streamed.with("stream", true).with("stream_options", options))
+        // The stream may be left before its usage, which these timings also give.
+        let streamed = settings.with("timings_per_token", true).with("stream", true);
+        Cow::Owned(streamed.with("stream_options", options))
     }
 
     /// Refuses what the dialect has no words for, as encoding it for an engine would.

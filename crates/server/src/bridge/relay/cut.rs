@@ -1,5 +1,4 @@
-//! Streams that show what a whole response would hide: which stop string llama.cpp has met, and
-//! that vLLM has run out in a call.
+//! Ending llama.cpp's stream at a stop string that it was not told of.
 //!
 //! If the client does not stream, the events reach the router together. Until then another engine
 //! can be asked, as for any unstreamed answer.
