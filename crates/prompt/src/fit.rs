@@ -13,7 +13,7 @@ use crate::Dialect;
 use crate::chat::{Call, Chat, Content, Message, Part, Tool};
 use crate::json::{self, Layout, Record};
 use crate::text::{Text, utf8};
-use crate::whole::Check;
+use crate::whole::{Check, THOUGHT, quotes_thinking_tag};
 
 /// The efforts of both APIs, from the least.
 const EFFORTS: [&str; 7] = ["minimal", "low", "medium", "high", "xhigh", "ultra", "max"];
@@ -50,6 +50,9 @@ pub(crate) struct Abilities {
     needs_effort: bool,
     /// Whether it has the switch `thinking`, which not every engine derives from an effort.
     has_thinking_switch: bool,
+    has_enable_switch: bool,
+    /// Whether it never looks for the tag that ends reasoning.
+    ignores_thinking_tag: bool,
     pub check: Check,
 }
 
@@ -71,13 +74,16 @@ impl Abilities {
             takes_reminders: takes_reminders(&render),
             needs_turns: render(&sample(&["user", "user"])).is_none(),
             takes_references: source.contains("tool_reference"),
+            ignores_thinking_tag: !source.contains(THOUGHT[1]),
             ..Self::default()
         };
         abilities.probe_parts(&render);
-        let [on, off] = [true, false].map(|it| {
-            render(&Chat { variables: Record::default().with("thinking", it), ..sample(&["user"]) })
+        [abilities.has_enable_switch, abilities.has_thinking_switch] = SWITCHES.map(|switch| {
+            let [on, off] = [true, false].map(|it| {
+                render(&Chat { variables: Record::default().with(switch, it), ..sample(&["user"]) })
+            });
+            on != off
         });
-        abilities.has_thinking_switch = on != off;
         if source.contains("reasoning_effort") {
             abilities.probe_efforts(source, render);
         }
@@ -152,11 +158,14 @@ impl Abilities {
         if let Some(thinks) = chat.reasoning_effort.as_deref().map(|it| it != NO_EFFORT)
             && SWITCHES.iter().all(|it| chat.variables.get(it).is_none())
             // Engines would take the effort that stands in for none as a wish to think.
-            && (self.has_thinking_switch || !thinks && effort != Some(NO_EFFORT))
+            && (self.has_thinking_switch || self.has_enable_switch && !thinks && effort != Some(NO_EFFORT))
         {
             for switch in SWITCHES {
                 fitted.to_mut().variables.set(switch.into(), thinks.into());
             }
+        }
+        if !self.ignores_thinking_tag {
+            guard_quoted_tags(&mut fitted);
         }
         if chat.messages.iter().any(Message::has_references) {
             self.spell_out_references(fitted.to_mut(), dialect);
@@ -285,6 +294,19 @@ fn set_text_apart(chat: &mut Chat) {
         chat.messages.extend(
             calls.map(|calls| Message { calls, ..Message::new("assistant", Content::default()) }),
         );
+    }
+}
+
+/// Templates look for reasoning in an answer's text only if it has none of its own.
+fn guard_quoted_tags(chat: &mut Cow<Chat>) {
+    for place in 0..chat.messages.len().saturating_sub(chat.continue_final_message.into()) {
+        let message = &chat.messages[place];
+        if message.is("assistant")
+            && message.reasoning.as_ref().is_none_or(|it| it.is_empty())
+            && message.texts().any(|it| quotes_thinking_tag(&it))
+        {
+            chat.to_mut().messages[place].reasoning = Some("\n".into());
+        }
     }
 }
 

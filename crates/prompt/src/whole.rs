@@ -13,7 +13,7 @@ use crate::text::utf8;
 
 /// It is only letters, so that no template escapes it.
 const MARK: &str = "qpmark";
-const THOUGHT: [&str; 2] = ["<think>", "</think>"];
+pub(crate) const THOUGHT: [&str; 2] = ["<think>", "</think>"];
 
 /// What stands in for the piece of this number.
 pub fn mark(number: usize) -> String {
@@ -31,7 +31,7 @@ pub(crate) fn quotes_thinking_tag(text: &str) -> bool {
     let Some((before, after)) = text.split_once(THOUGHT[1]) else { return false };
     let is_mentioned = match before.chars().next_back() {
         Some(quote @ ('`' | '"' | '\'')) => after.starts_with(quote),
-        last => last == Some(' '),
+        last => last == Some(' ') && !after.starts_with('\n'),
     };
     (is_mentioned || before.contains(THOUGHT[0])) && !opens_with_thought(text)
 }

@@ -3,7 +3,6 @@
 use super::pairing::pair_results;
 use crate::chat::{Chat, Content, Message, Part};
 use crate::text::Text;
-use crate::whole::quotes_thinking_tag;
 
 #[derive(Default)]
 pub(super) struct Conversation {
@@ -58,15 +57,6 @@ impl Conversation {
     pub fn finish(mut self, separator: &str, is_continued: bool) -> Chat {
         self.show_images();
         pair_results(&mut self.messages);
-        let finished = self.messages.len().saturating_sub(is_continued.into());
-        for answer in self.messages[..finished].iter_mut().filter(|it| it.is("assistant")) {
-            // Templates look for reasoning in an answer's text only if it has none of its own.
-            if answer.reasoning.as_ref().is_none_or(|it| it.is_empty())
-                && answer.texts().any(|it| quotes_thinking_tag(&it))
-            {
-                answer.reasoning = Some("\n".into());
-            }
-        }
         if let Some(last) =
             self.messages.last_mut().filter(|it| it.is("assistant") && !is_continued)
         {

@@ -61,10 +61,18 @@ fn a_quoted_end_of_thinking_cuts_no_answer() {
         assert_eq!(refusal(&careful, &after(text)), None);
         assert!(refusal(&careless, &after(text)).is_some_and(|it| it.contains("Wait")));
     }
-    for reasoned in ["<think>Hm.</think>b", "Hm.\n</think>\n\nb", "Say `b`</think>b"] {
+    for reasoned in
+        ["<think>Hm.</think>b", "Hm.\n</think>\n\nb", "Say `b`</think>b", "Hm. </think>\nb"]
+    {
         assert!(on(&careful, &after(reasoned))["messages"][0]["reasoning_content"].is_null());
         assert_eq!(refusal(&careless, &after(reasoned)), None);
     }
+}
+
+#[test]
+fn a_template_that_knows_no_end_of_thinking_is_given_no_blank_reasoning() {
+    let request = response(json!({"input": [said("assistant", "`</think>`"), said("user", "a")]}));
+    assert_eq!(on(MESSAGES, &request)["messages"][0]["reasoning_content"], Value::Null);
 }
 
 #[test]
@@ -129,4 +137,6 @@ fn an_effort_sets_the_switches_that_an_engine_would_not() {
     assert_eq!(switches("{{ reasoning_effort }}{{ enable_thinking }}", "none"), both(false));
     assert_eq!(switches("{{ thinking }}", "high"), both(true));
     assert_eq!(switches("{{ enable_thinking }}", "high"), Value::Null);
+    // With Mistral's own tokeniser, vLLM refuses any variable.
+    assert_eq!(switches("{{ reasoning_effort }}", "none"), Value::Null);
 }
