@@ -451,3 +451,20 @@ def test_tools_that_a_template_drops_at_a_word_are_missed(nodes):
     answer = send(system="/override", messages=[QUESTION], tools=[READ])
     assert answer.status in (200, 400), answer.body
     promise(answer.status == 400 or "parameters" in answer.body, answer.body)
+
+
+@known_bug("mistral_refuses_switches")
+def test_thinking_can_be_turned_off_on_an_engine_that_takes_no_variables(nodes):
+    refusal = "chat_template is not supported for Mistral tokenizers."
+
+    def on_request(handler, body):
+        if "chat_template_kwargs" in body:
+            return handler.reply({"error": {"message": refusal}}, 400)
+        return handler.reply({"choices": [{"message": {"content": "a"}, "finish_reason": "stop"}]})
+
+    router, _ = bridged(nodes, 1, on_request=on_request)
+    send = partial(ask, router, path="/v1/messages", messages=[QUESTION], max_tokens=9)
+    assert send().status == 200
+    answer = send(thinking={"type": "disabled"})
+    assert answer.status == 200 or refusal in answer.body, answer.body
+    promise(answer.status == 200, answer.body)

@@ -6,6 +6,6 @@
 
 **Cause.** The router replaced `none` by the least effort that the template knows, from which vLLM derives `enable_thinking: true`. vLLM derives no `thinking`.
 
-**Fix.** In both cases the router sets the two switches from the client's effort, unless the request sets one.
+**Fix.** In both cases the router sets the two switches from the client's effort, unless the request sets one or [the template reads neither](mistral_refuses_switches.md).
 
 **Test.** `an_effort_sets_the_switches_that_an_engine_would_not`.

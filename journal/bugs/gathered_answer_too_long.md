@@ -1,0 +1,13 @@
+# An unstreamed call of 0.6 MB was refused as over 16 MiB
+
+**Found by** an independent test of clients (by a model). No release has it.
+
+**How it showed.** A call of 120,000 tokens got a 400 after all its work.
+
+**Cause.** It was gathered from a stream, and the limit counted each token's event.
+
+**Fix.** vLLM is [asked for a whole response again](gathered_stream_garbles_answers.md).
+
+**Test.** `test_an_unstreamed_answer_loses_nothing_to_the_engines_parser_of_streams` fails if it is asked for a stream.
+
+**What stays.** llama.cpp's answers are still gathered if the request has stop sequences, and there the limit counts events.
