@@ -1,9 +1,11 @@
-"""Caches keep each tenant's share."""
+"""Caches and workers keep each tenant's share."""
+
+import time
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, credit, known_bug, promise
+from fleet import Broken, ask, credit, known_bug, promise
 
 TOKENS = 4_096
 FLOODS = [f"flood-{number}" for number in range(5)]
@@ -45,3 +47,27 @@ def test_floods_take_nothing_from_a_tenant_that_holds_less_than_its_share(
             send(prompt_of(number % documents, TOKENS), floods[number % len(floods)])
     kept = sum(sum(credit(cache, prompt, "quiet").values()) for prompt in own)
     promise(kept >= 0.9 * held * TOKENS, f"{kept} of {held * TOKENS} tokens are left")
+
+
+@pytest.mark.xfail(reason="lone_request_refused_beside_long_flood", raises=Broken, strict=False)
+def test_a_tenants_only_request_is_answered_as_a_flood_of_long_prompts_begins(nodes, pool):
+    """The flood asks twice what four workers compute. Its timing decides, so this may pass."""
+    nodes.list_tenants("flood", "a", "b")
+    router = nodes.router()
+    for _ in range(4):
+        nodes.worker()
+    nodes.ready()
+
+    def send(tenant, turn, tokens):
+        prompt = prompt_of(f"{tenant} {turn}", tokens)
+        return ask(router, prompt, tenant, max_tokens=1, stream=True).status
+
+    quiet = [
+        pool.submit(lambda it: [send(it, turn, 45_000) for turn in range(3)], tenant)
+        for tenant in "ab"
+    ]
+    for turn in range(24):
+        pool.submit(send, "flood", turn, 100_000)
+        time.sleep(0.83)
+    statuses = [it.result() for it in quiet]
+    promise(statuses == [[200] * 3] * 2, statuses)

@@ -24,6 +24,9 @@ const MARGIN: f32 = 1.25;
 /// A prompt that has moved in vain bets on a worker that may stall only if that claims to be so many
 /// times as fast as the one that it left. Otherwise it does better there, since a shortage may pass.
 const FAR_FASTER: f32 = 3.0;
+/// An unstreamed answer of more tokens needs much of the deadline itself, at a pace that is not known
+/// before it begins. So its prompt is never taken to have time to spare on a second slow worker.
+const SHORT_ANSWER: usize = 32;
 
 impl Request {
     /// `left` is the delay that the worker expects, if the job stays. Before the attempt's first token
@@ -47,7 +50,8 @@ impl Request {
             return stay;
         }
         self.attempt.iter_mut().for_each(|it| it.is_doubted = can_stay);
-        let has_moved = self.has_left_slow;
+        let has_moved = self.has_left_slow
+            && (self.demands.is_streamed || self.demands.output.len() <= SHORT_ANSWER);
         let fallback = left_behind.filter(|_| has_moved);
         let fallback_pace = fallback.map_or(0.0, |it| router.query(|pool, _| pool.pace(it)));
         let is_better = |it: &Candidate| {

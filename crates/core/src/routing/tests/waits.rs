@@ -351,8 +351,12 @@ fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_i
 }
 
 /// A long prompt has left one of three workers, and lags on the next with 7.3 s to spare.
-fn moved_in_vain(paces: [f32; 2]) -> (Rig, [Slot; 3]) {
-    let mut rig = Rig::new(3).with_prompt(240_000);
+fn moved_in_vain(paces: [f32; 2], max_tokens: u32) -> (Rig, [Slot; 3]) {
+    let (mut rig, (share, extra_wait, needs)) =
+        (Rig::new(3).with_prompt(240_000), Default::default());
+    let (rank, output) = (Rank(1), 0..max_tokens);
+    let demands = Demands { rank, share, extra_wait, output, is_streamed: false, needs };
+    rig.request = Request::new(rig.router.now, demands);
     let first = rig.start(Input::Timer).slot;
     rig.router.pool.pong(Time::ZERO, first, Time::ZERO);
     rig.router.pool.report(Time::ZERO, first, at_pace(paces[0]));
@@ -366,7 +370,7 @@ fn moved_in_vain(paces: [f32; 2]) -> (Rig, [Slot; 3]) {
 #[test]
 fn a_prompt_that_has_moved_in_vain_moves_on_only_if_it_would_be_late() {
     for (pace, moves) in [(0.75, false), (0.5, true)] {
-        let (mut rig, [.., third]) = moved_in_vain([pace; 2]);
+        let (mut rig, [.., third]) = moved_in_vain([pace; 2], 16);
         let action = rig.step(Input::Update(Update::Lagging(15 * SECOND.div_f32(pace))));
         assert_eq!(matches!(action, Action::Start(it) if it.slot == third), moves, "{pace}");
     }
@@ -375,11 +379,30 @@ fn a_prompt_that_has_moved_in_vain_moves_on_only_if_it_would_be_late() {
 #[test]
 fn a_prompt_that_has_moved_in_vain_prefers_a_mild_shortage_to_a_worker_that_may_stall() {
     for (pace, goes_back) in [(0.5, true), (0.25, false)] {
-        let (mut rig, [first, _, third]) = moved_in_vain([pace, 0.1]);
+        let (mut rig, [first, _, third]) = moved_in_vain([pace, 0.1], 16);
         rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
         let next = rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot;
         assert_eq!(next, if goes_back { first } else { third });
     }
+}
+
+#[test]
+fn a_long_unstreamed_answer_does_not_let_its_prompt_use_up_the_deadline() {
+    let (mut rig, [.., third]) = moved_in_vain([0.75; 2], 300);
+    assert_eq!(rig.start(Input::Update(Update::Lagging(20 * SECOND))).slot, third);
+}
+
+#[test]
+#[should_panic(expected = "lost_bet_shuns_sound_worker")]
+fn a_prompt_that_is_sure_to_be_late_on_both_its_workers_tries_a_third_that_may_stall() {
+    let (mut rig, [first, _, third]) = moved_in_vain([0.5, 0.1], 16);
+    assert_eq!(rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot, third, "no jitter");
+
+    let (mut rig, _) = moved_in_vain([0.5, 0.1], 16);
+    rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
+    assert_eq!(rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot, first);
+    let action = rig.step(Input::Update(Update::Lagging(32 * SECOND)));
+    assert!(matches!(action, Action::Start(it) if it.slot == third), "lost_bet_shuns_sound_worker");
 }
 
 #[test]
