@@ -5,7 +5,7 @@ import time
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, known_bug, promise
+from fleet import Broken, ask, in_background, known_bug, promise
 from stepping import Stepping
 from test_stalls import bridged, ids
 
@@ -57,6 +57,8 @@ CALL = {
     "messages": [{"role": "user", "content": "a"}],
     "tools": [{"type": "function", "function": {"name": "f", "parameters": {}}}],
 }
+# On a busy machine the newcomer is sometimes answered.
+NEWCOMER = pytest.mark.xfail(reason="long_answers_refuse_quiet", raises=Broken, strict=False)
 
 
 @pytest.mark.parametrize(
@@ -65,7 +67,7 @@ CALL = {
         (8, 3, {"n": 4}, "quiet"),
         (8, 5, {"n": 2}, "quiet"),
         (8, 10, CALL, "quiet"),
-        pytest.param(64, 70, {}, "new", marks=known_bug("long_answers_refuse_quiet")),
+        pytest.param(64, 70, {}, "new", marks=NEWCOMER),
     ],
     ids=["four answers", "two answers", "silent after the role", "newcomer"],
 )

@@ -221,6 +221,8 @@ impl Run {
             self.work(u64::MAX);
             !self.node().store.0.is_retiring()
         });
+        let is_in_doubt = self.node().disk.log.usage().any(|it| it.is_doubtful);
+        self.has_lost_power &= is_in_doubt;
         let later = files(self.dir.path()).into_iter().flat_map(fs::File::open);
         for file in opened.into_iter().chain(later).filter(|it| it.metadata().unwrap().is_file()) {
             // A record is its key five times, so one of these windows lies on a key.

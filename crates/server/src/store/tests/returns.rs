@@ -52,6 +52,13 @@ fn half_restored_heads_hold_up_no_old_purge_and_no_purge_erases_their_records() 
         drop(store);
         let chunks = fill(dir.path());
         let restore = halve(segments(dir.path())[0].with_extension("heads"));
+        let mut node = Stepped::open(dir.path(), 100_000);
+        node.store.purge(purged);
+        node.store.0.purge(&mut node.disk).unwrap();
+        node.store.0.step(&mut node.disk, u64::MAX).unwrap();
+        assert!(is_on_disk(dir.path(), &chunks[39]), "a purge of {purged} has had its turn");
+        drop(node);
+
         let store = Store::open(dir.path(), 100_000);
         store.purge(purged);
         if is_old {
