@@ -141,3 +141,23 @@ def test_an_edit_of_a_large_file_revokes_keys_at_once_and_holds_up_no_other(node
     assert {it.result().status for it in revoked} == {401}
     assert {it.status for it in quiet} == {200} and max(it.ended for it in quiet) < 0.8
     assert send(router, "new-0", [1]).status == 200
+
+
+def test_keys_that_a_large_edit_moves_to_other_names_are_never_refused(nodes, pool):
+    def rename(edit):
+        list_keys(nodes, **{f"t{edit}-{number}": [f"sk-{number}"] for number in range(5000)})
+
+    def statuses(key):
+        deadline, seen = time.monotonic() + 60, set()
+        while router.log().count("reloaded") < edit:
+            assert time.monotonic() < deadline
+            seen.add(send(router, key, "x", path="/tokenize").status)
+        return seen
+
+    rename(0)
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    for edit in range(1, 6):
+        clients = [pool.submit(statuses, f"sk-{number}") for number in range(4)]
+        rename(edit)
+        assert set().union(*(it.result() for it in clients)) == {200}

@@ -40,6 +40,8 @@ pub(super) struct Freshness {
     seen: watch::Sender<Seen>,
     /// Set by the first request that has to wait for the disk's next answer.
     patience: Mutex<Option<Instant>>,
+    /// Only some names of an edit are in force, so a key that it moves may be under neither name.
+    is_partial: watch::Sender<bool>,
 }
 
 #[derive(Clone)]
@@ -55,7 +57,7 @@ impl Default for Freshness {
     fn default() -> Self {
         let seen =
             watch::Sender::new(Seen { read_at: Instant::now(), glance: None, is_parsing: false });
-        Self { seen, patience: Mutex::default() }
+        Self { seen, patience: Mutex::default(), is_partial: watch::Sender::new(false) }
     }
 }
 
@@ -117,7 +119,7 @@ impl Tenants {
     /// parsing a file in which the entry of `key` may have changed.
     pub async fn fresh(&self, key: Option<&[u8]>) {
         let Some((_, listing)) = &self.file else { return };
-        let (Freshness { seen, patience }, now) = (&self.freshness, Instant::now());
+        let (Freshness { seen, patience, .. }, now) = (&self.freshness, Instant::now());
         let is_recent = |at: Instant| now < at + LONGEST_GAP;
         if is_recent(seen.borrow().read_at) {
             return;
@@ -142,6 +144,14 @@ impl Tenants {
                 return;
             }
         }
+    }
+
+    /// Whether the file has `key`, once no edit is half taken in. Ask before refusing a key.
+    pub async fn lists(&self, key: Option<&[u8]>) -> bool {
+        let mut is_partial = self.freshness.is_partial.subscribe();
+        // Held, so that the next edit cannot begin. Boxed, so that other requests carry no room for it.
+        let _whole = Box::pin(is_partial.wait_for(|&it| !it)).await;
+        self.with_entry(key, |_, _| ()).is_some()
     }
 
     /// Follows changes to the file and the ledger for as long as it is polled.
@@ -243,6 +253,7 @@ impl Tenants {
         let mut parts = names.chunks(PART_NAMES);
         let rest = parts.next_back().unwrap_or_default();
         let mut known = Some(known);
+        self.freshness.is_partial.send_replace(true);
         for part in parts {
             // Going back past the parts would take as long as all of them.
             known = None;
@@ -257,6 +268,7 @@ impl Tenants {
         let old = std::mem::replace(&mut *current, new);
         self.review(&current, Duration::ZERO);
         drop(current);
+        self.freshness.is_partial.send_replace(false);
         // Freeing a large one takes long too.
         spawn_blocking(move || drop((old, names)));
         match (is_news, has_tenants) {

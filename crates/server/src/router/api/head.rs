@@ -97,8 +97,14 @@ impl Head {
     }
 
     pub async fn identify(&mut self, tenants: &Tenants) {
-        tenants.fresh(self.key.as_deref()).await;
-        self.tenant = tenants.identify(self.key.as_deref());
+        let key = self.key.as_deref();
+        loop {
+            tenants.fresh(key).await;
+            self.tenant = tenants.identify(key);
+            if self.tenant.is_some() || !tenants.lists(key).await {
+                return;
+            }
+        }
     }
 
     pub fn request_id(&self) -> &str {
@@ -129,10 +135,18 @@ impl Head {
         tenants: &Tenants,
         may_be_served: bool,
     ) -> Result<Tenant, ApiError> {
-        tenants.fresh(self.key.as_deref()).await;
-        tenants.informed(self.key.as_deref()).await;
+        let key = self.key.as_deref();
         let find = if may_be_served { Tenants::enrol } else { Tenants::identify };
-        find(tenants, self.key.as_deref()).ok_or_else(|| self.unauthorised())
+        loop {
+            tenants.fresh(key).await;
+            tenants.informed(key).await;
+            if let Some(tenant) = find(tenants, key) {
+                return Ok(tenant);
+            }
+            if !tenants.lists(key).await {
+                return Err(self.unauthorised());
+            }
+        }
     }
 
     pub fn pass(&self, api: &Arc<Api>) -> Pass {
