@@ -290,6 +290,35 @@ def test_a_late_reading_of_a_keys_addition_does_not_undo_its_revocation(nodes):
     assert cached(router, "guest", PROMPT) == 0
 
 
+@known_bug("further_seeds_find_leaks")
+def test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation(nodes):
+    router, _ = warm(nodes, "first")
+    roll_out(nodes, router, "second")
+    if TRIGGER:
+        roll_out(nodes, router, "first")
+    spread(nodes, router, "second", "first")
+    promise([cached(router, "second", PROMPT) for _ in range(2)] == [0, WHOLE])
+    spread(nodes, router, "second")
+    promise(cached(router, "second", PROMPT) == WHOLE)
+
+
+@known_bug("further_seeds_find_leaks")
+def test_a_key_that_was_revoked_before_the_first_request_is_a_strangers(nodes):
+    list_keys(nodes, acme=["owner", "guest"] if TRIGGER else ["owner"])
+    copy = nodes.folder / "copy.toml"
+    copy.write_text(nodes.tenants.read_text())
+    list_keys(nodes, acme=["owner"])
+    router, lagging, _ = nodes.router(), nodes.router("--tenants", copy), nodes.worker()
+    nodes.ready()
+    assert [cached(router, "owner", PROMPT) for _ in range(2)] == [0, WHOLE]
+    share_news(router)
+    change_copy(copy, lagging, "guest")
+    share_news(lagging)
+    change(nodes, router, "guest")
+    hit = cached(router, "guest", PROMPT)
+    promise(hit == 0, f"the next holder hit {hit} tokens")
+
+
 @known_bug("second_rotation_with_lagging_file_loses_cache")
 def test_two_rotations_keep_the_cache_beside_a_file_that_lags(nodes):
     router, late = beside_a_lagging_file(nodes, "a")

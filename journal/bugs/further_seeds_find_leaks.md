@@ -2,9 +2,40 @@
 
 **Found by** running twelve times as many seeds, 39,600 in all.
 
-**How it shows.** Fourteen give "an earlier holder's cache": `Rough` 1543, 2142, 2471, 4173, 4427, 5140, 6026, 7792, 9276, 9797, 10601, 10694 and 11565, and `Wild` 15610. `Wild` 5229 gives "a wrong erasure".
-Each also fails without [the joining of forks](quick_edits_lose_cache.md) and the other changes made with it. None gives a stranger's cache or undoes a purge, so in each leak the two holders' keys were at some time listed together, or beside one such.
+**How it showed.** Fourteen gave "an earlier holder's cache", and one "a wrong erasure". None gave a stranger's cache or undid a purge.
 
-**Cause.** Not traced. Either the ledger is wrong, or the oracle asks for what no node can know. None has been repeated on real processes.
+**How it was traced.** Each history was recorded as a list of edits, readings, requests and news, and steps and keys were left out while it failed alike. Of up to 1,200 steps,
+fewer than 20 were left. They are of five kinds. **Each needs an old key to be listed again.** A is the first holder's key, and seeds are `Rough` unless marked.
 
-**Test.** `histories_beyond_the_usual_seeds_hold_too` in `crates/core/src/ledger/tests/faults.rs`, which is expected to fail.
+| Kind | Seeds | The file | What routers read | Key listed again | The same readings come from |
+|---|---|---|---|---|---|
+| 1 | 1543, 2142, 2471, 4173, 4427, 6026, 9276, 10601, `Wild` 15610 | AB, A, B | One reads only A, and serves the first request. Another reads AB and never A. Then B is read | The revoked B | The rotation A, AB, B, with a new router at AB |
+| 2 | 5140 | A, AB, A, B | One reads A and AB, another only the second A. Then B is read | The revoked B | That rotation, with a router that is late at A |
+| 3 | 11565 | A, B, AB, B | One reads A and B, another AB and B | A, beside B | That rotation, with a router that skips AB |
+| 4 | 9797, 10694 | A, B, AB | Only a router new to the name reads B. Another new one reads a stale A, then AB | A, beside B | That rotation, with new routers at B and at A |
+| 4 | 7792 | A, B, AB, A | A router new to the name reads B and the last A, and another reads AB | A, beside B | B, A, AB, with a stale B |
+| 5 | `Wild` 5229 | A, B, A | Two read the hand-over and agree to erase. One is replaced at B, and reads A before it hears of that | A | B, A, with a stale B |
+
+**Kinds 1 to 3 are real leaks, and the oracle asks for more than it says.** It means to excuse a leak if a history in which the keys are the holder's would look the same, and each has one.
+It looks only at the edits since the cache began, and does not ask whether their order could be known. No ledger can close them and keep the cache in that rotation, which the docs promise and
+other tests demand. So no fix was tried. In kind 1 a clock would tell the two apart only if AB was read before the revocation, and not from a stale file.
+Kind 1 was repeated on real processes, where the next holder hit 1,024 of 1,024 tokens. Kind 2 is [`revocation_read_by_restarted_router_is_ignored`](revocation_read_by_restarted_router_is_ignored.md),
+and kind 3 is [`new_holder_falls_back_to_old_cache`](new_holder_falls_back_to_old_cache.md).
+
+**In kind 4 the ledger is wrong.** It knows that B may have had the name without A, and forgets that as soon as any router reads A again. AB then lets B into the cache of A, on real processes too.
+Here too another history looks the same, but it needs more faults than a plain rotation has, so the doubt should go to isolation.
+
+**Tried and held back.** In `Trail::end`, a key that a trail had once refused stayed a stranger's. That alone made seed 9218 leak, until `then_found` took a list for a guess only if it had none of the holder's keys.
+With both, kind 4 was closed, also on real processes, and no other of the 39,600 histories began to fail. But it lost caches at edits that keep a key:
+
+- After "A, B, A, AB" with a new router at each of the first three, the tenant rightly started empty. At the next edit, to B, it lost what it had cached under AB, probably to the earlier holder of B. The test below demands that cache, and failed.
+- A router that had read B and A, and heard of the new cache before it read AB, entered those readings there, and the tenant started empty again.
+- A plain rotation went cold if a new router was four edits ahead of the other, which then read the steps one by one.
+
+**In kind 5 the oracle is wrong.** The first holder was rightly erased. The new router took its own B for a stale file, and served A as that holder until it heard of the erasure, so what it cached meanwhile was lost.
+The oracle excuses that for a cache that it knows. But a purge had changed the cache's root, so it took this for a new cache, with the new router as a witness that must be asked.
+
+The oracle is unchanged.
+
+**Tests.** All are expected to fail: `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/test_holders.py`,
+and `histories_beyond_the_usual_seeds_hold_too` (kinds 1 and 5) in `crates/core/src/ledger/tests/faults.rs`.

@@ -13,4 +13,8 @@ absence from the router's own file. Comparing the purge's time with the request'
 **Cost.** The blocks cached in between are still erased, since nothing shows that they came after the purge. A router that a failed purge did
 not reach lets its running requests finish.
 
+They are lost without any purge too, which is not so at 9bb35fe. The router had begun a second cache for the tenant, and the first store that a ledger meets brings its own back into use
+(`Origins::stand_against`). On real processes with no purge, all 16,000 tokens cached in between were computed again, and a prompt from before the restart hit in the store. Nothing was lost if the
+store stayed away, or had no earlier cache of that tenant.
+
 **Test.** `test_an_old_purge_that_a_late_store_brings_cuts_no_stream` in `tests/test_purges.py`.
