@@ -17,10 +17,14 @@ fn keys_at(edit: u32, most: u32) -> Keys {
 /// Whether the cache is kept. Each router reads every fifth edit, from a file that is up to `lag`
 /// edits behind. News takes up to `delay` edits.
 fn race(seed: u64, routers: usize, most: u32, delay: u32, lag: u32) -> bool {
+    race_over(|edit| keys_at(edit, most), seed, routers, delay, lag)
+}
+
+fn race_over(keys: impl Fn(u32) -> Keys, seed: u64, routers: usize, delay: u32, lag: u32) -> bool {
     let mut rng = Rng::with_seed(seed);
     let mut nodes = Vec::from_iter((0..routers).map(|_| Node::new(rng.u64(..), START)));
     let read = |node: &mut Node, edit| {
-        node.file = [("a".into(), keys_at(edit, most))].into();
+        node.file = [("a".into(), keys(edit))].into();
         node.wait(READING);
     };
     nodes.iter_mut().for_each(|node| read(node, 0));
@@ -56,6 +60,17 @@ fn quick_edits_that_keep_a_key_keep_the_cache() {
 #[should_panic(expected = "lagging_files_swell_ledger")]
 fn so_they_do_if_routers_files_lag() {
     assert!((0..3).all(|seed| race(seed, 4, EDITS, 2, 2)), "lagging_files_swell_ledger");
+}
+
+#[test]
+#[should_panic(expected = "toggled_keys_lose_cache")]
+fn so_they_do_if_other_keys_are_suspended_and_put_back() {
+    let keys = |edit| {
+        let (mut rng, mut keys) = (Rng::with_seed(0), Keys::from([key(0)]));
+        (0..edit).for_each(|_| keys = &keys ^ &Keys::from([key(rng.u32(1..5))]));
+        keys
+    };
+    assert!((0..3).all(|seed| race_over(keys, seed, 8, 5, 0)), "toggled_keys_lose_cache");
 }
 
 #[test]
