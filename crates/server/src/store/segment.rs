@@ -152,6 +152,16 @@ impl Heads {
         heads
     }
 
+    /// Whether it would be final but for single flipped bits. That tells corruption from a copy that
+    /// is under way also at the end of the file, and beside the zeros that a scrub has left.
+    fn is_final_but_for_flips(&self, records_bytes: u64) -> bool {
+        let mut mended = self.bytes.clone();
+        let entries = Entry::all(&self.bytes).map(|(_, at)| at.start as u64..at.end as u64);
+        let between = gaps(mended.len() as u64, entries);
+        between.into_iter().all(|gap| mend(&mut mended[gap.start as usize..gap.end as usize]))
+            && Self::parse(mended, records_bytes).is_final
+    }
+
     /// Each run's offset and latest head, in order, whether it is held or not.
     fn runs(&self) -> impl Iterator<Item = (u32, Head)> + '_ {
         let mut next = 0;
@@ -164,6 +174,22 @@ impl Heads {
             })
         })
     }
+}
+
+/// Flips the bit that makes an entry of what lies amid the zeros of `gap`. Returns whether that
+/// leaves no damage. The zeros at either end stay, since a copy may not have reached them yet.
+fn mend(gap: &mut [u8]) -> bool {
+    let Some(first) = gap.iter().position(|&byte| byte != 0) else { return true };
+    let end = gap.iter().rposition(|&byte| byte != 0).unwrap_or(first) + 1;
+    end - first <= size_of::<u16>() + MAX_ENTRY_BYTES + CHECKSUM_BYTES
+        && (first * 8..end * 8).any(|bit| {
+            gap[bit / 8] ^= 1 << (bit % 8);
+            // An entry's length may begin with a zero.
+            let is_entry = (first.saturating_sub(1)..=first)
+                .any(|at| Entry::decode(&gap[at..]).is_some_and(|(_, length)| at + length >= end));
+            gap[bit / 8] ^= u8::from(!is_entry) << (bit % 8);
+            is_entry
+        })
 }
 
 /// Covers the id too, so that another run's records count as damaged.
@@ -532,7 +558,8 @@ impl Segment {
         let unnamed = gaps(end, runs.values().map(|it| it.0.clone()));
         let has_strays =
             heads.is_damaged || heads.is_cut || self.has_data(&unnamed).unwrap_or(true);
-        let may_get_heads = awaits_heads && !heads.is_final;
+        let may_get_heads =
+            awaits_heads && !heads.is_final && !heads.is_final_but_for_flips(self.records_bytes);
         let mut gone = runs.values().filter(|it| is_gone(it.1)).map(|it| &it.0);
         // Such a run's head stays, to say whose its records are when they come.
         let is_awaited = |run: &Range<u64>| may_get_heads && run.end > end;

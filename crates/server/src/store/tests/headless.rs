@@ -198,6 +198,101 @@ fn a_head_that_fails_its_checksum_holds_up_no_purge() {
     assert_eq!(purge_beside(Duration::ZERO, |it| it[400] ^= 1), (true, false));
 }
 
+/// Where each entry of a sound file of heads lies.
+fn entries(heads: &[u8]) -> Vec<std::ops::Range<usize>> {
+    let entry = |at: usize| {
+        let length = u16::from_le_bytes(*heads.get(at..)?.first_chunk()?);
+        Some(at..at + 6 + usize::from(length))
+    };
+    std::iter::successors(entry(0), |last| entry(last.end)).collect()
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_head_holds_up_no_purge() {
+    // In the length, the body and the checksum.
+    for at in [1, 2, 100, -3_isize] {
+        let flip = |heads: &mut Vec<u8>| {
+            let last = entries(heads).pop().unwrap();
+            heads[last.start + at.rem_euclid(last.len() as isize) as usize] ^= 4;
+        };
+        assert_eq!(purge_beside(Duration::ZERO, flip), (true, false), "at {at}");
+    }
+}
+
+#[test]
+fn a_flipped_bit_beside_a_purged_head_holds_up_no_purge() {
+    for flipped in [1, 3] {
+        let (dir, chunks) = (tempdir().unwrap(), [0, 1, 2, 3, 4].map(|it| chunk(it, 0, 64)));
+        let mut node = Stepped::open(dir.path(), 100_000);
+        for (at, keys) in chunks.iter().enumerate() {
+            node.store.write_for(if at == 2 { "initech" } else { "globex" }, keys);
+            node.drain();
+        }
+        let [records, heads] = node.store.0.folder.segment_files(0);
+        let at = entries(&fs::read(&heads).unwrap())[flipped].start + 100;
+        node.store.purge("initech");
+        assert!(node.work());
+        drop(node);
+        let mut bytes = fs::read(&heads).unwrap();
+        bytes[at] ^= 1;
+        fs::write(&heads, bytes).unwrap();
+
+        let mut node = Stepped::open(dir.path(), 100_000);
+        node.store.purge("acme");
+        assert!(node.work(), "head {flipped}");
+        let bytes = fs::read(records).unwrap();
+        for (at, keys) in chunks.iter().enumerate() {
+            assert_eq!(has(&bytes, keys), at != 2 && at != flipped, "run {at}");
+        }
+    }
+}
+
+#[test]
+fn a_purge_spares_records_while_a_copy_lacks_either_end_of_the_last_head() {
+    for missing in 1..20 {
+        let end = |heads: &mut Vec<u8>| {
+            let from = heads.iter().rposition(|&byte| byte != 0).unwrap() + 1 - missing;
+            heads[from..].fill(0);
+        };
+        assert_eq!(purge_beside(ALMOST, end), (false, true), "the last {missing}");
+        let start = |heads: &mut Vec<u8>| {
+            let last = entries(heads).pop().unwrap();
+            heads[..last.start + missing].fill(0);
+        };
+        assert_eq!(purge_beside(ALMOST, start), (false, true), "the first {missing}");
+    }
+}
+
+#[test]
+fn a_flipped_bit_does_not_end_the_wait_for_heads_that_follow_it() {
+    let spoil = |heads: &mut Vec<u8>| {
+        let second = entries(heads).swap_remove(1);
+        heads[second.start + 100] ^= 1;
+        heads.truncate(second.end);
+    };
+    assert_eq!(purge_beside(ALMOST, spoil), (false, true));
+}
+
+#[test]
+#[should_panic(expected = "corrupt_last_head_blocks_purges")]
+fn wider_damage_to_the_last_head_holds_up_a_purge_only_briefly() {
+    let spoil = |heads: &mut Vec<u8>| *heads.iter_mut().nth_back(20).unwrap() ^= 0xff;
+    assert!(purge_beside(REPAIR, spoil).0, "corrupt_last_head_blocks_purges");
+}
+
+#[test]
+#[should_panic(expected = "corrupt_last_head_blocks_purges")]
+fn a_flipped_bit_in_the_last_head_of_an_engines_file_holds_up_a_purge_only_briefly() {
+    let (dir, [_, heads]) = backup();
+    let mut bytes = fs::read(&heads).unwrap();
+    *bytes.iter_mut().nth_back(10).unwrap() ^= 1;
+    fs::write(&heads, bytes).unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.store.purge("initech");
+    node.work();
+    assert!(node.work_after(REPAIR), "corrupt_last_head_blocks_purges");
+}
+
 #[test]
 fn heads_that_are_corrupt_and_cut_hold_up_a_purge_only_briefly() {
     let spoil = |heads: &mut Vec<u8>| {
