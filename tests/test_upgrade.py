@@ -132,6 +132,25 @@ def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed
     eventually(lambda: not metric(store, "store_blocks "), "the erasing", 30)
 
 
+@known_bug("removed_stranger_erases_converted_blocks")
+def test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_one(nodes):
+    """Their owners would reach them again if the tenants file were given up."""
+    shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)
+    nodes.list_tenants("stranger")
+    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
+    router = nodes.router(*secret)
+    store = nodes.store(*secret, "--data", nodes.folder / "stores/store-0")
+    nodes.worker(*secret)
+    nodes.ready()
+    held = metric(store, "store_blocks ")
+    assert held > 0
+    nodes.list_tenants("newcomer")
+    eventually(lambda: "were removed" in router.log(), "the removal", 30)
+    for _ in range(50):
+        promise(metric(store, "store_blocks ") == held, "the converted blocks were erased")
+        time.sleep(0.2)
+
+
 @known_bug("purge_leaves_copies")
 def test_a_purge_erases_the_blocks_of_a_release_that_named_no_owner():
     archive = Path(__file__).parent / "releases/674b11b.tar.gz"

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use super::folder::Folder;
 use super::segment::options;
@@ -18,6 +18,8 @@ use super::shard::State;
 const MAX_LISTED: usize = 16_384;
 /// More files than are begun between two writings of the list, and far fewer than an opening skips.
 const MAX_UNLISTED: u64 = 1 << 20;
+/// A list whose file was changed further than this from its writing has been copied over that file.
+pub const MAX_WRITING: Duration = Duration::from_secs(1);
 
 #[derive(Default, PartialEq)]
 pub struct Loose {
@@ -48,9 +50,13 @@ impl Loose {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes).ok()?;
             let (sum, body) = bytes.split_first_chunk()?;
-            let ((listed, coming), rest) = postcard::take_from_bytes(body).ok()?;
+            let ((listed, coming, written), rest) = postcard::take_from_bytes(body).ok()?;
             let is_sound = checksum(&file, &body[..body.len() - rest.len()]).ok()? == *sum;
-            is_sound.then_some(Self { listed, coming })
+            // Unlike the time of modification, no copy can keep this one.
+            let metadata = file.metadata().ok()?;
+            let changed = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+            let is_own = changed.abs_diff(written) <= MAX_WRITING;
+            (is_sound && is_own).then_some(Self { listed, coming })
         };
         let loose = File::open(folder.loose_files()).ok().and_then(read);
         _ = fs::remove_file(folder.loose_files());
@@ -60,7 +66,9 @@ impl Loose {
     /// It writes in place, which a full disk allows. A list that cannot be renewed is deleted, since
     /// its files will get heads.
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
-        let body = postcard::to_stdvec(&(&self.listed, &self.coming)).expect("these are numbers");
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let body =
+            postcard::to_stdvec(&(&self.listed, &self.coming, now)).expect("these are numbers");
         let file = options().create(true).truncate(false).open(folder.loose_files());
         file.and_then(|mut file| file.write_all(&[&checksum(&file, &body)?[..], &body].concat()))
             .inspect_err(|_| _ = fs::remove_file(folder.loose_files()))

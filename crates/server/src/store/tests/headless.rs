@@ -9,6 +9,7 @@ use super::losses::{Stepped, has};
 use super::*;
 use crate::store::folder::Mark;
 use crate::store::log::{DOUBT, REPAIR};
+use crate::store::loose::MAX_WRITING;
 
 const FILE_BYTES: u32 = 4_096;
 const ALMOST: Duration = DOUBT.saturating_sub(Duration::from_secs(60));
@@ -103,6 +104,24 @@ fn a_backups_list_of_loose_files_condemns_none() {
     (0..8).for_each(|family| source.save("acme", family));
     source.drain();
     copy(&engine_files(from.path()), from.path(), dir.path());
+    Stepped::open(dir.path(), 100_000).work();
+    assert_eq!(engine_files(dir.path()).len(), 8);
+}
+
+#[test]
+fn a_backups_list_of_loose_files_condemns_none_when_copied_over_the_stores_own() {
+    let dir = tempdir().unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.drain();
+    let (list, segment) = (node.store.0.folder.loose_files(), node.store.0.folder.segment_files(0));
+    let backup = fs::read(&list).unwrap();
+    (0..8).for_each(|family| node.save("acme", family));
+    node.drain();
+    drop(node);
+    segment.iter().for_each(|path| fs::remove_file(path).unwrap());
+    // The file system's clock cannot be moved.
+    std::thread::sleep(2 * MAX_WRITING);
+    fs::write(list, backup).unwrap();
     Stepped::open(dir.path(), 100_000).work();
     assert_eq!(engine_files(dir.path()).len(), 8);
 }
