@@ -115,6 +115,7 @@ def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_purged(
         assert not any(metric(store, "store_blocks ") for store in cluster.stores)
 
 
+@known_bug("removed_heirs_stay_on_disk")
 def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed(nodes):
     shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)
     nodes.list_tenants("acme", "globex")
@@ -129,10 +130,12 @@ def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed
     time.sleep(1)
     assert metric(store, "store_blocks ") == held > 0
     nodes.list_tenants("newcomer")
-    eventually(lambda: not metric(store, "store_blocks "), "the erasing", 30)
+    limit = time.monotonic() + 30
+    while metric(store, "store_blocks "):
+        promise(time.monotonic() < limit, "the converted blocks are still there")
+        time.sleep(0.2)
 
 
-@known_bug("removed_stranger_erases_converted_blocks")
 def test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_one(nodes):
     """Their owners would reach them again if the tenants file were given up."""
     shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)

@@ -59,12 +59,6 @@ impl Retired {
         book.heritage == Heritage::Claimed && !book.tenures.iter().any(|(_, it)| has_heir(it))
     }
 
-    /// Whether a holder that inherited a cache has been removed.
-    pub fn has_dead_heir(&self) -> bool {
-        let mut holders = self.0.book().tenures.iter().flat_map(|(_, it)| &it.holders);
-        holders.any(|it| it.inherited.is_some() && it.is_dead())
-    }
-
     /// Changes whenever the covered owners do, and is the same in every process. It is 0 for none.
     pub fn digest(&self) -> u64 {
         let digests = self.0.books.iter().flat_map(|(cluster, book)| {
