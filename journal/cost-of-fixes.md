@@ -96,6 +96,17 @@ This build also tokenises long texts in another way, and has the stand-in's inne
 | Worker, 36,000 token ids, ms | 0.581, 0.522, 0.540 | 0.574, 0.530, 0.560 | +4% |
 | Worker, the same never seen, ms | 12.8, 9.7, 9.6 | 8.6, 8.9, 9.4 | -8% |
 
+## 97513f4 against 9bb35fe
+
+The method is the same. These runs varied more than the ones above.
+
+| Router's CPU | 9bb35fe | 97513f4 | Medians |
+|---|---|---|--:|
+| A chat of 100 tokens, ms | 0.184, 0.158, 0.185 | 0.218, 0.196, 0.189 | +7% |
+| A chat of 36,000 tokens, ms | 0.540, 0.388, 0.530 | 0.685, 0.700, 0.480 | **+29%** |
+| 200 tool calls as Messages, ms | 3.34, 2.95, 4.55 | 3.77, 4.85, 3.62 | +13% |
+| A token of 1,000 paced streams, µs | 23.8, 29.3, 26.2 | 31.0, 23.4, 25.9 | -1% |
+
 ## Not timed
 
 Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.
