@@ -238,6 +238,8 @@ The rule is that a wrong check is replaced by one as strict, which someone who d
 | The worker's torture test in 74419b3, and the test of a notice in ee3b686 | Both had one |
 | a9037bc, 1e34334, 4543e21, 3f65de5, and the tests in f2c50bd and 7a80a28 | [All had one](#six-later-changes-read-again), a model that wrote none of them |
 | That reader's own three additions | Read by the model that wrote 4543e21. Each only adds a way to fail |
+| 608b532, 04f5fd5, cb1ead2, 12faedc, 93927b9, 57e562d, bf3d4c9 and 6071135 | All had one, a model, who found them as strict or stricter. Since 12faedc the bridged check needs `--tokenizer` |
+| f62e426, ac01457, 3ee314e and d9d4f40 | All had one, a model, who found each looser in one respect. 57e562d took out ac01457's excuse, and [the others have been undone](bugs/checks_loosened_after_failing.md) |
 
 ### Six later changes, read again
 

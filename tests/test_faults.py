@@ -136,15 +136,9 @@ def test_a_hit_on_a_new_prompt_is_excused_only_as_its_own_first_try(
     assert len(found) == is_breach, found
 
 
-@pytest.mark.parametrize(
-    ("speed", "lost", "text", "is_breach"),
-    [(0.5, 1, "a", False), (1, 1, "a", True), (0.5, 0, "a", True), (0.5, 1, "", True)],
-)
-def test_a_job_that_moved_in_a_slowed_fleet_may_find_its_own_first_try(
-    tmp_path, speed, lost, text, is_breach
-):
-    rows = [*hit_on_new_prompt(text, False, lost), fault("slow", "", 1, 30) | {"speed": speed}]
-    assert len(breaches(check_tenants.check, tmp_path, rows)) == is_breach
+def test_a_slowed_fleet_excuses_no_hit_on_a_new_prompt(tmp_path):
+    rows = [*hit_on_new_prompt("a", False, 1), fault("slow", "", 1, 30) | {"speed": 0.5}]
+    assert breaches(check_tenants.check, tmp_path, rows)
 
 
 def hit_on_new_prompt(text, is_wrong, lost):
@@ -313,6 +307,14 @@ def test_a_stream_that_is_given_up_at_once_beside_a_shortage_is_a_breach(tmp_pat
     lost = request_at(15, 16, last=20, ended=22, end="error")
     rows = [fault("slow fleet", "slowed", 19, 30) | {"room": False}, lost, request_at(21, 21.5)]
     assert breaches(check_answers.check_precedence, tmp_path, rows)
+
+
+@pytest.mark.parametrize(("healed", "is_breach"), [(12, True), (14, False)])
+def test_giving_a_stream_up_early_makes_no_older_fault_an_excuse(tmp_path, healed, is_breach):
+    lost = request_at(15, 16, last=20, ended=24, end="error")
+    cut = fault("partition", "cut", 5, healed) | {"nodes": ["router-0"]}
+    rows = [lost, cut, request_at(21, 22, "router-1")]
+    assert len(breaches(check_answers.check_precedence, tmp_path, rows)) == is_breach
 
 
 @pytest.mark.parametrize(("router", "is_breach"), [("router-0", True), ("router-1", False)])

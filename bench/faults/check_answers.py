@@ -203,7 +203,7 @@ def check_precedence(record: Record, verdict: Verdict) -> None:
         # A router that gives up long before the deadline cannot plead that it noticed late.
         stalled = last + NOTICING * (ended - last > WAIT_LIMIT - NOTICING)
         start, end = (bisect_left(attempts, at, key=lambda a: a["sent"]) for at in (stalled, ended))
-        router, faults = lost["router"], record.faults_between(stalled - SETTLING, ended)
+        router, faults = lost["router"], record.faults_between(last + NOTICING - SETTLING, ended)
         is_apart = not record.knows_faults or any(router in f.nodes + f.routers for f in faults)
         elsewhere = -math.inf if is_apart else ended - HEARING
         ahead = sum(

@@ -70,7 +70,7 @@ def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
 
     That takes a fault, and its router must have counted a lost attempt while it waited. A bad link
     goes on losing attempts while TCP backs off. A hit is excused then only if the client got some
-    text, which shows whose blocks they were. The same goes for a fleet that was slowed.
+    text, which shows whose blocks they were.
     """
     sent, head = attempt["sent"], attempt["head"]
 
@@ -81,14 +81,13 @@ def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
     # Links with little to spare are a fault that lasts the whole run.
     met_fault = not record.knows_faults or record.setup.get("congested") or effects(sent - 1)
     met_backoff = bool(BAD_LINKS & effects(sent - SETTLING) and attempt["text"])
-    met_slowness = any(f.speed < 1 for f in record.faults_between(sent, head))
     before = bisect_right(losses, sent, key=lambda row: row["answered"]) - 1
     after = bisect_left(losses, head, key=lambda row: row["asked"])
     if before >= 0 and after < len(losses):
         faults = record.faults_between(losses[before]["asked"], losses[after]["answered"])
         if not any(f.effect == "starting" and attempt["router"] in f.nodes for f in faults):
             has_lost = losses[before]["count"] != losses[after]["count"]
-            return has_lost and bool(met_fault or met_backoff or met_slowness and attempt["text"])
+            return has_lost and bool(met_fault or met_backoff)
     # The router's count began again, or ended, before it could be read.
     return bool(met_fault)
 

@@ -55,10 +55,12 @@ def requests_finished(engine: str) -> int:
 
 def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
     trials = 3 if quick else 7
+    # A load that shared a step cannot be compared exactly, so a spare prompt takes its place.
+    prompts = trials + trials // 3
     times: dict[str, list[float]] = defaultdict(list)
     wrong = missed = 0
     shared: Counter[str] = Counter()
-    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN, ranks=ranks)
+    commands = engines.commands((3 * prompts + 3) * TOKENS, engines.PLUGIN, ranks=ranks)
     with engines.running(commands, 1, engines.model_folder(), max_wait_s=60) as fleet:
 
         def timed(route: str, engine: str, prompt: list[int]) -> Answer:
@@ -81,6 +83,8 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
         def load(route: str, engine: str) -> None:
             nonlocal wrong, missed
             for prompt, hit in hits[route]:
+                if len(times[route]) - shared[route] == trials:
+                    break
                 answer = timed(route, engine, prompt)
                 is_loaded = answer.sources[LOADS[route]] == answer.cached == LOADED
                 missed += not is_loaded
@@ -91,7 +95,7 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
 
         engines.warm_up(fleet, TOKENS)
         hits = defaultdict(list)
-        for route in [*LOADS] * trials:
+        for route in [*LOADS] * prompts:
             prompt = token_ids(TOKENS)
             timed("a recompute", "engine-0", prompt)
             hits[route].append((prompt, lone_hit("engine-0", prompt)))
@@ -105,14 +109,15 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
         engines.warm_up(fleet, TOKENS)
         load("the store, restarted", "engine-0")
     for route, count in shared.items():
-        if 3 * count > trials:
+        if prompts - count < trials:
             raise RuntimeError(f"{count} loads from {route} shared a step, so too few were exact")
     recompute = median(times["a recompute"])
     print(f"{'First token from':<30}{'median':>8}{'least':>8}{'most':>8}{'sooner':>8}")
     for route, seconds in times.items():
         cells = "".join(f"{1000 * of(seconds):6.0f}ms" for of in (median, min, max))
         print(f"{route:<30}{cells}{recompute / median(seconds):7.1f}x")
-    print(f"Of {3 * trials} loads, {wrong} were wrong and {missed} came from another source.")
+    loads = 3 * trials + shared.total()
+    print(f"Of {loads} loads, {wrong} were wrong and {missed} came from another source.")
     print(f"{shared.total()} may have shared a step with another request.")
     return {
         "first_token_ratio": round(min(recompute / median(times[it]) for it in LOADS), 2),
