@@ -19,7 +19,11 @@ engine's caches have been emptied, so another `--name` is the operator's word fo
 
 An engine need not say whether it has served anything. So a bridge with no record gets the same answers from a used engine as from a new one, unless it guesses a prompt. It must serve the new one, and cannot make the used one miss without changing the prompt.
 
-**Not tried.** An engine with counters does show that it has been used, and a bridge with no record could refuse it until it is restarted. That would also lock out the same holder after a loss of the ledger or an upgrade, and the bridge's own trial counts as use.
+**Considered, and not built.**
+- An engine with counters shows that it has been used, but not by whom. A bridge with no record would have to refuse every engine that has answered anything, its own earlier trial included. That breaks the documented
+  way to put a bridge before a running engine, and leaves the hole open where counters are off, as llama.cpp's are by default.
+- A marker prompt that names the holder. llama.cpp's next request overwrites it, so a miss proves nothing.
+- `cache_prompt: false` until the new holder has filled the cache. The engine reuses the longest opening that it has, so the holder's next prompt could still run on into a stranger's.
 
 **Cost.** A purge of that tenant always exits with 1. Handing the engine over takes a new name for its bridge.
 

@@ -214,6 +214,9 @@ fn write_tenants(f: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
     )
 }
 
+/// A longer cell sticks out. `format!` panics at a width of over 65,535.
+const WIDEST_COLUMN: usize = 200;
+
 fn write_table<const N: usize>(
     f: &mut Formatter<'_>,
     heads: [&str; N],
@@ -224,8 +227,9 @@ fn write_table<const N: usize>(
         return Ok(());
     }
     rows.insert(0, heads.map(String::from));
-    let widths: [_; N] =
-        std::array::from_fn(|at| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
+    let widths: [_; N] = std::array::from_fn(|at| {
+        rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0).min(WIDEST_COLUMN)
+    });
     writeln!(f)?;
     for row in &rows {
         write!(f, "{:<1$}", row[0], widths[0])?;

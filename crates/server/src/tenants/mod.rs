@@ -208,6 +208,14 @@ impl Tenants {
     /// The names that a purge of `text` is meant for. Without a file, a key may look like a name,
     /// and then both are purged.
     pub fn to_purge(&self, text: &str) -> Result<Vec<Arc<str>>> {
+        let bare = text.trim_start_matches('\u{feff}').trim();
+        ensure!(
+            !bare.is_empty() && bare == text
+                || self.is_name(text)
+                || self.ledger.get().tenants(text).len() > 1,
+            "no tenant has that name or key: it is empty, or has white space or a byte order mark \
+             at an end"
+        );
         let by_key = self.with_entry(Some(text.as_bytes()), |name, _| name);
         let key = KeyId::from_hash(&hash(text.as_bytes()));
         Ok(match (self.is_name(text), by_key) {
