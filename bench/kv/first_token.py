@@ -56,7 +56,7 @@ def requests_finished(engine: str) -> int:
 def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
     trials = 3 if quick else 7
     # A load that shared a step cannot be compared exactly, so a spare prompt takes its place.
-    prompts = trials + trials // 3
+    prompts = 2 * trials
     times: dict[str, list[float]] = defaultdict(list)
     wrong = missed = 0
     shared: Counter[str] = Counter()

@@ -30,8 +30,9 @@ A second reader (a model) found the first row as strict as the original, and the
 So a load that shared a step no longer counts: a spare prompt takes its place, and the run fails if the spares run out. Every source again has as many exact loads as before 3f65de5.
 Simply taking the flag out was no fix: the old comparison failed two local hits against each other, 8 times in 12, when one shared a step.
 
-**Test.** `test_only_a_load_that_shared_a_step_may_differ_and_never_its_blocks`. On live vLLM 0.32.0 and 9bb35fe, `--quick` had nine exact loads, none of which shared a step,
-so the second row has run only in that test.
+**Test.** `test_only_a_load_that_shared_a_step_may_differ_and_never_its_blocks`. On live vLLM 0.32.0 and 9bb35fe, `--quick` had nine exact loads, none of which shared a step.
+With one core for each engine, loads are slow enough to meet the bridge's proofs, and one spare for each source ran out. There are now as many spares as trials.
+On those cores, at 6be979a, nine loads were exact, and four more shared a step and were close.
 
 ## A hit on a new prompt in a slowed fleet
 
