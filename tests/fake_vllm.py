@@ -119,6 +119,7 @@ def configuration(args):
         ),
         compilation_config=Fields(static_forward_context={"layer": attention}),
         speculative_config=None,
+        lora_config=Fields(max_loras=1) if args.enable_lora else None,
         weight_transfer_config=None,
     )
     for setting in args.set:
@@ -302,7 +303,7 @@ if __name__ == "__main__":
         parser.add_argument(f"--{flag}")
     for flag in ["port", "tokens", "ranks", "stages"]:
         parser.add_argument(f"--{flag}", type=int, default=1)
-    for flag in ["development", "second-connector", "old-plugin"]:
+    for flag in ["development", "second-connector", "old-plugin", "enable-lora"]:
         parser.add_argument(f"--{flag}", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
     args = parser.parse_args()

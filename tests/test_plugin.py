@@ -173,6 +173,7 @@ def test_blocks_from_an_image_on_stay_in_their_engine(start):
         ("--old-plugin", "a plug-in of another release"),
         ("--weights=/dev", "without files of weights"),
         ("--development", "development mode"),
+        ("--enable-lora", "adapters on a CPU"),
         ("--set=scheduler_config.policy=priority", "the scheduling policy priority"),
         ("--set=scheduler_config.scheduler_cls=mine.Scheduler", "another scheduler"),
         ("--set=parallel_config.worker_extension_cls=mine.Reloader", "an extension"),

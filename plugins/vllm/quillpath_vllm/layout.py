@@ -21,7 +21,7 @@ class Untested(Exception):
 def describe(config: Any, cache: Any, layers: dict[str, Any]) -> tuple[Any, int, str]:
     """The cache as bytes by block and layer, a block's tokens, and the layout's identity."""
     try:
-        _check(config, cache)
+        _check(config, cache, layers)
         group = cache.kv_cache_groups[0]
         spec, tensors = group.kv_cache_spec, [layers[name] for name in group.layer_names]
         blocks = view_blocks(tensors, cache.num_blocks, spec.page_size_bytes)
@@ -30,7 +30,7 @@ def describe(config: Any, cache: Any, layers: dict[str, Any]) -> tuple[Any, int,
         raise Untested(f"vLLM {vllm.__version__} ({error})") from error
 
 
-def _check(config: Any, cache: Any) -> None:
+def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
     parallel, model = config.parallel_config, config.model_config
     specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
     contexts = parallel.prefill_context_parallel_size, parallel.decode_context_parallel_size
@@ -71,6 +71,9 @@ def _check(config: Any, cache: Any) -> None:
         raise Untested("attention that is windowed or not causal")
     if cache.hash_block_size != spec.block_size:
         raise Untested("blocks that are hashed in parts")
+    # vLLM's kernels for CPUs apply the last adapter to a base request that shares a step with one.
+    if config.lora_config is not None and any(it.device.type == "cpu" for it in layers.values()):
+        raise Untested("adapters on a CPU (--enable-lora)")
 
 
 def view_blocks(layers: list[Any], count: int, page_bytes: int) -> Any:

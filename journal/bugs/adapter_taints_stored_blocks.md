@@ -1,0 +1,19 @@
+# Blocks that an adapter had touched were stored as the base model's
+
+**Found by** an independent test of the connectors (by a model), on live vLLM 0.32.0 on a CPU.
+
+**How it showed.** One tenant streamed from an adapter while another sent a base prompt to the same engine. A second engine with no adapters later loaded 512 of those tokens from the store,
+and gave another text. Its log-probabilities were off by 1.07.
+
+**Cause.** vLLM marks "no adapter" with the index -1. Its kernels for CPUs (`lora/ops/torch_ops`) use that as a Python index, and so apply the last adapter. Its Triton kernels return early for -1.
+The plug-in left out only requests that name an adapter. It sealed the others' blocks, so a fault that would have ended with one engine reached sound ones and outlived restarts.
+
+**Fix.** The plug-in declines an engine on a CPU that has `--enable-lora`. Blocks that 9bb35fe stored are already not used again.
+
+**Rejected.** Leaving out only the steps that an adapter shares. Every later block of that request, and of any request that hits its blocks in the engine, is tainted too.
+
+**Cost.** Such an engine moves no blocks. No request's path in the router or bridge is touched.
+
+**Left.** That engine's own answers are wrong in the same way when it is asked directly. The kernels for GPUs were read, and not run.
+
+**Test.** The case `--enable-lora` of `test_an_untested_engine_is_declined_by_name_and_serves_as_before` in `tests/test_plugin.py`.
