@@ -1,13 +1,14 @@
 """What a router that wakes from a pause does with its requests."""
 
 import itertools
+import threading
 import time
 
 import httpx2
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, metric, promise
+from fleet import ask, metric, promise
 
 
 @pytest.mark.parametrize("kind", ["long prompt", "engine's unstreamed answer"])
@@ -84,10 +85,8 @@ def test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it(nodes
     assert during.result() < 10 and after > 9
 
 
-@pytest.mark.xfail(reason="second_stall_hides_first", raises=Broken, strict=False)
 def test_an_engines_finished_stream_outlasts_a_second_pause_of_its_router(nodes, pool):
-    """It ends during the first, after which the bridge gives the link up. Whether the bug shows
-    depends on how much the router reads between the two, so it may pass."""
+    """It ends during the first, after which the bridge gives the link up."""
     router, seen = nodes.router(), []
     nodes.bridge(nodes.engine())
     nodes.ready()
@@ -99,3 +98,22 @@ def test_an_engines_finished_stream_outlasts_a_second_pause_of_its_router(nodes,
             time.sleep(seconds)
         time.sleep(0.0005)
     promise(answer.result().is_whole, answer.result())
+
+
+def test_engines_finished_streams_outlast_many_pauses_of_their_router(nodes, pool):
+    """They fit in its socket. It runs so briefly that some pause falls while it reads them."""
+    router, engine = nodes.router(), nodes.engine(token_time=0.01)
+    nodes.bridge(engine)
+    nodes.ready()
+    body = {"stream": True, "max_tokens": 400}
+    begun = [threading.Event() for _ in range(2)]
+    answers = [
+        pool.submit(ask, router, prompt_of(n, 40), on_event=lambda _, it=it: it.set(), **body)
+        for n, it in enumerate(begun)
+    ]
+    assert all(it.wait(10) for it in begun)
+    for seconds in [13, *[0.5] * 20]:
+        with router.paused():
+            time.sleep(seconds)
+        time.sleep(0.0001)
+    assert [it.result().is_whole for it in answers] == [True] * 2

@@ -1,4 +1,4 @@
-# A second, short stall of a router hid a long one (open on engines)
+# A second, short stall of a router hid a long one
 
 **Found by** an independent test of clients' records (by a model). 9bb35fe has it too.
 
@@ -14,6 +14,9 @@
 
 **Cost.** Two atomic loads in each step of a request.
 
-**What is left.** A bridge gives up a router that has been silent for 10 to 12.5 s. An engine's stream that had ended by then is whole after one pause, and was cut after two.
-By the code, the second uses up the 0.1 s in which a closed link's last updates are read (`LAST_WORDS` in `router/directory/session.rs`). No fix has been tried.
-`test_an_engines_finished_stream_outlasts_a_second_pause_of_its_router` in `tests/test_router_pauses.py` is expected to fail.
+**On engines.** A bridge gives up a router that has been silent for about 10 s. A stream that had ended by then lay in the router's socket, and was whole after one pause and cut after two.
+The second used up the 0.25 s in which a closed link's last updates are read. That time now runs only while the router does. `test_engines_finished_streams_outlast_many_pauses_of_their_router` failed in two runs of four without this.
+
+**Failed at first.** Counting 25 timers of 10 ms. Each pause still took one or more.
+
+**The limit.** What does not fit in the router's socket, about 1,200 events on one link here, is lost after such a pause, since the kernel ends a link that takes no byte for 10 s. So is any stream that had not ended.

@@ -28,7 +28,7 @@ const PROBE_PHASES: u32 = 375;
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
 const QUEUED_STORE_PARTS: usize = 16;
-/// Once the stream link has closed, the time for a worker's last updates to be read.
+/// Once the stream link has closed, the router's waking time for a worker's last updates to be read.
 const LAST_WORDS: Duration = Duration::from_millis(250);
 
 type Link = (Sender<FromRouter>, Receiver<ToRouter>);
@@ -210,7 +210,7 @@ impl Reception {
                 directory.leases.link_closed(slot);
                 directory.followed.leave(slot);
                 sender.close();
-                let unfinished = timeout(LAST_WORDS, &mut passing).await.is_err();
+                let unfinished = !ends_within(LAST_WORDS, &mut passing).await;
                 orders.close();
                 if unfinished {
                     passing.await;
@@ -228,6 +228,20 @@ impl Reception {
         directory.members.lock().remove(slot, clock::now());
         queue.push(slot, Input::Left);
     }
+}
+
+/// Whether `work` ends before the router has been awake for so long. A pause, or a lack of CPU,
+/// counts for a hundredth of that each time, so the wait is bounded even then.
+async fn ends_within(limit: Duration, mut work: impl Future + Unpin) -> bool {
+    let (step, mut awake) = (limit / 10, Duration::ZERO);
+    while awake < limit {
+        let began = Instant::now();
+        if timeout(step, &mut work).await.is_ok() {
+            return true;
+        }
+        awake += if began.elapsed() < 2 * step { step } else { limit / 100 };
+    }
+    false
 }
 
 /// Reads a job link to its end, and then closes the stream link.
