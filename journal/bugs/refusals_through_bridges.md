@@ -8,11 +8,22 @@ shed for 7 s, while first tokens took 2 s at p90. 0bad6c5 had 98% or more on a m
 When round trips rose from 160 to 400 ms at a light load, 65 and then 16 requests were shed, mostly for congestion. Both times an overload had come
 earlier in the run. With nothing before it, the fault passed four times of four, and 505a473 passed five of five.
 
-**Cause.** Not found for either. The first may be [shedding that outlasts a shortage](shedding_outlasts_shortage.md), since engines have no store and compute again what the flood evicted.
+**Cause of the second.** The router's window on the network was itself the shortage. At 35 requests a second, few orders arrive in one of its rounds, so the measured rate was mostly chance and the limit sank below a round trip's traffic.
+One cold prompt could also fill all of it. What waited for the window then counted as an overload. A model of the door with no queue anywhere shed in about one run of thirteen.
 
-**Fix.** Open, and not tried.
+**Fix.** While most pings show no queue, the limit does not shrink below about 48 orders, and the largest order in flight does not count. The model then shed in none of 600 runs.
+The test is `a_route_that_grows_longer_in_steps_sheds_no_light_load`.
 
-**Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` is expected to fail. It may also pass, since the
-first has been seen on only one machine, and the second does not repeat reliably.
+| Also tried, on clear links | Runs that shed | Why not |
+|---|--:|---|
+| Only leaving the largest order out | 5 of 600 | |
+| Only the floor, with no draining | 17 of 600 | |
+| Never shrinking at all, or a gain of 1.5 or 2 | 0 | A real shortage's queue then passed for distance, and two tests of it failed |
+| Not counting what is held | 5 of 600 | A real shortage was shed too late |
 
-**Cost.** None.
+**Cost.** A small router's window stays open a little longer as a real shortage begins.
+
+**Cause of the first.** A router's own overload ends 1 to 2 s after the flood, but it goes on shedding on the others' word. Those requests count as growth, and so do the flood's last large prompts, which have waited for over 5 s.
+Two such periods make a second overload, which feeds itself for 4 s.
+
+**Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` is expected to fail. It may also pass.

@@ -8,6 +8,9 @@
 //! As in BBR, the limit is the measured rate of delivery times the delay that is aimed for, and the
 //! queues are drained now and then to tell their delay from distance. Work is counted in the tokens
 //! that a worker must compute or copy, since the bytes follow those.
+//!
+//! What waits for the window is shed as an overload. So while the links are *clear*, with no delay
+//! but that of distance, the window must not be what holds traffic back.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -29,6 +32,9 @@ const ROUND: Duration = Duration::from_millis(100);
 /// The limit while the queues drain, and the least at any time.
 const LEAST_ORDERS: u32 = 6;
 const LEAST_WORK: f32 = (LEAST_ORDERS * 2 * FIXED_TOKENS) as f32;
+/// On clear links a limit does not shrink below this. So few orders arrive in a round that their rate
+/// is mostly chance.
+const LIGHT_WORK: f32 = 8.0 * LEAST_WORK;
 /// A longer delay is never put down to distance, which keeps it well within a lease.
 pub const MOST_DISTANCE: Duration = Duration::from_millis(800);
 /// An unanswered ping, a measured delay and a limit that nothing waits for count for this long.
@@ -51,6 +57,13 @@ struct Limit {
     delay_before_s: f32,
 }
 
+/// The unanswered work of the orders that were sent in one round.
+struct Flight {
+    from: Time,
+    work: u32,
+    largest: u32,
+}
+
 /// The queueing on all of a router's job links.
 #[derive(Default)]
 pub(super) struct Window {
@@ -59,14 +72,15 @@ pub(super) struct Window {
     /// Their median beyond the distance, and the shortest round trip of the latest one's link.
     delay_s: f32,
     least: Duration,
+    /// Most of them show no queue.
+    is_clear: bool,
     /// Delay that sending less does not shorten, such as that of a route which has grown longer.
     distance_s: f32,
     /// The mean of the delays in workers' latest reports.
     fetch_delay_s: f32,
     work_per_s: Meter,
     next_sample: Time,
-    /// The work whose pings are unanswered, by the round in which it was sent.
-    in_flight: VecDeque<(Time, u32)>,
+    in_flight: VecDeque<Flight>,
     /// When the first ping left that no pong at all has followed, and the samples among such pings.
     silence: Option<(Time, usize)>,
     /// When a silence of pongs or of reports last ended, and when any worker last reported.
@@ -105,8 +119,9 @@ impl Window {
     pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
         self.silence_ended = self.is_silent(now).then_some(now).or(self.silence_ended);
         (self.silence, self.heard) = (None, now);
-        if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
-            *left = left.saturating_sub(work);
+        if let Some(flight) = self.in_flight.iter_mut().rfind(|it| it.from <= sent) {
+            flight.work = flight.work.saturating_sub(work);
+            flight.largest = flight.largest.min(flight.work);
         }
         let delay = now - sent - least;
         if let Some(sample) = self.samples.iter_mut().rfind(|it| it.0 == sent) {
@@ -136,7 +151,8 @@ impl Window {
             let rate = limit.arrived.0 as f32 / (now - limit.arrived.1).as_secs_f32();
             // It grows by half in a round at most, which bounds a burst when the queues empty.
             let fitting = (rate * round_trip_s(self.distance_s)).min(3.0 * limit.work);
-            limit.work += (fitting.max(LEAST_WORK) - limit.work) / 4.0;
+            let least = if self.is_clear { limit.work.min(LIGHT_WORK) } else { LEAST_WORK };
+            limit.work += (fitting.max(least).max(LEAST_WORK) - limit.work) / 4.0;
             limit.arrived = (0, now);
         }
     }
@@ -156,8 +172,10 @@ impl Window {
         let Some(ping) = ping else { return };
         self.silence.get_or_insert((now, 0)).1 += usize::from(ping.is_sample);
         match self.in_flight.back_mut() {
-            Some((from, sum)) if now - *from < ROUND => *sum = sum.saturating_add(work),
-            _ => self.in_flight.push_back((now, work)),
+            Some(it) if now - it.from < ROUND => {
+                (it.work, it.largest) = (it.work.saturating_add(work), it.largest.max(work));
+            }
+            _ => self.in_flight.push_back(Flight { from: now, work, largest: work }),
         }
         if ping.is_sample && now >= self.next_sample {
             self.next_sample = now + SAMPLE_INTERVAL;
@@ -178,8 +196,11 @@ impl Window {
         };
         let mut delays = [0.0; SAMPLES];
         let judged = self.samples.iter().rev().filter_map(delay_s);
+        let count = judged.zip(&mut delays).map(|(delay, it)| *it = delay).count();
+        // A full window lets few samples out, so this cannot wait for more.
+        self.is_clear = 2 * delays[..count].iter().filter(|&&it| it < standing_s).count() > count;
         // Fewer say little of the fleet, and so little traffic needs no limit.
-        if judged.zip(&mut delays).map(|(delay, it)| *it = delay).count() < SAMPLES {
+        if count < SAMPLES {
             return self.delay_s = 0.0;
         }
         delays.sort_unstable_by(f32::total_cmp);
@@ -202,7 +223,7 @@ impl Window {
     fn forget_stuck(&mut self, now: Time) {
         let usual_s = TARGET_S + self.least.as_secs_f32() + self.delay_s + self.distance_s;
         let stuck = Duration::from_secs_f32(2.0 * usual_s).min(MEMORY);
-        while self.in_flight.pop_front_if(|(from, _)| now - *from >= stuck).is_some() {}
+        while self.in_flight.pop_front_if(|it| now - it.from >= stuck).is_some() {}
     }
 
     /// The work that may be sent now. `is_needed` says that a request waits to be.
@@ -210,7 +231,11 @@ impl Window {
         self.limit.take_if(|limit| now - limit.needed >= MEMORY && self.delay_s < TARGET_S / 2.0);
         self.forget_stuck(now);
         let Some(limit) = &mut self.limit else { return f32::INFINITY };
-        let in_flight: f32 = self.in_flight.iter().map(|&(_, work)| work as f32).sum();
+        let mut in_flight: f32 = self.in_flight.iter().map(|it| it.work as f32).sum();
+        if self.is_clear {
+            // One cold prompt can outweigh a whole round trip of a light load.
+            in_flight -= self.in_flight.iter().map(|it| it.largest).max().unwrap_or(0) as f32;
+        }
         if is_needed && in_flight >= limit.work || limit.draining.is_some() {
             limit.needed = now;
             if limit.draining.is_none() && now - limit.drained >= MEMORY {
@@ -261,5 +286,61 @@ impl Network {
 
     pub fn copy_penalty_s(&self, tokens: u32) -> f32 {
         (self.delay_s - NOISE_S).max(0.0) * tokens as f32 / TOKENS_PER_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+    use crate::TenantTag;
+    use crate::admission::{Door, Overload, Ticket};
+    use crate::scheduler::Priority;
+
+    /// Whether any of 35 requests a second is shed, on links that never queue. Their round trip
+    /// changes every 4 s, and TCP needs two or three for some orders.
+    fn sheds_a_light_load(seed: u64) -> bool {
+        let (door, mut rng) = (Door::default(), fastrand::Rng::with_seed(seed));
+        let mut links: [LinkDelay; 20] = Default::default();
+        let (mut now, mut pings) = (Time::ZERO, Vec::<(Time, Time, usize)>::new());
+        let mut held = Vec::<(Ticket, u32, Time)>::new();
+        let phases = [(0, 0), (160, 160), (400, 400), (0, 400)];
+        for (least, most) in phases.into_iter().flat_map(|it| [it; 400]) {
+            now += Duration::from_millis(10);
+            for (_, sent, link) in pings.extract_if(.., |it| it.0 <= now) {
+                door.pong(now, links[link].pong(now, sent));
+            }
+            if rng.u8(..100) < 35 {
+                let tokens = if rng.u8(..200) == 0 { 30_000 } else { rng.u32(1..1700) };
+                held.push((door.enter(now, TenantTag(0), 1.0), tokens, now));
+            }
+            for (ticket, tokens, looks_at) in std::mem::take(&mut held) {
+                if now < looks_at && !ticket.is_called(Waker::noop()) {
+                    held.push((ticket, tokens, looks_at));
+                    continue;
+                }
+                let (standing, network) = ticket.look(now, Priority::Interactive, tokens);
+                if !ticket.pass(now, standing, tokens) {
+                    if ticket.hold(now, tokens) >= Overload::PATIENCE && ticket.is_blamed(now) {
+                        return true;
+                    }
+                    held.push((ticket, tokens, now + Overload::PATIENCE));
+                    continue;
+                }
+                let link = rng.usize(..links.len());
+                let ping = links[link].ping(now, tokens, &network);
+                ticket.sent(now, tokens, 0.01, ping);
+                let trips = if tokens > 2000 { 3 } else { 1 + u32::from(rng.u8(..5) == 0) };
+                let due = now + trips * Duration::from_millis(rng.u64(least..=most));
+                pings.extend(ping.map(|_| (due, now, link)));
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn a_route_that_grows_longer_in_steps_sheds_no_light_load() {
+        assert_eq!(Vec::from_iter((0..200).filter(|&it| sheds_a_light_load(it))), [0; 0]);
     }
 }
