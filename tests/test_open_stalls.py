@@ -5,7 +5,8 @@ import time
 
 import pytest
 from cluster import eventually
-from fleet import Fleet, ask, credit, in_background, known_bug, promise
+from engine import Engine, Rank
+from fleet import Fleet, ask, credit, in_background, known_bug, own_host, pair, promise
 from test_stalls import (
     bridged,
     has_answered,
@@ -69,6 +70,27 @@ def test_credit_ends_when_an_engine_empties_its_cache_and_does_not_say(nodes, is
     promise(not credit(router, prompt))
 
 
+class OnTwoHosts(Engine):
+    """One server, whose second rank publishes its events from another address."""
+
+    def start(self):
+        super().start()
+        near, far = (self.events, self.replay), own_host()
+        self.events, self.replay = (f"{far}:{pair(it)[1]}" for it in near)
+        self.ranks.append(Rank(self, 1))
+        self.events, self.replay = near
+        return self
+
+
+@known_bug("far_ranks_get_no_credit")
+def test_a_rank_on_another_host_is_credited_with_what_it_holds(nodes):
+    router, _ = bridged(nodes, 1, kind=OnTwoHosts)
+    prompts = (ids(seed, 2000) for seed in range(100))
+    prompt = next(it for it in prompts if ask(router, it).worker == "bridge-0.1")
+    time.sleep(2)
+    promise(credit(router, prompt))
+
+
 @pytest.mark.long
 @known_bug("second_ask_blocks_next_request")
 def test_a_mix_with_long_delays_is_answered_as_it_is_directly(tmp_path, pool):
@@ -80,18 +102,6 @@ def test_a_mix_with_long_delays_is_answered_as_it_is_directly(tmp_path, pool):
         with Fleet(folder) as nodes:
             lost[seed] = lost_of_a_mix(nodes, pool, seed, grammar=4, **delays)
     promise(not any(lost.values()), lost)
-
-
-@known_bug("second_ask_blocks_next_request")
-def test_two_slow_requests_are_answered_by_two_engines(nodes, pool):
-    """Sent directly, each begins after 7.5 s. Behind the first, the second needs over ten."""
-    router, engines = bridged(nodes, 2, on_request=lambda handler, body: handler.answer(body, 7.5))
-    first = pool.submit(ask, router, ids(1, 300), stream=True)
-    eventually(lambda: any(it.seen for it in engines), "the first to reach an engine")
-    time.sleep(4.5)
-    second = ask(router, ids(2, 300), stream=True)
-    promise(has_answered(first.result(), 4) and has_answered(second, 4), second.body)
-    promise(second.began < 10, second.began)
 
 
 @known_bug("bystanders_follow_slow_request")

@@ -63,6 +63,45 @@ def test_a_prompt_that_takes_far_longer_than_predicted_is_answered(nodes, count)
     assert has_answered(ask(router, ids(1, 1900), stream=True), 4)
 
 
+def test_two_slow_requests_are_answered_by_two_engines(nodes, pool):
+    """Sent directly, each begins after 7.5 s. Behind the first, the second needs over ten."""
+    router, engines = bridged(nodes, 2, on_request=lambda handler, body: handler.answer(body, 7.5))
+    first = pool.submit(ask, router, ids(1, 300), stream=True)
+    eventually(lambda: any(it.seen for it in engines), "the first to reach an engine")
+    time.sleep(4.5)
+    second = ask(router, ids(2, 300), stream=True)
+    assert has_answered(first.result(), 4) and has_answered(second, 4), second.body
+    assert second.began < 10
+
+
+def test_a_slow_step_in_one_of_two_engines_leaves_the_other_to_other_requests(nodes, pool):
+    router, engines = bridged(nodes, 2, on_request=compile_kernel)
+    pool.submit(ask, router, ids(0, 300), logprobs=5, stream=True)
+    eventually(lambda: any(it.seen for it in engines), "it to reach an engine")
+    time.sleep(3.5)
+    assert has_answered(ask(router, ids(1, 300), stream=True), 4)
+
+
+def test_a_small_prompt_on_a_starved_host_is_answered_by_another_engine(nodes, pool):
+    def crawl_at_first(handler, body):
+        if sum(bool(it.seen) for it in engines) == 1:
+            rank, prompt = handler.rank, body["prompt"]
+            rank.running.add(threading.get_ident())
+            for end in range(256, 6400, 256):
+                time.sleep(0.5)
+                rank.publish(rank.stored(prompt[:end], body.get("cache_salt"), (end - 256) // 16))
+
+    router, engines = bridged(nodes, 2, on_request=crawl_at_first)
+    answer = pool.submit(ask, router, ids(1, 9000), stream=True)
+    eventually(lambda: any(it.seen for it in engines), "it to reach an engine")
+    starved = nodes["bridge-0" if engines[0].seen else "bridge-1"]
+    while not answer.done():
+        with starved.paused():
+            time.sleep(0.9)
+        time.sleep(0.1)
+    assert has_answered(answer.result(), 4) and answer.result().began < 10
+
+
 def test_a_request_that_comes_during_a_stall_of_the_only_engine_waits_for_it(nodes):
     router, [engine] = bridged(nodes, 1)
     in_background(stall, engine.ranks[0], 10)

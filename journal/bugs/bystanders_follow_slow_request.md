@@ -10,6 +10,9 @@
 
 **Test.** `test_requests_behind_a_slow_one_are_answered_though_they_follow_it`, which also holds the slow request to two engines.
 
-**Still open.** A request that is in the slow step of both engines cannot be told from the cause. An earlier unstreamed request clears nobody, since it may be decoding, and the slow request would then be cleared and stall a third engine.
+**A second fix.** An engine that owes a stream its next token begins each step as the last ends. So if a stall cut a stream short, a request that was sent 0.3 s after its last token is cleared too, where it took 1.5 s.
+The test is `a_request_that_came_after_a_stream_was_cut_short_is_not_the_cause_of_that_stall`. A stream that falls silent for a tool call just before the true cause comes can clear that wrongly, on that one engine.
+
+**Still open, with no fix possible.** A request that is in the slow step of both engines cannot be told from the cause. An earlier unstreamed request clears nobody, since it may be decoding, and the slow request would then be cleared and stall a third engine.
 
 A request that leaves a stall now prefers an engine to which nobody is bringing its opening, so bystanders and the cause part ways where there are engines enough. The open test cannot pass beside `test_a_slow_step_cuts_no_answer_and_its_request_reaches_two_engines_at_most`. In both, two engines in turn stall as the request arrives. One needs a third engine to be asked, and the other forbids it. Stalling a whole fleet is worse than one refusal.

@@ -31,12 +31,14 @@ const NEXT_STEP: Duration = Duration::from_millis(100);
 pub const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
 /// Two readings of the gauges fit in this, so an engine that decodes has shown a step.
 const QUIET: Duration = Duration::from_millis(900);
+/// A small prompt that has lost this much time with its bridge can still be computed elsewhere.
+const MOST_STARVED: Duration = Duration::from_secs(2);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a request is to do about a stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Advice {
-    /// It is in the engine, and may be the cause.
+    /// It is in the engine, and may be the cause. Or every engine may be as short of CPU.
     AskAnother,
     /// It came to the engine after the stall had begun, and may ask any number of others.
     AskOthers,
@@ -189,9 +191,13 @@ impl Queue {
         }
     }
 
-    /// What a request with no token is to do, now that the engine has been silent for so long.
+    /// What a request with no token is to do, if the engine has stalled or is starved.
     pub fn advice(&self, now: Time, ticket: Ticket, pulse: &Pulse) -> Option<Advice> {
-        let silence = pulse.stalled_for(now)?;
+        let Some(silence) = pulse.stalled_for(now) else {
+            // Its host may be short of CPU, and nothing says whether that will pass in time.
+            let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some() && !job.is_large())?;
+            return (job.starved > MOST_STARVED).then_some(Advice::AskAnother);
+        };
         if let Some(answer) = self.answers.get(&ticket) {
             let Some(hidden) = answer.hidden else { return Some(Advice::AskAnother) };
             let invested =
@@ -223,7 +229,12 @@ impl Queue {
             .filter(|turn| !turn.sighting.has_waited && turn.sent + ARRIVAL > pulse.stepped_at())
             .map(|turn| turn.sent.max(pulse.stepped_at()))
             .min();
-        let is_later = pulse.had_hung_by(sent) || began.is_some_and(|it| sent > it + NEXT_STEP);
+        // An engine that owes a stream its next token begins each step as the last one ends.
+        let is_cut_short =
+            |it: &Answer| it.hidden.is_none() && it.heard + NEXT_STEP > pulse.stepped_at();
+        let is_later = pulse.had_hung_by(sent)
+            || began.is_some_and(|it| sent > it + NEXT_STEP)
+            || sent > pulse.stepped_at() + ARRIVAL && self.answers.values().any(is_cut_short);
         if is_later { Advice::AskOthers } else { Advice::AskAnother }
     }
 

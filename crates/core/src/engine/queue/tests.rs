@@ -588,6 +588,27 @@ fn counts(running: u32, waiting: u32) -> Option<Gauges> {
 }
 
 #[test]
+fn a_request_that_came_after_a_stream_was_cut_short_is_not_the_cause_of_that_stall() {
+    let advice = |sent, last_step| {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        let mut send = |now| {
+            let ticket = queue.admit(at(now), entry("acme", 300)).unwrap();
+            queue.ready(ticket, false, true);
+            queue.next_turn(at(now), |_| false).unwrap();
+            (now == 0).then(|| queue.began(at(1000), ticket));
+            ticket
+        };
+        let (_, ticket) = (send(0), send(sent));
+        pulse.stepped(at(last_step));
+        queue.own_time(at(5000), ticket);
+        queue.advice(at(5000), ticket, &pulse).unwrap()
+    };
+    // The last stream has been silent through a step, so the engine may have nothing to do for it.
+    let expected = [Advice::AskAnother, Advice::AskOthers, Advice::AskAnother];
+    assert_eq!([advice(1100, 1000), advice(1400, 1000), advice(1900, 1500)], expected);
+}
+
+#[test]
 fn a_hung_scheduler_earns_a_small_request_no_time_and_a_large_one_a_bounded_time() {
     for is_streamed in [false, true] {
         for (gauges, blocks) in

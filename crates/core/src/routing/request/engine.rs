@@ -3,6 +3,9 @@
 //! A slow step cannot be told from a hang until it ends. So a request whose engine has stalled asks
 //! another and keeps the attempt as a *spare*. None is cancelled until one of them begins to answer.
 //! An answer whose stand-in has fallen silent does the same.
+//!
+//! No cancel ends a step. So a request that may have caused the stall leaves the last sound engine
+//! to other requests for as long as it can afford to.
 
 use std::time::Duration;
 
@@ -12,7 +15,7 @@ use super::{
     Action, AttemptError, Head, Input, MAX_FAULTS, Obstacle, Refusal, Request, Step, Surroundings,
 };
 use crate::index::Slot;
-use crate::routing::{Candidate, Route};
+use crate::routing::{Candidate, DEADLINE, Route};
 use crate::wire::{EngineResponse, TokenSources, Update};
 use crate::{BLOCK_TOKENS, Time};
 
@@ -24,6 +27,9 @@ const PAUSES: [Duration; 3] =
 const TRIES: usize = 4;
 /// It is in at most so many stalled engines besides the one that it asked last.
 const MOST_SPARES: usize = 3;
+/// The last sound engine is asked when this much of the usual deadline is left, beyond twice the
+/// time that it is predicted to need. A stall is reported twice a second.
+const LAST_CALL: Duration = Duration::from_millis(2500);
 
 /// What becomes of a spare attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,9 +100,13 @@ impl Request {
         if self.head.is_some() || is_spent || self.spares.len() == MOST_SPARES {
             return stay;
         }
-        self.displace();
-        let asked = Vec::from_iter(self.spares.iter().map(|spare| spare.slot));
+        let asked = Vec::from_iter(self.spares.iter().chain([&attempt]).map(|it| it.slot));
         let is_new = |it: &Candidate| !it.is_suspect && !asked.contains(&it.slot);
+        // For one that has earned time of its own, its bridge has already waited accordingly.
+        if may_be_cause && attempt.own.is_zero() && self.spares_last_engine(router, is_new) {
+            return stay;
+        }
+        self.displace();
         // Whoever is bringing its opening to another engine may have come from the same stall, and
         // be the cause of it.
         let follows = |it: &Candidate| it.tokens.fast > it.held * BLOCK_TOKENS as u32;
@@ -109,6 +119,18 @@ impl Request {
             self.spares.push(attempt);
         }
         step
+    }
+
+    /// Whether only one engine is `sound`, and that could still answer if it were asked later.
+    fn spares_last_engine(
+        &self,
+        router: &mut impl Surroundings,
+        sound: impl Fn(&Candidate) -> bool,
+    ) -> bool {
+        let spare_time = self.waiting_since + (DEADLINE - LAST_CALL) - router.now();
+        let (_, mut others) = router.query(|pool, query| pool.explain(query));
+        others.retain(sound);
+        matches!(others[..], [last] if 2.0 * last.estimate.first_token() < spare_time.as_secs_f32())
     }
 
     /// The fault may be the engine's or the request's, so one other engine is asked. After that the

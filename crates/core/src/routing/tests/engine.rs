@@ -28,6 +28,21 @@ fn a_request_whose_engine_stalls_asks_one_other_and_takes_the_first_answer() {
 }
 
 #[test]
+fn only_a_request_that_may_have_caused_a_stall_leaves_the_last_engine_to_others_for_a_while() {
+    for (may_be_cause, expected) in [(true, 6..7), (false, 3..4)] {
+        let mut rig = Rig::new(2);
+        rig.start(Input::Timer);
+        rig.router.now += 3 * SECOND;
+        while rig.request.spares() == 0 {
+            rig.router.now += SECOND / 10;
+            rig.step(Input::Update(Update::Stalled { may_be_cause }));
+        }
+        let asked = rig.router.now - Time::ZERO;
+        assert!(expected.contains(&asked.as_secs()), "{may_be_cause}: {asked:?}");
+    }
+}
+
+#[test]
 fn a_stall_that_a_request_cannot_have_caused_does_not_use_up_its_engines() {
     let mut rig = Rig::new(4);
     rig.start(Input::Timer);
@@ -95,7 +110,7 @@ fn after_its_routers_pause_such_an_answer_has_the_usual_silence_too() {
 
 #[test]
 fn after_its_routers_pause_an_answer_that_runs_as_a_spare_has_the_usual_silence() {
-    let mut rig = Rig::new(2);
+    let mut rig = Rig::new(3);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
     rig.start(Input::Timer);
     rig.start(stalled());

@@ -1,0 +1,13 @@
+# A rank on another host gets no credit (open)
+
+**Found by** a reading of the source (by a model), and repeated with a scripted engine only.
+
+**How it shows.** One server fronts two data-parallel ranks, and the second publishes its events from another address. Both ranks answer, but the second is never credited, so its sessions are scattered.
+The bridge warns that it has no replay from that rank. No answer is wrong.
+
+**Cause.** A bridge has one host for events, and adds each rank's number to the port. An engine does not say where its ranks run.
+
+**Why it is open.** It needs an address for each rank, which is a new setting. Crediting such a rank with what it has served would [outlast five seconds](credit_without_events.md), and a cold cache is the safer failure.
+Give each host its own server and bridge, or forward the far ranks' ports to the bridge's host.
+
+**Test.** `test_a_rank_on_another_host_is_credited_with_what_it_holds` is expected to fail.
