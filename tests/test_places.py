@@ -1,5 +1,6 @@
 """How a bridge tells the requests that its engine runs from those that wait."""
 
+import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -410,3 +411,55 @@ def test_a_bridges_pause_earns_no_time_for_answers_whose_engine_has_frozen(nodes
         time.sleep(3)
     eventually(lambda: all(it.done() for it in answers), "the refusals", 4)
     assert {it.result().status for it in answers} <= {429, 503}
+
+
+@contextlib.contextmanager
+def frozen(engine):
+    engine.thawed.clear()
+    engine.ranks[0].awake.clear()
+    yield
+    engine.ranks[0].awake.set()
+    engine.thawed.set()
+
+
+def test_unstreamed_answers_outlive_a_long_pause_from_which_their_engine_wakes_last(nodes, pool):
+    router, [engine] = bridged(nodes, 1, token_time=0.1)
+    answers = [pool.submit(ask, router, ids(it, 300), max_tokens=90) for it in range(3)]
+    eventually(lambda: engine.ranks[0].generated > 180, "most of the answers")
+    with frozen(engine):
+        with nodes["bridge-0"].paused(), router.paused():
+            time.sleep(9)
+        time.sleep(3)
+    assert all(has_answered(it.result(), 90) for it in answers) and len(engine.seen) == 3
+
+
+def test_answers_that_waited_long_outlive_a_pause_from_which_their_engine_wakes_last(nodes, pool):
+    router, engine, bridge, answers = running_after_a_long_wait(nodes, pool)
+    with frozen(engine):
+        with bridge.paused(), router.paused():
+            time.sleep(3)
+        time.sleep(1.2)
+    assert [it.result().status for it in answers] == [200] * 12 and engine.clients == 24
+
+
+class SlowToJoin(Stepping):
+    def on_request(self, handler, body):
+        if "user" in body:
+            eventually(lambda: self.clients, "another request to pass it")
+            time.sleep(0.1)
+        return super().on_request(handler, body)
+
+
+def test_an_answer_that_has_passed_a_request_on_its_way_to_the_last_seat_is_kept(nodes, pool):
+    """The earlier one's picture is fetched meanwhile. Only the events show which of them runs."""
+    router, [engine] = bridged(nodes, 1, kind=SlowToJoin, seats=1, pace=100_000)
+    pool.submit(ask, router, ids(1, 300), user="has a picture")
+    eventually(lambda: engine.seen, "the first to reach the engine")
+    answer = ask(router, ids(2, 300), max_tokens=600)
+    assert has_answered(answer, 600), answer.body
+
+
+def test_the_blocks_of_an_answer_do_not_hide_that_its_twin_waits(nodes, pool):
+    router, _ = bridged(nodes, 1, kind=Stepping, seats=1, pace=2000)
+    answers = [pool.submit(ask, router, ids(1, 300), max_tokens=650) for _ in range(2)]
+    assert sorted(it.result().status for it in answers) == [200, 429]

@@ -13,4 +13,4 @@ A wait of 2 s outlasted the router's grace, so answers in a frozen engine ended 
 
 **Test.** `test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes`, and `after_a_pause_of_its_bridge_an_engine_is_awaited_for_a_second_at_most`. `test_a_bridges_pause_earns_no_time_for_answers_whose_engine_has_frozen` checks the other side.
 
-**Cost.** If the engine froze during the pause, the refusal comes up to 1 s later. An engine that needs over 1 s to answer its woken bridge at all is still taken to be silent. The grace is no longer than before: a bridge that is silent for 2 s of its router's waking time still loses such answers.
+**Cost.** If the engine froze during the pause, the refusal comes up to 1 s later. An engine that wakes later still has [a fix of its own](engine_wakes_after_bridge.md). The grace is no longer than before: a bridge that is silent for 2 s of its router's waking time still loses such answers.

@@ -29,3 +29,5 @@ These are 1,500 heavily overloaded runs of the model, about 160,000 requests, wi
 **Still open.** `no_engine_keeps_a_request_waiting_past_ten_seconds` is expected to fail. A request still waits unseen behind those that came since the last probe, and one that may have been passed is kept for up to five minutes. With gauges that remains worse than 505a473, the price of its cancelled answers.
 
 **Not built.** A probe just ahead of every request would narrow the first gap, but the two race to the scheduler, and holding the request back costs it a step. Streaming every request from the engine would end all doubt. But engines parse tool calls and reasoning differently in streams, so answers would change.
+
+Nor is a missing [witness](answer_taken_for_the_request_it_passed.md) taken as proof of a wait. A block also fails to show when the routers' tokens are not the engine's, when events are late or lost, and when it is evicted at once. Each of those would then cut a running answer, which is worse than a late refusal.

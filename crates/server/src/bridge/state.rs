@@ -11,7 +11,7 @@ use quillpath_core::engine::{
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Remains, Update};
-use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::Args;
@@ -88,6 +88,10 @@ pub struct Handle {
     tokens: Option<oneshot::Sender<Vec<u32>>>,
     /// The uncached prompt tokens that the engine has been sent.
     pub computed: u32,
+    ticket: Ticket,
+    blocks: Vec<ShortHash>,
+    /// The one of those whose event will show that an unstreamed request has had a seat.
+    witness: Option<usize>,
 }
 
 impl State {
@@ -130,6 +134,28 @@ impl State {
     /// Whether the router's tokens for a request are likely to be the engine's.
     pub fn agrees_on(&self, relay: &Relay) -> bool {
         relay.is_rendered && self.agreements.get(&relay.path).is_some_and(|it| it.is_trusted())
+    }
+
+    /// Finds the last block that the engine will publish for a new request, which holds so many of
+    /// them. A block that two open requests share is the witness of neither.
+    fn choose_witness(&mut self, relay: &Relay, held: usize) -> Option<usize> {
+        let shares = |job: &Handle, at: usize| job.blocks.get(at) == relay.short_hashes.get(at);
+        for job in self.jobs.values_mut() {
+            job.witness = job.witness.filter(|&at| !shares(job, at));
+        }
+        let is_wanted = relay.is_rendered && !relay.client_streams && self.mirror.has_events();
+        let size = self.mirror.block_tokens().filter(|_| is_wanted)?;
+        let end = (relay.prompt_tokens.saturating_sub(1) / size * size) as usize / BLOCK_TOKENS;
+        let last = (held..end.min(relay.short_hashes.len())).last()?;
+        self.jobs.values().all(|job| !shares(job, last)).then_some(last)
+    }
+
+    fn hear_witnesses(&mut self) {
+        for job in self.jobs.values_mut() {
+            if job.witness.take_if(|at| self.mirror.holds(job.blocks[*at])).is_some() {
+                self.queue.published(job.ticket);
+            }
+        }
     }
 
     /// The hits of a request by the engine's account. Older engines leave out a count of zero.
@@ -193,6 +219,7 @@ impl Bridge {
         let moved_blocks = state.queue.moves_blocks();
         state.queue.set_load_speeds(load_speeds);
         let was = (state.is_vouched, state.queue.is_stalled());
+        state.hear_witnesses();
         let State { queue, pulse, jobs, .. } = &mut *state;
         pulse.tick(now, !jobs.is_empty());
         queue.review(now, pulse);
@@ -322,9 +349,18 @@ impl Bridge {
         state.admitted += 1;
         state.keepsake_age.1 += u64::from(relay.prompt_tokens);
         state.turns.insert(ticket, give_turn);
+        let witness = state.choose_witness(&relay, held).filter(|_| relay.can_hit);
+        let (tokens_to_give, blocks) = (Some(give_tokens), relay.short_hashes.clone());
         state.jobs.insert(
             (router.id(), id),
-            Handle { _wanted: wanted, tokens: Some(give_tokens), computed: 0 },
+            Handle {
+                _wanted: wanted,
+                tokens: tokens_to_give,
+                computed: 0,
+                ticket,
+                blocks,
+                witness,
+            },
         );
         let stamp = state.mirror.admit(&relay.short_hashes);
         if relied_on.is_some() && !state.mirror.shares_blocks() {

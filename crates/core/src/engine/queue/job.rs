@@ -148,6 +148,11 @@ impl QueuedJob {
         self.turn.is_some_and(|turn| turn.to == self.entry.prompt_tokens)
     }
 
+    /// Whether its new blocks can come only from computing the request itself.
+    pub fn brings_all(&self) -> bool {
+        !self.had_slice && self.to_read() == 0
+    }
+
     /// The turn, if it is one whose end will not be seen.
     pub fn hidden_turn(&self) -> Option<Running> {
         self.turn.filter(|_| self.is_in_engine() && self.form.is_some_and(|it| !it.is_streamed))
@@ -180,6 +185,7 @@ pub struct Hidden {
     /// As for its prompt.
     pub most_allowed: Duration,
     pub patience: Duration,
+    pub brings_all: bool,
     /// Its prompt has blocks that the engine must publish after this time, before any token.
     pub publishes_after: Option<Time>,
     /// When it was due, or was last counted as waiting.

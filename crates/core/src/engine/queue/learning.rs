@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::job::{Answer, CHUNK_TOKENS, OVERDUE, Running, Timing};
+use super::places::Sighting;
 use super::slicing::ALIGNMENT;
 use super::speed::{SharedTier, Votes};
 use super::{Entry, Gauges, Queue, Ticket, seconds};
@@ -104,6 +105,16 @@ impl Queue {
                 self.speed.bound_rate(now, 2 * (reached - from + others), now - since);
             }
         }
+    }
+
+    /// The engine has published the end of a request's prompt, which no other request has. So it has
+    /// had a seat, whichever requests it has passed on the way.
+    pub fn published(&mut self, ticket: Ticket) {
+        let job = self.jobs.get_mut(&ticket).filter(|it| it.is_in_engine() && it.brings_all());
+        let hidden = self.answers.get_mut(&ticket).and_then(|it| it.hidden.as_mut());
+        let turn = job.and_then(|job| job.turn.as_mut()).map(|turn| &mut turn.sighting);
+        let sighting = turn.or(hidden.filter(|it| it.brings_all).map(|it| &mut it.sighting));
+        sighting.into_iter().for_each(Sighting::seat);
     }
 
     /// An engine that has slowed down may end no turn for a long time. But it cannot have computed

@@ -439,6 +439,7 @@ impl Queue {
             sent: turn.sent,
             most_allowed: job.most_allowed(),
             patience: job.patience(),
+            brings_all: job.brings_all(),
             served: Duration::ZERO,
             publishes_after: has_new_block.then_some(looked_up),
             since: now,

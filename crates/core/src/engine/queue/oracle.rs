@@ -74,6 +74,8 @@ struct Request {
 struct Record {
     /// Answers that were refused although the engine had been seen to decode them.
     cancelled: usize,
+    /// Those of them whose prompts had new blocks.
+    cancelled_cold: usize,
     longest_wait: u64,
     /// Requests that waited for longer than is promised.
     late: usize,
@@ -243,6 +245,7 @@ impl Run {
                 self.record.waited(now - request.came);
                 if self.world.has_events && !request.is_hit {
                     self.pulse.published(at(now), at(now));
+                    self.queue.published(request.ticket);
                 }
                 if request.is_streamed {
                     self.queue.began(at(now), request.ticket);
@@ -319,7 +322,9 @@ impl Run {
             Some(began) => {
                 let stall = &self.world.stall;
                 let until = if stall.contains(&now) { stall.start } else { now };
-                self.record.cancelled += usize::from(until - began > SEEN_WITHIN);
+                let was_seen = until - began > SEEN_WITHIN;
+                self.record.cancelled += usize::from(was_seen);
+                self.record.cancelled_cold += usize::from(was_seen && !request.is_hit);
             }
         }
         self.record.refused += 1;
@@ -414,6 +419,12 @@ fn probes_end_most_waits_in_time_where_gauges_are_lacking_or_count_other_clients
         let (late, requests) = total(change, |it| it.late);
         assert!(one_in * late < requests, "{signs:?}: {late} of {requests}");
     }
+}
+
+#[test]
+fn an_engine_with_events_loses_no_answer_to_a_prompt_that_it_has_computed() {
+    let change = |it: &mut World| (it.has_events, it.has_laggards) = (true, true);
+    assert_eq!(total(change, |it| it.cancelled_cold).0, 0);
 }
 
 #[test]

@@ -28,12 +28,19 @@ impl Request {
             attempt.heard += part_since(attempt.heard);
             attempt.seen_running = attempt.seen_running.map(|it| it + part_since(it));
         }
-        if self.head.is_some() {
+        // An engine's unstreamed answer has no head. That engine may have stood still too, and until
+        // it wakes its bridge cannot report the time.
+        let may_run = stall.end - stall.start >= SILENCE
+            && self.attempt.iter().chain(&self.spares).any(|it| it.is_hidden && !it.own.is_zero());
+        if self.head.is_some() || may_run {
             self.waiting_since += part_since(self.waiting_since);
-        } else if let Some(attempt) = self.attempt.filter(|_| is_long && !self.was_spared) {
+        }
+        let may_be_spared = self.head.is_none() && is_long && !self.was_spared;
+        if let Some(attempt) = self.attempt.filter(|_| may_be_spared) {
             // Those reports may hold the answer, or say that the time was all the request's own. A
             // small prompt has no such time, so it keeps its limit while that can be done.
-            let (mut until, limit) = (stall.end + READING, self.due() + (PROMISED_WAIT - DEADLINE));
+            let mut until = stall.end + if may_run { SILENCE } else { READING };
+            let limit = self.due() + (PROMISED_WAIT - DEADLINE);
             let is_small = |pool: &Pool, query: &Query<'_>| {
                 pool.catalog().is_none() && query.tokens <= SMALL_PROMPT_TOKENS
             };
