@@ -1,0 +1,17 @@
+# The first long answers that fill a vLLM leave no seat for a quiet tenant (partly open)
+
+**Found by** an independent test of full engines (by a model).
+
+**How it showed.** One tenant's long answers took every seat, and each request of another got 429.
+
+**Cause.** vLLM does not tell how many seats it has, so a bridge can keep none free until they have filled once.
+
+**Fix, in part.** `--engine-seats`, and [a hold for streams that may have taken the last seat](many_answers_take_reserve.md).
+
+**Why the rest stays open.** Take an engine of 8 seats and one of 9, each running seven answers. Their gauges and events are the same. The eighth long answer must be kept out of the first and let into the second.
+Only sending it tells them apart, and then it has begun. A small stream can be held for a moment and handed back. An unstreamed answer shows no beginning at which to hold it, and a large prompt would lose its compute.
+Ending one of them later for a quiet tenant would cut an accepted answer, which is worse than a refusal.
+
+**Not built.** Filling the engine with probes at the start. The number is set by memory as often as by `--max-num-seqs`, so tiny probes find the wrong one for long prompts, and hundreds of them would hold up an engine that is already serving others.
+
+**Tests.** `test_a_quiet_tenant_gets_a_seat_when_long_answers_first_fill_a_vllm`, in `tests/test_open_stalls.py` and `tests/test_seats.py`, is expected to fail in these cases. See also [last_seat_gaps](last_seat_gaps.md).
