@@ -10,4 +10,14 @@
 
 **Test.** The three tests about tools in `crates/prompt/tests/prompt/meanings.rs`.
 
-**What stays.** SmolLM3's template drops the tools when the system text says `/system_override`, which the marks hide. Templates that print only part of a schema, such as no `$defs`, are not noticed. Neither was tried. `test_tools_that_a_template_drops_at_a_word_are_missed` is expected to fail, as `tools_dropped_unseen`.
+**Two more,** listed as `tools_dropped_unseen`:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| SmolLM3's template dropped the tools when the system text said `/system_override` | The marks hid that word | Beside tools, a system message keeps its text after its mark, in the router's check and the bridge's. The request is refused |
+| Gemma 4's and gpt-oss's printed no `$defs`, and nothing inside `anyOf` | They print schemas in a syntax of their own | The router tries seven keywords on the template. A tool that uses one which is not printed gets its whole schema in its description |
+
+`tools_that_a_word_makes_a_template_drop_are_missed`, `test_tools_that_a_template_drops_at_a_word_are_missed` and `a_schema_that_a_template_prints_in_part_is_shown_whole` show them.
+The check now renders the system text, and such a tool's schema is in the prompt twice.
+
+**What stays.** Without `--tokenizer` no schema is fitted, and constraints such as `pattern` are left to the template. Refusing those would refuse nearly every agent on such models. `test_a_schema_that_the_engines_template_prints_in_part_is_missed` is expected to fail.

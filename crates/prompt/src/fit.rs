@@ -12,8 +12,10 @@ use minijinja::Value;
 use crate::Dialect;
 use crate::chat::{Call, Chat, Content, Message, Part, Tool};
 use crate::json::{self, Layout, Record};
+use crate::schemas::Unprinted;
+use crate::tags::Tags;
 use crate::text::{Text, utf8};
-use crate::whole::{Check, THOUGHT, quotes_thinking_tag};
+use crate::whole::{Check, opens_thought};
 
 /// The efforts of both APIs, from the least.
 const EFFORTS: [&str; 7] = ["minimal", "low", "medium", "high", "xhigh", "ultra", "max"];
@@ -51,8 +53,12 @@ pub(crate) struct Abilities {
     /// Whether it has the switch `thinking`, which not every engine derives from an effort.
     has_thinking_switch: bool,
     has_enable_switch: bool,
-    /// Whether it never looks for the tag that ends reasoning.
-    ignores_thinking_tag: bool,
+    /// Whether it opens a thought for the model, whatever the switches say.
+    always_thinks: bool,
+    /// Whether it prints nothing for a string, which SGLang would not make a list of parts.
+    pub needs_lists: bool,
+    tags: Tags,
+    unprinted: Unprinted,
     pub check: Check,
 }
 
@@ -74,7 +80,8 @@ impl Abilities {
             takes_reminders: takes_reminders(&render),
             needs_turns: render(&sample(&["user", "user"])).is_none(),
             takes_references: source.contains("tool_reference"),
-            ignores_thinking_tag: !source.contains(THOUGHT[1]),
+            tags: Tags::probe(source, &render),
+            unprinted: Unprinted::probe(&render),
             ..Self::default()
         };
         abilities.probe_parts(&render);
@@ -84,6 +91,9 @@ impl Abilities {
             });
             on != off
         });
+        abilities.always_thinks = !abilities.has_enable_switch
+            && !abilities.has_thinking_switch
+            && render(&sample(&["user"])).is_some_and(|it| opens_thought(&it));
         if source.contains("reasoning_effort") {
             abilities.probe_efforts(source, render);
         }
@@ -164,15 +174,17 @@ impl Abilities {
                 fitted.to_mut().variables.set(switch.into(), thinks.into());
             }
         }
-        if !self.ignores_thinking_tag {
-            guard_quoted_tags(&mut fitted);
+        if self.always_thinks {
+            leave_thinking_alone(&mut fitted, self.knows_no_effort);
         }
+        self.tags.guard(&mut fitted);
         if chat.messages.iter().any(Message::has_references) {
             self.spell_out_references(fitted.to_mut(), dialect);
         }
         if self.check.drops_tools && chat.tools.is_some() {
             describe_tools(fitted.to_mut());
         }
+        self.unprinted.spell_out(&mut fitted);
         let has_calls = |it: &Message| !it.calls.is_empty() || it.is("tool");
         if self.drops_calls && chat.messages.iter().any(has_calls) {
             self.spell_out_calls(fitted.to_mut());
@@ -197,6 +209,9 @@ impl Abilities {
             Preambles::Apart => set_text_apart(fitted.to_mut()),
             Preambles::InResult => move_text_to_results(fitted.to_mut()),
         }
+        if self.needs_lists && matches!(dialect, Dialect::Sglang | Dialect::OldSglang) {
+            make_lists(fitted.to_mut());
+        }
         fitted
     }
 
@@ -208,9 +223,9 @@ impl Abilities {
                 *message = Message::new("user", lines([RESULT.into(), result]));
             } else if !message.calls.is_empty() {
                 let calls = std::mem::take(&mut message.calls).into_iter().map(|call| {
-                    as_json(
+                    self.tags.guard_json(&as_json(
                         Record::default().with("name", call.name).with("arguments", call.arguments),
-                    )
+                    ))
                 });
                 message.content = lines(message.texts().chain(calls)).into();
             }
@@ -297,15 +312,27 @@ fn set_text_apart(chat: &mut Chat) {
     }
 }
 
-/// Templates look for reasoning in an answer's text only if it has none of its own.
-fn guard_quoted_tags(chat: &mut Cow<Chat>) {
-    for place in 0..chat.messages.len().saturating_sub(chat.continue_final_message.into()) {
-        let message = &chat.messages[place];
-        if message.is("assistant")
-            && message.reasoning.as_ref().is_none_or(|it| it.is_empty())
-            && message.texts().any(|it| quotes_thinking_tag(&it))
-        {
-            chat.to_mut().messages[place].reasoning = Some("\n".into());
+/// An engine's parser of reasoning believes a request that turns thinking off. If the model thinks
+/// all the same, its reasoning is then given as the answer.
+fn leave_thinking_alone(chat: &mut Cow<Chat>, knows_no_effort: bool) {
+    if SWITCHES.iter().all(|it| chat.variables.get(it) == Some(&Value::from(false))) {
+        let others =
+            chat.variables.fields().iter().filter(|(name, _)| !SWITCHES.contains(&&**name));
+        let kept = others.fold(Record::default(), |all, (name, it)| all.with(name, it.clone()));
+        chat.to_mut().variables = kept;
+    }
+    if !knows_no_effort && chat.reasoning_effort.as_deref() == Some(NO_EFFORT) {
+        chat.to_mut().reasoning_effort = None;
+    }
+}
+
+/// SGLang continues only a string, and does not give that to the template.
+fn make_lists(chat: &mut Chat) {
+    let count = chat.messages.len().saturating_sub(chat.continue_final_message.into());
+    for Message { content, .. } in &mut chat.messages[..count] {
+        content.is_list = true;
+        if content.parts.is_empty() {
+            content.parts.push(Part::Text(Text::default()));
         }
     }
 }

@@ -8,6 +8,7 @@ use minijinja::Value;
 use crate::body::Input;
 use crate::json::{Record, list, read};
 use crate::text::Text;
+use crate::whole::THOUGHT;
 use crate::{BadRequest, Body, Dialect};
 
 /// Its last character shows whether the template trims messages.
@@ -60,6 +61,16 @@ fn refusal(problem: &str) -> BadRequest {
 }
 
 impl Body {
+    /// Whether a converted request gives its answer an opening that is not within reasoning.
+    pub fn continues_text(&self) -> bool {
+        let Input::Chat(chat) = &self.content.input else { return false };
+        let last =
+            chat.messages.last().filter(|_| chat.is_converted && chat.continue_final_message);
+        let [opening, closing] = THOUGHT;
+        let text = last.and_then(|it| it.texts().last());
+        text.is_some_and(|it| !it.trim().is_empty() && it.rfind(opening) <= it.rfind(closing))
+    }
+
     /// The opening that a converted request gives its answer, if the engine's response will repeat
     /// it. llama.cpp's does, unless it is streamed.
     pub fn repeated_prefill(&self) -> Option<String> {

@@ -8,14 +8,14 @@ use minijinja::{Environment, Error, ErrorKind, Value};
 use minijinja_contrib::pycompat;
 use regex_lite::Regex;
 
-use crate::chat::Chat;
+use crate::chat::{Chat, Message};
 use crate::cost::Effort;
 use crate::date::{self, Day};
 use crate::fit::Abilities;
 use crate::json::{Record, list, read};
 use crate::needs::Needs;
 use crate::prefill::Prefill;
-use crate::text::utf8;
+use crate::text::{Text, utf8};
 use crate::{BadRequest, Dialect, lists, python};
 
 const NAME: &str = "chat";
@@ -84,6 +84,9 @@ impl Template {
         template.abilities = Abilities::probe(&source, |chat| {
             String::from_utf8(template.render(chat, Dialect::Vllm, bounds).ok()??).ok()
         });
+        let question = Chat::new(vec![Message::new("user", Text::from("<probed>"))]);
+        let text = template.render(&question, Dialect::Sglang, bounds).ok().flatten();
+        template.abilities.needs_lists = text.is_none_or(|it| !utf8(&it).contains("<probed>"));
         Ok(template)
     }
 

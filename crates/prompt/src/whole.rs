@@ -33,7 +33,18 @@ pub(crate) fn quotes_thinking_tag(text: &str) -> bool {
         Some(quote @ ('`' | '"' | '\'')) => after.starts_with(quote),
         last => last == Some(' ') && !after.starts_with('\n'),
     };
-    (is_mentioned || before.contains(THOUGHT[0])) && !opens_with_thought(text)
+    let is_between = |before: &str, quote, after: &str| {
+        before.matches(quote).count() % 2 == 1 && after.contains(quote)
+    };
+    let line =
+        (before.rsplit('\n').next().unwrap_or(before), after.split('\n').next().unwrap_or(after));
+    let is_in_code = is_between(before, "```", after) || is_between(line.0, "`", line.1);
+    (is_mentioned || is_in_code || before.contains(THOUGHT[0])) && !opens_with_thought(text)
+}
+
+/// Whether a prompt makes its model think.
+pub fn opens_thought(prompt: &str) -> bool {
+    prompt.trim_end().ends_with(THOUGHT[0])
 }
 
 fn opens_with_thought(text: &str) -> bool {
@@ -58,6 +69,12 @@ pub fn marked_text(
             Some((first, inner)) => mark(first) + opening + &mark(inner) + closing + &mark(after),
         },
     }
+}
+
+/// What stands in for a system message's text beside tools. It keeps the text, since a word in it
+/// may tell the template to leave the tools out.
+pub fn marked_instructions(text: &str, mark: impl FnMut(&str) -> String) -> String {
+    marked_text(text, false, mark) + &text.replace(MARK, "")
 }
 
 /// Reasoning is not checked, since models expect that of earlier turns to be dropped.
@@ -106,7 +123,11 @@ impl Check {
             for piece in texts.chain(calls.iter_mut().map(|call| &mut call.name)) {
                 let mark =
                     |it: &str| add(format_args!("this part of a `{role}` message: `{it:.80}`"));
-                *piece = marked_text(piece, has_reasoning, mark).into();
+                *piece = match role == "system" && chat.may_call() {
+                    true => marked_instructions(piece, mark),
+                    false => marked_text(piece, has_reasoning, mark),
+                }
+                .into();
             }
         }
         // Templates print all of the tools or none, but for deferred ones and those not chosen.

@@ -1,11 +1,11 @@
 //! Converted requests whose parts a template would give another meaning, or hide.
 
-use quillpath_prompt::Kind;
+use quillpath_prompt::{Dialect, Kind};
 use serde_json::{Value, json};
 
-use crate::converted::{MESSAGES, column, function, on, response, said};
-use crate::formats::{parse, sent};
-use crate::requests::configured;
+use crate::converted::{MESSAGES, column, function, message, on, response, said};
+use crate::formats::{parse, sent, sent_with};
+use crate::requests::{configured, embedded};
 
 /// Words such as `a` are calls, `A` their results, and `.` a message from the user.
 fn turns(items: &str) -> Value {
@@ -56,10 +56,17 @@ fn a_quoted_end_of_thinking_cuts_no_answer() {
     };
     let after = |text| response(json!({"input": [said("assistant", text), said("user", "a")]}));
     let (careful, careless) = (template("not m.reasoning_content"), template("true"));
-    for text in ["Wait for `</think>`.", "Wait:\n<think>\nb\n</think>\n"] {
+    for text in [
+        "Wait for `</think>`.",
+        "Wait for `(.*)</think>(.*)`.",
+        "Wait:\n```\n# up to </think>\n```",
+        "Wait:\n<think>\nb\n</think>\n",
+    ] {
         assert_eq!(on(&careful, &after(text))["messages"][0]["reasoning_content"], "\n");
         assert_eq!(refusal(&careful, &after(text)), None);
-        assert!(refusal(&careless, &after(text)).is_some_and(|it| it.contains("Wait")));
+        let escaped = text.replace("</", r"<\/");
+        assert_eq!(on(&careless, &after(text))["messages"][0]["content"], escaped);
+        assert_eq!(refusal(&careless, &after(text)), None);
     }
     for reasoned in
         ["<think>Hm.</think>b", "Hm.\n</think>\n\nb", "Say `b`</think>b", "Hm. </think>\nb"]
@@ -139,4 +146,77 @@ fn an_effort_sets_the_switches_that_an_engine_would_not() {
     assert_eq!(switches("{{ enable_thinking }}", "high"), Value::Null);
     // With Mistral's own tokeniser, vLLM refuses any variable.
     assert_eq!(switches("{{ reasoning_effort }}", "none"), Value::Null);
+}
+
+#[test]
+fn a_tag_that_an_answer_mentions_cuts_nothing() {
+    let template = "{% for m in messages %}{{ m.content.split('<|channel>')[0] }}{% endfor %}";
+    for (text, expected) in
+        [("It is `<|channel>`.", r"It is `<\|channel>`."), ("<|channel>Hm.", "<|channel>Hm.")]
+    {
+        let request = response(json!({"input": [said("assistant", text), said("user", "a")]}));
+        assert_eq!(on(template, &request)["messages"][0]["content"], expected);
+        let unknown = sent_with(embedded(), request.0, &request.1);
+        assert_eq!(unknown["messages"][0]["content"], expected);
+    }
+}
+
+#[test]
+fn a_tag_in_a_call_that_is_written_as_text_cuts_nothing() {
+    let template = "{% for m in messages %}{{ m.content.split('</think>')[-1] }}{% endfor %}";
+    let mut input = turns(". a A");
+    input[1]["arguments"] = r#"{"b": "c </think>\n"}"#.into();
+    let chat = on(template, &response(json!({"input": input})));
+    let text = chat["messages"][1]["content"].as_str().unwrap();
+    assert!(!text.contains("</think>"), "{text}");
+    assert_eq!(serde_json::from_str::<Value>(text).unwrap()["arguments"]["b"], "c </think>\n");
+}
+
+#[test]
+fn thinking_is_turned_off_only_where_it_can_be() {
+    let switched = format!("{MESSAGES}{{{{ enable_thinking }}}}");
+    let disabled = message(json!({"thinking": {"type": "disabled"}}));
+    assert_eq!(on(&switched, &disabled)["chat_template_kwargs"]["enable_thinking"], false);
+    let thinking = format!("{MESSAGES}<think>");
+    assert_eq!(on(&thinking, &disabled).get("chat_template_kwargs"), None);
+    let none = response(json!({"reasoning": {"effort": "none"}}));
+    assert_eq!(on(&thinking, &none).get("reasoning_effort"), None);
+}
+
+#[test]
+fn tools_that_a_word_makes_a_template_drop_are_missed() {
+    let template =
+        "{% if '/override' not in messages[0].content %}{{ tools }}{% endif %}{{ messages }}";
+    let asking = |text| response(json!({"instructions": text, "tools": [function("ls")]}));
+    assert_eq!(refusal(template, &asking("Be brief.")), None);
+    assert!(refusal(template, &asking("/override")).is_some_and(|it| it.contains("the tools")));
+}
+
+#[test]
+fn a_schema_that_a_template_prints_in_part_is_shown_whole() {
+    let template = "{% for t in tools or [] %}{{ t.function.description }}\
+        {{ t.function.parameters.properties }}{% endfor %}{{ messages }}";
+    let nested = json!({"type": "array", "items": {"enum": ["b"]}});
+    let referring = json!({"type": "array", "items": {"$ref": "#/$defs/B"}});
+    let tool = |name, schema| {
+        let parameters = json!({"properties": {"a": schema}, "$defs": {"B": {"const": "hidden"}}});
+        json!({"type": "function", "name": name, "description": "A.", "parameters": parameters})
+    };
+    let request = response(json!({"tools": [tool("ls", nested), tool("rm", referring)]}));
+    let descriptions = |template| column(&on(template, &request)["tools"], "/function/description");
+    assert_eq!(descriptions(MESSAGES), json!(["A.", "A."]));
+    assert_eq!(descriptions(template)[0], "A.");
+    assert!(descriptions(template)[1].as_str().unwrap().contains("hidden"));
+}
+
+#[test]
+fn a_template_that_reads_only_parts_gets_them_from_sglang() {
+    let template = "{% for message in messages %}{{ message.content[0].type == 'image' }}\
+        {% for part in message.content %}{{ part.text }}{% endfor %}{% endfor %}";
+    let tokenizer = configured(json!({"chat_template": template}));
+    let (kind, body) = response(json!({"instructions": "b", "input": turns(". a A")}));
+    let mut body = parse(kind, &body);
+    let expected = tokenizer.encode(&body).unwrap();
+    body.dialect = Dialect::Sglang;
+    assert_eq!(tokenizer.encode(&body).unwrap(), expected);
 }
