@@ -1,5 +1,6 @@
 """Limits and the request log hold while routers and workers are slow, paused, stopped or killed."""
 
+import contextlib
 import itertools
 import json
 import resource
@@ -7,13 +8,16 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 from zlib import crc32
 
 import pytest
+import tenancy
 from clients import prompt_of
 from cluster import ROOT, binary, eventually
 from engine import MODEL
-from fleet import ask, in_background, known_bug, metric, promise
+from fleet import ask, in_background, key, known_bug, metric, promise
 from tenancy import purge
 
 #: So many, that each router is the arbiter of some.
@@ -645,3 +649,113 @@ def test_a_purge_puts_no_error_after_the_end_of_an_engines_stream(nodes):
             over.set()
         ends = {it.partition("[DONE]")[2] for it in itertools.chain(*streams) if "[DONE]" in it}
     assert ends == {"\n\n"}
+
+
+def test_a_cut_stream_is_not_charged_for_the_event_that_gives_its_role(nodes):
+    def on_request(handler, _):
+        handler.open_stream()
+        handler.data({"choices": [{"index": 0, "delta": {"role": "assistant", "content": ""}}]})
+        # The second token is a part of a character.
+        for text in ("a", "", "é"):
+            handler.say(text)
+        handler.rfile.read(1)
+        return True
+
+    router, _ = with_engine(nodes, on_request=on_request)
+    chat = {"messages": [{"role": "user", "content": "Go."}], "stream": True}
+    ask(router, tenant="acme", **chat, on_event=lambda it: len(it.events) == 4)
+    (line,) = eventually(lambda: nodes.logged(router), "the line")
+    assert line["output_tokens"] == 3
+
+
+def test_a_request_whose_place_is_given_away_has_ended_although_its_arbiter_is_paused(nodes, pool):
+    nodes.list_tenants(**dict.fromkeys(TENANTS, "open_requests = 1"))
+    router, other, may_end = nodes.router(), nodes.router(), threading.Event()
+
+    def on_request(handler, body):
+        handler.open_stream()
+        handler.say("a")
+        if body["prompt"] == "first":
+            may_end.wait()
+        handler.say("b", "stop")
+        return handler.close_stream()
+
+    engine = nodes.engine(on_request=on_request)
+    nodes.bridge(engine)
+    nodes.ready()
+    assert all(ask(it, "a", "t0", stream=True).is_whole for it in (other, router))
+    begun = set()
+
+    def first(tenant):
+        assert ask(
+            router, "first", tenant, stream=True, on_event=lambda _: begun.add(tenant)
+        ).is_whole
+        return time.monotonic()
+
+    def second(tenant):
+        sent, answer = time.monotonic(), ask(router, "second", tenant, stream=True)
+        return sent + answer.began if answer.status == 200 else float("inf")
+
+    ends = [pool.submit(first, it) for it in TENANTS]
+    eventually(lambda: len(begun) == len(TENANTS), "tokens")
+    with other.paused():
+        # The arbiter is passed over 1.25 s after its last greeting.
+        time.sleep(0.8)
+        may_end.set()
+        starts = [pool.submit(second, it) for it in TENANTS]
+        overlaps = [end.result() - start.result() for end, start in zip(ends, starts, strict=True)]
+    # The first ones' ends have yet to be read when their places are free.
+    assert max(overlaps) < 0.4, overlaps
+
+
+@known_bug("new_holder_inherits_usage")
+def test_a_names_new_holder_has_a_minute_of_its_own(nodes):
+    nodes.list_tenants(acme="requests_per_minute = 1")
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    assert [ask(router, [1], "acme", max_tokens=1).status for _ in range(2)] == [200, 429]
+    nodes.tenants.write_text(nodes.tenants.read_text().replace("sk-acme-1", "sk-heir-1"))
+    eventually(lambda: ask(router, [1], "acme").status == 401, "the hand-over")
+    status = ask(router, [1], "heir", max_tokens=1).status
+    assert status in (200, 429)
+    promise(status == 200, status)
+
+
+def test_a_request_whose_key_moves_during_its_upload_is_billed_to_whom_it_is_served(nodes):
+    def list_keys(holder):
+        keys = {it: [f"sk-{it}-1", *["sk-moved-1"] * (it == holder)] for it in ("a", "b")}
+        tenancy.list_keys(nodes, **keys)
+
+    list_keys("a")
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    texts = {it: ask(router, [1], it, max_tokens=9).text for it in ("a", "b")}
+    body = json.dumps({"prompt": [1], "max_tokens": 9}).encode()
+    with contextlib.closing(HTTPConnection(urlsplit(router.url).netloc)) as link:
+        head = key("moved") | {"content-length": len(body), "x-request-id": "slow"}
+        link.request("POST", "/v1/completions", body[:5], head)
+        assert ask(router, [1], "moved", max_tokens=9).text == texts["a"]
+        list_keys("b")
+        eventually(lambda: ask(router, [1], "moved", max_tokens=9).text == texts["b"], "the move")
+        link.send(body[5:])
+        assert json.load(link.getresponse())["choices"][0]["text"] == texts["b"]
+    assert [it["tenant"] for it in nodes.logged(router) if it["id"] == "slow"] == ["b"]
+
+
+@known_bug("batch_hits_are_understated")
+def test_every_cached_prompt_of_a_batch_is_logged_as_cached(nodes):
+    def on_request(handler, body):
+        """vLLM gives only the last prompt's hits."""
+        prompts = body["prompt"] if isinstance(body["prompt"][0], list) else [body["prompt"]]
+        hits = [handler.rank.prefill(it, body.get("cache_salt")) for it in prompts]
+        usage = {"prompt_tokens": sum(map(len, prompts)), "completion_tokens": len(prompts)}
+        usage["prompt_tokens_details"] = {"cached_tokens": hits[-1]}
+        choices = [{"index": at, "text": "a", "finish_reason": "stop"} for at in range(len(hits))]
+        return handler.reply({"choices": choices, "usage": usage})
+
+    router, _ = with_engine(nodes, on_request=on_request)
+    batch = [[1] * 161, [2] * 161]
+    assert [ask(router, batch, "acme", max_tokens=1).status for _ in range(2)] == [200, 200]
+    first, second = (it["prompt_tokens"]["computed"] for it in nodes.logged(router))
+    assert first == 322
+    promise(second == 2, second)

@@ -296,12 +296,15 @@ impl State {
         self.call_others(call);
     }
 
+    /// This router's own standstill is no silence of the other's.
+    fn has_heard(&mut self, link: LinkId, within: Duration) -> bool {
+        let woke_at = self.note_running();
+        self.peers.get(&link).is_some_and(|it| clock::now() - it.heard_at.max(woke_at) < within)
+    }
+
     /// An arbiter that is only far away keeps greeting, and is waited for `until` then.
     fn pass_over_if_late(&mut self, link: LinkId, until: Time) {
-        // Its own standstill is no silence of the arbiter's.
-        let (woke_at, now) = (self.note_running(), clock::now());
-        let is_heard = |peer: &Peer| now - peer.heard_at.max(woke_at) < ANSWER_TIME;
-        if now >= until || !self.peers.get(&link).is_some_and(is_heard) {
+        if !self.has_heard(link, ANSWER_TIME) || clock::now() >= until {
             self.peers.entry(link).and_modify(|peer| peer.is_passed_over = true);
             self.withdraw_questions(link);
         }
@@ -347,17 +350,23 @@ impl Permit {
         if !std::mem::take(&mut self.has_made_room) {
             return;
         }
-        let (awaited, receipt) = oneshot::channel();
-        {
+        let (awaited, mut receipt) = oneshot::channel();
+        let link = {
             let mut state = self.quotas.state.lock();
             let Some(link) = state.arbiter_of(&self.tenant) else { return };
             let id = RequestId(state.next_id());
             state.receipts.insert(id, awaited);
             state.call(link, Call::Receipt(id));
-        }
+            link
+        };
         // It may have lain in the socket of a paused router before it `arrived`.
         let left = DEADLINE.saturating_sub(clock::now() - arrived + MOST_AGEING);
-        _ = timeout(ANSWER_TIME.min(left + RECEIPT_TIME), receipt).await;
+        // Once a silent arbiter is passed over, the next one gives this request's place to another.
+        // Its client must have had the end by then, and other routers may have heard an earlier greeting.
+        let is_heard = || self.quotas.state.lock().has_heard(link, ANSWER_TIME - links::TICK);
+        let wait =
+            async { while is_heard() && timeout(RETRY_PAUSE, &mut receipt).await.is_err() {} };
+        _ = timeout(ANSWER_TIME.min(left + RECEIPT_TIME), wait).await;
     }
 
     fn refund(&mut self) {

@@ -1,11 +1,12 @@
 //! Counts an engine's stream, in case it ends before the engine has given its own count.
 //!
-//! An event has at least one token. It has more under an engine's stream interval, with speculative
+//! Most events have at least one token. They have more under an engine's stream interval, with speculative
 //! decoding, and when the engine's server falls behind. So the events' text is counted too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use memchr::memmem;
 use quillpath_prompt::Tokenizer;
 use serde::Deserialize;
 
@@ -120,6 +121,28 @@ fn unescaped(escape: &str) -> Option<char> {
         't' => Some('\t'),
         other => Some(other),
     }
+}
+
+/// Whether an event has a token. One that only gives the role, the ending or the usage has none,
+/// while one with an empty text has a part of a character.
+pub fn has_token(json: &[u8]) -> bool {
+    let has_text_for = |name: &[u8]| {
+        let value = memmem::find(json, name).map(|at| json[at + name.len()..].trim_ascii_start());
+        value.is_some_and(|it| {
+            it.starts_with(b"\"") && !it.starts_with(br#""""#) || it.starts_with(b"[]")
+        })
+    };
+    let may_be_empty = [r#""role":"#, r#""finish_reason":"#, r#""choices":"#]
+        .into_iter()
+        .any(|it| has_text_for(it.as_bytes()));
+    let says_something = |choice| {
+        let mut answer = Answer::default();
+        answer.add(choice, false);
+        answer.has_begun
+    };
+    !may_be_empty
+        || serde_json::from_slice(json)
+            .is_ok_and(|it: Chunk| it.choices.into_iter().any(says_something))
 }
 
 impl StreamedText {

@@ -17,7 +17,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use super::Metering;
 use super::batches::DoubtfulBatch;
 use super::meter::Meter;
-use super::streamed::StreamedText;
+use super::streamed::{StreamedText, has_token};
 use crate::clock;
 use crate::router::api::admission::account::Reservation;
 use crate::router::api::body::long_json;
@@ -156,6 +156,14 @@ impl Tally {
         self.room.as_mut().map_or(Ok(()), |room| room.hold_more(bytes))
     }
 
+    /// Its key may have moved to another tenant while its body came.
+    fn serve_as(&mut self, tenant: &Tenant) {
+        if self.tenant.as_ref().is_some_and(|it| it.as_str() != tenant.as_str()) {
+            self.entry.iter_mut().for_each(|entry| entry.tenant = tenant.to_string());
+            self.tenant = Some(tenant.clone());
+        }
+    }
+
     /// The request is ready for a worker.
     pub fn prepared(&mut self, arrived: Time, model: &Arc<ModelSpec>, session: Option<String>) {
         self.arrived = arrived;
@@ -167,6 +175,7 @@ impl Tally {
     }
 
     pub fn sent(&mut self, request: &Request, likely_tokens: u32) {
+        self.serve_as(&request.namespace.tenant);
         self.observer.sent(self.job.insert(Dispatched::of(request, likely_tokens)));
     }
 
@@ -201,7 +210,7 @@ impl Tally {
 
     /// Counts an event of an engine's stream, in case the client leaves before the end.
     pub fn count_event(&mut self, json: &[u8]) {
-        self.events += 1;
+        self.events += u32::from(has_token(json));
         let tokens = self.streamed.as_mut().map_or(0, |text| text.read(json));
         self.count_output(self.events.max(tokens.min(self.most_output)));
     }

@@ -1,0 +1,12 @@
+# A name's new holder inherits the last one's minute of usage
+
+**Found by** an independent test of the operator's tools (by a model). It is still open.
+
+**How it shows.** For up to a minute after a hand-over, the new holder can get a 429 for what the last one used, and sees that usage in its headers.
+
+**Cause.** Usage is kept by the tenant's name.
+
+**Why it stays.** Replacing a leaked key in one edit and handing the name to someone else are the same edit. The first must not give a fresh minute, and the second should. Usage by holder would also give a tenant its limit once for each
+holder that lagging routers see, and a fresh minute whenever the ledger is lost. Of the two mistakes, a refusal with a retry signal is the smaller. No change was built.
+
+**Test.** `test_a_names_new_holder_has_a_minute_of_its_own` is expected to fail.
