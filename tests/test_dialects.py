@@ -264,3 +264,30 @@ def test_an_answer_that_is_cut_at_a_stop_string_ends_once_its_slot_is_free(nodes
     nodes.ready()
     assert "END" in message(router, stop_sequences=["END"], stream=stream).body
     assert False in looks
+
+
+def test_only_the_text_of_a_gathered_answer_counts_against_its_limit(nodes):
+    """These events are padded, so that few of them come to over 16 MiB."""
+    pieces, padding = words(1000), {" " * 10_000: None}
+
+    def on_request(handler, _):
+        def send(delta):
+            handler.data({"choices": [{"index": 0, "delta": delta, **padding}]})
+
+        handler.open_stream()
+        for piece in pieces:
+            send({"content": piece})
+        for index in (0, 1):
+            send({"tool_calls": [{"index": index, "function": {"name": "write"}}]})
+            for piece in ['{"a": "', *pieces, '"}']:
+                send({"tool_calls": [{"index": index, "function": {"arguments": piece}}]})
+        handler.say("", "tool_calls")
+        return handler.close_stream()
+
+    router = nodes.router()
+    nodes.bridge(nodes.engine(owner="llamacpp", on_request=on_request))
+    nodes.ready()
+    answer = message(router, stop_sequences=["END"], max_tokens=9000)
+    assert content(answer)["text"] == "".join(pieces)
+    calls = json.loads(answer.body)["content"][1:]
+    assert [it["input"] for it in calls] == [{"a": "".join(pieces)}] * 2

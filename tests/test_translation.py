@@ -258,6 +258,31 @@ def test_an_engine_that_is_too_busy_to_render_a_chat_does_not_get_it_unchecked(n
     assert not engine.seen and answers[-1].status == 400, answers
 
 
+def test_what_sglang_leaves_out_is_noticed_from_its_counts(nodes):
+    trials = []
+
+    def on_probe(handler, body):
+        if "messages" in body:
+            trials.append(body)
+            shown = [it | {"tool_calls": it.get("tool_calls", [])[:1]} for it in body["messages"]]
+            tokens = len(json.dumps(without_system(body | {"messages": shown})))
+            return handler.reply({"choices": [], "usage": {"prompt_tokens": tokens}})
+
+    engine, send = behind_template(nodes, without_system, "sglang")
+    engine.on_get, engine.on_probe = lambda _: None, on_probe
+    both = [QUESTION, TURN[1] | {"content": [CALL, CALL | {"id": "2", "name": "other"}]}]
+    both.append(TURN[2] | {"content": [RESULT, RESULT | {"tool_use_id": "2"}]})
+    counts = []
+    for _ in range(2):
+        assert send(messages=TURN, tools=[READ]).status == 200
+        answer = send(system="Speak French.", messages=[QUESTION])
+        assert answer.status == 400 and "Speak French." in answer.body, answer.body
+        answer = send(messages=both, tools=[READ])
+        assert answer.status == 400 and "other" in answer.body, answer.body
+        counts.append(len(trials))
+    assert counts[0] == counts[1] and "French" not in json.dumps(trials)
+
+
 @known_bug("dropped_text_unseen_without_tokenizer")
 def test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats(nodes):
     engine, send = behind_template(nodes, without_system)
@@ -304,15 +329,29 @@ def test_a_call_that_a_stop_string_may_have_cut_is_not_finished(nodes, stream):
     assert endings(router, ["OTHER"], stream=stream) == ("tool_use", "completed")
 
 
-@known_bug("whole_call_before_stop_looks_cut")
 def test_a_call_that_is_whole_before_a_stop_string_is_finished(nodes):
     deltas = calling('{"path": "a"}'), {"content": "Done.\n"}
     router = answering(nodes, *deltas, finish="tool_calls", stop_reason="END")
     finished = ("tool_use", "completed")
     assert endings(router, ["OTHER"], stream=True) == finished
     ended = endings(router, ["END"], stream=True)
-    assert ended in (finished, ("max_tokens", "incomplete"))
-    promise(ended == finished, ended)
+    assert ended == finished
+
+
+@known_bug("whole_call_before_stop_looks_cut")
+def test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids(nodes):
+    call = calling('{"path": "a"}')
+    router = answering(nodes, call, finish="tool_calls", owner="sglang", matched_stop="END")
+    finished = ("tool_use", "completed")
+    assert endings(router, ["OTHER"]) == finished
+    promise(endings(router, ["END"]) == finished, "the call was reported as cut")
+
+
+@pytest.mark.parametrize("reason", ["length", "tool_calls"])
+def test_a_streamed_call_ends_as_the_engine_says(nodes, reason):
+    router = answering(nodes, calling('{"path": "a"}'), finish=reason)
+    expected = {"length": ("max_tokens", "incomplete"), "tool_calls": ("tool_use", "completed")}
+    assert endings(router, stream=True) == expected[reason]
 
 
 def test_an_unstreamed_answer_loses_nothing_to_the_engines_parser_of_streams(nodes):
@@ -335,40 +374,6 @@ def test_an_unstreamed_answer_loses_nothing_to_the_engines_parser_of_streams(nod
     assert text in message.body and text in response.body, (message.body, response.body)
 
 
-@pytest.mark.parametrize(
-    ("reason", "expected"),
-    [
-        pytest.param(
-            "length", ("max_tokens", "incomplete"), marks=known_bug("cut_call_in_whole_chat")
-        ),
-        ("tool_calls", ("tool_use", "completed")),
-    ],
-)
-def test_a_call_that_reaches_the_engines_own_limit_is_not_finished(nodes, reason, expected):
-    """Only vLLM's stream gives the true reason."""
-
-    def on_request(handler, body):
-        call, usage = calling('{"path": "a"}'), {"prompt_tokens": 20, "completion_tokens": 30}
-        if not body.get("stream"):
-            choice = {"message": call, "finish_reason": "tool_calls"}
-            return handler.reply({"choices": [choice], "usage": usage})
-        handler.open_stream()
-        handler.data({"choices": [{"index": 0, "delta": call, "finish_reason": reason}]})
-        return handler.close_stream(usage)
-
-    router = nodes.router()
-    nodes.bridge(nodes.engine(on_request=on_request))
-    nodes.ready()
-    assert endings(router, stream=True) == expected
-    message = messages_of(router).create(
-        model=MODEL, max_tokens=99, messages=[QUESTION], tools=[READ]
-    )
-    assert (message.content[0].input, message.usage.output_tokens) == ({"path": "a"}, 30)
-    ended = endings(router)
-    assert ended in (expected, ("tool_use", "completed"))
-    promise(ended == expected, ended)
-
-
 @pytest.mark.parametrize("always_cuts", [False, True])
 def test_an_answer_that_quotes_the_end_of_thinking_is_kept_or_refused(nodes, always_cuts):
     def shown(chat):
@@ -387,33 +392,6 @@ def test_an_answer_that_quotes_the_end_of_thinking_is_kept_or_refused(nodes, alw
 def test_a_call_that_ends_on_its_last_token_is_doubted_only_if_it_is_unstreamed(nodes):
     router = answering(nodes, calling('{"path": "a"}'), finish="tool_calls", tokens=99)
     assert [endings(router, stream=it)[0] for it in (True, False)] == ["tool_use", "max_tokens"]
-
-
-def aborting(handler, body):
-    """vLLM's whole response hides any other reason once it has parsed a call."""
-    call = calling('{"path": "a"}')
-    if not body.get("stream"):
-        return handler.reply({"choices": [{"message": call, "finish_reason": "tool_calls"}]})
-    handler.open_stream()
-    handler.data({"choices": [{"index": 0, "delta": call, "finish_reason": "abort"}]})
-    return handler.close_stream()
-
-
-@known_bug("cut_call_in_whole_chat")
-def test_a_converted_call_that_the_engine_aborts_is_not_finished(nodes):
-    router, engines = bridged(nodes, 1, on_request=aborting)
-    answer = ask(router, path="/v1/messages", messages=[QUESTION], tools=[READ], max_tokens=99)
-    assert engines[0].seen and answer.status in (200, 503), answer.body
-    promise(answer.status == 503, answer.body)
-
-
-@known_bug("cut_call_in_whole_chat")
-def test_nor_is_one_in_an_unstreamed_chat(nodes):
-    router, engines = bridged(nodes, 1, on_request=aborting)
-    tools = [{"type": "function", "function": {"name": "read"}}]
-    answer = ask(router, messages=[QUESTION], tools=tools)
-    assert engines[0].seen and answer.status in (200, 503), answer.body
-    promise(answer.status == 503, answer.body)
 
 
 def test_llama_cpp_does_not_give_a_prefills_reasoning_back(nodes):
@@ -441,7 +419,6 @@ def test_llama_cpp_is_sent_nothing_that_it_would_misread(nodes, tmp_path):
     assert statuses == [200, 400]
 
 
-@known_bug("tools_dropped_unseen")
 def test_tools_that_a_template_drops_at_a_word_are_missed(nodes):
     def shown(chat):
         return ["/override" in json.dumps(chat["messages"]) or chat.get("tools"), chat["messages"]]
@@ -453,7 +430,22 @@ def test_tools_that_a_template_drops_at_a_word_are_missed(nodes):
     promise(answer.status == 400 or "parameters" in answer.body, answer.body)
 
 
-@known_bug("mistral_refuses_switches")
+@known_bug("tools_dropped_unseen")
+def test_a_schema_that_the_engines_template_prints_in_part_is_missed(nodes):
+    def shown(chat):
+        functions = [it["function"] for it in chat["tools"]]
+        parts = [
+            (it["name"], it.get("description"), it["parameters"]["properties"]) for it in functions
+        ]
+        return [parts, chat["messages"]]
+
+    _, send = behind_template(nodes, shown)
+    schema = {"properties": {"mode": {"$ref": "#/$defs/M"}}, "$defs": {"M": {"enum": ["append"]}}}
+    answer = send(messages=[QUESTION], tools=[READ | {"input_schema": schema}])
+    assert answer.status == 400 or "mode" in answer.body, answer.body
+    promise(answer.status == 400 or "append" in answer.body, answer.body)
+
+
 def test_thinking_can_be_turned_off_on_an_engine_that_takes_no_variables(nodes):
     refusal = "chat_template is not supported for Mistral tokenizers."
 
@@ -462,9 +454,58 @@ def test_thinking_can_be_turned_off_on_an_engine_that_takes_no_variables(nodes):
             return handler.reply({"error": {"message": refusal}}, 400)
         return handler.reply({"choices": [{"message": {"content": "a"}, "finish_reason": "stop"}]})
 
-    router, _ = bridged(nodes, 1, on_request=on_request)
+    router, (engine,) = bridged(nodes, 1, on_request=on_request)
     send = partial(ask, router, path="/v1/messages", messages=[QUESTION], max_tokens=9)
     assert send().status == 200
     answer = send(thinking={"type": "disabled"})
     assert answer.status == 200 or refusal in answer.body, answer.body
     promise(answer.status == 200, answer.body)
+    assert send(thinking={"type": "adaptive"}).status == 200
+    assert [it.get("reasoning_effort") for it in engine.seen[-3::2]] == [None, "high"]
+    assert send(chat_template_kwargs={"novel": 1}).status == 400
+
+
+@pytest.mark.parametrize("opening", ["<think>\n", "<think></think>"])
+def test_an_engine_is_not_told_that_a_model_which_always_thinks_does_not(nodes, opening):
+    engine, send = behind_template(nodes, lambda chat: chat["messages"])
+    render = engine.on_probe
+
+    def on_probe(handler, body):
+        if handler.path == "/detokenize":
+            body["tokens"] += opening.encode()
+        return render(handler, body)
+
+    engine.on_probe = on_probe
+    assert send(messages=[QUESTION], thinking={"type": "disabled"}).status == 200
+    assert ("chat_template_kwargs" in engine.seen[0]) == opening.endswith("</think>")
+
+
+@pytest.mark.parametrize("pieces", [["[1,", "2]"], ["{'a': ", "1}"], ['{"a": 1}}'], ["null"]])
+def test_streamed_arguments_that_are_no_object_are_wrapped(nodes, pieces):
+    calls = [calling(it, index) for index in (0, 1) for it in pieces]
+    router = answering(nodes, *calls, finish="tool_calls")
+    assert [it.input for it in streamed(router).content] == [{"INVALID_JSON": "".join(pieces)}] * 2
+
+
+def test_a_streamed_call_that_turns_out_to_be_no_json_is_not_finished(nodes):
+    router = answering(nodes, calling('{"a": "b'), calling('" c"}'), finish="tool_calls")
+    answer = ask(router, path="/v1/messages", messages=[QUESTION], max_tokens=9, stream=True)
+    assert "content_block_stop" not in answer.body, answer.body
+    assert "not valid JSON" in answer.events[-1][2]["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("opening", "kind"), [("It is", "text"), ("<think></think>It", "text"), ("<think>", "thinking")]
+)
+def test_what_continues_a_text_is_not_reasoning(nodes, opening, kind):
+    router = answering(nodes, {"reasoning": " so.", "content": None})
+    messages = [QUESTION, {"role": "assistant", "content": opening}]
+    answer = messages_of(router).create(model=MODEL, max_tokens=9, messages=messages)
+    assert [(it.type, getattr(it, it.type)) for it in answer.content] == [(kind, " so.")]
+
+
+def test_streamed_thinking_ends_with_its_signature(nodes):
+    router = answering(nodes, {"reasoning": "Hm."}, {"content": "Yes."})
+    with messages_of(router).stream(model=MODEL, max_tokens=9, messages=[QUESTION]) as stream:
+        kinds = [it.type for it in stream if it.type in ("thinking", "signature", "text")]
+    assert kinds == ["thinking", "signature", "text"]

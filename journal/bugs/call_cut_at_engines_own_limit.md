@@ -1,16 +1,21 @@
-# An unstreamed call that vLLM has cut or aborted arrives as a finished one
+# An unstreamed call that vLLM had cut or aborted arrived as a finished one
 
-**Found by** an independent test of clients (by a model), on vLLM 0.32.0 with `qwen3_coder`.
+**Found by** an independent test of clients (by a model), on vLLM 0.32.0 with `qwen3_coder`. It was listed as `cut_call_in_whole_chat`.
 
 **How it showed.** A call reached the engine's own `max_new_tokens`, or the engine was paused. The client was told to run `write` with no content.
 
 **Cause.** Once it has parsed a call, vLLM's whole response says `tool_calls` in place of any other reason. Its streams keep the true one.
 
-**Still open**, as `cut_call_in_whole_chat`, in Messages, Responses and chat completions. In the first two, a call that reaches the request's own limit or the window is noticed from its count of tokens.
+**Fix.** For such a request the bridge sets `return_token_ids`, and takes the ids out again, changing no other byte. An answer with no `stop_reason` is whole only if its last id is the model's end token.
+No page of vLLM's names that token, so the bridge has the model write just that id (`allowed_token_ids`), and sees whether it stops. It remembers the one that does.
+A cut answer has run out if it is at the request's limit, the window or the engine's limit, which vLLM names when it refuses a huge `min_tokens`. Otherwise it was aborted, and is asked for again.
 
-**Tried.**
+vLLM withholds ids under `include_reasoning: false`, so the bridge asks for the reasoning too, and takes it out.
 
-- Converted requests that may call a tool asked for a stream, which the bridge gathered. That was undone: see [gathered_stream_garbles_answers](gathered_stream_garbles_answers.md). Putting a chat completion together from a stream would lose the same.
-- On vLLM 0.32.0, a cut call and a whole one without that parameter have the same message, `finish_reason` and `stop_reason`. With `return_token_ids`, only the whole one ended with the model's end token. To use that, a bridge must learn that token, take the ids of the prompt and the answer out of each response, and allow for parsers whose ids vLLM withholds under `include_reasoning: false`. That has not been built, and is the next thing to try.
+**Tried.** Asking for a stream and gathering it was undone: see [gathered_stream_garbles_answers](gathered_stream_garbles_answers.md).
 
-**Test.** `test_a_call_that_reaches_the_engines_own_limit_is_not_finished`, `test_a_converted_call_that_the_engine_aborts_is_not_finished` and `test_nor_is_one_in_an_unstreamed_chat` are expected to fail.
+**Test.** `tests/test_cut_calls.py`. On live vLLM with `qwen3_coder` and `hermes`, cuts at both limits gave `length`, an answer that a pause had aborted was made again, and a whole response had the same bytes as the engine's own.
+
+**Cost.** The engine writes the prompt's ids, about 6 bytes each, for unstreamed chats with tools. One step of the model for a bridge's first call, and one for each cut call.
+
+**What stays**, as `cut_call_without_ids`. `include_reasoning: false` also makes a grammar hold from the first token, so beside `response_format` or `structured_outputs` it cannot be changed. Beam search returns no end token. Neither can be sent as Messages or Responses.

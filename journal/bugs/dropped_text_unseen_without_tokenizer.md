@@ -14,8 +14,11 @@ If the text beside a call is missing, the chat is rendered again up to that call
 
 **Cost.** Two short calls to the engine for each converted request, or one on llama.cpp. Requests that a router with the template would have fitted to it are refused.
 
-**What stays.** An engine that renders no chats, or fails to with 400 or 500, is not checked. `test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats` is expected to fail. vLLM answers gpt-oss through Harmony's library but renders it with the template, so that rendering is ignored.
+**On an SGLang that renders no chats,** the bridge compares the prompt's count in two small chats of its own, which differ in the length of one part. It tries each of seven kinds of part once for each run of the engine, at two steps each.
+`test_what_sglang_leaves_out_is_noticed_from_its_counts` shows that. No live SGLang was tried.
 
-**Other ways.** Comparing counts of tokens with and without each piece would work on any engine, at a step of the model for each. Always passing the system message as the user's would change the prompt of every sound template.
+**What stays.** Any other engine that renders no chats, or fails to with 400 or 500, is not checked, since nothing says that it keeps such trials apart from clients' requests. The counts miss a loss that depends on a part's place or words. `test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats` is expected to fail. vLLM answers gpt-oss through Harmony's library but renders it with the template, so that rendering is ignored.
+
+**Other ways.** Always passing the system message as the user's would change the prompt of every sound template.
 
 **Live.** Eleven kinds of chat ran through vLLM 0.32.0 with three templates, and llama.cpp with twelve. Qwen3's, GLM's and Gemma 4's refused none. SmolLM2's drops tools and calls, Llama 3.1's and Mistral Nemo's the text beside a call, and gpt-oss's on llama.cpp a second call.

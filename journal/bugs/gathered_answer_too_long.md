@@ -10,4 +10,4 @@
 
 **Test.** `test_an_unstreamed_answer_loses_nothing_to_the_engines_parser_of_streams` fails if it is asked for a stream.
 
-**What stays.** llama.cpp's answers are still gathered if the request has stop sequences, and there the limit counts events.
+**The same on llama.cpp,** whose answers are gathered if the request has stop sequences. There, events that only add to one string are now joined. `test_only_the_text_of_a_gathered_answer_counts_against_its_limit` shows it.

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_unstreamed_answer_loses_nothing_to_the_engines_parser_of_streams`.
 
-**Cost.** The older bug is open again.
+**Cost.** The older bug was open again, until it was fixed with the answer's token ids.

@@ -1,11 +1,18 @@
-# A whole call that a stop sequence follows is reported as having run out
+# A whole call that a stop sequence followed was reported as having run out
 
-**Found by** an independent test of clients (by a model), on vLLM 0.32.0 with `hermes` and `qwen3_coder`. It is still open.
+**Found by** an independent test of clients (by a model), on vLLM 0.32.0 with `hermes` and `qwen3_coder`.
 
-**How it shows.** With the stop sequence `Observation:`, a whole call ends with `max_tokens`, so an agent does not run it.
+**How it showed.** With the stop sequence `Observation:`, a whole call ended with `max_tokens`, so an agent did not run it.
 
-**Cause.** The fix for [call_cut_by_stop_looks_whole](call_cut_by_stop_looks_whole.md) doubts every call in an answer that met a stop sequence. It stays, since that bug was worse: the client ran a call that had lost its content.
+**Cause.** The fix for [call_cut_by_stop_looks_whole](call_cut_by_stop_looks_whole.md) doubted every call in an answer that met a stop sequence. A sequence inside a call's last parameter and one after a call without that parameter give the same message, `finish_reason` and `stop_reason`.
 
-**Tried.** On vLLM with `qwen3_coder`, a sequence inside a call's last parameter and one after a call without that parameter gave the same message, `finish_reason` and `stop_reason`, so those cannot decide it. A stream might, if the arguments were whole before its last event. That has not been built: it would be wrong on an engine that closes a cut call in an event of its own.
+**Fix.** The doubt is lifted by proof. On vLLM the bridge asks for the answer's ids, and gives the router their text. The calls are whole if every tag of a call is closed, or, in a format without such tags, if the text has the arguments' whole JSON.
+On any engine, text in a stream after the last call is proof too.
 
-**Test.** `test_a_call_that_is_whole_before_a_stop_string_is_finished` is expected to fail.
+**Considered.** Withholding the stop sequences from the engine. In a whole response `hermes` drops the text between calls, so calls that the model made after the sequence would be delivered.
+
+**Test.** `test_a_stop_string_cuts_only_a_call_that_it_is_within`, `test_a_call_that_is_whole_before_a_stop_string_is_finished`, and those in `answer/written.rs`. Live vLLM gave the right ending for five places of the sequence, whole and streamed, with both parsers.
+
+**Cost.** Ids for converted requests that have both tools and stop sequences, and one `/detokenize` when such a sequence is met.
+
+**What stays.** Without proof the call is still doubted: on SGLang, whose parsers could not be read or run here, and in formats with neither tags nor JSON, such as Gemma's. `test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids` is expected to fail.

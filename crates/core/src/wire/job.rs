@@ -204,6 +204,8 @@ pub struct Relay {
     pub can_hit: bool,
     /// It was converted for a template that the router lacks, and that may leave out a part of it.
     pub is_unchecked: bool,
+    /// The client wrote it in another format, so the router reads the answer and writes its own.
+    pub is_converted: bool,
     /// If there are any, the body asks for a stream, which the bridge is to end at the first of
     /// these strings.
     pub cut_at: Vec<String>,

@@ -6,16 +6,18 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quillpath_core::engine::Counts;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::relay::Truncation;
+use super::relay::{CallWatch, Truncation};
 use super::scrub::{passes, without_media_ids};
 
 /// Fields that would make a notice more than one unstreamed token.
 const OF_THE_ANSWER: [&str; 6] =
     ["max_completion_tokens", "min_tokens", "n", "stream", "stream_options", "use_beam_search"];
+
+const EFFORT: &str = "reasoning_effort";
 
 /// A JSON object whose values stay as they were written. Names are decoded and kept once, so no
 /// spelling or repeat of one can slip past.
@@ -54,6 +56,8 @@ pub struct Outgoing {
     kept_tokens: Option<i64>,
     /// Only if the engine may cut one of its prompts unasked.
     pub truncation: Option<Truncation>,
+    /// Only if the engine may not say that it has cut a call.
+    pub calls: Option<CallWatch>,
 }
 
 /// The prompts of a batch, without reading a lone prompt's ids.
@@ -78,12 +82,42 @@ pub struct Changes<'a> {
     pub is_notice: bool,
     /// As in the engine's [`Listing`](super::engine::Listing).
     pub cuts_prompts_at: Option<u32>,
+    pub is_vllm: bool,
+    pub is_converted: bool,
+}
+
+/// Asks for the answer's token ids, if they are needed to tell a cut call from a whole one.
+fn watch_calls(fields: &mut Object, is_converted: bool) -> serde_json::Result<Option<CallWatch>> {
+    let has_any = |name| field::<Vec<IgnoredAny>>(fields, name).is_some_and(|it| !it.is_empty());
+    let is = |name: &str, json: &str| fields.get(name).is_some_and(|it| it.get() == json);
+    let is_unset = |name: &str| !fields.contains_key(name) || is(name, "null");
+    let is_off = |name: &str| is_unset(name) || is(name, "false");
+    let hides_reason = is_off("stream")
+        && (is_unset("tool_choice") || is("tool_choice", r#""auto""#))
+        // A beam's ids lack the token that ended it.
+        && is_off("use_beam_search");
+    if !has_any("tools")
+        || !(hides_reason || is_converted && ["stop", "stop_token_ids"].into_iter().any(has_any))
+    {
+        return Ok(None);
+    }
+    // Without the reasoning, a grammar would hold from the first token, and give another answer.
+    let hides_reasoning = is("include_reasoning", "false")
+        && ["response_format", "structured_outputs"].into_iter().all(is_unset);
+    let hides_ids = is_off("return_token_ids");
+    let stop_tokens = field(fields, "stop_token_ids").unwrap_or_default();
+    let max_tokens = field(fields, "max_completion_tokens").or(field(fields, "max_tokens"));
+    for (name, is_ours) in [("return_token_ids", hides_ids), ("include_reasoning", hides_reasoning)]
+    {
+        is_ours.then(|| set(fields, name, &true)).transpose()?;
+    }
+    Ok(Some(CallWatch { hides_ids, hides_reasoning, max_tokens, stop_tokens, tokens: Vec::new() }))
 }
 
 impl Outgoing {
     /// Keeps every field, known or not, but those that decide how the engine caches and reports.
     pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
-        let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at } = changes;
+        let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at, .. } = changes;
         let mut given = allowed_fields(body)?;
         if is_notice {
             given.retain(|name, _| !OF_THE_ANSWER.contains(&name.as_str()));
@@ -123,8 +157,12 @@ impl Outgoing {
         let answers = prompts.saturating_mul(field(&given, "n").unwrap_or(1));
         let kept_tokens = field(&given, "truncate_prompt_tokens");
         let truncation = cut_at.map(|at| Truncation::new(at, prompts > 1, !wants_counts));
+        let calls = match changes.is_vllm && !is_notice {
+            true => watch_calls(&mut fields, changes.is_converted)?,
+            false => None,
+        };
         let body = serde_json::to_vec(&fields)?.into();
-        Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation })
+        Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation, calls })
     }
 
     /// Whether the engine computes only part of a prompt of so many tokens.
@@ -132,6 +170,36 @@ impl Outgoing {
         let most = self.kept_tokens.and_then(|it| u32::try_from(it).ok().or(window));
         most.is_some_and(|most| most < tokens)
     }
+}
+
+/// Takes out the variables by which a converted request switches thinking, and says what they said.
+fn take_switches(fields: &mut Object) -> Option<bool> {
+    const VARIABLES: &str = "chat_template_kwargs";
+    let given = fields.get(VARIABLES)?.clone();
+    let mut variables = object(given.get().as_bytes()).ok()?;
+    let thinks = field(&variables, "enable_thinking")
+        .filter(|it| field(&variables, "thinking") == Some(*it))?;
+    variables.retain(|name, _| !matches!(&**name, "enable_thinking" | "thinking"));
+    fields.remove(VARIABLES);
+    (!variables.is_empty()).then(|| set(fields, VARIABLES, &variables)).transpose().ok()?;
+    Some(thinks)
+}
+
+/// A request that no longer turns thinking off, if it did.
+pub fn without_no_thinking(body: Bytes) -> Option<Bytes> {
+    let mut fields = object(&body).ok()?;
+    let is_effort_none = fields.get(EFFORT).is_some_and(|it| it.get() == r#""none""#);
+    is_effort_none.then(|| fields.remove(EFFORT));
+    take_switches(&mut fields).map_or(is_effort_none, |thinks| !thinks).then_some(())?;
+    Some(serde_json::to_vec(&fields).ok()?.into())
+}
+
+/// A request that switches thinking by its effort, as Mistral's own tokeniser needs, if it did not.
+pub fn with_effort_for_switches(body: Bytes) -> Option<Bytes> {
+    let mut fields = object(&body).ok()?;
+    let needs_effort = take_switches(&mut fields)? && !fields.contains_key(EFFORT);
+    needs_effort.then(|| set(&mut fields, EFFORT, &"high")).transpose().ok()?;
+    Some(serde_json::to_vec(&fields).ok()?.into())
 }
 
 /// A response, or an event of one, that reports usage.

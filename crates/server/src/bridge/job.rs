@@ -1,15 +1,19 @@
 //! One request's way through the queue to the engine.
 
+use std::mem::take;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use hyper::Method;
+use hyper::{Method, StatusCode};
 use hyper_util::client;
+use memchr::memmem;
 use quillpath_core::Time;
-use quillpath_core::engine::{Advice, Barred, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE};
+use quillpath_core::engine::{
+    Advice, Barred, EngineKind, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE,
+};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -17,9 +21,10 @@ use tokio::time::{sleep, timeout};
 
 use super::Bridge;
 use super::blocks::Permit;
-use super::body::{Changes, Outgoing};
+use super::body::{Changes, Outgoing, with_effort_for_switches};
+use super::engine::read_whole;
 use super::health::TICK;
-use super::relay::{Forecast, is_event_stream};
+use super::relay::{Forecast, JSON, is_event_stream};
 use super::state::State;
 use crate::clock::now;
 use crate::uplink::RouterLink;
@@ -31,6 +36,8 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(9);
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 /// Work on more bytes than this would hold up the bridge's one thread, and every answer with it.
 const LIGHT_BYTES: usize = 32 << 10;
+/// How vLLM refuses a template's variables if it uses Mistral's own tokeniser.
+const NO_VARIABLES: &[u8] = b"chat_template is not supported for Mistral";
 
 pub async fn work_on<T: Send + 'static>(
     bytes: Bytes,
@@ -201,26 +208,35 @@ impl RelayJob {
                 self.reject(403, &barred.to_string())
             });
         }
-        let (salt, model, cuts_prompts_at) = {
+        let (salt, model, cuts_prompts_at, is_vllm) = {
             let mut state = self.bridge.state.lock();
             let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
             let model = state.listing.name_for(model, adapter.as_deref());
-            (state.mirror.salt(namespace), model, state.listing.cuts_prompts_at)
+            let is_vllm = state.listing.kind == EngineKind::Vllm;
+            (state.mirror.salt(namespace), model, state.listing.cuts_prompts_at, is_vllm)
         };
-        let (own_salt, transfer_params, is_notice) =
-            (salt.clone(), self.transfer_params(), *is_notice);
+        let (own_salt, transfer_params, is_notice, is_converted) =
+            (salt.clone(), self.transfer_params(), *is_notice, self.relay.is_converted);
         let rewriting = work_on(body.clone(), move |body| {
             let (salt, model) = (own_salt.as_deref(), Some(&*model));
             Outgoing::new(
                 &body,
-                Changes { salt, model, transfer_params, is_notice, cuts_prompts_at },
+                Changes {
+                    salt,
+                    model,
+                    transfer_params,
+                    is_notice,
+                    cuts_prompts_at,
+                    is_vllm,
+                    is_converted,
+                },
             )
         });
-        let request = match rewriting.await? {
+        let mut request = match rewriting.await? {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
-        if let Some(refusal) = self.check_template().await? {
+        if let Some(refusal) = self.check_template(&mut request.body).await? {
             return Ok(refusal);
         }
         {
@@ -231,15 +247,27 @@ impl RelayJob {
         }
         let forecast = self.take_turns(inbox, salt.as_deref(), &request).await?;
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
-        let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;
+        let send = |body| self.bridge.engine.send(Method::POST, path, &headers, body);
+        let body = take(&mut request.body);
+        let converted = (is_vllm && is_converted).then(|| body.clone());
+        let mut response = send(body).await?;
+        if let Some(body) = converted.filter(|_| response.status() == StatusCode::BAD_REQUEST) {
+            let (content_type, error) = (JSON.into(), read_whole(response.into_body()).await?);
+            let other = match memmem::find(&error, NO_VARIABLES) {
+                Some(_) => work_on(body, with_effort_for_switches).await?,
+                None => None,
+            };
+            let Some(other) = other else { return Ok(self.judge_error(400, content_type, error)) };
+            response = send(other).await?;
+        }
         if !response.status().is_success() {
             self.relay_error(response).await
         } else if request.stream && !self.relay.client_streams && is_event_stream(&response) {
             self.relay_gathered(response, forecast).await
         } else if request.stream && self.relay.client_streams {
-            self.relay_stream(response, forecast, request.wants_usage, request.truncation).await
+            self.relay_stream(response, forecast, request).await
         } else {
-            self.relay_whole(response, forecast, request.truncation).await
+            self.relay_whole(response, forecast, request).await
         }
     }
 

@@ -5,12 +5,13 @@
 
 use bytes::Bytes;
 use quillpath_core::wire::Update;
-use quillpath_prompt::{mark, marked_text, marks_in};
+use quillpath_prompt::{mark, marked_instructions, marked_text, marks_in, opens_thought};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::engine::Unsuccessful;
+use super::body::without_no_thinking;
+use super::engine::{Part, Unsuccessful};
 use super::job::{RelayJob, work_on};
 use super::relay::{JSON, error_body};
 
@@ -31,6 +32,8 @@ struct Piece {
     description: String,
     /// The place of its message, if it is the text beside a call.
     beside_call: Option<usize>,
+    /// What kind of part it is, if some templates leave out all of that kind.
+    part: Option<Part>,
 }
 
 /// A chat with marks, and the piece of each mark's number.
@@ -43,33 +46,47 @@ struct Marked {
 struct Marker(Vec<Piece>);
 
 impl Marker {
-    fn add(&mut self, description: String, beside_call: Option<usize>) -> String {
-        self.0.push(Piece { description, beside_call });
+    fn add(
+        &mut self,
+        description: String,
+        beside_call: Option<usize>,
+        part: Option<Part>,
+    ) -> String {
+        self.0.push(Piece { description, beside_call, part });
         mark(self.0.len() - 1)
     }
 
-    fn mark_message(&mut self, message: &mut Value, at: usize) {
+    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool) {
         let role = message["role"].as_str().unwrap_or_default().to_owned();
         let has_reasoning = message.get("reasoning_content").is_some_and(|it| it != "");
-        let mut replace = |piece: &mut Value, beside_call| {
+        let mut replace = |piece: &mut Value, beside_call, part| {
             let mark = |it: &str| {
-                self.add(format!("this part of a `{role}` message: `{it:.80}`"), beside_call)
+                self.add(format!("this part of a `{role}` message: `{it:.80}`"), beside_call, part)
             };
             if let Some(text) = piece.as_str() {
-                *piece = marked_text(text, has_reasoning, mark).into();
+                *piece = match role == "system" && has_tools {
+                    true => marked_instructions(text, mark),
+                    false => marked_text(text, has_reasoning, mark),
+                }
+                .into();
             }
         };
         let beside_call = message.get("tool_calls").map(|_| at);
+        let kind = match &*role {
+            "system" => Some(if has_tools { Part::SystemBesideTools } else { Part::System }),
+            "tool" => Some(Part::Result),
+            _ => beside_call.map(|_| Part::TextBesideCall),
+        };
         match message.get_mut("content") {
             Some(Value::Array(parts)) => {
                 for part in parts {
                     match part.get_mut("text") {
-                        Some(text) => replace(text, beside_call),
+                        Some(text) => replace(text, beside_call, kind),
                         None => *part = json!({"type": "text", "text": "media"}),
                     }
                 }
             }
-            Some(text) => replace(text, beside_call),
+            Some(text) => replace(text, beside_call, kind),
             None => {}
         }
         // Models expect the reasoning of earlier turns to be dropped.
@@ -77,9 +94,11 @@ impl Marker {
             *reasoning = "reasoning".into();
         }
         let calls = message.get_mut("tool_calls").and_then(Value::as_array_mut);
-        for call in calls.into_iter().flatten().filter_map(|it| it.get_mut("function")) {
+        for (place, call) in
+            calls.into_iter().flatten().filter_map(|it| it.get_mut("function")).enumerate()
+        {
             let mut name = call["name"].clone();
-            replace(&mut name, None);
+            replace(&mut name, None, Some(if place == 0 { Part::Call } else { Part::SecondCall }));
             *call = json!({"name": name, "arguments": "{}"});
         }
     }
@@ -98,13 +117,17 @@ impl Marked {
             }
             (chat.add_generation_prompt, chat.continue_final_message) = (None, None);
         }
+        let has_tools = chat.tools.as_ref().is_some_and(|it| !it.is_empty());
         for (at, message) in chat.messages.iter_mut().enumerate() {
-            marker.mark_message(message, at);
+            marker.mark_message(message, at, has_tools);
         }
         let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
             let is_forbidden = chat.tool_choice.is_some_and(|it| it == "none");
-            let name =
-                if is_forbidden { "tool".into() } else { marker.add("the tools".into(), None) };
+            let name = if is_forbidden {
+                "tool".into()
+            } else {
+                marker.add("the tools".into(), None, Some(Part::Tools))
+            };
             json!([{"type": "function", "function": {"name": name, "description": "A tool.",
                 "parameters": {"type": "object", "properties": {}}}}])
         });
@@ -124,12 +147,12 @@ impl Marked {
 }
 
 impl RelayJob {
-    /// The job's last update, if it must not be sent to the engine.
-    pub(super) async fn check_template(&self) -> anyhow::Result<Option<Update>> {
+    /// The job's last update, if `body` must not be sent to the engine.
+    pub(super) async fn check_template(&self, body: &mut Bytes) -> anyhow::Result<Option<Update>> {
         if !self.relay.is_unchecked {
             return Ok(None);
         }
-        match self.omission().await {
+        match self.omission(body).await {
             Ok(omitted) => Ok(omitted.map(|Piece { description, .. }| {
                 let advice = "A router that has the model's --tokenizer fits most requests to it";
                 let message =
@@ -149,29 +172,45 @@ impl RelayJob {
         }
     }
 
-    async fn omission(&self) -> anyhow::Result<Option<Piece>> {
-        let mut missing = self.missing(None).await?;
+    async fn omission(&self, body: &mut Bytes) -> anyhow::Result<Option<Piece>> {
+        let (mut missing, thinks) = self.missing(None).await?;
+        // The engine's parser would believe that the model does not think, and give its reasoning as
+        // the answer.
+        if thinks && let Some(plain) = work_on(body.clone(), without_no_thinking).await? {
+            *body = plain;
+        }
         // Some templates take the text beside a call for reasoning, and print it only in its own turn.
         if let Some(at) = missing.iter().find_map(|it| it.beside_call)
-            && self.missing(Some(at)).await?.iter().all(|it| it.beside_call != Some(at))
+            && self.missing(Some(at)).await?.0.iter().all(|it| it.beside_call != Some(at))
         {
             missing.retain(|it| it.beside_call.is_none());
         }
         Ok(missing.into_iter().next())
     }
 
-    /// The pieces that the engine does not print, as far as it shows that.
-    async fn missing(&self, last_call: Option<usize>) -> anyhow::Result<Vec<Piece>> {
+    /// The pieces that the engine does not print, as far as it shows that, and whether its prompt
+    /// makes the model think.
+    async fn missing(&self, last_call: Option<usize>) -> anyhow::Result<(Vec<Piece>, bool)> {
         let kind = self.bridge.state.lock().listing.kind;
         let model = self.bridge.name_at_engine();
         let name = model.clone();
         let marked = work_on(self.relay.body.clone(), move |it| Marked::new(&it, &name, last_call));
         let Marked { request, pieces } = marked.await??;
         let Some(prompt) = self.bridge.engine.render(kind, &model, request).await? else {
-            return Ok(Vec::new());
+            let mut missing = Vec::new();
+            // Other servers that do not render chats may take a trial for a client's request.
+            for piece in pieces.into_iter().filter(|_| kind.is_sglang()) {
+                if let Some(part) = piece.part
+                    && self.bridge.engine.omits(&model, part).await?
+                {
+                    missing.push(piece);
+                }
+            }
+            return Ok((missing, false));
         };
         let shown = marks_in(&prompt);
         let numbered = pieces.into_iter().enumerate();
-        Ok(numbered.filter(|(number, _)| !shown.contains(number)).map(|it| it.1).collect())
+        let missing = numbered.filter(|(number, _)| !shown.contains(number)).map(|it| it.1);
+        Ok((missing.collect(), opens_thought(&prompt)))
     }
 }

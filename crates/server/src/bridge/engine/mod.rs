@@ -1,5 +1,7 @@
 //! An engine's HTTP API.
 
+mod counting;
+mod endings;
 mod listing;
 mod rendering;
 
@@ -19,10 +21,13 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use memchr::memmem;
+use parking_lot::Mutex;
 use quillpath_core::engine::EngineKind;
 use quillpath_core::engine::{Gauges, trial_salt};
 use serde_json::Value;
+use tokio::sync::OnceCell;
 
+pub use self::counting::Part;
 pub use self::listing::Listing;
 use super::body::Usage;
 use super::gauges;
@@ -67,6 +72,10 @@ pub struct Engine {
     has_no_lora: Arc<AtomicBool>,
     /// It has shown that it renders chats without answering them.
     renders: Arc<AtomicBool>,
+    /// The token with which its model ends an answer, once it has shown that.
+    end_token: Arc<Mutex<Option<u32>>>,
+    /// For each part of a chat that has been tried, whether its counts ignore that.
+    ignored: Arc<Mutex<BTreeMap<Part, Arc<OnceCell<bool>>>>>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -98,6 +107,8 @@ impl Engine {
             has_ranks: Arc::default(),
             has_no_lora: Arc::default(),
             renders: Arc::default(),
+            end_token: Arc::default(),
+            ignored: Arc::default(),
             client,
         })
     }
@@ -157,7 +168,10 @@ impl Engine {
     /// Reads a page of the health checks. After a failure the next process may have other flags.
     async fn show_life(&self, path: &'static str) -> anyhow::Result<Bytes> {
         let page = self.call(Method::GET, path, Bytes::new()).await;
-        page.inspect_err(|_| self.has_no_lora.store(false, Relaxed))
+        page.inspect_err(|_| {
+            self.has_no_lora.store(false, Relaxed);
+            self.ignored.lock().clear();
+        })
     }
 
     /// The model of that name if the engine lists it, or else its first, and their other names.
@@ -244,7 +258,11 @@ impl Engine {
 }
 
 pub async fn read_whole(body: Incoming) -> anyhow::Result<Bytes> {
-    match Limited::new(body, MAX_REPLY_BYTES).collect().await {
+    read_up_to(body, MAX_REPLY_BYTES).await
+}
+
+pub async fn read_up_to(body: Incoming, most_bytes: usize) -> anyhow::Result<Bytes> {
+    match Limited::new(body, most_bytes).collect().await {
         Ok(body) => Ok(body.to_bytes()),
         Err(error) if error.is::<LengthLimitError>() => Err(TooLong.into()),
         Err(error) => bail!("cannot read the engine's response: {error}"),

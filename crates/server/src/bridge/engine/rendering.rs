@@ -6,7 +6,7 @@ use anyhow::ensure;
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
 use quillpath_core::engine::EngineKind;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::{Engine, Unsuccessful};
 use crate::bridge::job::work_on;
@@ -40,27 +40,36 @@ impl Engine {
             return Ok(None);
         }
         self.renders.store(true, Relaxed);
-        let post = async |path, body| {
-            let reply = self.ask(Method::POST, path, body).await?;
-            work_on(reply, |it| serde_json::from_slice::<Value>(&it).unwrap_or_default()).await
-        };
         if kind == EngineKind::LlamaCpp {
-            return Ok(post("/apply-template", chat).await?["prompt"].as_str().map(str::to_owned));
+            let reply = self.ask_json("/apply-template", chat).await?;
+            return Ok(reply["prompt"].as_str().map(str::to_owned));
         }
         #[derive(serde::Deserialize)]
         struct Tokens {
             tokens: Vec<u32>,
         }
-        let (reply, model) = (self.ask(Method::POST, "/tokenize", chat).await?, model.to_owned());
-        let request = work_on(reply, move |reply| {
-            let Tokens { tokens } = serde_json::from_slice(&reply).ok()?;
-            Some(json!({"model": model, "tokens": tokens}).to_string())
-        });
-        let Some(request) = request.await? else { return Ok(None) };
-        let reply = post("/detokenize", request.into()).await?;
+        let reply = self.ask(Method::POST, "/tokenize", chat).await?;
+        let Ok(Tokens { tokens }) = work_on(reply, |it| serde_json::from_slice(&it)).await? else {
+            return Ok(None);
+        };
+        Ok(self.detokenize(model, tokens).await?.filter(|it| !it.contains(HARMONY)))
+    }
+
+    /// The text of some tokens, special ones included, if the engine shows it.
+    pub async fn detokenize(
+        &self,
+        model: &str,
+        tokens: Vec<u32>,
+    ) -> anyhow::Result<Option<String>> {
+        let request = format!(r#"{{"model":{},"tokens":{tokens:?}}}"#, Value::from(model));
+        let reply = self.ask_json("/detokenize", request.into()).await?;
         // The second is SGLang's.
-        let prompt = reply["prompt"].as_str().or(reply["text"].as_str());
-        Ok(prompt.filter(|it| !it.contains(HARMONY)).map(str::to_owned))
+        Ok(reply["prompt"].as_str().or(reply["text"].as_str()).map(str::to_owned))
+    }
+
+    async fn ask_json(&self, path: &'static str, body: Bytes) -> anyhow::Result<Value> {
+        let reply = self.ask(Method::POST, path, body).await?;
+        work_on(reply, |it| serde_json::from_slice(&it).unwrap_or_default()).await
     }
 
     /// Found by reading alone, since some servers take any POST for a completion.

@@ -16,7 +16,7 @@ use super::sse::{Event, Events, data_event};
 use super::stream::named_error;
 use super::{Counted, Forecast, JSON, content_type};
 use crate::bridge::body::{Usage, streamed_error};
-use crate::bridge::ending::{Aborted, Choices};
+use crate::bridge::ending::{Aborted, Choices, says_nothing};
 use crate::bridge::engine::{MAX_REPLY_BYTES, TooLong};
 use crate::bridge::job::RelayJob;
 use crate::clock::now;
@@ -32,6 +32,57 @@ pub fn meets_stop(scanner: &mut StopScanner, chunk: &Value) -> bool {
     let has_calls = delta["tool_calls"].as_array().is_some_and(|it| !it.is_empty());
     scanner.push_text(delta["content"].as_str().unwrap_or_default(), has_calls);
     scanner.stopped_by().is_some()
+}
+
+/// A stream's events, with each run of them that only adds to one string made into one event. A token's
+/// event is dozens of times as long as the token.
+#[derive(Default)]
+struct Gathered {
+    bytes: Vec<u8>,
+    /// The choice of the last events without that string, the string's place, and the string.
+    run: Option<(Value, &'static str, String)>,
+}
+
+impl Gathered {
+    fn add_choices(&mut self, mut choices: Value) {
+        const PLACES: [&str; 3] = [
+            "/0/delta/content",
+            "/0/delta/reasoning_content",
+            "/0/delta/tool_calls/0/function/arguments",
+        ];
+        let piece = PLACES.into_iter().find_map(|place| match choices.pointer_mut(place)? {
+            Value::String(text) if !text.is_empty() => Some((place, std::mem::take(text))),
+            _ => None,
+        });
+        let Some((place, text)) = piece else {
+            return self.add(json!({"choices": choices}).to_string().as_bytes());
+        };
+        // A name that comes again may begin another call.
+        let is_plain = says_nothing(json!({"choices": choices}).to_string().as_bytes());
+        match &mut self.run {
+            Some((last, at, run)) if is_plain && *at == place && *last == choices => *run += &text,
+            _ => {
+                self.end_run();
+                self.run = Some((choices, place, text));
+            }
+        }
+    }
+
+    fn add(&mut self, data: &[u8]) {
+        self.end_run();
+        self.bytes.extend_from_slice(&data_event(data));
+    }
+
+    fn end_run(&mut self) {
+        if let Some((mut choices, place, text)) = self.run.take() {
+            choices.pointer_mut(place).into_iter().for_each(|it| *it = text.as_str().into());
+            self.add(json!({"choices": choices}).to_string().as_bytes());
+        }
+    }
+
+    fn len(&self) -> usize {
+        self.bytes.len() + self.run.as_ref().map_or(0, |(.., text)| text.len())
+    }
 }
 
 impl RelayJob {
@@ -61,8 +112,8 @@ impl RelayJob {
         let (content_type, mut events) =
             (content_type(&response), Events::new(response.into_body()));
         let mut scanner = StopScanner::new(self.relay.cut_at.clone());
-        let (mut body, mut choices, mut usage) = (Vec::new(), Choices::default(), None);
-        while scanner.stopped_by().is_none() {
+        let (mut body, mut choices, mut usage) = (Gathered::default(), Choices::default(), None);
+        while scanner.stopped_by().is_none() && body.len() <= MAX_REPLY_BYTES {
             let data = match events.next().await? {
                 Event::KeepAlive(_) => continue,
                 Event::Data(data) if streamed_error(&data).is_none() => data,
@@ -79,24 +130,26 @@ impl RelayJob {
                 break;
             }
             self.bridge.state.lock().pulse.stepped(now());
-            let chunk: Value = serde_json::from_slice(&data)?;
+            let mut chunk: Value = serde_json::from_slice(&data)?;
             let is_cut = meets_stop(&mut scanner, &chunk);
             let counts = Usage::find(&data);
             // The rest of a chunk is many times as long, and only the last one's counts are needed.
-            let kept = match (&counts, is_cut) {
-                (None, false) => json!({"choices": chunk["choices"]}).to_string().into(),
-                (Some(counts), _) => counts.without_slices(forecast.sliced).into(),
-                (None, true) => data,
-            };
-            usage = counts.as_ref().map(Counted::of).or(usage);
-            body.extend_from_slice(&data_event(&kept));
-            if body.len() > MAX_REPLY_BYTES {
-                return Ok(self.reject(400, &TooLong.to_string()));
+            match (&counts, is_cut) {
+                (None, false) => {
+                    body.add_choices(chunk.get_mut("choices").map(Value::take).unwrap_or_default())
+                }
+                (Some(counts), _) => body.add(&counts.without_slices(forecast.sliced)),
+                (None, true) => body.add(&data),
             }
+            usage = counts.as_ref().map(Counted::of).or(usage);
+        }
+        body.end_run();
+        if body.len() > MAX_REPLY_BYTES {
+            return Ok(self.reject(400, &TooLong.to_string()));
         }
         if scanner.stopped_by().is_some() {
             self.hang_up(events).await;
         }
-        Ok(self.end_whole(content_type, body.into(), usage, forecast).await)
+        Ok(self.end_whole(content_type, body.bytes.into(), usage, forecast).await)
     }
 }

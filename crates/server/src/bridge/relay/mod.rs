@@ -1,5 +1,6 @@
 //! Passing an engine's response on to the router, and learning from it.
 
+mod calls;
 mod cut;
 mod sse;
 mod stream;
@@ -7,6 +8,7 @@ mod truncation;
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use bytes::Bytes;
 use hyper::Response;
 use hyper::body::Incoming;
@@ -16,11 +18,12 @@ use quillpath_core::wire::{EngineResponse, EngineUsage, Update};
 use serde_json::json;
 use tokio::time::sleep;
 
+pub use self::calls::CallWatch;
 pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};
-use super::body::Usage;
+use super::body::{Outgoing, Usage};
 use super::ending::{Aborted, Choices};
-use super::engine::{TooLong, read_whole};
+use super::engine::{MAX_REPLY_BYTES, TooLong, read_up_to, read_whole};
 use super::job::{RelayJob, work_on};
 use crate::clock::now;
 
@@ -56,10 +59,18 @@ impl RelayJob {
         &self,
         response: Response<Incoming>,
         forecast: Forecast,
-        truncation: Option<Truncation>,
+        Outgoing { truncation, calls, .. }: Outgoing,
     ) -> anyhow::Result<Update> {
         let content_type = content_type(&response);
-        let body = match read_whole(response.into_body()).await {
+        let receiving = async {
+            let Some(mut watch) = calls else { return read_whole(response.into_body()).await };
+            // The ids that only the bridge has asked for do not count.
+            let body = read_up_to(response.into_body(), 2 * MAX_REPLY_BYTES).await?;
+            let body = self.settle_calls(body, &mut watch).await?;
+            ensure!(body.len() <= MAX_REPLY_BYTES, TooLong);
+            Ok(body)
+        };
+        let body = match receiving.await {
             // Every other engine would spend as long on it, to the same end.
             Err(error) if error.is::<TooLong>() => return Ok(self.reject(400, &error.to_string())),
             body => body?,

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::cut::meets_stop;
 use super::sse::{Event, Events, data_event};
-use super::{Counted, Forecast, JSON, Truncation, content_type, error_body};
-use crate::bridge::body::{Usage, streamed_error, with_trailing_fields};
+use super::{Counted, Forecast, JSON, content_type, error_body};
+use crate::bridge::body::{Outgoing, Usage, streamed_error, with_trailing_fields};
 use crate::bridge::ending::{Aborted, Choices, says_nothing};
 use crate::bridge::job::RelayJob;
 use crate::clock::now;
@@ -113,8 +113,7 @@ impl RelayJob {
         &self,
         response: Response<Incoming>,
         forecast: Forecast,
-        wants_usage: bool,
-        mut truncation: Option<Truncation>,
+        Outgoing { wants_usage, mut truncation, mut calls, .. }: Outgoing,
     ) -> anyhow::Result<Update> {
         let content_type = Some(content_type(&response));
         let (held, has_begun, own) = Default::default();
@@ -159,7 +158,10 @@ impl RelayJob {
                 stream.send(Some(whole.unwrap_or(chunk))).await;
             }
             let data = match event {
-                Event::Data(data) => data,
+                Event::Data(data) => match &mut calls {
+                    Some(watch) => self.settle_calls(data, watch).await?,
+                    None => data,
+                },
                 Event::Error(data) => {
                     let (status, error) = named_error(data);
                     return Ok(stream.fail(status, error));

@@ -314,6 +314,7 @@ impl Rig {
             is_rendered: true,
             can_hit: true,
             is_unchecked: false,
+            is_converted: false,
             cut_at: Vec::new(),
             client_streams: asks_for_stream,
             adapter: None,

@@ -12,8 +12,10 @@ use quillpath_prompt::{BadRequest, Body, Dialect, Encoder};
 #[derive(Clone, Default, PartialEq)]
 pub struct Wording {
     pub body: Bytes,
+    pub is_converted: bool,
     /// The opening that the client gave the answer, if the engine will repeat it.
     pub repeated: String,
+    pub continues_text: bool,
     /// The stop strings, if the engine is asked for a stream without them, which is then cut.
     pub cut_at: Vec<String>,
 }
@@ -44,6 +46,8 @@ impl Wordings {
     ) -> (Self, Misfits) {
         let write = |body: &Body| Wording {
             body: encoder.engine_json(body, &served.model),
+            is_converted: body.is_converted(),
+            continues_text: body.continues_text(),
             repeated: body.repeated_prefill().unwrap_or_default(),
             cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
         };

@@ -331,6 +331,7 @@ impl Context {
                 is_rendered: prompt.is_rendered(),
                 can_hit: prompt.can_hit(),
                 is_unchecked: prompt.is_unchecked(),
+                is_converted: wording?.is_converted,
                 cut_at: wording?.cut_at.clone(),
                 client_streams: self.request.is_streamed,
                 adapter: self.request.needs.adapter.clone(),

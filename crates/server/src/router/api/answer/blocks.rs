@@ -5,10 +5,14 @@
 
 use std::collections::HashSet;
 
+use hyper::StatusCode;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::json;
 
 use super::reply::Writer;
+use super::written::has_whole_calls;
+use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, is_cut};
 
 #[derive(Deserialize)]
@@ -42,6 +46,8 @@ pub struct Blocks {
     calls: Vec<Call>,
     /// How much of the first call's arguments has been written.
     written: usize,
+    /// They began as what the client cannot read, so that call waits for the end too.
+    is_held: bool,
     late_reasoning: String,
     late_text: String,
     /// The ids of the calls that have been written.
@@ -73,8 +79,12 @@ impl Blocks {
         call.arguments += if call.arguments.is_empty() { piece.trim_start() } else { &piece };
         // Only its arguments show that a call's name is complete.
         let first = &self.calls[0];
-        if first.arguments.len() > self.written {
+        if first.arguments.len() > self.written && !self.is_held {
             if self.written == 0 {
+                self.is_held = first.is_unfit(writer);
+                if self.is_held {
+                    return;
+                }
                 writer.block(first.block(&mut self.ids));
             }
             writer.delta(&first.arguments[self.written..]);
@@ -111,6 +121,12 @@ impl Blocks {
         !self.calls.is_empty()
     }
 
+    /// Whether the model's own text shows that it had finished its calls.
+    pub fn are_whole_in(&self, text: &str) -> bool {
+        let last = self.calls.iter().rfind(|it| !(it.is_echo && it.arguments.is_empty()));
+        last.is_some_and(|it| has_whole_calls(text, &it.name, &it.arguments))
+    }
+
     /// `is_at_limit` says that the answer has all the tokens that it may have. A last call with no
     /// arguments was then about to get them. Unstreamed, even one that looks whole may lack some,
     /// since parsers of tags leave out the one that was cut.
@@ -120,13 +136,23 @@ impl Blocks {
             || is_at_limit && self.calls.last().is_some_and(may_be_cut)
     }
 
-    pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) {
+    /// Fails if the call that has been passed on turned out to be no JSON. That cannot be taken back,
+    /// and some clients would run it with the part that they can read.
+    pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) -> Result<(), ApiError> {
+        if self.written > 0 && !has_run_out && self.calls[0].is_unfit(writer) {
+            let message = "the model wrote a call whose arguments are not valid JSON";
+            return Err(ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message));
+        }
         let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
         for (at, call) in self.calls.drain(..).enumerate().skip(usize::from(self.written > 0)) {
             if !(call.is_echo && call.arguments.is_empty()) {
                 writer.block(call.block(&mut self.ids));
-                let takes_none = call.arguments.is_empty() && Some(at) != cut;
-                writer.delta(if takes_none { "{}" } else { &call.arguments });
+                if call.is_unfit(writer) {
+                    writer.delta(&json!({"INVALID_JSON": call.arguments}).to_string());
+                } else {
+                    let takes_none = call.arguments.is_empty() && Some(at) != cut;
+                    writer.delta(if takes_none { "{}" } else { &call.arguments });
+                }
             }
         }
         for (block, text) in
@@ -138,10 +164,21 @@ impl Blocks {
                 writer.delta(text);
             }
         }
+        Ok(())
     }
 }
 
 impl Call {
+    /// Whether its arguments are to be streamed as an object, and are not even the start of one.
+    fn is_unfit(&self, writer: &Writer) -> bool {
+        let is_invalid =
+            || serde_json::from_str::<IgnoredAny>(&self.arguments).is_err_and(|it| !it.is_eof());
+        writer.is_streamed()
+            && writer.format.needs_objects()
+            && !self.arguments.is_empty()
+            && (!self.arguments.starts_with('{') || is_invalid())
+    }
+
     fn is_whole(&self) -> bool {
         self.arguments.trim_end().ends_with('}')
             && serde_json::from_str::<IgnoredAny>(&self.arguments).is_ok()

@@ -9,3 +9,4 @@ pub mod resume;
 pub mod stand_in;
 pub mod stop;
 pub mod translate;
+mod written;

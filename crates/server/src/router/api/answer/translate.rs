@@ -13,6 +13,7 @@ use super::blocks::{Blocks, CallDelta};
 use super::relay::{collect, next_relayed};
 use super::reply::{Source, Writer, broken_off};
 use super::stop::StopScanner;
+use super::written::ends_in_call;
 use crate::router::api::body::EVENT_STREAM;
 use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, Ending, Finish, Usage};
@@ -36,6 +37,8 @@ struct Choice<'a> {
     /// The stop string, or the id of a stop token. The second name is SGLang's.
     #[serde(default, alias = "matched_stop")]
     stop_reason: Value,
+    /// The model's own text, which the bridge adds if a stop string or token may have cut a call.
+    written: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -74,6 +77,8 @@ pub struct Translated<A> {
     asking: Asking,
     /// The opening that the client gave the answer, if the engine repeats it.
     repeated: String,
+    /// The client's opening is text, and the engine sends a whole response.
+    continues_text: bool,
     /// The most tokens of the prompt and the answer together, if the engine says.
     window: Option<u32>,
     /// The opening of an event that has not all arrived.
@@ -84,6 +89,8 @@ pub struct Translated<A> {
     /// Whether the engine has sent a stream, which it may be asked for although the client did not.
     is_stream: bool,
     finish: Option<Finish>,
+    /// The model is known to have gone on after its last call, or to have closed it.
+    is_past_calls: bool,
     usage: Usage,
 }
 
@@ -91,7 +98,7 @@ impl<A: Answer> Translated<A> {
     /// `usage` is the router's, which stands until the engine gives its own.
     pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
         let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
-        let Wording { repeated, cut_at, .. } = wording;
+        let Wording { repeated, continues_text, cut_at, .. } = wording;
         let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
         let is_stream = answer.relay_head().is_some_and(|(_, it)| it.starts_with(EVENT_STREAM));
         let (buffer, blocks, finish) = Default::default();
@@ -99,12 +106,14 @@ impl<A: Answer> Translated<A> {
             answer: Some(answer),
             asking,
             repeated,
+            continues_text: continues_text && !is_stream,
             window,
             buffer,
             blocks,
             scanner,
             is_stream,
             finish,
+            is_past_calls: false,
             usage,
         }
     }
@@ -135,10 +144,17 @@ impl<A: Answer> Translated<A> {
         if chunk.error.is_some() {
             return Err(engine_error(StatusCode::BAD_GATEWAY, json));
         }
-        for Choice { delta, finish_reason, stop_reason } in chunk.choices.into_iter().take(1) {
+        for Choice { delta, finish_reason, stop_reason, written } in
+            chunk.choices.into_iter().take(1)
+        {
             self.usage.output_tokens += 1;
-            let reasoning = delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
-            let (text, repeated) = (delta.content.unwrap_or_default(), &*self.repeated);
+            let mut reasoning =
+                delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
+            let (mut text, repeated) = (delta.content.unwrap_or_default(), &*self.repeated);
+            // vLLM's parsers of whole responses do not see that the prompt has ended the reasoning.
+            if self.continues_text && text.is_empty() {
+                text = reasoning.take().unwrap_or_default().into();
+            }
             // Its template may have trimmed the opening.
             let new = [repeated, repeated.trim_start(), repeated.trim()]
                 .into_iter()
@@ -157,12 +173,23 @@ impl<A: Answer> Translated<A> {
                 chunk.timings.and_then(|it| self.count(&it));
                 return Ok(());
             }
+            // What a parser gives with the last event may be the remains of a call.
+            let goes_on = !is_last && self.blocks.has_calls() && !new.trim().is_empty();
+            self.is_past_calls = calls.is_empty() && (self.is_past_calls || goes_on);
             for (position, call) in calls.into_iter().enumerate() {
                 self.blocks.call(call, position, self.reads_chunks(writer), writer);
             }
             if let Some(reason) = finish_reason {
                 // An engine also stops at strings of its model's own.
                 let stop = self.asking.stop.iter().find(|stop| stop_reason == **stop).cloned();
+                if let Some(written) = written {
+                    // A stop token may be the model's own end, so it cuts a call only by proof.
+                    if stop_reason.is_number() && self.blocks.has_calls() && ends_in_call(&written)
+                    {
+                        self.finish = Some(Finish::Length);
+                    }
+                    self.is_past_calls = self.blocks.are_whole_in(&written);
+                }
                 self.finish.get_or_insert(Finish::of(&reason, stop).ok_or_else(broken_off)?);
             }
         }
@@ -233,12 +260,14 @@ impl<A: Answer> Source for Translated<A> {
             // Some of vLLM's parsers report a call as made even if the answer ran out in it.
             Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, shows_cuts) => Finish::Length,
             // The engine may have met it in a call, which its parser has then closed.
-            Finish::Stop(Some(_)) if self.blocks.has_calls() && self.cut_at().is_none() => {
+            Finish::Stop(Some(_))
+                if self.blocks.has_calls() && self.cut_at().is_none() && !self.is_past_calls =>
+            {
                 Finish::Length
             }
             finish => finish,
         };
-        self.blocks.end(writer, finish == Finish::Length);
+        self.blocks.end(writer, finish == Finish::Length)?;
         Ok(Some(Ending { finish, usage: self.usage }))
     }
 }

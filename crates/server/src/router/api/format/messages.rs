@@ -58,7 +58,12 @@ impl Messages {
     }
 
     fn end_block(&mut self, out: &mut Sink) {
-        if self.block.take().is_some() {
+        if let Some(block) = self.block.take() {
+            // Some clients keep only the thinking that has had this event.
+            if block == Block::Reasoning {
+                out.event("content_block_delta").put(r#","index":"#).number(self.index);
+                out.put(r#","delta":{"type":"signature_delta","signature":""}"#).end_event();
+            }
             out.event("content_block_stop").put(r#","index":"#).number(self.index).end_event();
             self.index += 1;
         }
@@ -123,6 +128,10 @@ impl Format for Messages {
 
     fn fail(&mut self, out: &mut Sink, error: &ApiError) {
         out.put(&error.event(Dialect::Anthropic));
+    }
+
+    fn needs_objects(&self) -> bool {
+        true
     }
 
     fn ping(&mut self, out: &mut Sink) {

@@ -150,6 +150,11 @@ pub trait Format: Send {
 
     fn fail(&mut self, out: &mut Sink, error: &ApiError);
 
+    /// Whether clients take a call's arguments for a JSON object, and not for text.
+    fn needs_objects(&self) -> bool {
+        false
+    }
+
     /// The client had this many deltas before it resumed.
     fn skip(&mut self, _deltas: u32) {}
 

@@ -1,0 +1,13 @@
+# An unstreamed answer that continued the client's text arrived as reasoning
+
+**Found by** an independent test of clients (by a model), on vLLM 0.32.0 with Qwen 3's template and parser.
+
+**How it showed.** After the opening `Its name is:`, the answer was one `thinking` block and no text. A stream gave the text.
+
+**Cause.** vLLM's parser of whole responses does not look at the prompt, in which the template has ended the reasoning, and takes an answer without `</think>` for reasoning.
+
+**Fix.** If a converted request's opening is text and leaves no `<think>` open, a whole response that has only reasoning is read as text.
+
+**Test.** `test_what_continues_a_text_is_not_reasoning`.
+
+**Cost.** None.

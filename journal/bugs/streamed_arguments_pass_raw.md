@@ -1,0 +1,15 @@
+# Streamed Messages passed on arguments that were no JSON object
+
+**Found by** an independent test of clients (by a model).
+
+**How it showed.** Anthropic's SDK raised, or gave a list as a call's input. Unstreamed, the same call was `{"INVALID_JSON": ...}`.
+
+**Cause.** Only a whole message was checked.
+
+**Fix.** A call that does not begin as a JSON object, and any call after the first, is held to the end and wrapped in the same way. One that goes wrong after its start has been passed on ends the stream with an error, before its block is closed.
+
+**Considered.** Holding every call, which would show nothing of a long file as it is written. Closing the JSON at the fault, after which a client would run the call with a cut argument.
+
+**Test.** `test_streamed_arguments_that_are_no_object_are_wrapped` and `test_a_streamed_call_that_turns_out_to_be_no_json_is_not_finished`.
+
+**Cost.** The first call's arguments are parsed once more at the end.

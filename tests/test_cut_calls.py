@@ -1,0 +1,137 @@
+"""A call that vLLM has cut is not reported as finished, and one that is whole is."""
+
+import json
+from functools import partial
+
+import pytest
+from fleet import ask, known_bug, promise
+from test_translation import QUESTION, READ, calling, endings
+
+END = 2
+CALL = "<tool_call><function=delete><parameter=path>a</parameter></function></tool_call>"
+CUT = "<tool_call><function=delete><parameter=path>a</parameter><parameter=unless>it is "
+TOOLS = [{"type": "function", "function": {"name": "delete"}}]
+FINISHED, RAN_OUT = ("tool_use", "completed"), ("max_tokens", "incomplete")
+
+
+def response(text, stop=None, has_ids=False, has_reasoning=True):
+    """vLLM's parser gives the same call for both texts, and then no other finish reason."""
+    tokens = [*text.encode(), *[END] * (text == CALL)]
+    message = calling('{"path": "a"}') | {"reasoning": "Hm." if has_reasoning else None}
+    choice = {"index": 0, "message": message, "finish_reason": "tool_calls", "stop_reason": stop}
+    choice["token_ids"] = tokens if has_ids and has_reasoning else None
+    usage = {"prompt_tokens": 20, "completion_tokens": len(tokens)}
+    return {"choices": [choice], "usage": usage, "prompt_token_ids": [7] * 20 if has_ids else None}
+
+
+def vllm(nodes, text, stop=None, most_tokens=10_000):
+    """An engine whose model writes `text`, at a token for each byte."""
+
+    def on_request(handler, body):
+        asked = body.get("return_token_ids"), body.get("include_reasoning", True)
+        whole = response(handler.engine.text, stop, *asked)
+        if not body.get("stream"):
+            return handler.reply(whole)
+        (last,) = whole["choices"]
+        ids = last["token_ids"]
+        handler.open_stream()
+        first = {"delta": last.pop("message"), "token_ids": ids and ids[:30]}
+        handler.data({"choices": [first], "prompt_token_ids": whole["prompt_token_ids"]})
+        handler.data({"choices": [last | {"delta": {}, "token_ids": ids and ids[30:]}]})
+        return handler.close_stream(whole["usage"])
+
+    def on_probe(handler, body):
+        if handler.path == "/detokenize":
+            return handler.reply({"prompt": bytes(body["tokens"]).decode()})
+        if "allowed_token_ids" in body:
+            handler.engine.questions += 1
+            reason = "stop" if body["allowed_token_ids"] == [END] else "length"
+            return handler.reply({"choices": [{"text": "", "finish_reason": reason}]})
+        most = min(most_tokens, body.get("max_tokens") or most_tokens)
+        refusal = f"min_tokens must be less than or equal to max_tokens={most}, got more."
+        return body.get("min_tokens", 0) > most and handler.reply({"message": refusal}, 400)
+
+    engine = nodes.engine(on_request=on_request, on_probe=on_probe)
+    engine.text, engine.questions = text, 0
+    nodes.bridge(engine)
+    return engine
+
+
+def chat(router, **fields):
+    return ask(router, messages=[QUESTION], tools=TOOLS, **fields)
+
+
+def reason(answer):
+    assert answer.status == 200, answer.body
+    return json.loads(answer.body)["choices"][0]["finish_reason"]
+
+
+def test_a_call_that_reaches_the_engines_own_limit_is_not_finished(nodes):
+    router, engine = nodes.router(), vllm(nodes, CUT, most_tokens=len(CUT))
+    nodes.ready()
+    # The bridge knows the model's end token only after the first whole call.
+    for text, ending, finish in [(CUT, RAN_OUT, "length"), (CALL, FINISHED, "tool_calls")] * 2:
+        engine.text = text
+        assert (endings(router), reason(chat(router))) == (ending, finish)
+
+
+def test_a_call_that_the_engine_aborts_is_not_finished(nodes):
+    router, engine = nodes.router(), vllm(nodes, CUT)
+    nodes.ready()
+    message = ask(router, path="/v1/messages", messages=[QUESTION], tools=[READ], max_tokens=99)
+    assert engine.seen and (message.status, chat(router).status) == (503, 503), message.body
+
+
+def test_an_aborted_call_is_made_again_by_another_engine(nodes):
+    router, engines = nodes.router(), [vllm(nodes, CALL) for _ in range(2)]
+    nodes.ready()
+    answer = engines[0].on_request
+
+    def abort_the_first(handler, body):
+        handler.engine.text = CUT if sum(len(it.seen) for it in engines) == 1 else CALL
+        return answer(handler, body)
+
+    for engine in engines:
+        engine.on_request = abort_the_first
+    assert json.loads(chat(router).body) == response(CALL)
+    assert [len(it.seen) for it in engines] == [1, 1]
+
+
+def test_a_chat_gets_only_what_its_client_asked_for(nodes):
+    router, engine = nodes.router(), vllm(nodes, CALL)
+    nodes.ready()
+    for has_ids in (False, True):
+        for has_reasoning in (False, True):
+            answer = chat(router, return_token_ids=has_ids, include_reasoning=has_reasoning)
+            assert answer.body == json.dumps(response(CALL, None, has_ids, has_reasoning))
+    assert engine.questions == 1
+
+
+@pytest.mark.parametrize(
+    "grammar",
+    [None, pytest.param({"type": "json_object"}, marks=known_bug("cut_call_without_ids"))],
+)
+def test_a_cut_call_is_noticed_in_a_chat_that_hides_its_reasoning(nodes, grammar):
+    router, _ = nodes.router(), vllm(nodes, CUT, most_tokens=len(CUT))
+    nodes.ready()
+    send = partial(chat, router, response_format=grammar)
+    assert reason(send()) == "length"
+    promise(reason(send(include_reasoning=False)) == "length", "the call looked finished")
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_stop_string_cuts_only_a_call_that_it_is_within(nodes, stream):
+    router, engine = nodes.router(), vllm(nodes, CUT + "END", "END")
+    nodes.ready()
+    assert endings(router, ["END"], stream=stream) == RAN_OUT
+    engine.text = CALL + "\nEND"
+    assert endings(router, ["END"], stream=stream) == FINISHED
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_so_does_a_stop_token_of_the_clients(nodes, stream):
+    router, engine = nodes.router(), vllm(nodes, CUT + ";", ord(";"))
+    nodes.ready()
+    assert endings(router, stop_token_ids=[ord(";")], stream=stream) == RAN_OUT
+    engine.text = CALL + ";"
+    assert endings(router, stop_token_ids=[ord(";")], stream=stream) == FINISHED
