@@ -8,6 +8,8 @@
 
 **Fix.** The bridge says whether a request may be the cause. It cannot be if it was sent 0.1 s after a stream that still waits for the same step, or when the engine had already been silent for 1.5 s. Such a stall is not counted against it.
 
+**Cost.** A request that is cleared wrongly can stall more than two engines, and the bridge's report of a stall has one more field. The first fix's part in the router was timed only [together with the other fixes](../cost-of-fixes.md). The bridge's part and the second fix were not timed.
+
 **Test.** `test_requests_behind_a_slow_one_are_answered_though_they_follow_it`, which also holds the slow request to two engines.
 
 **A second fix.** An engine that owes a stream its next token begins each step as the last ends. So if a stall cut a stream short, a request that was sent 0.3 s after its last token is cleared too, where it took 1.5 s.

@@ -8,3 +8,5 @@ The 73,000 requests a second were token ids with 16 tokens at once. That load ha
 **Cause.** The benchmark pages had the first two conditions, and the README's summary left them out.
 
 **Fix.** The README gives each condition beside its figure. Nothing was measured again, and no test applies.
+
+**Cost.** A longer summary in the README, with narrower claims. The fix changed no code.

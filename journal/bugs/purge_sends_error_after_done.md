@@ -8,4 +8,6 @@
 
 **Fix.** A stream ends with its last piece.
 
+**Cost.** One flag for each relayed stream, checked at each piece. It was timed only [together with the other fixes](../cost-of-fixes.md).
+
 **Test.** `test_a_purge_puts_no_error_after_the_end_of_an_engines_stream`.

@@ -8,6 +8,8 @@
 | A deferred tool was forced, unseen | The choice did not load it | It does. `required` loads all if all are deferred |
 | A namespace's description was lost | It went with the first tool, which could be withdrawn or deferred | It goes with the chosen tool, or the first that is shown |
 
+**Cost.** Requests whose tools a template drops are refused, where they had been answered without them. Tools that are loaded and schemas that are repeated lengthen the prompt. The first three fixes were timed only [together with the others](../cost-of-fixes.md), and the last two not at all.
+
 **Test.** The three tests about tools in `crates/prompt/tests/prompt/meanings.rs`.
 
 **Two more,** listed as `tools_dropped_unseen`:
