@@ -133,6 +133,23 @@ def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, di
         assert (answer.sources, answer.text) == (sources(), right(fleet, prompt, 1))
 
 
+def test_a_bridge_with_another_block_secret_is_named_and_one_with_none_is_not(start):
+    with start([], [], [], []) as fleet:
+        plain, odd = fleet.bridges["engine-2"], fleet.bridges["engine-3"]
+        plain.argv = [it for it in plain.argv if not it.startswith(("--engine-socket", "--block"))]
+        fleet.secret.write_text("the secret that this host was left with")
+        for bridge in plain, odd:
+            bridge.kill(), bridge.start(), bridge.await_ready()
+
+        def is_the_only_one_named():
+            health = json.dumps(request(f"{fleet.admin}/status").json()["health"])
+            named = [name for name in fleet.bridges if name in health]
+            return named == ["engine-3"] and metric(fleet.router, "misconfigured_workers") == 1
+
+        fleet.router.ready = f"{fleet.admin}/ready"
+        eventually(is_the_only_one_named, "the odd bridge to be named")
+
+
 def test_an_adapters_blocks_are_neither_saved_nor_lent_nor_loaded(start, tmp_path):
     folders = {it: folder_of_weights(tmp_path / it, "first") for it in ("engine-0", "engine-1")}
     with start(*([f"--adapter={it}"] for it in folders.values())) as fleet:

@@ -3,6 +3,7 @@
 //! Nothing here opens a socket, reads a clock or draws ambient randomness. Time and seeds are
 //! arguments, so the servers and the simulator drive the same code.
 
+pub mod address;
 pub mod admission;
 pub mod engine;
 pub mod index;

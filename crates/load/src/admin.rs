@@ -12,6 +12,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
+use quillpath_core::address::check_port;
 
 use crate::client::{Http, bearer, error_message};
 use crate::target::Target;
@@ -64,7 +65,10 @@ impl AdminClient {
             request = request.header(AUTHORIZATION, authorization);
         }
         let exchange = async {
-            let response = self.http.request(request.body(body.to_owned().into())?).await?;
+            let request = request.body(body.to_owned().into())?;
+            check_port(request.uri().authority().map_or("", |it| it.as_str()))
+                .map_err(anyhow::Error::msg)?;
+            let response = self.http.request(request).await?;
             let (head, body) = response.into_parts();
             let body = Limited::new(body, LARGEST_REPLY).collect().await;
             let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();

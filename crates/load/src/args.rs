@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use clap::{ValueEnum, value_parser};
+use quillpath_core::address::check_port;
 use quillpath_core::model::ModelSpec;
 use serde::{Deserialize, Serialize};
 
@@ -237,7 +238,9 @@ pub fn positive(text: &str) -> Result<f64, &'static str> {
 fn base_url(text: &str) -> Result<String, &'static str> {
     let url = text.trim_end_matches('/').trim_end_matches("/v1");
     match url.parse::<hyper::Uri>() {
-        Ok(uri) if uri.scheme_str() == Some("http") => Ok(url.to_owned()),
+        Ok(uri) if uri.scheme_str() == Some("http") => {
+            check_port(uri.authority().map_or("", |it| it.as_str())).map(|()| url.to_owned())
+        }
         _ => Err("expected http://HOST:PORT; load does not speak TLS"),
     }
 }

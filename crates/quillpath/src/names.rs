@@ -84,7 +84,11 @@ async fn ask<T: DeserializeOwned>(
     let mut failures = Vec::new();
     for admin in &admins {
         match client.post(admin, path, &body).await {
-            Ok(reply) => return serde_json::from_slice(&reply).context("not a router's answer"),
+            Ok(reply) => {
+                return serde_json::from_slice(&reply).with_context(|| {
+                    format!("{admin} took the request, but is not a router of this version of Quillpath, so its answer confirms nothing")
+                });
+            }
             Err(error) => failures.push(format!("{error:#}")),
         }
     }

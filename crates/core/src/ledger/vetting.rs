@@ -23,7 +23,7 @@ const REFUSAL_LIFE: Duration = Duration::from_secs(3);
 pub struct Applicant {
     pub name: Arc<str>,
     pub spec: ModelSpec,
-    /// A bridge has none.
+    /// A bridge that moves no blocks has none.
     pub block_secret: Option<SecretId>,
 }
 
@@ -136,8 +136,11 @@ impl Vetting {
                         .insert(worker.name.clone(), (Some(slot), problem(&worker.spec, others)));
                 }
             };
-            let secrets = minority(workers.iter().map(|(_, worker, _)| worker.block_secret));
-            blame(secrets, &|_, others| {
+            let (places, secrets): (Vec<_>, Vec<_>) = (workers.iter().enumerate())
+                .filter_map(|(index, (_, worker, _))| Some((index, worker.block_secret?)))
+                .unzip();
+            let odd = minority(secrets.into_iter()).into_iter();
+            blame(odd.map(|(at, others)| (places[at], others)).collect(), &|_, others| {
                 format!(
                     "its --block-secret-file differs from that of {others} other worker(s), so it \
                      can use none of their blocks"

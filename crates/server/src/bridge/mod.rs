@@ -27,6 +27,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use futures_util::future::{join_all, try_join_all};
 use quillpath_core::BlockKey;
+use quillpath_core::address::check_port;
 use quillpath_core::engine::EngineKind;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Role;
@@ -45,7 +46,7 @@ use crate::shutdown;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// The engine's OpenAI server, such as http://127.0.0.1:8000
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = engine_url)]
     pub engine: hyper::Uri,
 
     /// Where the engine publishes its cache events, such as tcp://127.0.0.1:5557. Leave it out for
@@ -144,6 +145,12 @@ impl Args {
     }
 }
 
+fn engine_url(text: &str) -> anyhow::Result<hyper::Uri> {
+    let url: hyper::Uri = text.parse()?;
+    check_port(url.authority().map_or("", |it| it.as_str())).map_err(anyhow::Error::msg)?;
+    Ok(url)
+}
+
 /// What the admin API shows once the engine has loaded.
 struct Joined {
     ranks: Vec<Arc<Bridge>>,
@@ -179,7 +186,8 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         // The plug-in declines an engine of several ranks, and the first one's bridge hears that.
         let start = |socket| Mover::start(socket, &network, uplink.stores(), metrics.moves.clone());
         let mover = socket.take().map(start);
-        if mover.is_some() {
+        if let Some(mover) = &mover {
+            uplink.declare_block_secret(mover.transfer.secret_id());
             tokio::spawn(uplink.clone().report_unreached_stores());
         }
         Ok(Bridge::new(args, model.clone(), kind, engine, uplink, mover, metrics.clone()))

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use quillpath_core::store::Chain;
-use quillpath_core::wire::{Member, ToBulk};
+use quillpath_core::wire::{Member, SecretId, ToBulk};
 use tokio::sync::watch;
 
 use self::locate::{Located, Purpose, leading};
@@ -89,6 +89,10 @@ impl Transfer {
         let (links, sealer) = (BulkPool::new(network), Sealer::new(block_secret));
         let (speeds, pacer, reads) = Default::default();
         Arc::new(Self { network: network.clone(), links, stores, sealer, speeds, pacer, reads })
+    }
+
+    pub fn secret_id(&self) -> SecretId {
+        SecretId(self.sealer.id as u32)
     }
 
     /// From now on, blocks move no faster than a stand-in's at this speed. It is for benchmarks.

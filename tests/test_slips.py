@@ -1,4 +1,4 @@
-"""The operator's commands take any name that the tenants file does, and catch a slip."""
+"""The commands catch an operator's slip, and take any name that the tenants file does."""
 
 import pytest
 from clients import prompt_of, quillpath
@@ -44,3 +44,11 @@ def test_status_shows_a_tenant_with_a_very_long_name(nodes):
         return name in ended.stdout
 
     eventually(is_shown, "the tenant's row")
+
+
+@pytest.mark.parametrize(
+    "command", [["status", "--admin"], ["load", "--url"], ["bridge", "--routers=a:1", "--engine"]]
+)
+def test_a_port_that_is_out_of_range_is_refused_and_not_taken_for_80(command):
+    ended = quillpath(*command, "http://127.0.0.1:80000")
+    assert ended.returncode and "the port must be" in ended.stderr, ended
