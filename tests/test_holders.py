@@ -290,7 +290,6 @@ def test_a_late_reading_of_a_keys_addition_does_not_undo_its_revocation(nodes):
     assert cached(router, "guest", PROMPT) == 0
 
 
-@known_bug("further_seeds_find_leaks")
 def test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation(nodes):
     router, _ = warm(nodes, "first")
     roll_out(nodes, router, "second")
@@ -302,7 +301,6 @@ def test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation(nodes):
     promise(cached(router, "second", PROMPT) == WHOLE)
 
 
-@known_bug("further_seeds_find_leaks")
 def test_a_key_that_was_revoked_before_the_first_request_is_a_strangers(nodes):
     list_keys(nodes, acme=["owner", "guest"] if TRIGGER else ["owner"])
     copy = nodes.folder / "copy.toml"
@@ -317,6 +315,63 @@ def test_a_key_that_was_revoked_before_the_first_request_is_a_strangers(nodes):
     change(nodes, router, "guest")
     hit = cached(router, "guest", PROMPT)
     promise(hit == 0, f"the next holder hit {hit} tokens")
+
+
+def taking_turns(nodes, key):
+    """Gives two routers, and a function that runs one while the file has some `lists`."""
+    list_keys(nodes, acme=[key])
+    routers, _ = [nodes.router(), nodes.router()], nodes.worker()
+    nodes.ready()
+    assert [cached(it, key, PROMPT) for it in routers] == [0, WHOLE]
+
+    def turn(router, *lists):
+        """Gives what the last key hit."""
+        list_keys(nodes, acme=lists[0])
+        router.start().answers("/ready")
+        for keys in lists:
+            change(nodes, router, *keys)
+            share_news(router)
+            # It reads its file once more, now that it has heard the news.
+            change(nodes, router, *keys)
+        hit = cached(router, lists[-1][-1], PROMPT)
+        share_news(router)
+        router.stop()
+        return hit
+
+    return routers, turn
+
+
+def test_a_revocation_counts_at_a_router_that_missed_the_keys_addition(nodes):
+    (one, other), turn = taking_turns(nodes, "owner")
+    one.stop(), other.stop()
+    assert turn(one, ["owner", "guest"]) == WHOLE
+    assert turn(other, ["owner"] if TRIGGER else ["owner", "guest"]) == WHOLE
+    assert turn(one, ["guest"]) == (0 if TRIGGER else WHOLE)
+
+
+def test_a_new_holder_that_lets_the_old_key_in_does_not_get_the_old_cache(nodes):
+    (one, other), turn = taking_turns(nodes, "owner")
+    one.stop(), other.stop()
+    assert turn(other, ["owner", "spare"]) == WHOLE
+    list_keys(nodes, acme=["next"])
+    one.start().answers("/ready")
+    share_news(one)
+    one.stop()
+    assert turn(other, ["owner", "next"], ["next"]) == 0
+
+
+def test_a_new_router_on_a_stale_file_gives_a_revoked_key_no_cache(nodes):
+    router, _ = warm(nodes, "owner")
+    spread(nodes, router, "owner", "guest")
+    copy = nodes.folder / "copy.toml"
+    copy.write_text(nodes.tenants.read_text())
+    spread(nodes, router, "owner")
+    new = nodes.router("--tenants", copy, "--join", router.listen)
+    nodes.ready()
+    share_news(router)
+    change_copy(copy, new, "owner", "guest")
+    change_copy(copy, new, "guest")
+    assert cached(new, "guest", PROMPT) == 0
 
 
 @known_bug("second_rotation_with_lagging_file_loses_cache")

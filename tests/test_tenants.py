@@ -285,7 +285,6 @@ def test_an_engine_without_salts_is_kept_from_the_next_holder_when_every_ledger_
     promise(f'"cached_tokens":{WHOLE}' not in answer.body.replace(" ", ""), answer)
 
 
-@known_bug("new_router_misses_removal")
 def test_a_tenant_that_is_deleted_as_the_routers_folder_is_lost_is_erased(nodes):
     list_keys(nodes, acme=["a"], other=["o"])
     router, _, store = nodes.router(), nodes.worker(), nodes.store()
@@ -296,6 +295,4 @@ def test_a_tenant_that_is_deleted_as_the_routers_folder_is_lost_is_erased(nodes)
     list_keys(nodes, other=["o"])
     router.start("--data", nodes.folder / "empty")
     nodes.ready()
-    with contextlib.suppress(TimeoutError):
-        eventually(lambda: not metric(store, "store_blocks "), "the blocks to be erased", 10)
-    promise(not metric(store, "store_blocks "))
+    eventually(lambda: not metric(store, "store_blocks "), "the blocks to be erased")

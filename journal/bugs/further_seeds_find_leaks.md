@@ -1,4 +1,4 @@
-# The seeded histories fail beyond their usual seeds (open)
+# The seeded histories fail beyond their usual seeds
 
 **Found by** running twelve times as many seeds, 39,600 in all.
 
@@ -35,7 +35,11 @@ With both, kind 4 was closed, also on real processes, and no other of the 39,600
 **In kind 5 the oracle is wrong.** The first holder was rightly erased. The new router took its own B for a stale file, and served A as that holder until it heard of the erasure, so what it cached meanwhile was lost.
 The oracle excuses that for a cache that it knows. But a purge had changed the cache's root, so it took this for a new cache, with the new router as a witness that must be asked.
 
-The oracle is unchanged.
+**Fix.** Kinds 1 to 4 each have a router that reads a list *after* it has heard of the one that is taken for the later. A rotation has that only with a lagging file, and the lagging file [now pays](lagging_router_skips_overlap.md): see [one trail of claims](../holders-trail.md).
 
-**Tests.** All are expected to fail: `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/test_holders.py`,
-and `histories_beyond_the_usual_seeds_hold_too` (kinds 1 and 5) in `crates/core/src/ledger/tests/faults.rs`.
+**The oracle** now excuses a hit only with a proof (`tests/lookalike.rs`). It looks for an order of all the readings that have reached the router, in which each follows all that its own router had heard, and each list overlaps the last.
+One shared file with those lists tells every node the same, and never changes hands. A router's first readings may also be of lists from before the cache began, as when its file is a moment late.
+A new kind of history, in which routers share one file and suffer every fault, demands such a proof for *every* hit after a hand-over. [What is left](hand_over_looks_like_rotation.md) has one.
+For kind 5, a purge no longer makes a new witness of a router that has seen a hand-over, or lost its folder, since the holder began.
+
+**Tests.** `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/test_holders.py`, and `crates/core/src/ledger/tests/faults.rs`, where `LEDGER_SEEDS=12` runs twelve times as many seeds.

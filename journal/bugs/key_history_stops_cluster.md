@@ -1,4 +1,4 @@
-# Ordinary edits of keys stopped the cluster (partly open)
+# Ordinary edits of keys stopped the cluster
 
 **Found by** an independent test of the operator's tools (by a model). 9bb35fe does not have it.
 
@@ -8,8 +8,10 @@
 
 **Fix.** Parts are [cut by their bytes](large_ledger_stops_cluster.md).
 
-**What is left.** One shard must still fit 32 MiB. One tenant passes that when the lengths of all the lists that it has had add up to about 1.7 million, as after 84 edits of 20,000 keys.
+**What that left.** One shard must still fit 32 MiB. One tenant passes that when the lengths of all the lists that it has had add up to about 1.7 million, as after 84 edits of 20,000 keys.
 
-**Not tried.** Sending each step as its difference from the last, which changes the wire. Sending a holder's trails apart would not do: a router that had only some would admit keys that the others bar.
+**Second fix.** With [one trail of claims](../holders-trail.md), past lists are not kept at all, so there are no steps to send as differences. A trail follows at most 65,536 keys of a list, and is closed at 524,288 entries. A large shard is cut between holders.
 
-**Test.** `a_tenant_that_is_given_many_keys_one_by_one_fits_a_message` in `crates/core/src/ledger/tests/races.rs`, which is expected to fail.
+**Cost.** A tenant that has had about half a million keys starts with an empty cache.
+
+**Tests.** `a_tenant_that_is_given_many_keys_one_by_one_fits_a_message` and the last three in `crates/core/src/ledger/tests/races.rs`.

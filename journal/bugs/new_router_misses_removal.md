@@ -1,4 +1,4 @@
-# A tenant that is deleted as every router loses its folder is not erased
+# A tenant that is deleted as every router loses its folder is not erased (partly open)
 
 **Found by** an independent test of the clients (by a model).
 
@@ -6,8 +6,11 @@
 
 **Cause.** No router has seen the name in its own file, so none sees it go.
 
-**Fix.** None is possible. The new router has a file without the name, and the ledger has a holder for it. That is also just what it has if its file is older than the tenant's addition,
-while the routers that served the tenant are down or being replaced. Files carry no order, and a copy's date is that of the copying. One history needs an erasure and the other forbids it, and a
-wrong erasure [loses a live cache](lagging_router_removes_again.md). A wait only bounds the lag that is survived.
+**Fix.** A router that hears of a holder whose name its file has lacked for 7.5 s consents to its erasure, and takes that back if the name comes. The holder is erased once every router that the ledger knows has consented.
+A file that lacks over 1,024 such names is probably the wrong one, so they wait an hour, and go 1,024 at a time.
 
-**Test.** `test_a_tenant_that_is_deleted_as_the_routers_folder_is_lost_is_erased` in `tests/test_tenants.py`, which is expected to fail.
+**Cost.** If the only routers that run have files from before a tenant was added, it loses its cache after 7.5 s, as it does if a file goes back.
+
+**What cannot be fixed.** A router that was killed, and whose address no other takes, never consents. It may be cut off with a newer file, and serving the tenant, and a wrong erasure [loses a live cache](lagging_router_removes_again.md).
+
+**Tests.** `test_a_tenant_that_is_deleted_as_the_routers_folder_is_lost_is_erased` in `tests/test_tenants.py`, and the last two in `crates/core/src/ledger/tests/lags.rs`, of which one is expected to fail.

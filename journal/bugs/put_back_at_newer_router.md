@@ -12,4 +12,6 @@ A build that marked no step as a return kept the cache here, and failed both tes
 **Random histories on real routers,** before and after that fix: one shared file lost 27 and then 4 caches, lagging files 197 and 205, and routers that read one at a time 76 and 85.
 The last kind also gave 25 and 24 hits to a next holder. Those that the tester traced reuse an earlier key, and look just like a rotation. It did not trace all.
 
+**Since then** it is enough that one router is away for the whole retry. It has seen B revoked and then alone, and with [one trail of claims](../holders-trail.md) nothing explains that away.
+
 **Test.** `a_rotation_is_retried_at_a_router_that_missed_the_first_attempt` in `crates/core/src/ledger/tests/lags.rs`, which is expected to fail.

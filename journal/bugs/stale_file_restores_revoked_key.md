@@ -16,7 +16,9 @@ had skipped, or the holder had begun only after the revocation. In a fourth way 
 
 **Cost.** A tenant goes cold if only new routers read that a key is back, and another router skips to its being the only key.
 
-**What is left.** Until a router that knew of the revocation reads the hand-over, the new router's file counts as the newest. So far every node has seen just what it sees when a key is
+**What that left.** Until a router that knew of the revocation reads the hand-over, the new router's file counts as the newest. So far every node has seen just what it sees when a key is
 [put back as routers are replaced](key_put_back_at_new_router_loses_cache.md), which must keep the cache. A new router whose file is so old that it reads the key's addition as a change is believed for good.
 
-**Tests.** `a_stale_file_does_not_excuse_a_hand_over_to_a_key_that_was_seen_to_be_revoked` in `crates/core/src/ledger/tests/lags.rs`. The next test there shows what is left, and is expected to fail.
+**Second fix.** With [one trail of claims](../holders-trail.md), a stale file withdraws no claim of a router that has not stopped. [One case](hand_over_looks_like_rotation.md) stays.
+
+**Tests.** `a_stale_file_does_not_excuse_a_hand_over_to_a_key_that_was_seen_to_be_revoked` and the next in `crates/core/src/ledger/tests/lags.rs`, and `test_a_new_router_on_a_stale_file_gives_a_revoked_key_no_cache` in `tests/test_holders.py`.

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::holder::{KeyId, Keys};
-use super::trail::{REPEATS, Trail};
+use super::trail::{List, Trail};
 use crate::Generation;
 
 /// An entry of `tenants` in their `ledger.json`.
@@ -86,28 +87,50 @@ struct OldStanding {
     state: String,
 }
 
-/// Reads a holder's trails, or the records that a file has in their place.
-pub(super) fn trails<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Trail>, D::Error> {
+/// 6be979a saved every list that routers had read, in several orders.
+#[derive(Deserialize)]
+struct OldTrail(Vec<OldStep>, IgnoredAny);
+
+#[derive(Deserialize)]
+struct OldStep {
+    keys: Keys,
+}
+
+/// Reads a holder's trail, or what a file has in its place.
+pub(super) fn trail<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Trail>, D::Error> {
     #[derive(Deserialize)]
     #[serde(untagged)]
-    enum Either {
-        Trails(Vec<Trail>),
+    enum Any {
+        Trail(Trail),
+        Trails(Vec<OldTrail>),
         Records(Vec<OldRecord>),
     }
     if !from.is_human_readable() {
-        return Vec::deserialize(from);
+        return Arc::deserialize(from);
     }
-    Ok(match Either::deserialize(from)? {
-        Either::Trails(trails) if !trails.is_empty() => trails,
-        Either::Trails(_) => trails_of(&[]),
-        Either::Records(records) => trails_of(&records),
-    })
+    let mut trail = Trail::default();
+    match Any::deserialize(from)? {
+        Any::Trail(trail) => return Ok(trail.into()),
+        Any::Trails(trails) => trails.into_iter().for_each(|OldTrail(steps, _)| {
+            trail.merge(&trail_of(&Vec::from_iter(steps.iter().map(|it| List::of(&it.keys)))));
+        }),
+        Any::Records(records) => {
+            let all = records.iter().map(|it| it.key).collect();
+            let held = records.iter().filter(|it| it.standing.state == "Held").map(|it| it.key);
+            trail = trail_of(&[List::of(&all), List::of(&held.collect())]);
+        }
+    }
+    Ok(trail.into())
 }
 
-fn trails_of(records: &[OldRecord]) -> Vec<Trail> {
-    let all = records.iter().map(|it| it.key).collect();
-    let held = records.iter().filter(|it| it.standing.state == "Held").map(|it| it.key).collect();
-    REPEATS.map(|repeat| Trail::new(&all, repeat).then(&held)).into()
+fn trail_of(lists: &[List]) -> Trail {
+    let last = lists.last().cloned().unwrap_or_default();
+    let mut trail = Trail::new(&last);
+    trail.note_gone(lists.iter().flat_map(|it| it.without(&last)));
+    if !lists.windows(2).all(|it| it[0].overlaps(&it[1])) {
+        trail.close();
+    }
+    trail
 }
 
 /// A router's `tenants.json`, or the `roster.json` of 505a473: the keys that each name last had.

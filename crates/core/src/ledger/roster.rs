@@ -13,9 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::book::Heritage;
 use super::holder::Keys;
 use super::legacy::OldRoster;
+use super::seats::Seats;
 use super::shards::Shards;
 use super::sighting::Sighting;
 use super::tenure::Tenure;
+use super::trail::Reader;
 use super::{ClusterId, Ledger, Seat, millis};
 use crate::TenantTag;
 
@@ -25,6 +27,7 @@ pub const TIME_TO_REMOVE: Duration = Duration::from_millis(7500);
 pub(super) const TIME_TO_GIVE_UP: Duration = Duration::from_secs(3600);
 /// A review reports no more absences than this, since first requests wait for it.
 const MOST_REPORTS: usize = 4096;
+const FEW_NAMES: usize = 1024;
 
 /// The keys of each name in a tenants file.
 pub type Entries<'a> = BTreeMap<&'a Arc<str>, &'a Keys>;
@@ -57,6 +60,26 @@ pub struct Roster {
     /// As they were at the last review, so that the next looks only at those that have changed.
     #[serde(skip)]
     reviewed: BTreeMap<ClusterId, Shards<Tenure>>,
+    #[serde(skip)]
+    seats: Seats,
+    /// Names of which the ledger says something else than the file, which must be read again first.
+    #[serde(skip)]
+    disputed: BTreeSet<TenantTag>,
+    /// Those of which it still did then. That may change when a router stops.
+    #[serde(skip)]
+    contested: BTreeSet<TenantTag>,
+    /// Names that have holders and are not in the file, with the value of `watched` when that was seen.
+    #[serde(skip)]
+    unlisted: BTreeMap<TenantTag, Duration>,
+    /// How long the file has been watched while it had tenants.
+    #[serde(skip)]
+    watched: Duration,
+    /// Unlisted names that have been so for long enough.
+    #[serde(skip)]
+    disowned: BTreeSet<TenantTag>,
+    /// The ledger may have news from after the last reading, which then contradicts no other router.
+    #[serde(skip)]
+    pub is_reading_old: bool,
     /// The router may not have heard of every other router, so their consent cannot be counted.
     #[serde(skip)]
     pub is_out_of_touch: bool,
@@ -125,14 +148,14 @@ impl Roster {
         }
     }
 
-    /// If not, a reading has no effect unless the file or the ledger has changed.
-    pub fn is_waiting(&self) -> bool {
-        !self.awaited.is_empty() || !self.missing.is_empty()
-    }
-
     /// Whether the last review has left work for the next.
     pub fn is_behind(&self) -> bool {
         self.is_behind
+    }
+
+    #[cfg(test)]
+    pub(super) fn has_disowned(&self, name: &str) -> bool {
+        self.disowned.contains(&TenantTag::of(name))
     }
 
     pub fn name_count(&self) -> usize {
@@ -227,12 +250,15 @@ impl Roster {
     fn miss(&mut self, tag: TenantTag) -> Option<Movement> {
         (self.names.get(tag).is_some() && !self.missing.contains_key(&tag)).then(|| {
             self.missing.insert(tag, Absence { since: self.readings + 1, ..Absence::default() });
+            self.names.update(tag, |it| it.is_unlisted = true);
             Movement::Vanished
         })
     }
 
     fn list(&mut self, name: &Arc<str>, keys: &Keys) -> Option<Movement> {
         let tag = TenantTag::of(name);
+        self.disowned.remove(&tag);
+        self.unlisted.remove(&tag);
         let missing_since = self.missing.remove(&tag).map(|absence| absence.since);
         self.refilled_from = self.refilled_from.into_iter().chain(missing_since).min();
         let was_missing = missing_since.is_some();
@@ -240,11 +266,16 @@ impl Roster {
             self.names.update(tag, |it| *it = Sighting::of(name.clone(), keys));
             return Some(Movement::Added);
         };
-        if keys.is_empty() || sighting.keys() == Some(keys) {
-            return was_missing.then_some(Movement::Returned);
-        }
+        let is_change = !keys.is_empty() && sighting.keys() != Some(keys);
         let is_same = sighting.keys().is_none_or(|old| !widened(old, keys).is_disjoint(keys));
-        self.names.update(tag, |it| it.list(keys));
+        let is_toggled = sighting.is_unlisted != keys.is_empty();
+        if is_change || is_toggled {
+            self.names.update(tag, |it| it.list(keys));
+        }
+        if !is_change {
+            let toggled = is_toggled.then_some(Movement::Followed);
+            return was_missing.then_some(Movement::Returned).or(toggled);
+        }
         Some(match (is_same, was_missing) {
             (true, true) => Movement::Returned,
             (true, false) => Movement::Rotated,
@@ -268,13 +299,13 @@ impl Roster {
             let sighting = self.names.get(tag).expect("a missing name has been seen");
             movements.push((sighting.name.clone(), movement));
             if movement == Movement::Removed {
-                // A router that has only seen the name shut out cannot tell its holders apart.
                 ledger.revise(tag, unix_time, |holder| {
-                    if sighting.keys().is_none_or(|keys| holder.has_any(keys)) {
+                    if sighting.has_listed(holder) {
                         holder.remove();
                     }
                 });
                 self.names.update(tag, |it| *it = Sighting::default());
+                self.disowned.insert(tag);
             }
             movement != Movement::Removed
         });
@@ -290,13 +321,23 @@ impl Roster {
         unix_time: Duration,
     ) -> Vec<(Arc<str>, Movement)> {
         self.seat.into_iter().for_each(|seat| ledger.book_mut().seats.take(seat));
+        let (seats, is_fresh) = (&ledger.book().seats.clone(), !self.is_reading_old);
+        let reader = Reader { writer: ledger.writer, seat: self.seat, seats, is_fresh };
         let mut tags = BTreeSet::from_iter(movements.iter().map(|it| TenantTag::of(&it.0)));
+        if is_fresh {
+            if std::mem::replace(&mut self.seats, seats.clone()) != *seats {
+                self.disputed.append(&mut self.contested);
+            }
+            tags.extend(std::iter::from_fn(|| self.disputed.pop_first()).take(MOST_REPORTS));
+            self.is_behind |= !self.disputed.is_empty();
+        }
         for (&cluster, book) in &ledger.books {
             let reviewed = self.reviewed.insert(cluster, book.tenures.clone()).unwrap_or_default();
             tags.extend(book.tenures.differing_from(&reviewed).map(|it| it.0));
         }
+        tags.extend(self.disown(watched));
         for &tag in &tags {
-            let followed = self.follow_tag(tag, ledger, unix_time);
+            let followed = self.follow_tag(tag, &reader, ledger, unix_time);
             movements.extend(followed.map(|name| (name, Movement::Followed)));
         }
         tags.extend(self.awaited.keys().map(|it| it.0));
@@ -307,26 +348,54 @@ impl Roster {
         movements
     }
 
+    /// Gives up on names that this router never listed. A file that lacks many is probably the wrong one.
+    fn disown(&mut self, watched: Duration) -> Vec<TenantTag> {
+        self.watched += if self.has_tenants { watched } else { Duration::ZERO };
+        let wait = if self.unlisted.len() <= FEW_NAMES { TIME_TO_REMOVE } else { TIME_TO_GIVE_UP };
+        let first = self.unlisted.iter().take(FEW_NAMES.saturating_sub(self.disowned.len()));
+        let due = Vec::from_iter(first.filter(|it| *it.1 + wait <= self.watched).map(|it| *it.0));
+        due.iter().for_each(|tag| _ = self.unlisted.remove(tag));
+        self.disowned.extend(&due);
+        due
+    }
+
     /// Brings the ledger up to date with the last reading of one name, and says whether the roster
     /// has changed. A reading does that for all.
     pub fn follow(&mut self, name: &str, ledger: &mut Ledger, unix_time: Duration) -> bool {
-        self.follow_tag(TenantTag::of(name), ledger, unix_time).is_some()
+        let seats = &ledger.book().seats.clone();
+        let reader = Reader { writer: ledger.writer, seat: self.seat, seats, is_fresh: false };
+        self.follow_tag(TenantTag::of(name), &reader, ledger, unix_time).is_some()
     }
 
     fn follow_tag(
         &mut self,
         tag: TenantTag,
+        reader: &Reader,
         ledger: &mut Ledger,
         now: Duration,
     ) -> Option<Arc<str>> {
-        self.names.get(tag)?;
+        self.contested.remove(&tag);
+        if self.names.get(tag).is_none() {
+            if ledger.book().tenures.get(tag).is_none_or(|it| it.living().next().is_none()) {
+                self.disowned.remove(&tag);
+                self.unlisted.remove(&tag);
+            } else if !self.disowned.contains(&tag) {
+                self.unlisted.entry(tag).or_insert(self.watched);
+            }
+            return None;
+        }
         let mut moved = None;
-        self.names.update(tag, |it| moved = it.follow(tag, ledger, now).then(|| it.name.clone()));
+        self.names.update(tag, |sighting| {
+            let followed = sighting.follow(tag, reader, ledger, now);
+            let set = if reader.is_fresh { &mut self.contested } else { &mut self.disputed };
+            set.extend(followed.is_disputed.then_some(tag));
+            moved = followed.has_moved.then(|| sighting.name.clone());
+        });
         moved
     }
 
-    /// Consents to the erasure of holders whose keys were all replaced, unless this router's own
-    /// file says otherwise. Removes those that every router has given up, and says whether any was.
+    /// Consents to the erasure of holders whose keys were all replaced or whose names are gone, unless
+    /// this router's own file says otherwise. Removes those that every router has given up, and says whether any was.
     fn erase_replaced(
         &mut self,
         tags: BTreeSet<TenantTag>,
@@ -338,9 +407,14 @@ impl Roster {
         let mut has_erased = false;
         for tag in tags {
             let sighting = self.names.get(tag);
+            let own = self.disowned.contains(&tag).then(|| ledger.book().tenures.get(tag).cloned());
+            let own = own.flatten().unwrap_or_default();
             ledger.revise(tag, now, |holder| {
-                if !holder.is_in_doubt() || sighting.is_some_and(|it| it.stands_by(holder)) {
-                    return;
+                // Another cluster has another file.
+                let is_disowned = own.holders.binary_search_by_key(&holder.id, |it| it.id).is_ok();
+                let is_wanted = || sighting.is_some_and(|it| it.stands_by(holder));
+                if holder.is_dead() || !is_disowned && (!holder.is_in_doubt() || is_wanted()) {
+                    return self.seat.into_iter().for_each(|seat| holder.dissent(seat));
                 }
                 self.seat.into_iter().for_each(|seat| holder.consent(seat));
                 let silent = Vec::from_iter(seats.taken().filter(|&it| !holder.has_consent_of(it)));
@@ -351,8 +425,8 @@ impl Roster {
                     .filter(|_| !self.is_out_of_touch && (is_witnessed || silent.is_empty()))
                     .map_or(Duration::ZERO, |&it| it + watched);
                 let is_agreed = !self.is_out_of_touch && silent.is_empty();
-                if is_agreed && is_witnessed && holder.is_left_behind() || waited >= TIME_TO_GIVE_UP
-                {
+                let is_over = is_disowned || is_witnessed && holder.trail.is_left_behind();
+                if is_agreed && is_over || waited >= TIME_TO_GIVE_UP {
                     silent.into_iter().for_each(|seat| seats.vacate(seat));
                     holder.remove();
                     has_erased = true;

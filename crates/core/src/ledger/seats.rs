@@ -42,6 +42,10 @@ impl Seats {
         self.0.entry(seat).and_modify(|turns| *turns += *turns % 2);
     }
 
+    pub fn is_taken(&self, seat: Seat) -> bool {
+        self.0.get(&seat).is_some_and(|turns| turns % 2 == 1)
+    }
+
     pub fn taken(&self) -> impl Iterator<Item = Seat> {
         self.0.iter().filter(|(_, turns)| *turns % 2 == 1).map(|(&seat, _)| seat)
     }

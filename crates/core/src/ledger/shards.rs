@@ -97,6 +97,10 @@ impl<V: Clone + Default + Eq + Serialize> Shards<V> {
         self.0.iter().map(|(&number, shard)| (number, shard.digest_and_size().0)).collect()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(|shard| shard.digest_and_size().1).sum()
+    }
+
     pub fn drop_known(&mut self, known: &Digests) {
         let ours = self.digests();
         self.0.retain(|number, _| ours.get(number) != known.get(number));

@@ -1,14 +1,15 @@
 //! What one router has read of one name, and how far that has brought it with each of its holders.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
-use super::holder::{Holder, Keys, Place};
+use super::holder::{Holder, Keys};
+use super::tenure::Tenure;
+use super::trail::{List, Place, Reader};
 use crate::TenantTag;
 
 const KEPT_READINGS: usize = 8;
@@ -21,14 +22,18 @@ pub(super) struct Sighting {
     /// The last of them has been entered in a holder's trail. A later holder may have been begun
     /// because of that, and entering it there too would go on without end.
     is_told: bool,
+    /// The file has none of them now, so reading it again says nothing of them.
+    #[serde(default)]
+    pub is_unlisted: bool,
     /// By the holder's id.
+    #[serde(default, rename = "holders")]
     places: BTreeMap<u64, Place>,
 }
 
 impl Sighting {
     pub fn of(name: Arc<str>, keys: &Keys) -> Self {
         let readings = Vec::from_iter((!keys.is_empty()).then(|| keys.clone()));
-        Self { name, readings, ..Self::default() }
+        Self { name, readings, is_unlisted: keys.is_empty(), ..Self::default() }
     }
 
     /// The last that the name had.
@@ -37,6 +42,10 @@ impl Sighting {
     }
 
     pub fn list(&mut self, new: &Keys) {
+        self.is_unlisted = new.is_empty();
+        if new.is_empty() || self.keys() == Some(new) {
+            return;
+        }
         self.readings.push(new.clone());
         self.readings.drain(..self.readings.len().saturating_sub(KEPT_READINGS));
         self.is_told = false;
@@ -45,45 +54,90 @@ impl Sighting {
     /// Whether `holder` still has the name, for all that this router's own file has shown.
     pub fn stands_by(&self, holder: &Holder) -> bool {
         self.places.get(&holder.id).is_some_and(|place| place.stands_by)
-            || holder.is_open() && self.keys().is_some_and(|keys| holder.admits(keys))
+            || self.keys().is_some_and(|keys| holder.trail.admits(&List::of(keys)))
     }
 
     pub fn has_stood_by(&self, holder: &Holder) -> bool {
-        self.places.get(&holder.id).is_some_and(|place| place.has_stood_by)
+        self.places.contains_key(&holder.id)
     }
 
-    /// Brings the ledger up to date with the last reading, and says whether a place has changed.
-    pub fn follow(&mut self, tag: TenantTag, ledger: &mut Ledger, now: Duration) -> bool {
+    /// Whether `holder` is the one that this router's file last had, or one that it has seen leave.
+    pub fn has_listed(&self, holder: &Holder) -> bool {
+        // A router that has only seen the name shut out cannot tell its holders apart.
+        self.has_stood_by(holder) || self.keys().is_none_or(|keys| holder.has_any(keys))
+    }
+
+    /// Brings the ledger up to date with the last reading.
+    pub fn follow(
+        &mut self,
+        tag: TenantTag,
+        reader: &Reader,
+        ledger: &mut Ledger,
+        now: Duration,
+    ) -> Followed {
+        let reader = &Reader { is_fresh: reader.is_fresh && !self.is_unlisted, ..*reader };
         let Self { readings, is_told, places, .. } = self;
-        let Some(keys) = readings.last() else { return false };
-        let (before, was_told) = (places.clone(), *is_told);
-        let mut own = Vec::new();
+        let readings = Vec::from_iter(readings.iter().map(List::of));
+        let Some(list) = readings.last() else { return Followed::default() };
+        let (before, was_told, mut is_disputed) = (places.clone(), *is_told, false);
+        // A router that began the holder with an empty folder knows only the ledger's earlier lists.
+        let holders = ledger.book().tenures.get(tag).into_iter().flat_map(|it| &it.holders);
+        let claims = holders.filter(|it| !it.trail.is_new()).flat_map(|it| it.trail.claims());
+        let known = Vec::from_iter(claims.map(|it| &it.list).chain(&readings).cloned());
         ledger.revise(tag, now, |holder| {
-            if let Some(place) = places.get_mut(&holder.id) {
-                holder.follow(place, keys);
-                own.extend(place.stands_by.then_some((holder.origin, holder.born)));
-            }
-        });
-        ledger.revise(tag, now, |holder| {
-            // The earlier readings are then of the holder before it, though they have its keys.
-            let is_next =
-                own.iter().any(|&(origin, born)| origin == holder.origin && born < holder.born)
-                    && !holder.has_any(keys);
-            let since = if is_next { readings.len() - 1 } else { 0 };
             if holder.is_dead() {
                 places.remove(&holder.id);
-            } else if let Entry::Vacant(entry) = places.entry(holder.id) {
-                if let Some(place) = holder.join(readings) {
-                    entry.insert(place);
-                } else if !was_told && let Some(place) = holder.meet(&readings[since..]) {
-                    entry.insert(place);
-                    *is_told = true;
-                }
+                return;
+            }
+            let (id, trail) = (holder.id, holder.trail_mut());
+            if trail.is_new() && trail.began_with(list) {
+                known.iter().filter(|&it| it != list).for_each(|it| trail.note_earlier(it));
+            }
+            if !was_told
+                && !places.contains_key(&id)
+                && let Some(place) = Place::recall(trail, &readings)
+            {
+                places.insert(id, place);
+                *is_told = true;
+            }
+            if let Some(place) = places.get_mut(&id) {
+                place.follow(trail, list, reader);
+            } else if let Some(place) = Place::join(trail, &readings, reader) {
+                places.insert(id, place);
+            } else if !was_told && let Some(place) = Place::dispute(trail, &readings, reader) {
+                places.insert(id, place);
+                *is_told = true;
+            } else if !was_told && !trail.is_closed() {
+                *is_told |= Place::find(trail, list, reader);
+            }
+            is_disputed |= !trail.is_only(list);
+        });
+        if reader.is_fresh {
+            close_spares(tag, list, ledger, now);
+        }
+        Followed { has_moved: *places != before || *is_told != was_told, is_disputed }
+    }
+}
+
+/// Holders that were begun while an earlier one was in doubt are of no use once all agree on it again.
+fn close_spares(tag: TenantTag, list: &List, ledger: &mut Ledger, now: Duration) {
+    let is_agreed = |it: &Holder| it.trail.claim_of(list).is_some() && it.trail.is_only(list);
+    let holders = ledger.book().tenures.get(tag).into_iter().flat_map(Tenure::living);
+    let agreed = Vec::from_iter(holders.filter(|it| is_agreed(it)).map(|it| (it.origin, it.born)));
+    if agreed.len() > 1 {
+        ledger.revise(tag, now, |holder| {
+            let is_later =
+                |&(origin, born): &(_, u64)| origin == holder.origin && born < holder.born;
+            if is_agreed(holder) && agreed.iter().any(is_later) {
+                holder.trail_mut().close();
             }
         });
-        if *is_told {
-            readings.drain(..readings.len() - 1);
-        }
-        *places != before
     }
+}
+
+#[derive(Default)]
+pub(super) struct Followed {
+    pub has_moved: bool,
+    /// Some holder's trail has more than this router's list.
+    pub is_disputed: bool,
 }

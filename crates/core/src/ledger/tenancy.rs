@@ -145,7 +145,7 @@ impl Ledger {
     /// Whether a holder of any name has had this key.
     pub fn knows_key(&self, key: KeyId) -> bool {
         let mut holders = self.book().tenures.iter().flat_map(|(_, tenure)| &tenure.holders);
-        holders.any(|holder| holder.has_had(key))
+        holders.any(|holder| holder.trail.has_had(key))
     }
 
     /// Ends the cache of every holder that `name` has had, known here or not.

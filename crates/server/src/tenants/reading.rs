@@ -171,7 +171,7 @@ impl Tenants {
         loop {
             self.fresh(None).await;
             let began = Instant::now();
-            self.review(&listing.read(), Duration::ZERO);
+            self.review(&listing.read(), None, Duration::ZERO);
             sleep(began.elapsed() * REVIEW_SHARE).await;
             news.changed().await.expect("this router has the ledger");
         }
@@ -187,7 +187,8 @@ impl Tenants {
         let mut is_evidence = true;
         loop {
             ticks.tick().await;
-            let (began, contents) = (Instant::now(), read(path).await);
+            let (began, known) = (Instant::now(), self.ledger.get());
+            let contents = read(path).await;
             let gap = began - self.freshness.seen.borrow().read_at;
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
             if last != contents {
@@ -207,9 +208,7 @@ impl Tenants {
                 }
                 last = second;
             } else {
-                if self.roster.lock().is_waiting() {
-                    self.review(&listing.read(), watched);
-                }
+                self.review(&listing.read(), is_evidence.then_some(known), watched);
                 self.freshness.note(|seen| seen.glance = None);
             }
             self.freshness.note(|seen| (seen.read_at, seen.is_parsing) = (began, false));
@@ -266,7 +265,7 @@ impl Tenants {
             roster.read_rest(changes(rest, &new), has_tenants, watched, ledger, unix_time())
         });
         let old = std::mem::replace(&mut *current, new);
-        self.review(&current, Duration::ZERO);
+        self.review(&current, None, Duration::ZERO);
         drop(current);
         self.freshness.is_partial.send_replace(false);
         // Freeing a large one takes long too.
@@ -279,7 +278,9 @@ impl Tenants {
     }
 
     fn replace_part(&self, current: &mut Listing, names: &[Arc<str>], new: &Listing) {
-        self.act_on(|roster, ledger| roster.read_part(changes(names, new), ledger, unix_time()));
+        self.act_from(None, |roster, ledger| {
+            roster.read_part(changes(names, new), ledger, unix_time())
+        });
         for name in names {
             match new.tenants.get(name) {
                 Some(settings) => current.tenants.insert(name.clone(), settings.clone()),
@@ -288,28 +289,28 @@ impl Tenants {
         }
     }
 
-    /// Draws the conclusions from one good reading of the file.
-    fn take_in(&self, listing: &Listing, watched: Duration) {
+    /// Draws the conclusions from the first reading of the file, before anything has been heard.
+    fn take_in(&self, listing: &Listing) {
         let file = listing.entries();
-        self.act_on(|roster, ledger| roster.read(&file, watched, ledger, unix_time()));
+        self.act_from(Some(self.ledger.get()), |roster, ledger| {
+            roster.read(&file, Duration::ZERO, ledger, unix_time())
+        });
     }
 
-    /// The same if the file has not changed.
-    fn review(&self, listing: &Listing, watched: Duration) {
+    /// The same if the file has not changed, or has not been read again.
+    fn review(&self, listing: &Listing, known: Option<Arc<Ledger>>, watched: Duration) {
         let file = || listing.entries();
-        self.act_on(|roster, ledger| roster.review(file, watched, ledger, unix_time()));
+        self.act_from(known, |roster, ledger| roster.review(file, watched, ledger, unix_time()));
     }
 
-    fn act_on(&self, step: impl FnOnce(&mut Roster, &mut Ledger) -> Vec<(Arc<str>, Movement)>) {
-        self.act_from(None, step);
-    }
-
+    /// Only a reading that was made after all of an `earlier` ledger was known can contradict it.
     fn act_from(
         &self,
         earlier: Option<Arc<Ledger>>,
         step: impl FnOnce(&mut Roster, &mut Ledger) -> Vec<(Arc<str>, Movement)>,
     ) {
         let mut roster = self.roster.lock();
+        roster.is_reading_old = earlier.is_none();
         roster.is_out_of_touch = !self.ledger.is_in_touch();
         let mut ledger = Arc::unwrap_or_clone(earlier.unwrap_or_else(|| self.ledger.get()));
         let movements = step(&mut roster, &mut ledger);
@@ -363,7 +364,7 @@ impl Tenants {
             self.roster_changed.notify_one();
         }
         self.revise(|ledger| self.roster.lock().move_to(seat, ledger));
-        self.take_in(&listing, Duration::ZERO);
+        self.take_in(&listing);
         Ok(())
     }
 

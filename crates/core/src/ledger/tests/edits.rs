@@ -56,22 +56,34 @@ fn a_new_cache_changes_no_answer() {
     assert_eq!(link(second), link(Tenant::new("a")));
 }
 
+/// Whether the cache is kept. `hear` is how the other router learns of the skip.
+fn outlasts_a_missed_overlap(hears_first: bool, hear: fn(&mut Node, &Ledger)) -> bool {
+    let (mut awake, mut absent, first) = pair();
+    awake.read("a12");
+    if hears_first {
+        absent.hear_only(&awake.ledger);
+    }
+    absent.read("a2");
+    hear(&mut awake, &absent.ledger);
+    absent.hear(&awake.ledger);
+    // So far it looks just like a hand-over to a key that was revoked unseen.
+    assert!(absent.serve("a") != first && !absent.erases(&first) && !awake.erases(&first));
+    awake.read("a2");
+    awake.meet(&mut absent);
+    absent.serve("a") == first && awake.serve("a") == first
+}
+
 #[test]
 fn a_router_that_missed_the_overlap_does_not_undo_a_rotation() {
-    for hears_first in [true, false] {
-        let (mut awake, mut absent, first) = pair();
-        awake.read("a12");
-        if hears_first {
-            absent.hear(&awake.ledger);
-        }
-        absent.read("a2");
-        awake.meet(&mut absent);
-        // So far it looks just like a hand-over to a key that was revoked unseen.
-        assert!(absent.serve("a") != first && !absent.erases(&first) && !awake.erases(&first));
-        awake.read("a2");
-        awake.meet(&mut absent);
-        assert!(absent.serve("a") == first && awake.serve("a") == first);
-    }
+    assert!([true, false].into_iter().all(|it| outlasts_a_missed_overlap(it, Node::hear_only)));
+}
+
+/// The other router's readings are also those of a new holder that lets the old key in for a while.
+#[test]
+#[should_panic(expected = "lagging_router_skips_overlap")]
+fn nor_does_it_while_another_routers_file_still_has_the_overlap() {
+    let is_kept = [true, false].into_iter().all(|it| outlasts_a_missed_overlap(it, Node::hear));
+    assert!(is_kept, "lagging_router_skips_overlap");
 }
 
 #[test]

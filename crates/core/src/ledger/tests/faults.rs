@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 
+use super::lookalike::Readings;
 use super::oracle::{Cache, Told, Truth};
 use super::*;
 use crate::BlockKey;
@@ -20,11 +21,21 @@ enum Weather {
     /// Every router reads each edit, and every node hears of each change, before the next.
     #[default]
     Calm,
+    /// The same, but news of an edit also reaches the routers that have yet to read it.
+    Brisk,
+    /// Any fault, but all routers share one file.
+    Turns,
     /// Edits keep a key and no folder is lost. Routers read them all in the end, however late.
     Late,
     /// Any fault, but some router reads each edit at once, and news travels often.
     Rough,
     Wild,
+}
+
+impl Weather {
+    fn is_calm(self) -> bool {
+        matches!(self, Self::Calm | Self::Brisk)
+    }
 }
 
 #[derive(Default)]
@@ -38,6 +49,10 @@ struct World {
     /// The version that each router has reached, and the keys that it last read for each name.
     versions: [usize; ROUTERS],
     last_keys: [[Keys; 2]; ROUTERS],
+    /// The step at which each last saw all of a name's keys replaced, or lost its folder.
+    handed_over: [[usize; 2]; ROUTERS],
+    numbers: [usize; ROUTERS],
+    readings: Readings,
     sides: [bool; NODES],
     total_loss: usize,
     caches: BTreeMap<BlockKey, Cache>,
@@ -70,9 +85,12 @@ impl World {
         }
         ledger.found(self.rng.u64(..));
         roster.move_to(Some(seat(at)), ledger);
+        self.handed_over[at] = [self.step; 2];
+        self.numbers[at] = self.readings.new_router();
         self.last_keys[at] = Default::default();
         self.caches.values_mut().for_each(|cache| _ = cache.witnesses.remove(&at));
-        let version = if self.rng.bool() { self.newest() } else { self.versions[at] };
+        let is_newest = self.rng.bool() || self.weather == Weather::Turns;
+        let version = if is_newest { self.newest() } else { self.versions[at] };
         self.read(at, version);
     }
 
@@ -85,6 +103,9 @@ impl World {
                 continue;
             };
             let is_hand_over = !last.is_empty() && last.is_disjoint(keys);
+            if is_hand_over {
+                self.handed_over[router][name] = self.step;
+            }
             if !is_newest {
                 self.truths[name].replayed.extend(keys.iter().map(|&key| (key, self.step)));
             }
@@ -100,11 +121,24 @@ impl World {
         self.wait(router, READING);
     }
 
+    fn note_reading(&mut self, router: usize) {
+        self.readings.note(
+            self.numbers[router],
+            self.versions[router],
+            &mut self.told[router].past,
+        );
+    }
+
     fn wait(&mut self, router: usize, time: Duration) {
+        self.note_reading(router);
         let movements = self.nodes[router].watch(time);
         for (name, text) in NAMES.into_iter().enumerate() {
             let is_missing = !self.nodes[router].file.contains_key(text);
-            if is_missing && movements.contains(&(text.into(), Movement::Removed)) {
+            // Routers that never listed it must all have missed it for as long.
+            let is_disowned = self.weather.is_calm()
+                && self.nodes[..ROUTERS].iter().all(|it| it.roster.has_disowned(text));
+            if is_missing && (is_disowned || movements.contains(&(text.into(), Movement::Removed)))
+            {
                 let own = self.caches.values_mut().filter(|it| it.name == name);
                 own.for_each(|it| it.is_deleted |= is_current(it, &self.truths[name]));
                 self.truths[name].removed = self.step;
@@ -117,8 +151,15 @@ impl World {
     fn tell(&mut self, from: usize, to: usize) {
         if self.sides[from] == self.sides[to] {
             let (ledger, told) = (self.nodes[from].ledger.clone(), self.told[from].clone());
-            self.nodes[to].hear(&ledger);
             self.told[to].merge(&told);
+            if self.weather == Weather::Turns {
+                self.nodes[to].hear_only(&ledger);
+                return;
+            }
+            self.nodes[to].hear(&ledger);
+            if to < ROUTERS {
+                self.note_reading(to);
+            }
         }
     }
 
@@ -134,10 +175,21 @@ impl World {
                 self.read(router, self.versions[router] + 1);
             }
             self.read(router, self.newest());
+            if self.weather == Weather::Brisk {
+                self.spread();
+            }
         }
-        let rounds = if matches!(self.weather, Weather::Calm | Weather::Late) { 2 } else { 3 };
+        let rounds = match self.weather {
+            Weather::Calm | Weather::Brisk | Weather::Late => 2,
+            Weather::Rough | Weather::Wild => 3,
+            // Routers answer news only when they next read.
+            Weather::Turns => 6,
+        };
         for _ in 0..rounds {
             self.spread();
+            if self.weather == Weather::Turns {
+                (0..ROUTERS).for_each(|router| self.wait(router, READING));
+            }
             if self.nodes.iter().all(|node| node.ledger.books == self.nodes[0].ledger.books) {
                 return;
             }
@@ -170,11 +222,19 @@ impl World {
     }
 
     fn request(&mut self, router: usize, name: usize) -> Option<Tenant> {
+        if self.weather == Weather::Turns {
+            self.read(router, self.newest());
+        }
         let key = self.rng.choice(self.nodes[router].file.get(NAMES[name])?.iter().copied())?;
+        self.note_reading(router);
         let (tenant, truth) = (self.nodes[router].serve(NAMES[name]), &self.truths[name]);
         let (version, told) = (self.versions[router], &mut self.told[router]);
         let (first, mut witnesses) = (self.step, BTreeSet::new());
-        if self.nodes.iter().all(|it| it.ledger.book().seats.taken().any(|it| it == seat(router))) {
+        // A purge gives the holder a new root, and does not undo what was agreed of it.
+        let mut earlier = self.caches.values().filter(|it| it.tenant.has_holder_of(&tenant));
+        if self.nodes.iter().all(|it| it.ledger.book().seats.is_taken(seat(router)))
+            && earlier.all(|it| it.first >= self.handed_over[router][name])
+        {
             witnesses.insert(router);
         }
         let (purges, removals) = (told.purges_of(name), told.removals.clone());
@@ -184,6 +244,7 @@ impl World {
             key,
             first,
             version,
+            past: told.past.clone(),
             purges,
             removals,
             witnesses,
@@ -192,10 +253,21 @@ impl World {
         let cache = self.caches.entry(root(&tenant)).or_insert(new);
         told.caches.entry(root(&tenant)).or_default();
         assert_eq!(truth.circles[&cache.key], truth.circles[&key], "a stranger's cache");
-        assert!(!told.shows_hand_over(cache, truth, version), "an earlier holder's cache");
+        let is_shown = match self.weather {
+            Weather::Turns => truth.hand_over(cache.version).is_some(),
+            _ => told.shows_hand_over(cache, truth, version),
+        };
+        let keys =
+            |version: usize| self.files[version].get(NAMES[name]).filter(|it| !it.is_empty());
+        let begun = (&truth.versions[cache.version].keys, &cache.past);
+        let is_excused = || {
+            let earlier = (0..cache.version).filter_map(keys).collect();
+            self.readings.may_be_one_holder(begun, &told.past, keys, &earlier)
+        };
+        assert!(!is_shown || is_excused(), "an earlier holder's cache");
         let last_purge = told.last_purge(name).max(self.total_loss);
         assert!(cache.first > last_purge, "a cache that may have been purged");
-        if self.weather == Weather::Calm {
+        if self.weather.is_calm() {
             assert!(is_current(cache, truth), "an earlier holder's cache");
             let mut own =
                 self.caches.values().filter(|it| it.name == name && is_current(it, truth));
@@ -221,25 +293,29 @@ impl World {
                 }
             }
             (15..45, _) => _ = self.request(router, name),
-            (45..48, Calm | Rough | Wild) => {
+            (45..48, Calm | Brisk | Turns | Rough | Wild) => {
                 self.nodes[router].ledger.purge(NAMES[name], Duration::ZERO);
                 self.told[router].purges.insert((name, self.step));
                 self.truths[name].purged = self.step;
             }
             (48..52, _) => self.nodes[router].restart(self.rng.u64(..), ClusterId::default()),
-            (52..55, Calm | Rough | Wild) => self.replace(node),
+            (52..55, Calm | Brisk | Turns | Rough | Wild) => self.replace(node),
             (55..58, weather) => {
+                if weather == Turns {
+                    self.read(router, self.newest());
+                }
                 // Only a router that saw it go can remove a holder, and the others are as slow.
-                let waiting = (0..ROUTERS).filter(|&it| it == router || weather == Calm);
+                let waiting = (0..ROUTERS).filter(|&it| it == router || weather.is_calm());
                 waiting.for_each(|it| self.wait(it, TIME_TO_REMOVE + READING));
             }
             (58..61, _) => self.sides[node] ^= true,
-            (61, Rough | Wild) => {
+            (61, Turns | Rough | Wild) => {
                 (0..NODES).for_each(|node| self.replace(node));
                 self.total_loss = self.step;
             }
             (62, Rough | Wild) => self.read(router, self.versions[router].saturating_sub(1)),
             (62..80, Late) => self.read(router, self.newest().min(self.versions[router] + 1)),
+            (62..75, Turns) => self.read(router, self.newest()),
             (63..75, _) => {
                 let version = self.rng.usize(self.versions[router]..self.files.len());
                 self.read(router, version);
@@ -247,13 +323,27 @@ impl World {
             _ => [(router, node), (node, router)].into_iter().for_each(|it| self.tell(it.0, it.1)),
         }
         match self.weather {
-            Calm => self.settle(),
+            Calm | Brisk => self.settle(),
             Rough if self.rng.bool() => self.spread(),
             _ => {}
         }
         self.check_erasures();
-        if self.weather == Calm {
+        if self.weather.is_calm() {
             self.check_erasures_after_an_hour();
+        }
+    }
+
+    /// Whoever has had the names, and whatever routers know of them.
+    fn delete_all(&mut self) {
+        self.files.push(file("z0"));
+        self.truths.iter_mut().for_each(|truth| truth.list(&Keys::new()));
+        self.settle();
+        (0..ROUTERS).for_each(|router| self.wait(router, TIME_TO_REMOVE + READING));
+        self.settle();
+        for cache in self.caches.values().filter(|it| it.first > self.total_loss) {
+            let is_known = self.told[0].caches.contains_key(&root(&cache.tenant));
+            let is_erased = self.nodes.iter().all(|it| it.ledger.is_retired(&cache.tenant));
+            assert!(is_erased || !is_known, "a deleted tenant's cache was kept");
         }
     }
 
@@ -269,7 +359,7 @@ impl World {
                 let is_removed =
                     !told.removals.iter().all(|it| it.0 != *name || cache.removals.contains(it));
                 assert!(!is_erased || !is_vouched || is_purged || is_removed, "a wrong erasure");
-                if self.weather == Weather::Calm {
+                if self.weather.is_calm() {
                     // If every router was replaced while the name had no keys, none saw them go.
                     let is_seen = |at| told.caches[&root(tenant)].as_hand_over >> at & 1 == 1;
                     let is_due =
@@ -349,12 +439,15 @@ fn run(seed: u64, weather: Weather) {
             "a cold cache"
         );
     }
-    if weather == Weather::Calm {
+    if weather.is_calm() {
         world.check_erasures_after_an_hour();
     }
+    world.delete_all();
 }
 
+/// `LEDGER_SEEDS=12` runs twelve times as many.
 fn run_seeds(seeds: u64, weather: Weather) {
+    let seeds = seeds * std::env::var("LEDGER_SEEDS").map_or(1, |it| it.parse().unwrap());
     let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed, weather)).is_err();
     assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0], "these seeds fail");
 }
@@ -377,6 +470,16 @@ fn routers_that_read_every_edit_however_late_end_with_the_first_cache() {
 #[test]
 fn routers_that_keep_up_give_each_holder_exactly_its_own_cache() {
     run_seeds(300, Weather::Calm);
+}
+
+#[test]
+fn so_they_do_if_news_of_an_edit_is_faster_than_their_files() {
+    run_seeds(300, Weather::Brisk);
+}
+
+#[test]
+fn routers_that_share_a_file_miss_no_hand_over_that_their_readings_prove() {
+    run_seeds(1000, Weather::Turns);
 }
 
 fn check_each_calm_step(bug: &str, holds: impl Fn(&World) -> bool) {
@@ -405,7 +508,6 @@ fn routers_that_keep_up_erase_the_earlier_holders_of_names_without_keys_too() {
 }
 
 #[test]
-#[should_panic(expected = "further_seeds_find_leaks")]
 fn histories_beyond_the_usual_seeds_hold_too() {
     let histories = [(1543, Weather::Rough), (2142, Weather::Rough), (15610, Weather::Wild)];
     let holds = |(seed, weather)| std::panic::catch_unwind(|| run(seed, weather)).is_ok();

@@ -56,22 +56,41 @@ fn an_edit_that_a_router_finds_at_its_start_counts_at_once() {
     }
 }
 
+/// Whether the cache is kept throughout. `hear` is how the second router learns of the first one's files.
+fn outlasts_a_put_back(hear: fn(&mut Node, &Ledger), (files, late): (&[&str], &[&str])) -> bool {
+    let (mut prompt, mut lagging, first) = pair();
+    for file in files {
+        prompt.read(file);
+        hear(&mut lagging, &prompt.ledger);
+        prompt.hear(&lagging.ledger);
+    }
+    let is_kept = |file: &&str| {
+        read_and_tell(&mut lagging, file, &mut prompt);
+        prompt.serve("a") == first
+    };
+    late.iter().all(is_kept) && lagging.serve("a") == first
+}
+
 #[test]
 fn a_key_that_was_put_back_does_not_make_an_old_file_look_new() {
-    for (files, late) in [
+    for late in [&["a13", "a3"][..], &["a3"]] {
+        let files = ["a12", "a1", "a13", "a3"];
+        assert!(outlasts_a_put_back(Node::hear_only, (&files, late)), "{late:?}");
+    }
+    assert!(outlasts_a_put_back(Node::hear, (&["a12", "a1", "a13"], &["a12", "a13", "a3"])));
+}
+
+/// Each reading of the second router's first list is also that of a file which has revoked the others.
+#[test]
+#[should_panic(expected = "lagging_router_skips_overlap")]
+fn nor_does_it_at_a_router_whose_file_lags_and_then_skips() {
+    let histories = [
         (&["a12", "a2", "a12", "a2"][..], &["a2"][..]),
         (&["a12", "a2", "a12"], &["a2"]),
         (&["a12", "a1", "a13", "a3"], &["a12", "a3"]),
-        (&["a12", "a1", "a13"], &["a12", "a13", "a3"]),
-    ] {
-        let (mut prompt, mut lagging, first) = pair();
-        files.iter().for_each(|file| read_and_tell(&mut prompt, file, &mut lagging));
-        for file in late {
-            read_and_tell(&mut lagging, file, &mut prompt);
-            assert_eq!(prompt.serve("a"), first, "{files:?}");
-        }
-        assert_eq!(lagging.serve("a"), first, "{files:?}");
-    }
+    ];
+    let is_kept = histories.into_iter().all(|it| outlasts_a_put_back(Node::hear, it));
+    assert!(is_kept, "lagging_router_skips_overlap");
 }
 
 #[test]
@@ -141,6 +160,30 @@ fn a_hand_over_is_erased_once_the_other_router_has_seen_it_or_left_or_is_given_u
     }
 }
 
+/// Whether the cache is kept. The old router and the new one run side by side for a while.
+fn outlasts_roll_outs(files: &[&str], is_stopped: bool) -> bool {
+    let (mut router, first) = single();
+    for file in files {
+        let mut old = std::mem::replace(&mut router, Node::listing(file));
+        old.meet(&mut router);
+        if is_stopped {
+            old.meet(&mut router);
+            old.roster.move_to(None, &mut old.ledger);
+            old.meet(&mut router);
+        }
+    }
+    router.serve("a") == first
+}
+
+/// The killed router may be the only one whose file is up to date.
+#[test]
+#[should_panic(expected = "killed_router_bars_later_keys")]
+fn routers_that_are_killed_at_every_edit_keep_a_cache_while_keys_overlap() {
+    let histories = [&["a12", "a1", "a12", "a2"][..], &["a12", "a2", "a12", "a1", "a13", "a3"]];
+    let is_kept = histories.into_iter().all(|it| outlasts_roll_outs(it, false));
+    assert!(is_kept, "killed_router_bars_later_keys");
+}
+
 #[test]
 fn routers_that_are_replaced_at_every_edit_keep_a_cache_while_keys_overlap() {
     for (files, is_kept) in [
@@ -150,11 +193,8 @@ fn routers_that_are_replaced_at_every_edit_keep_a_cache_while_keys_overlap() {
         (&["a12", "a2", "a1"], false),
         (&["a2", "a12"], false),
     ] {
-        let (mut router, first) = single();
-        for file in files {
-            std::mem::replace(&mut router, Node::listing(file)).meet(&mut router);
-        }
-        assert_eq!(router.serve("a") == first, is_kept, "{files:?}");
+        assert_eq!(outlasts_roll_outs(files, true), is_kept, "{files:?}");
+        assert!(is_kept || !outlasts_roll_outs(files, false), "{files:?}");
     }
 }
 
@@ -231,14 +271,26 @@ fn a_stale_file_does_not_excuse_a_hand_over_to_a_key_that_was_seen_to_be_revoked
 }
 
 #[test]
-#[should_panic(expected = "stale_file_restores_revoked_key")]
 fn a_new_router_on_a_stale_file_keeps_a_revoked_key_from_the_cache_by_itself() {
     let (mut prompt, first) = single();
     ["a12", "a1"].iter().for_each(|file| _ = prompt.read(file));
     let mut new = Node::listing("a12");
     new.meet(&mut prompt);
     new.read("a2");
-    assert!(new.serve("a") != first, "stale_file_restores_revoked_key");
+    assert!(new.serve("a") != first);
+}
+
+/// The readings are also those of a rotation that is retried by a roll-out.
+#[test]
+#[should_panic(expected = "hand_over_looks_like_rotation")]
+fn a_revoked_key_is_a_strangers_after_a_stale_file_though_its_witness_has_stopped() {
+    let (mut prompt, first) = single();
+    ["a12", "a1"].iter().for_each(|file| _ = prompt.read(file));
+    prompt.roster.move_to(None, &mut prompt.ledger);
+    let mut new = Node::listing("a12");
+    new.hear(&prompt.ledger);
+    new.read("a2");
+    assert!(new.serve("a") != first, "hand_over_looks_like_rotation");
 }
 
 #[test]
@@ -403,7 +455,7 @@ fn a_router_that_missed_a_holders_beginning_may_be_the_first_to_read_its_rotatio
     assert!(is_kept(true), "stale_reading_breaks_rotation");
 }
 
-/// The second router's readings are also those of a file that is late with the first attempt.
+/// The first router has seen key 2 revoked, and then given the name. The second's file may be late.
 #[test]
 #[should_panic(expected = "put_back_at_newer_router")]
 fn a_rotation_is_retried_at_a_router_that_missed_the_first_attempt() {
@@ -421,8 +473,7 @@ fn a_rotation_is_retried_at_a_router_that_missed_the_first_attempt() {
         come_back(&mut older, "a2", &mut newer);
         newer.serve("a") == first
     };
-    assert!(is_kept(false));
-    assert!(is_kept(true), "put_back_at_newer_router");
+    assert!(is_kept(false) && is_kept(true), "put_back_at_newer_router");
 }
 
 /// The first router's readings are also those of a hand-over to key 2, before key 1 was let in again.
@@ -439,18 +490,16 @@ fn a_router_finds_a_rotations_last_step_at_its_start_while_the_other_is_down() {
 
 /// The second router's readings are also those of a file that has yet to get key 2.
 #[test]
-#[should_panic(expected = "revocation_read_by_restarted_router_is_ignored")]
 fn a_router_that_missed_a_keys_addition_is_the_only_one_to_read_its_revocation() {
     let (mut one, mut other, first) = pair();
     one.read("a12");
     come_back(&mut other, "a1", &mut one);
     come_back(&mut one, "a2", &mut other);
-    assert!(one.serve("a") != first, "revocation_read_by_restarted_router_is_ignored");
+    assert!(one.serve("a") != first);
 }
 
 /// The first router's readings are also those of a file that skipped to the end of a rotation.
 #[test]
-#[should_panic(expected = "new_holder_falls_back_to_old_cache")]
 fn a_new_holder_keeps_its_own_cache_when_the_last_holders_key_is_let_in_for_a_while() {
     let (mut one, mut other, _) = pair();
     read_and_tell(&mut other, "a12", &mut one);
@@ -458,11 +507,10 @@ fn a_new_holder_keeps_its_own_cache_when_the_last_holders_key_is_let_in_for_a_wh
     let next = one.serve("a");
     come_back(&mut other, "a13", &mut one);
     read_and_tell(&mut other, "a3", &mut one);
-    assert!(one.serve("a") == next, "new_holder_falls_back_to_old_cache");
+    assert!(one.serve("a") == next);
 }
 
 #[test]
-#[should_panic(expected = "lagging_files_swell_ledger")]
 fn ten_rotations_beside_files_that_lag_leave_a_small_entry() {
     let (mut rng, mut steps) = (fastrand::Rng::with_seed(3), [0; 6]);
     let mut routers = steps.map(|_| Node::new(rng.u64(..), START));
@@ -478,13 +526,15 @@ fn ten_rotations_beside_files_that_lag_leave_a_small_entry() {
         }
     }
     let bytes = serde_json::to_vec(&routers[0].ledger).unwrap().len();
-    assert!(bytes < 30_000, "lagging_files_swell_ledger: {bytes} bytes");
+    assert!(bytes < 30_000, "{bytes} bytes");
 }
 
-/// Every edit keeps a key, and one router sees each. Others read late, skip, and restart.
-fn rotate_at_random(seed: u64) {
+/// Every edit keeps a key, and one router sees each. The other skips and restarts. Unless it `lags`, it
+/// is away between its readings, and no key is used twice. Says whether the cache is kept throughout.
+fn rotate_at_random(seed: u64, lags: bool) -> bool {
     let (mut rng, (mut prompt, other, first)) = (fastrand::Rng::with_seed(seed), pair());
     let (mut files, mut lagging, mut version) = (vec![file("a1")], other, 0);
+    let mut is_kept = true;
     for step in 0..40 {
         match rng.u8(..8) {
             0..4 => {
@@ -492,7 +542,11 @@ fn rotate_at_random(seed: u64) {
                 if keys.len() > 1 && rng.u8(..3) > 0 {
                     keys.remove(&rng.choice(keys.clone()).unwrap());
                 } else {
-                    keys.insert(key(if rng.bool() { 100 + step } else { rng.u32(49..52) }));
+                    keys.insert(key(if !lags || rng.bool() {
+                        100 + step
+                    } else {
+                        rng.u32(49..52)
+                    }));
                 }
                 prompt.file = [("a".into(), keys)].into();
                 files.push(prompt.file.clone());
@@ -505,15 +559,68 @@ fn rotate_at_random(seed: u64) {
         lagging.file = files[version].clone();
         for _ in 0..2 {
             prompt.wait(READING);
-            prompt.meet(&mut lagging);
-            lagging.wait(READING);
+            if lags {
+                prompt.meet(&mut lagging);
+            }
+            if lags || version == files.len() - 1 {
+                lagging.wait(READING);
+            }
         }
-        prompt.meet(&mut lagging);
-        assert_eq!(prompt.serve("a"), first, "with seed {seed}: {files:?}");
+        prompt.hear(&lagging.ledger);
+        (if lags { Node::hear } else { Node::hear_only })(&mut lagging, &prompt.ledger);
+        assert!(!prompt.erases(&first) && !lagging.erases(&first), "with seed {seed}: {files:?}");
+        is_kept &= prompt.serve("a") == first;
     }
+    is_kept
 }
 
 #[test]
 fn a_router_that_skips_any_edits_of_a_rotation_erases_nothing() {
-    (0..2000).for_each(rotate_at_random);
+    (0..2000).for_each(|seed| _ = rotate_at_random(seed, true));
+}
+
+#[test]
+fn a_router_that_is_away_for_any_edits_of_a_rotation_costs_no_cache() {
+    (0..2000).for_each(|seed| assert!(rotate_at_random(seed, false), "seed {seed}"));
+}
+
+#[test]
+#[should_panic(expected = "lagging_router_skips_overlap")]
+fn nor_does_one_whose_file_lags_and_skips() {
+    assert!((0..2000).all(|seed| rotate_at_random(seed, true)), "lagging_router_skips_overlap");
+}
+
+/// A new router, whose file lacks the name that `other` has served.
+fn new_router_without_the_name(other: &mut Node) -> Node {
+    let mut new = Node::listing("b9");
+    new.meet(other);
+    new.wait(TIME_TO_REMOVE + READING);
+    new.meet(other);
+    new
+}
+
+#[test]
+fn a_name_that_no_router_lists_is_erased_and_one_that_some_router_lists_is_not() {
+    for has_caught_up in [false, true] {
+        let (mut old, first) = single();
+        let mut new = new_router_without_the_name(&mut old);
+        new.wait(TIME_TO_GIVE_UP + READING);
+        assert!(!new.erases(&first) && !old.erases(&first));
+        if has_caught_up {
+            read_and_tell(&mut new, "a1 b9", &mut old);
+        }
+        old.roster.move_to(None, &mut old.ledger);
+        new.hear(&old.ledger);
+        assert_eq!(new_router_without_the_name(&mut new).erases(&first), !has_caught_up);
+    }
+}
+
+/// The killed router may only be cut off, with a newer file.
+#[test]
+#[should_panic(expected = "new_router_misses_removal")]
+fn a_name_that_is_deleted_as_its_router_is_killed_for_good_is_erased() {
+    let (killed, first) = single();
+    let mut new = new_router_without_the_name(&mut killed.clone());
+    new.wait(TIME_TO_GIVE_UP + READING);
+    assert!(new.erases(&first), "new_router_misses_removal");
 }

@@ -1,6 +1,7 @@
 mod edits;
 mod faults;
 mod lags;
+mod lookalike;
 mod oracle;
 mod races;
 mod rivals;
@@ -93,7 +94,6 @@ impl Node {
         movements
     }
 
-    /// A router does it whenever its ledger changes.
     fn review(&mut self) {
         if !self.file.is_empty() {
             let file = || self.file.iter().collect();
@@ -101,11 +101,19 @@ impl Node {
         }
     }
 
+    /// Its file is as before when it next reads it.
     fn hear(&mut self, other: &Ledger) {
+        self.hear_only(other);
+        self.review();
+    }
+
+    fn hear_only(&mut self, other: &Ledger) {
         let news = postcard::to_stdvec(&other.news_for(&self.ledger)).unwrap();
         self.ledger.learn(&postcard::from_bytes(&news).unwrap(), self.weight);
         assert!(other.news_for(&self.ledger).is_empty(), "the news would go round for ever");
+        self.roster.is_reading_old = true;
         self.review();
+        self.roster.is_reading_old = false;
     }
 
     fn meet(&mut self, other: &mut Self) {

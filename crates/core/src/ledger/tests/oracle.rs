@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use super::lookalike::Past;
 use super::*;
 use crate::BlockKey;
 
@@ -59,6 +60,7 @@ pub struct Cache {
     pub key: KeyId,
     pub first: usize,
     pub version: usize,
+    pub past: Past,
     /// The name's purges, and all removals, that its router knew of then.
     pub purges: BTreeSet<usize>,
     pub removals: BTreeSet<(usize, usize)>,
@@ -83,10 +85,12 @@ pub struct Told {
     pub purges: BTreeSet<(usize, usize)>,
     pub removals: BTreeSet<(usize, usize)>,
     pub caches: BTreeMap<BlockKey, Read>,
+    pub past: Past,
 }
 
 impl Told {
     pub fn merge(&mut self, other: &Self) {
+        self.past.merge(&other.past);
         self.purges.extend(&other.purges);
         self.removals.extend(&other.removals);
         for (&cache, theirs) in &other.caches {

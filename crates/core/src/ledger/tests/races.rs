@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use fastrand::Rng;
 
 use super::*;
+use crate::ledger::trail::{LONGEST_LIST, MOST_ENTRIES};
+use crate::wire::frame::MAX_FRAME_BYTES;
 
 const EDITS: u32 = 100;
 
@@ -57,24 +59,21 @@ fn quick_edits_that_keep_a_key_keep_the_cache() {
 }
 
 #[test]
-#[should_panic(expected = "lagging_files_swell_ledger")]
 fn so_they_do_if_routers_files_lag() {
-    assert!((0..3).all(|seed| race(seed, 4, EDITS, 2, 2)), "lagging_files_swell_ledger");
+    assert!((0..3).all(|seed| race(seed, 4, EDITS, 2, 2)));
 }
 
 #[test]
-#[should_panic(expected = "toggled_keys_lose_cache")]
 fn so_they_do_if_other_keys_are_suspended_and_put_back() {
     let keys = |edit| {
         let (mut rng, mut keys) = (Rng::with_seed(0), Keys::from([key(0)]));
         (0..edit).for_each(|_| keys = &keys ^ &Keys::from([key(rng.u32(1..5))]));
         keys
     };
-    assert!((0..3).all(|seed| race_over(keys, seed, 8, 5, 0)), "toggled_keys_lose_cache");
+    assert!((0..3).all(|seed| race_over(keys, seed, 8, 5, 0)));
 }
 
 #[test]
-#[should_panic(expected = "key_history_stops_cluster")]
 fn a_tenant_that_is_given_many_keys_one_by_one_fits_a_message() {
     let mut router = Node::listing("a1");
     router.serve("a");
@@ -84,7 +83,7 @@ fn a_tenant_that_is_given_many_keys_one_by_one_fits_a_message() {
     }
     let size = |part: &Ledger| postcard::to_stdvec(part).unwrap().len();
     let largest = router.ledger.into_parts().iter().map(size).max();
-    assert!(largest < Some(crate::wire::frame::MAX_FRAME_BYTES), "key_history_stops_cluster");
+    assert!(largest < Some(MAX_FRAME_BYTES));
 }
 
 #[test]
@@ -99,4 +98,50 @@ fn a_key_that_was_revoked_between_two_forks_is_a_strangers() {
     one.read("a2");
     one.meet(&mut other);
     assert!(one.serve("a") != first);
+}
+
+fn largest_part(ledger: &Ledger) -> usize {
+    let size = |part: &Ledger| postcard::to_stdvec(part).unwrap().len();
+    ledger.clone().into_parts().iter().map(size).max().unwrap()
+}
+
+#[test]
+fn a_tenant_whose_keys_outgrow_a_trail_starts_afresh_and_fits_a_message() {
+    let (mut router, mut caches) = (Node::listing("a1"), Vec::new());
+    let step = LONGEST_LIST as u32 / 2;
+    // Each edit keeps half of the keys, and the last is longer than a trail follows.
+    for (edit, halves) in (0..40).map(|edit| (edit, 2)).chain([(40, 60)]) {
+        router.file =
+            [("a".into(), (edit * step..(edit + halves) * step).map(key).collect())].into();
+        router.wait(READING);
+        caches.push(router.serve("a"));
+        assert!(largest_part(&router.ledger) < MAX_FRAME_BYTES / 4);
+    }
+    assert!(caches[0] == caches[8] && caches[0] != caches[MOST_ENTRIES / step as usize]);
+}
+
+#[test]
+fn a_name_with_many_large_holders_travels_in_parts() {
+    let (mut router, mut store) = (Node::listing("a1"), Ledger::default());
+    let keys = |holder: u32| (holder << 16..(holder + 1) << 16).map(key).collect();
+    (0..30).for_each(|holder| router.ledger.enrol("a", &keys(holder), START));
+    router.ledger.purge("a", START);
+    assert!(largest_part(&router.ledger) < MAX_FRAME_BYTES / 4);
+    for part in router.ledger.clone().into_parts() {
+        store.merge(&part);
+        assert!(store.has_retirements());
+    }
+    assert!(router.ledger.news_for(&store).is_empty());
+}
+
+#[test]
+fn keys_that_a_closed_trail_has_forgotten_do_not_lead_back_to_its_cache() {
+    let (mut router, late) = (Node::listing("a1"), Keys::from([key(5000)]));
+    let all = Keys::from_iter((0..=5000).map(key));
+    let caches = [&late, &all, &[key(6000)].into(), &late].map(|keys| {
+        router.file = [("a".into(), keys.clone())].into();
+        router.wait(READING);
+        router.serve("a")
+    });
+    assert!(caches[0] == caches[1] && caches[0] != caches[3]);
 }

@@ -78,7 +78,7 @@ fn a_ledger_that_has_records_of_keys_gives_the_cache_to_those_that_were_held() {
     let tag = crate::TenantTag::of("a").0;
     let tenure = &mut book["tenures"][(tag as u8).to_string()][tag.to_string()];
     let holder = tenure["holders"][0].as_object_mut().unwrap();
-    holder.retain(|field, _| field != "trails" && field != "consents");
+    holder.retain(|field, _| field != "trail" && field != "consents");
     let records = [(b'1', "Dropped"), (b'2', "Held"), (b'3', "Doubted")].map(|(it, state)| {
         serde_json::json!({"key": key(it.into()), "first_rank": 0, "standing": {"rank": 0, "state": state}})
     });

@@ -1,0 +1,92 @@
+//! Whether the readings that have reached a node could have come from a name that never changed hands.
+//!
+//! They could if they have an order in which each follows all that its router had been told of, and
+//! each list overlaps the last. Let one file, which all routers share, have just those lists in that
+//! order. Every node is then told the same as it was, no file was stale, and the cache is the tenant's own.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+/// How many readings of each router, by its number. One with a new folder has a new number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Past(BTreeMap<usize, usize>);
+
+impl Past {
+    pub fn merge(&mut self, other: &Self) {
+        for (&router, &count) in &other.0 {
+            self.0.insert(router, count.max(self.count(router)));
+        }
+    }
+
+    fn count(&self, router: usize) -> usize {
+        self.0.get(&router).copied().unwrap_or(0)
+    }
+
+    fn includes(&self, other: &Self) -> bool {
+        other.0.iter().all(|(&router, &count)| self.count(router) >= count)
+    }
+}
+
+struct Reading {
+    version: usize,
+    after: Past,
+}
+
+#[derive(Default)]
+pub struct Readings(Vec<Vec<Reading>>);
+
+impl Readings {
+    pub fn new_router(&mut self) -> usize {
+        self.0.push(Vec::new());
+        self.0.len() - 1
+    }
+
+    pub fn note(&mut self, router: usize, version: usize, past: &mut Past) {
+        self.0[router].push(Reading { version, after: past.clone() });
+        past.0.insert(router, self.0[router].len());
+    }
+
+    /// A cache was begun for the keys `first`, by a router that knew of `begun`. `keys` gives a version's.
+    pub fn may_be_one_holder<'a>(
+        &self,
+        (first, begun): (&'a Keys, &Past),
+        told: &Past,
+        keys: impl Fn(usize) -> Option<&'a Keys>,
+        earlier: &BTreeSet<&Keys>,
+    ) -> bool {
+        // Whatever need not have come after its beginning may have come before. So may the edits that
+        // a router's file has if it is a moment late with that beginning.
+        let before = |(&router, &count): (&usize, &usize)| {
+            let is_early = |it: &&Reading| {
+                !it.after.includes(begun)
+                    || keys(it.version).is_none_or(|it| it != first && earlier.contains(it))
+            };
+            (router, self.0[router][..count].iter().take_while(is_early).count())
+        };
+        let mut open = vec![(Past(told.0.iter().map(before).collect()), first)];
+        let mut seen = BTreeSet::new();
+        while let Some((mut done, last)) = open.pop() {
+            let next = |done: &Past| {
+                let left = told.0.iter().filter(|(router, count)| done.count(**router) < **count);
+                let left = left.map(|(&router, _)| (router, &self.0[router][done.count(router)]));
+                let ready = left.filter(|it| done.includes(&it.1.after));
+                Vec::from_iter(ready.map(|(router, it)| (router, keys(it.version).unwrap_or(last))))
+            };
+            while let Some((router, _)) = next(&done).into_iter().find(|it| it.1 == last) {
+                done.0.insert(router, done.count(router) + 1);
+            }
+            if done == *told {
+                return true;
+            }
+            for (router, list) in next(&done).into_iter().filter(|it| !it.1.is_disjoint(last)) {
+                let mut done = done.clone();
+                done.0.insert(router, done.count(router) + 1);
+                if seen.insert((done.clone(), list)) {
+                    open.push((done, list));
+                }
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,11 @@
+# A hand-over to a revoked key that reads just like a rotation gives it the cache (open)
+
+**Found by** the [seeded histories](further_seeds_find_leaks.md). It is what is left of them.
+
+**How it shows.** The file goes "A, AB, A, B", so the name is handed to a key that it once had. B gets the cache if no router reads the second A after hearing of AB. It also does if the routers that read it have all been stopped,
+and a new one starts on a stale AB before it reads B.
+
+**Why no fix is possible.** In the first case every node is told just what it is told in the rotation "A, AB, B", with a router that stopped at A. In the second it is told what it is told in "A, AB, A, AB, B",
+a rotation that is retried by a roll-out. Files carry no order, and no file was stale in either twin. Both are plain use, which must keep the cache. A new holder whose keys the name has never had is not affected.
+
+**Test.** `a_revoked_key_is_a_strangers_after_a_stale_file_though_its_witness_has_stopped` in `crates/core/src/ledger/tests/lags.rs`, which is expected to fail.
