@@ -463,3 +463,16 @@ def test_the_blocks_of_an_answer_do_not_hide_that_its_twin_waits(nodes, pool):
     router, _ = bridged(nodes, 1, kind=Stepping, seats=1, pace=2000)
     answers = [pool.submit(ask, router, ids(1, 300), max_tokens=650) for _ in range(2)]
     assert sorted(it.result().status for it in answers) == [200, 429]
+
+
+def test_unstreamed_requests_in_a_full_engine_wait_ten_seconds_beside_a_retrial(nodes, pool):
+    """The pause has the engine's salts tried again, and that trial waits for a seat too."""
+    router, engine, bridge = stepping(nodes, 4)
+    for _ in range(4):
+        begin_stream(router)
+    answers = [pool.submit(ask, router, ids(it, 30), timeout=16) for it in (1, 2)]
+    eventually(lambda: engine.clients == 6, "them to wait in the engine")
+    with bridge.paused(), router.paused():
+        time.sleep(2.2)
+    eventually(lambda: "tried again" in bridge.log(), "the retrial")
+    assert all(it.result().status in (429, 503) and it.result().ended < 13 for it in answers)

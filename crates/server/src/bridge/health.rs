@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use quillpath_core::Time;
-use quillpath_core::engine::{EngineKind, Gauges, SaltCheck};
+use quillpath_core::engine::{EngineKind, Gauges};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -140,11 +140,7 @@ impl Bridge {
                     let mut gauges = state.with_slots(gauges);
                     if let Some(gauges) = &mut gauges {
                         gauges.max_running = gauges.max_running.or(self.args.engine_seats);
-                        let probes = state.queue.probes();
-                        // While a trial's requests wait, the count says nothing of seats.
-                        let is_on_trial = state.isolation.check() == SaltCheck::Pending;
-                        let own = if is_on_trial { u32::MAX } else { loading + probes };
-                        gauges.excused = gauges.waiting.min(own);
+                        gauges.excused = gauges.waiting.min(loading + state.queue.probes());
                         gauges.waiting -= gauges.excused;
                     }
                     // Only the scheduler moves these. SGLang's health check may be answered for
@@ -267,9 +263,15 @@ impl Bridge {
         Ok(hit)
     }
 
-    async fn own_prefill(&self, salt: Option<&str>, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+    /// Has the engine's counts of waiting requests allow for one of the bridge's own.
+    pub(super) fn count_own(&self, tokens: usize) -> Probe<'_> {
         let probe = Probe { bridge: self, sent: now() };
-        self.state.lock().queue.begin_probe(probe.sent, prompt.len());
+        self.state.lock().queue.begin_probe(probe.sent, tokens);
+        probe
+    }
+
+    async fn own_prefill(&self, salt: Option<&str>, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+        let probe = self.count_own(prompt.len());
         let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
         self.change(|state| {
             state.pulse.stepped(now());
@@ -280,7 +282,7 @@ impl Bridge {
 }
 
 /// One of the bridge's own requests, while it is in the engine.
-struct Probe<'a> {
+pub(super) struct Probe<'a> {
     bridge: &'a Bridge,
     sent: Time,
 }

@@ -158,6 +158,8 @@ impl Bridge {
         // This also times the engine.
         let planted = self.plant().await?;
         if check == SaltCheck::Pending {
+            // Neither of its two prompts marks a place in the engine's queue.
+            let _both = [(); 2].map(|()| self.count_own(PROMPT_TOKENS[0] as usize));
             self.try_passing(&new_salt()).await;
         }
         // It reads no salt, and a stranger misses there whenever it is given another slot.
