@@ -26,4 +26,11 @@ The test is `a_route_that_grows_longer_in_steps_sheds_no_light_load`.
 **Cause of the first.** A router's own overload ends 1 to 2 s after the flood, but it goes on shedding on the others' word. Those requests count as growth, and so do the flood's last large prompts, which have waited for over 5 s.
 Two such periods make a second overload, which feeds itself for 4 s.
 
+**Fix.** For 6 s after a flood, which is an overload in which more requests are held than pass, a new overload must look like a flood too, and other routers' blame counts only then.
+The test is `what_a_flood_leaves_behind_is_no_overload_unless_it_lasts_or_the_flood_returns`.
+
+**Failed at first.** Ignoring the others' blame for all of those seconds. A router that is short of CPU refuses requests before its door, so its growth falls off in the middle of a flood, and it then let 2 s of the flood in.
+
+**Cost.** A mild overload that follows a flood is shed up to 6 s later.
+
 **Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` is expected to fail. It may also pass.

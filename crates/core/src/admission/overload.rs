@@ -17,6 +17,9 @@ const LEAST_GROWTH: (i32, f32) = (4, 0.1);
 const LEAST_TOTAL: i32 = 24;
 /// Another router's blame counts while so many of this router's latest requests were held.
 const HELD_SHARE: f32 = 0.2;
+/// A flood leaves cold caches and a backlog of large prompts, which hold the usual traffic up for
+/// about so long.
+const AFTERMATH: Duration = Duration::from_secs(6);
 /// What a router lets in when it wakes is gone by its deadline.
 const MOST_EXCUSE: Duration = PROMISED_WAIT;
 
@@ -93,7 +96,10 @@ impl Overload {
         self.own.advance(now);
         let is_reported = || self.reported.get(&tenant).is_some_and(|&at| now - at < PERIOD);
         let has_lasted = self.holding.length(now, PERIOD) >= PERIODS * PERIOD;
-        self.has_found(tenant) || has_lasted && self.held_share > HELD_SHARE && is_reported()
+        // The others' word may be of a flood that is over.
+        let is_news = !self.own.is_in_aftermath(now) || self.own.may_be_flooded();
+        self.has_found(tenant)
+            || is_news && has_lasted && self.held_share > HELD_SHARE && is_reported()
     }
 
     /// Whether this router's own queue showed that, when it was last asked.
@@ -110,6 +116,9 @@ struct Growth {
     /// In this period: the requests and the work by which the queue grew, and all the work that passed.
     growth: (i32, f32),
     passed: f32,
+    passed_requests: i32,
+    /// When an overload last grew by more requests than passed.
+    flooded: Option<Time>,
     /// The periods in a row in which it has grown, and by how many requests.
     periods_grown: u32,
     total: i32,
@@ -126,6 +135,19 @@ impl Growth {
         self.periods_grown >= PERIODS && self.total >= LEAST_TOTAL
     }
 
+    fn is_in_aftermath(&self, now: Time) -> bool {
+        self.flooded.is_some_and(|flooded| now - flooded < AFTERMATH)
+    }
+
+    /// Growth also falls off in the middle of a flood, while the router's own processors hold it back.
+    fn may_be_flooded(&self) -> bool {
+        self.periods_grown > 0 || self.growth.0 > self.passed_requests.max(LEAST_TOTAL)
+    }
+
+    fn reset(&mut self) {
+        *self = Self { flooded: self.flooded, ..Self::default() };
+    }
+
     fn advance(&mut self, now: Time) {
         let Some(since) = self.since.filter(|&since| now - since >= PERIOD) else { return };
         // Growth that falls off is the end of a flood. Otherwise an overload goes on through a
@@ -133,12 +155,17 @@ impl Growth {
         let (requests, work) = self.growth;
         let is_enough = match self.is_overload() {
             true => requests as f32 > self.usual_growth / 4.0,
+            // What is shed counts as growth, so a second overload would keep itself going.
+            false if self.is_in_aftermath(now) && 2 * requests <= self.passed_requests => false,
             false => requests >= LEAST_GROWTH.0 && work >= LEAST_GROWTH.1 * self.passed,
         };
         // A period that ended long ago says nothing of the present.
         let has_grown = is_enough && now - since < 2 * PERIOD;
         if !has_grown {
-            return *self = Self::default();
+            return self.reset();
+        }
+        if self.is_overload() && requests > self.passed_requests {
+            self.flooded = Some(now);
         }
         self.parts.retain(|_, work| *work > 0.0);
         let mean = self.parts.values().sum::<f32>() / self.parts.len() as f32;
@@ -149,7 +176,8 @@ impl Growth {
             *work >= 1.0
         });
         self.usual_growth = (self.usual_growth + self.growth.0 as f32) / 2.0;
-        (self.since, self.growth, self.passed) = (Some(now), (0, 0.0), 0.0);
+        (self.since, self.growth) = (Some(now), (0, 0.0));
+        (self.passed, self.passed_requests) = (0.0, 0);
         (self.periods_grown, self.total) =
             (self.periods_grown + 1, self.total.saturating_add(requests));
     }
@@ -167,7 +195,7 @@ impl Growth {
     fn excuse(&mut self, now: Time) {
         self.advance(now);
         if !self.is_overload() {
-            *self = Self::default();
+            self.reset();
         }
     }
 
@@ -175,10 +203,45 @@ impl Growth {
         self.advance(now);
         if self.since.is_some() {
             self.passed += work as f32;
+            self.passed_requests += 1;
             if was_held {
                 *self.parts.entry(tenant).or_default() -= work as f32;
                 self.growth = (self.growth.0 - 1, self.growth.1 - work as f32);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the tenant is blamed at the end of each second, in which so many requests are held and
+    /// so many pass. Another router blames it throughout.
+    fn blamed(seconds: &[(u32, u32)]) -> Vec<bool> {
+        let (mut overload, mut now, tenant) = (Overload::default(), Time::ZERO, TenantTag(0));
+        let second = |&(held, passed): &(u32, u32)| {
+            for tick in 0..100 {
+                let share = |count| count * (tick + 1) / 100 - count * tick / 100;
+                for _ in 0..share(held) {
+                    overload.held_new(now);
+                    overload.held(now, tenant, 1000);
+                }
+                (0..share(passed)).for_each(|_| overload.passed(now, tenant, 1000, false));
+                overload.hear_blame(now, tenant);
+                now += PERIOD / 100;
+            }
+            overload.blames(now, tenant)
+        };
+        seconds.iter().map(second).collect()
+    }
+
+    #[test]
+    fn what_a_flood_leaves_behind_is_no_overload_unless_it_lasts_or_the_flood_returns() {
+        let (flood, backlog) = ([(400, 100); 4], [(25, 70); 8]);
+        let after = blamed(&[&flood[..], &backlog].concat());
+        assert_eq!(after[3..], [true, false, false, false, false, false, true, true, true]);
+        let again = blamed(&[&flood[..], &backlog[..1], &flood].concat());
+        assert_eq!(again[4..], [false, true, true, true, true]);
     }
 }
