@@ -135,3 +135,9 @@ def test_so_does_a_stop_token_of_the_clients(nodes, stream):
     assert endings(router, stop_token_ids=[ord(";")], stream=stream) == RAN_OUT
     engine.text = CALL + ";"
     assert endings(router, stop_token_ids=[ord(";")], stream=stream) == FINISHED
+
+
+def test_a_call_that_was_stopped_for_repeating_itself_ends_as_in_a_stream(nodes):
+    router, _ = nodes.router(), vllm(nodes, CUT, "repetition_detected")
+    nodes.ready()
+    assert reason(chat(router)) == "repetition"

@@ -13,6 +13,8 @@ use crate::text::utf8;
 
 /// It is only letters, so that no template escapes it.
 const MARK: &str = "qpmark";
+/// So much of a system message is rendered for a check. It bounds the work of a bridge's one thread.
+const KEPT_BYTES: usize = 128 << 10;
 pub(crate) const THOUGHT: [&str; 2] = ["<think>", "</think>"];
 
 /// What stands in for the piece of this number.
@@ -74,7 +76,8 @@ pub fn marked_text(
 /// What stands in for a system message's text beside tools. It keeps the text, since a word in it
 /// may tell the template to leave the tools out.
 pub fn marked_instructions(text: &str, mark: impl FnMut(&str) -> String) -> String {
-    marked_text(text, false, mark) + &text.replace(MARK, "")
+    let kept = &text[..text.floor_char_boundary(KEPT_BYTES)];
+    marked_text(text, false, mark) + &kept.replace(MARK, "")
 }
 
 /// Reasoning is not checked, since models expect that of earlier turns to be dropped.

@@ -146,6 +146,9 @@ impl RelayJob {
                     let cause = self.cause_of_cut(prompt_tokens, &tokens, watch.max_tokens).await?;
                     cause.map(|it| Value::from(it).to_string())
                 }
+                _ if is_doubted && stop_reason == "repetition_detected" => {
+                    Some(r#""repetition""#.to_owned())
+                }
                 _ if is_clients_stop && self.relay.is_converted => {
                     let (engine, model) = (&self.bridge.engine, self.bridge.name_at_engine());
                     let written = engine.detokenize(&model, tokens).await.ok().flatten();
