@@ -7,17 +7,17 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import credit, known_bug, metric, promise
-from tenancy import cached, list_keys, purge
+from tenancy import cached, list_keys, purge, send
 
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
 
 
-def disk_of_an_earlier_cluster(nodes, is_purged=False):
+def disk_of_an_earlier_cluster(nodes, prompt=PROMPT, is_purged=False):
     """Its ledger is all that is left of a cluster with the same secrets and keys."""
     router, _, store = nodes.router(), nodes.worker(), nodes.store()
     nodes.ready()
-    cached(router, "a", PROMPT)
-    eventually(lambda: metric(store, "store_blocks ") == WHOLE // 16, "the blocks to be stored")
+    cached(router, "a", prompt)
+    eventually(lambda: metric(store, "store_blocks ") == len(prompt) // 16, "the save")
     if is_purged:
         assert purge(router, "acme").returncode == 0
     while nodes.nodes:
@@ -51,10 +51,35 @@ def test_a_store_with_a_foreign_disk_leaves_caches_warm(nodes, disk, has_file):
     assert hit_after_joining(nodes, disk(nodes), stores=1) == WHOLE
 
 
-@known_bug("foreign_disk_empties_caches")
 def test_a_first_store_with_a_foreign_disk_leaves_caches_warm(nodes):
     list_keys(nodes, acme=["a"])
     promise(hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0) == WHOLE)
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+@pytest.mark.parametrize("stores", [0, 1])
+def test_a_late_stores_cache_and_the_one_begun_meanwhile_both_hit(nodes, stores, has_file):
+    if has_file:
+        list_keys(nodes, acme=["a"], globex=["b"])
+    stored = prompt_of(3, 16 * WHOLE + 1)
+    assert hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes, stored), stores) == WHOLE
+    router = nodes["router-0"]
+    eventually(lambda: router.call("/status").json()["index"]["store_blocks"] >= WHOLE, "credit")
+    assert cached(router, "b", stored) == 0
+    assert cached(router, "a", stored) > 8 * WHOLE
+
+
+def test_a_purge_and_a_hand_over_end_both_of_a_tenants_caches(nodes):
+    list_keys(nodes, acme=["a"])
+    hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0)
+    router, prompts = nodes["router-0"], [PROMPT, prompt_of(2, 1025)]
+    eventually(lambda: credit(router, PROMPT, "acme"), "the stored blocks' credit")
+    assert [cached(router, "a", it) for it in prompts] == [WHOLE, WHOLE]
+    list_keys(nodes, acme=["b"])
+    eventually(lambda: send(router, "b", "hello").status == 200, "the new key")
+    assert [cached(router, "b", it) for it in prompts] == [0, 0]
+    assert purge(router, "acme").returncode == 0
+    assert [cached(router, "b", it) for it in prompts] == [0, 0]
 
 
 @known_bug("foreign_disk_empties_caches")

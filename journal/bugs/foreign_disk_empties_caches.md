@@ -18,14 +18,10 @@ cannot go on overruling each other. Nothing changes in what is erased or purged,
 cluster beat a quiet live one. Raising a holder above each rival never ends when two routers do it. "The live cache always wins" throws a whole store away
 when routers restart without their folders and serve one request before it has opened.
 
-**What is left.**
-- That last case looks exactly like a foreign disk in the *first* store that a ledger ever meets. The store wins there, so a cluster without stores goes cold once if
-  its first has such a disk. `test_a_first_store_with_a_foreign_disk_leaves_caches_warm` is expected to fail.
-- A purge on a disk with the same secret is obeyed, since it cannot be told from one that this cluster has forgotten. It has such a test too.
+**Since then.** A foreign disk in a cluster's *first* store still won. We had called that unfixable, because a late store takes the same steps and a tenant had one root. Now [both caches stay within reach](late_store_hides_warm_cache.md).
 
-Neither can be fixed. `test_a_store_that_is_late_after_a_restart_brings_its_caches_back` takes the very same steps as the first of those tests, and needs the other cache, and a tenant's blocks have one root.
-The steps of the second are those of a purge whose routers all lost their folders while its store was down. There the purge must hold, and a purge that is undone is worse than a cold cache.
-
-**Cost.** After every router has lost its folder, an empty store that joins ahead of the old ones makes the tenants that were served meanwhile keep their new caches.
+**What no fix can do.** A purge on a disk with the same secret is obeyed. Take two groups of nodes that have never met. One caches a tenant's prompt, the other purges that tenant, and then they meet. If the purge came second, it must erase the cache: that is a purge at new routers while the others were down. If it came first, it need not. Each node has seen the same in both histories but for its clock, and a confirmed purge must hold whatever the clocks say. `test_a_purge_in_another_cluster_with_the_same_secret_leaves_caches_warm` is expected to fail.
 
 **Tests.** `tests/test_rival_ledgers.py` and `crates/core/src/ledger/tests/rivals.rs`.
+
+**Cost.** That of keeping both caches.

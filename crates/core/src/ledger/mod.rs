@@ -12,6 +12,7 @@ mod models;
 mod origins;
 mod outline;
 mod retired;
+mod rivals;
 mod roster;
 mod saved;
 mod seats;

@@ -1,9 +1,9 @@
 //! Which caches stay in use when ledgers meet that were begun without knowing of each other.
 //!
-//! Each may have a cache for the same keys. All are that tenant's own, so the choice decides only
-//! what is warm. Age cannot make it: a disk from another cluster, or a router with a slow clock,
-//! would turn every cache cold. Only caches that have been used compete, and each tenant's apart.
-//! Among those, the node that has been running longest keeps what it had.
+//! Each may have a cache for the same keys. All are that tenant's own, and stay within its reach, so
+//! the choice decides only where new prompts go. Age cannot make it, because of other clusters'
+//! disks and slow clocks. Only caches that have been used compete, and each tenant's apart. Among
+//! those, the node that has been running longest keeps what it had.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -110,10 +110,15 @@ impl Origins {
         }
     }
 
-    /// The preferred one that has a cache for this tenant without keys, or else the current one.
+    /// Those that have a cache for this tenant without keys, in [`order`](Self::order).
+    pub fn serving(&self, tag: TenantTag) -> impl Iterator<Item = Origin> {
+        self.order().filter(move |&origin| self.has_served(origin, tag))
+    }
+
+    /// The preferred one of those, or else the current one.
     pub fn of_keyless(&self, tag: TenantTag, may_inherit: bool) -> Origin {
-        let mut allowed = self.order().filter(|&origin| may_inherit || origin != Origin::Heritage);
-        allowed.find(|&origin| self.has_served(origin, tag)).or(self.current()).unwrap_or_default()
+        let is_allowed = |&origin: &Origin| may_inherit || origin != Origin::Heritage;
+        self.serving(tag).find(is_allowed).or(self.current()).unwrap_or_default()
     }
 
     pub fn draw(&mut self, nonce: u64) {
@@ -122,6 +127,10 @@ impl Origins {
 
     pub fn is_any_used(&self) -> bool {
         !self.used.is_empty()
+    }
+
+    pub fn are_several(&self) -> bool {
+        self.used.first().is_some_and(|first| self.used.iter().any(|it| it.1 != first.1))
     }
 
     fn in_use(&self) -> Option<Origin> {

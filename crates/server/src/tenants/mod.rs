@@ -167,6 +167,16 @@ impl Tenants {
         })
     }
 
+    /// The other caches that `key` reaches beside that of `tenant`. There are hardly ever any.
+    pub fn rivals(&self, key: Option<&[u8]>, tenant: &Tenant) -> Vec<Tenant> {
+        // The key may have moved to another name since it was looked up.
+        let rivals = |name: Arc<str>, keys: &Keys| {
+            (*name == *tenant.as_str()).then(|| self.ledger.get().rivals(tenant, keys))
+        };
+        let may_have_any = self.ledger.get().has_rivals();
+        may_have_any.then(|| self.with_entry(key, rivals)?).flatten().unwrap_or_default()
+    }
+
     /// Whether a request that was given `tenant` would now be kept from that cache. One whose key has
     /// left the file since may finish.
     pub fn has_lost(&self, key: Option<&[u8]>, tenant: &Tenant) -> bool {

@@ -39,8 +39,14 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// How much of the prompt is likely to be computed.
-    fn uncached_tokens(&self, request: &Request) -> impl Future<Output = u32> + Send {
-        std::future::ready(request.prompt.token_count() as u32)
+    fn uncached_tokens(
+        &self,
+        _model: &ModelSpec,
+        _namespace: &Namespace,
+        prompt: &Prompt,
+        _arrived: Time,
+    ) -> impl Future<Output = u32> + Send {
+        std::future::ready(prompt.token_count() as u32)
     }
 
     /// Resolves when the first token is ready. Dropping the future cancels the request.

@@ -204,7 +204,16 @@ impl<B: Backend> Service<B> {
         let (tenant, arrived) =
             (head.tenant_now(&self.api.tenants, has_workers).await?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));
-        let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
+        let rivals = head.rivals(&self.api.tenants, &tenant);
+        let (mut asked, prompt) = if rivals.is_empty() {
+            self.prepare(shape, head, tenant, received, room).await?
+        } else {
+            // Boxed, so that other requests carry no room for it.
+            let best = self.prepare_for_best(shape, head, tenant, rivals, received, room);
+            let best = Box::pin(best).await?;
+            tally.watch = Some(self.api.tenants.watch(&best.0.namespace.tenant));
+            best
+        };
         if !has_workers {
             return Err(ApiError::unavailable(NOT_JOINED));
         }
@@ -270,8 +279,9 @@ impl<B: Backend> Service<B> {
         let limits = self.api.tenants.limits(tenant);
         request.meter = tally.meter(limits.is_some());
         let Some(limits) = limits else { return Ok(Vec::new()) };
-        let estimate =
-            [1, self.backend.uncached_tokens(request).await, output_tokens].map(i64::from);
+        let Request { model, namespace, prompt, arrived, .. } = &*request;
+        let uncached = self.backend.uncached_tokens(model, namespace, prompt, *arrived).await;
+        let estimate = [1, uncached, output_tokens].map(i64::from);
         let verdict;
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
         (verdict, tally.permit) =

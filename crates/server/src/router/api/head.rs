@@ -149,6 +149,11 @@ impl Head {
         }
     }
 
+    /// The other caches that the request's key reaches beside that of `tenant`.
+    pub fn rivals(&self, tenants: &Tenants, tenant: &Tenant) -> Vec<Tenant> {
+        tenants.rivals(self.key.as_deref(), tenant)
+    }
+
     pub fn pass(&self, api: &Arc<Api>) -> Pass {
         Pass { api: api.clone(), key: self.key.clone() }
     }

@@ -70,6 +70,7 @@ impl Asked {
 }
 
 /// A body that has arrived.
+#[derive(Clone)]
 pub struct Received {
     bytes: Bytes,
     pub arrived: Time,
@@ -162,9 +163,38 @@ impl<B: Backend> Service<B> {
             let (misfits, tenant) = (std::mem::take(&mut asked.misfits), &asked.namespace.tenant);
             asked.wordings.narrow(misfits, &asked.served, tenant, &mut asked.needs)?;
         }
-        // Buffers that grew while it was tokenised leave holes that nothing else fits.
-        room.keep(asked.held_bytes() + prompt.held_bytes() * 3 / 2)?;
+        room.keep(kept_bytes(&asked, &prompt))?;
         Ok((asked, prompt))
+    }
+
+    /// Prepares a request for whichever of its tenant's caches has most of its prompt.
+    pub async fn prepare_for_best(
+        &self,
+        shape: Shape,
+        head: &Head,
+        preferred: Tenant,
+        rivals: Vec<Tenant>,
+        received: Received,
+        room: &mut Reservation,
+    ) -> Result<(Asked, Prompt), ApiError> {
+        let (backend, arrived) = (&self.backend, received.arrived);
+        let mut best = self.prepare(shape, head, preferred, received.clone(), room).await?;
+        let mut least =
+            backend.uncached_tokens(&best.0.model, &best.0.namespace, &best.1, arrived).await;
+        for rival in rivals {
+            let Ok((asked, prompt)) =
+                self.prepare(shape, head, rival, received.clone(), room).await
+            else {
+                continue;
+            };
+            let uncached =
+                backend.uncached_tokens(&asked.model, &asked.namespace, &prompt, arrived).await;
+            if uncached < least {
+                (best, least) = ((asked, prompt), uncached);
+            }
+        }
+        room.keep(kept_bytes(&best.0, &best.1))?;
+        Ok(best)
     }
 
     fn begin(
@@ -248,6 +278,11 @@ impl<B: Backend> Service<B> {
         let finish = move || Ok((counting.finish()?, window));
         room.account.turns.on_thread(Line::Tokenise, patience, finish).await
     }
+}
+
+/// Buffers that grew while the prompt was tokenised leave holes that nothing else fits.
+fn kept_bytes(asked: &Asked, prompt: &Prompt) -> usize {
+    asked.held_bytes() + prompt.held_bytes() * 3 / 2
 }
 
 /// It is unknown for engines that do not say.

@@ -19,7 +19,8 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Names;
 use quillpath_core::routing::{AttemptError, DEADLINE, Query, Stalls};
 use quillpath_core::wire::Load;
-use quillpath_core::{BlockKey, Namespace, Tenant};
+use quillpath_core::{BlockKey, Namespace, Tenant, Time};
+use quillpath_prompt::Prompt;
 use tokio::runtime::Handle;
 
 use self::driver::Driver;
@@ -150,10 +151,15 @@ impl Backend for Dispatcher {
             && pools.all(|pool| pool.turns_away(now, tenant.tag(), self.0.directory.leases()))
     }
 
-    async fn uncached_tokens(&self, request: &Request) -> u32 {
-        self.0.directory.locate(request.prompt.keys(), request.arrived).await;
-        let Request { namespace, prompt, .. } = request;
-        let Some(model) = self.0.workers.models.served(&request.model) else { return 0 };
+    async fn uncached_tokens(
+        &self,
+        model: &ModelSpec,
+        namespace: &Namespace,
+        prompt: &Prompt,
+        arrived: Time,
+    ) -> u32 {
+        self.0.directory.locate(prompt.keys(), arrived).await;
+        let Some(model) = self.0.workers.models.served(model) else { return 0 };
         let ask = |query: &Query<'_>| model.pool.uncached_tokens(query);
         self.0.query(namespace, prompt.reusable_keys(), prompt.token_count(), ask)
     }
