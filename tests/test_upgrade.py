@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 import pytest
-from clients import KEYS, complete, expected, sources, text_of
+from clients import KEYS, complete, expected, quillpath, sources, text_of
 from cluster import binary, eventually, up
 from fleet import credit, known_bug, metric, promise
 
@@ -152,6 +152,29 @@ def test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_
     for _ in range(50):
         promise(metric(store, "store_blocks ") == held, "the converted blocks were erased")
         time.sleep(0.2)
+
+
+@pytest.mark.parametrize("purged", ["nobody", "stranger"])
+def test_blocks_that_name_no_owner_outlast_a_purge_of_those_who_never_had_one(nodes, purged):
+    """Only a cluster that has run without a file can tell that its one heir may be a stranger."""
+    shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)
+    if purged == "nobody":
+        nodes.list_tenants("stranger")
+    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
+    router = nodes.router(*secret)
+    store = nodes.store(*secret, "--data", nodes.folder / "stores/store-0")
+    nodes.worker(*secret)
+    nodes.ready()
+    held = metric(store, "store_blocks ")
+    nodes.list_tenants("stranger")
+    router.restart("--tenants", nodes.tenants)
+    nodes.ready()
+    assert quillpath("purge", purged, "--admin", router.admin).returncode == 0
+    nodes.list_tenants("newcomer")
+    eventually(lambda: "were removed" in router.log(), "the removal", 30)
+    # A store confirms it only once it has acted on all that came before.
+    assert quillpath("purge", "nobody", "--admin", router.admin).returncode == 0
+    assert metric(store, "store_blocks ") == held > 0
 
 
 @known_bug("purge_leaves_copies")

@@ -2,10 +2,14 @@
 
 **Found by** an independent test of the operator's tools (by a model).
 
-**How it showed.** After an upgrade from 674b11b, both tenants were taken out of the tenants file. Their blocks stayed until some name was purged.
+**How it showed.** After an upgrade from 674b11b, both tenants were taken out of the tenants file. Their blocks stayed.
 
-**Cause.** [Erasing the blocks that name no tenant](purge_leaves_copies.md) needed a purge in the ledger, as well as that no heir was left.
+**Cause.** [Erasing the blocks that name no tenant](purge_leaves_copies.md) needs a purge of every heir.
 
 **Tried and undone** (db27df5). The removal of an heir counted as well. That [erased the blocks of clients who were never listed](removed_stranger_erases_converted_blocks.md), which is worse. Having no heir is not enough by itself, since a first tenants file may simply be the wrong one.
+
+**Why no fix is possible.** A converted block has only keyed hashes, so nothing ties it to a name. Upgrade one folder with a first file that lists its owners, and a copy with a file that lists strangers, and remove those names. The nodes see the same in both but for the names. The first needs an erasure, and in the second that loses the cache of clients who were never removed. The two tests in `tests/test_upgrade.py` are these histories. Purging the removed names erases the blocks.
+
+**Cost.** None, since nothing has changed.
 
 **Test.** `test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed`, which is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** `claim_heritage` makes every name of the first file an heir, and tenants that are named by their keys' hashes are not counted. The last heir's removal erases all blocks that name no owner (`retire` in `store/shard.rs`).
 
-**Fix.** db27df5 was undone. Such blocks do not say whose they are, so a store cannot tell this from the removal of their real owners. By the code, the same steps still erase them in a cluster that has had a purge. A lead is to note in the ledger that the cluster has served clients without a file since its upgrade.
+**Fix.** db27df5 was undone, but the same steps still erased the blocks in a cluster that had had any purge. Now no removal erases them. Every heir must have been purged by name, and the ledger notes whether a router has ever run without a file, in which case there are heirs that it cannot list.
 
-**Test.** `test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_one` in `tests/test_upgrade.py`, which failed with db27df5.
+**Tests.** `test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_one` and `test_blocks_that_name_no_owner_outlast_a_purge_of_those_who_never_had_one` in `tests/test_upgrade.py`.
 
-**Cost.** [Removed tenants' blocks stay on disk](removed_heirs_stay_on_disk.md) again.
+**Cost.** [Removed tenants' blocks stay on disk](removed_heirs_stay_on_disk.md) until their names are purged. A cluster that has run without a file needs `--purge-unowned`.
+
+**What is left.** An operator who upgrades straight to a wrong file, and purges every name in it, erases the blocks. That is just what purging all of their real owners looks like.

@@ -33,6 +33,9 @@ pub(super) struct Book {
     pub seats: Seats,
     pub heritage: Heritage,
     pub has_purge: bool,
+    /// Some router has had no tenants file, so the heritage has heirs that no record names.
+    #[serde(default)]
+    pub ran_without_file: bool,
     /// Holders that died before this time are forgotten.
     horizon: u64,
     pub tenures: Shards<Tenure>,
@@ -48,6 +51,7 @@ impl Book {
         self.seats.merge(&other.seats);
         self.heritage = self.heritage.max(other.heritage);
         self.has_purge |= other.has_purge;
+        self.ran_without_file |= other.ran_without_file;
         self.forget_before(other.horizon);
         for (tag, theirs) in other.tenures.iter() {
             self.tenures.update(tag, |ours| absorb(ours, theirs, self.horizon));
@@ -70,6 +74,7 @@ impl Book {
             || !seats.is_empty()
             || self.heritage > known.heritage
             || self.has_purge && !known.has_purge
+            || self.ran_without_file && !known.ran_without_file
             || self.horizon > known.horizon
             || tenures.iter().next().is_some();
         is_news.then_some(Self { tenures, seats, origins: self.origins.clone(), ..*self })

@@ -36,6 +36,11 @@ impl Ledger {
         })
     }
 
+    /// A router that has no tenants file calls it once it has read its folder.
+    pub fn note_no_file(&mut self) {
+        self.book_mut().ran_without_file = true;
+    }
+
     fn has_heritage(&self) -> bool {
         self.book().heritage != Heritage::None
     }
@@ -51,12 +56,13 @@ impl Retired {
         self.0.book().has_purge
     }
 
-    /// Whether every holder that inherited a cache from an earlier release has lost it since.
-    pub fn has_no_heir(&self) -> bool {
+    /// Whether an operator has purged everyone who inherited a cache from an earlier release. Their
+    /// removal is not enough: it is also how a first tenants file that was the wrong one is put right.
+    pub fn has_purged_every_heir(&self) -> bool {
         let book = self.0.book();
-        let has_heir =
-            |it: &Tenure| !it.is_purged() && it.living().any(|it| it.inherited.is_some());
-        book.heritage == Heritage::Claimed && !book.tenures.iter().any(|(_, it)| has_heir(it))
+        let has_heir = |it: &&Tenure| it.holders.iter().any(|it| it.inherited.is_some());
+        let mut heirs = book.tenures.iter().map(|(_, it)| it).filter(has_heir).peekable();
+        !book.ran_without_file && heirs.peek().is_some() && heirs.all(Tenure::is_purged)
     }
 
     /// Changes whenever the covered owners do, and is the same in every process. It is 0 for none.
@@ -90,7 +96,7 @@ impl PartialEq for Retired {
     fn eq(&self, other: &Self) -> bool {
         let flags = |it: &Self| {
             let own = (it.0.books.len() > 1).then(|| (it.0.has_heritage(), it.0.has_begun()));
-            (it.has_purge(), own.unwrap_or_default())
+            (it.has_purge(), it.0.book().ran_without_file, own.unwrap_or_default())
         };
         flags(self) == flags(other) && self.agrees_with(other) && other.agrees_with(self)
     }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
+use quillpath_core::ledger::Ledger;
 use quillpath_core::model::ModelSpec;
 use sha2::{Digest, Sha256};
 
@@ -60,6 +61,9 @@ pub async fn run(args: Args) -> Result<()> {
     });
     if let Some(folder) = &data {
         founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
+    }
+    if args.api.tenants.is_none() {
+        ledger.change(Ledger::note_no_file);
     }
     let tenants = Tenants::open(args.api.tenants.as_deref())?;
     let tenants = tenants.in_cluster(ledger.clone(), data.as_deref(), &network.advertised())?;

@@ -339,8 +339,8 @@ impl Holder for Shard {
     }
 
     fn retire(&self, retired: &Retired) {
-        let unowned =
-            retired.has_purge() && (self.settings.purges_unowned || retired.has_no_heir());
+        let unowned = retired.has_purge()
+            && (self.settings.purges_unowned || retired.has_purged_every_heir());
         let digest = retired.digest() ^ u64::from(unowned);
         let gone = Gone { retired: Arc::new(retired.clone()), unowned, digest };
         self.update(|state| {
