@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 from clients import KEYS, complete, prompt_of, quillpath, sources
 from cluster import eventually, up
-from fleet import known_bug, promise
 from test_store_damage import on_disk
 
 SMALL = ["--workers", 1, "--store-blocks", 10_000, "--profile", "light"]
@@ -32,8 +31,7 @@ def test_up_refuses_a_folder_whose_data_it_would_leave_behind(tmp_path):
     assert refused.returncode == 1 and "stores/store-0" in refused.stderr, refused
 
 
-@known_bug("fewer_stores_escape_purge")
-def test_a_purge_is_not_confirmed_beside_a_store_that_up_has_left_out(tmp_path):
+def test_a_purge_reaches_the_store_that_a_smaller_up_would_leave_out(tmp_path):
     prompts = [prompt_of(seed, 2048) for seed in range(24)]
 
     def in_second_store(cluster):
@@ -50,7 +48,7 @@ def test_a_purge_is_not_confirmed_beside_a_store_that_up_has_left_out(tmp_path):
     archive = shutil.make_archive(tmp_path / "copy", "tar", tmp_path / "copy")
     with up(*SMALL, "--stores", 1, tenants=KEYS, unpack=archive) as cluster:
         purged = quillpath("purge", "acme", "--dir", cluster.folder)
-        promise(purged.returncode or not in_second_store(cluster), purged)
+        assert purged.returncode == 0 and not in_second_store(cluster), purged
 
 
 def test_up_does_not_replace_a_link_to_a_secret_that_is_away(tmp_path):

@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 4)]
     pub workers: u16,
 
-    /// How many stores to start
+    /// How many stores to start. Any further ones whose folders are in --dir are started too
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub stores: u16,
 
@@ -95,6 +95,14 @@ pub struct Args {
 
     #[command(flatten)]
     pub hosts: HostArgs,
+}
+
+impl Args {
+    /// What the nodes' names begin with.
+    pub(super) fn prefix(&self) -> String {
+        let prefix = self.hosts.name_prefix.as_ref().or(self.hosts.advertise.as_ref());
+        prefix.map_or(String::new(), |prefix| prefix.replace(':', "_") + "-")
+    }
 }
 
 #[derive(Clone, Debug, clap::Args)]

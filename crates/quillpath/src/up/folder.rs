@@ -153,6 +153,24 @@ impl Folder {
         Ok(())
     }
 
+    /// How many stores must run so that none with data here is left out.
+    pub fn stores_with_data(&self, prefix: &str) -> u16 {
+        let count = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            let number: u16 = name.strip_prefix(prefix)?.strip_prefix("store-")?.parse().ok()?;
+            let is_its_name = name == format!("{prefix}store-{number}");
+            let has_data = fs::read_dir(entry.path()).is_ok_and(|mut it| it.next().is_some());
+            number.checked_add(1).filter(|_| is_its_name && has_data)
+        };
+        fs::read_dir(self.stores())
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(count)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// The file of a lasting secret, which is made on first use.
     pub fn secret(&self, name: &str) -> anyhow::Result<PathBuf> {
         let path = self.path.join(name);

@@ -74,6 +74,15 @@ impl Cluster {
         check(args)?;
         let client = AdminClient::new(args.hosts.admin_token_file.as_deref())?;
         let folder = Folder::open(&args.dir)?;
+        let stores = args.stores.max(folder.stores_with_data(&args.prefix()));
+        if stores > args.stores {
+            tracing::warn!(
+                "starting {stores} stores, since no purge would reach the blocks of one that is left \
+                 out. To have fewer, delete the last folders in {}",
+                folder.stores().display()
+            );
+        }
+        let args = &Args { stores, ..args.clone() };
         let (mut nodes, ports) = plan::plan(args, &folder)?;
         for alike in nodes.chunk_by_mut(|a, b| a.role == b.role) {
             // Only the parsed flags tell whether --router-arg or a variable has asked for TLS.

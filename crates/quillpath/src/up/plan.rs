@@ -30,8 +30,7 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
     let admins = if args.hosts.admin_token_file.is_some() { &outside } else { &inside };
 
     let program = std::env::current_exe().context("cannot find this program's own file")?;
-    let prefix = args.hosts.name_prefix.as_ref().or(args.hosts.advertise.as_ref());
-    let prefix = prefix.map_or(String::new(), |prefix| prefix.replace(':', "_") + "-");
+    let prefix = args.prefix();
     folder.check_prefix(&prefix)?;
     let mut nodes = Vec::new();
 
