@@ -230,6 +230,29 @@ def test_a_store_that_advertises_another_nodes_address_is_reported(nodes, role):
     await_report(router)
 
 
+def test_a_store_that_advertises_another_stores_address_is_reported(nodes):
+    router, _, listen = nodes.router(), nodes.worker(), nodes.address()
+    nodes.store("--advertise", nodes.proxy(listen).address)
+    nodes.store(listen=listen)
+    nodes.ready()
+    await_report(router)
+
+
+def test_a_store_that_holds_up_purges_is_reported_until_it_is_repaired(nodes):
+    router, _, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    half_a_segment = Path(store.data, "blocks-v2-00000007.records")
+    half_a_segment.write_bytes(b"records")
+    assert purge(router, "default").returncode == 1
+
+    def has_problems(*problems):
+        return lambda: router.call("/status").json()["health"]["problems"] == list(problems)
+
+    eventually(has_problems("1 store is holding up purges: store-0."), "the report", 40)
+    half_a_segment.unlink()
+    eventually(has_problems(), "the recovery", 40)
+
+
 def test_a_store_whose_open_links_go_silent_is_reported(nodes):
     router, _, listen = nodes.router(), nodes.worker("--speed", 100), nodes.address()
     proxy = nodes.proxy(listen)

@@ -48,6 +48,18 @@ def test_a_store_that_leaves_waits_for_one_that_has_stalled(nodes):
     assert blocks([other], prompts) == 4 * TOKENS // 16
 
 
+def test_a_worker_that_has_just_started_stops_using_a_store_that_leaves(nodes):
+    router, (leaver, other) = start(nodes, 2)
+    prompts = save(router, [leaver, other], 4)
+    nodes["worker-0"].restart()
+    nodes.ready()
+    leaver.stop()
+    for prompt in prompts:
+        sources = ask(router, prompt, max_tokens=1).headers["x-quillpath-tokens"]
+        assert int(sources.split("computed=")[1]) <= TOKENS // 4, sources
+    save(router, [other], 3)
+
+
 def test_a_replacement_takes_what_full_stores_have_no_room_for(nodes):
     router, stores = start(nodes, 3, "--store-blocks", 2_048)
     prompts = save(router, stores, 24)

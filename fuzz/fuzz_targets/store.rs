@@ -63,7 +63,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             ToStore::HandOver { chunks, .. } => {
                 assert!(restored.offer(chunks).iter().all(|&held| held <= 64));
             }
-            ToStore::Secret(_) => {}
+            ToStore::Secret(_) | ToStore::Greet { .. } => {}
             ToStore::Keep { chunks, .. } => _ = restored.keep(chunks),
             ToStore::Provisional(chunk) => _ = restored.write_provisional(chunk),
             ToStore::Write { chunk, .. } => {

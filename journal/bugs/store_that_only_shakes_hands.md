@@ -12,4 +12,4 @@
 
 **Cost.** One more dial for each worker every ten seconds.
 
-**What is left.** A store that advertises another store's address is not reported. That one keeps and serves its chunks, so only room is lost.
+**Since then.** A store that advertised another store's address was still not reported, since that one answered. The question now names the store, and is put to each one that joins. `test_a_store_that_advertises_another_stores_address_is_reported` shows it.

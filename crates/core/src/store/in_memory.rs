@@ -28,6 +28,7 @@ impl InMemory {
                 vec![FromStore::Held { id, blocks: self.catalog.keep(&chunks) }]
             }
             ToStore::Secret(_) => Vec::new(),
+            ToStore::Greet { id, .. } => vec![FromStore::Held { id, blocks: Vec::new() }],
             ToStore::Provisional(chunk) => {
                 _ = self.write(&chunk, Catalog::write_provisional);
                 Vec::new()

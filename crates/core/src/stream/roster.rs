@@ -9,7 +9,7 @@ use crate::Time;
 use crate::wire::{Fleet, Incarnation, Member};
 
 /// A router on a newer link than this may have just started or woken, and not yet have heard from
-/// every live store. Its word can add a store, but not remove one.
+/// every live store. Its word can add a store, but remove only one that has withdrawn.
 const SETTLING: Duration = Duration::from_secs(3);
 
 struct Source {
@@ -30,11 +30,14 @@ enum Standing {
 pub struct Roster {
     sources: BTreeMap<Incarnation, Source>,
     stores: Vec<Member>,
+    /// Those of which a router has said so since the stores were last worked out.
+    withdrawn: Vec<Member>,
     outdated: bool,
 }
 
 impl Roster {
     pub fn told(&mut self, router: Incarnation, fleet: Fleet, now: Time) {
+        self.withdrawn.extend_from_slice(&fleet.withdrawn);
         let linked = self.sources.get(&router).map_or(now, |source| source.linked);
         self.sources.insert(router, Source { fleet, linked, heard: now, standing: Standing::New });
         self.outdated = true;
@@ -74,7 +77,9 @@ impl Roster {
         let alive = self.sources.values().filter(|source| source.standing != Standing::Silent);
         let is_outvoted = alive.clone().any(|source| source.fleet.is_outvoted);
         let kept = if settled || is_outvoted { &[] } else { &self.stores[..] };
-        let listed = kept.iter().chain(alive.flat_map(|source| &source.fleet.stores));
+        let withdrawn = std::mem::take(&mut self.withdrawn);
+        let kept = kept.iter().filter(|store| !withdrawn.contains(store));
+        let listed = kept.chain(alive.flat_map(|source| &source.fleet.stores));
         let by_name: BTreeMap<_, _> = listed.map(|store| (&store.name, store)).collect();
         let stores: Vec<_> = by_name.into_values().cloned().collect();
         (stores != self.stores).then(|| {

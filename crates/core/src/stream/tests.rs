@@ -440,6 +440,16 @@ mod roster {
     }
 
     #[test]
+    fn a_store_that_has_withdrawn_goes_even_on_a_new_routers_word() {
+        let mut roster = Roster::default();
+        roster.told(NEW, fleet(&["a", "b", "c"]), at(0));
+        assert_eq!(change(&mut roster, 0).unwrap(), "abc");
+        roster.told(NEW, Fleet { withdrawn: fleet(&["b"]).stores, ..fleet(&["a"]) }, at(1));
+        roster.told(NEW, fleet(&["a"]), at(1));
+        assert_eq!(change(&mut roster, 1).unwrap(), "ac");
+    }
+
+    #[test]
     fn a_worker_that_a_new_router_outvotes_forgets_the_stores_at_once() {
         let mut roster = Roster::default();
         roster.told(NEW, fleet(&["a"]), at(0));

@@ -187,6 +187,8 @@ pub enum ToStore {
     Keep { id: FetchId, home: Arc<str>, chunks: Vec<ChunkOffer> },
     /// A worker's first message, which keeps its records apart from those of other block secrets.
     Secret(SecretId),
+    /// Only the store of this name replies, with no counts.
+    Greet { id: FetchId, name: Arc<str> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

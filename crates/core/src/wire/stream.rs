@@ -134,6 +134,8 @@ pub struct Fleet {
     pub stores: Vec<Member>,
     /// The node must forget the stores that it knows, because its block secret is outvoted.
     pub is_outvoted: bool,
+    /// The stores that have told this router that they are gone.
+    pub withdrawn: Vec<Member>,
 }
 
 /// Asks another router who holds a prompt.

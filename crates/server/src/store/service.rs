@@ -85,6 +85,10 @@ impl Service {
         let shard = &self.shard;
         match message {
             ToStore::Secret(id) => *twins = Some(Twins::of(id)),
+            ToStore::Greet { id, name } if *name == *self.peers.name => {
+                reply(FromStore::Held { id, blocks: Vec::new() });
+            }
+            ToStore::Greet { .. } => {}
             ToStore::Read { id, mut chunks } => {
                 twins.inspect(|it| it.redirect_reads(shard, &mut chunks));
                 self.search(id, shard.read(id, chunks, reply), reply);

@@ -17,10 +17,10 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PAUSES_PER_CHECK: usize = 10;
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 
-/// Asks a question that needs no disk. Any node would shake hands.
+/// Asks a question that needs no disk. Any node would shake hands, and another store may be there.
 async fn answers(network: &Network, store: &Member) -> bool {
     let Ok((sender, mut receiver)) = network.dial(&store.address).await else { return false };
-    _ = sender.send(&ToStore::Offer { id: FetchId(0), chunks: Vec::new() });
+    _ = sender.send(&ToStore::Greet { id: FetchId(0), name: store.name.clone() });
     let answer = timeout(ANSWER_LIMIT, receiver.recv()).await;
     sender.close();
     matches!(answer, Ok(Some(FromStore::Held { .. })))
@@ -32,6 +32,7 @@ impl Uplink {
     pub async fn report_unreached_stores(self) {
         let network = &self.0.network.clone().for_stores();
         let (mut failed, mut told) = (HashSet::default(), false);
+        let mut known = HashSet::default();
         // Nodes that start together check different stores, at different times.
         for turn in usize::from(fastrand::u16(..)).. {
             sleep(PAUSE).await;
@@ -41,7 +42,8 @@ impl Uplink {
                 .then(|| stores.get(turn / PAUSES_PER_CHECK % stores.len().max(1)))
                 .flatten();
             let is_due = |it: &&Member| {
-                doubtful.contains(&it.address) || failed.contains(*it) || checked == Some(it)
+                let is_suspect = doubtful.contains(&it.address) || failed.contains(*it);
+                is_suspect || !known.contains(*it) || checked == Some(it)
             };
             let dials = stores.iter().filter(is_due).map(async |store: &Member| {
                 (!answers(network, store).await).then(|| store.clone())
@@ -49,7 +51,7 @@ impl Uplink {
             let fails: HashSet<_> = join_all(dials).await.into_iter().flatten().collect();
             let names: Vec<Arc<str>> =
                 fails.intersection(&failed).map(|it| it.name.clone()).collect();
-            failed = fails;
+            (failed, known) = (fails, stores.into_iter().collect::<HashSet<_>>());
             if std::mem::replace(&mut told, !names.is_empty()) || told {
                 let message = ToRouter::Unreached(names);
                 self.0.links.borrow().iter().for_each(|link| _ = link.jobs.send(&message));

@@ -25,6 +25,8 @@ const JOINING_LULL: Duration = Duration::from_millis(250);
 /// Newcomers whose events are lost or late may answer and yet never be credited. They are not waited
 /// for once none has got anywhere for so many looks, about 3 s. A count is not misled by a pause.
 const FRUITLESS_LOOKS: u32 = 60;
+/// Twice what a purge waits.
+const LONGEST_CONFIRMATION: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub member: Member,
@@ -83,6 +85,8 @@ pub struct Members {
     fruitless_looks: u32,
     /// The stores that answer.
     stores: BTreeSet<Member>,
+    /// The oldest edition of the ledger that each store has not confirmed, and since when.
+    awaited: BTreeMap<Slot, (u64, Time)>,
     /// When each router was last vouched for.
     routers: BTreeMap<Arc<str>, Time>,
     /// What every node has been told.
@@ -304,14 +308,33 @@ impl Members {
         all
     }
 
+    fn note_awaited(&mut self, now: Time) {
+        let stores = self.iter().filter(|(_, node)| node.role == Role::Store);
+        let awaited = stores.filter_map(|(slot, node)| {
+            let edition = *node.unconfirmed.front()?;
+            let known = self.awaited.get(&slot).filter(|it| it.0 == edition);
+            Some((slot, known.copied().unwrap_or((edition, now))))
+        });
+        self.awaited = awaited.collect();
+    }
+
+    /// The stores that have been erasing or saving for so long that a purge would fail.
+    pub fn holding_up_purges(&self, now: Time) -> BTreeSet<Arc<str>> {
+        let late = self.awaited.iter().filter(|(_, it)| now - it.1 >= LONGEST_CONFIRMATION);
+        late.filter_map(|(slot, _)| Some(self.nodes.get(slot)?.member.name.clone())).collect()
+    }
+
     /// Tells every node, if the cluster is not as they were last told.
     pub fn tell(&mut self, now: Time) {
+        self.note_awaited(now);
         self.routers.retain(|_, vouched| now - *vouched < ROUTER_LISTING);
+        let withdrawn = self.nodes.values().filter(|it| it.is_withdrawn);
         let fleet = Fleet {
             size: FleetSize::of(self.nodes.len()),
             routers: self.routers(),
             stores: self.stores.iter().cloned().collect(),
             is_outvoted: false,
+            withdrawn: withdrawn.map(|it| it.member.clone()).collect(),
         };
         if fleet != self.told
             && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone()))

@@ -71,6 +71,10 @@ impl Directory {
         self.members.lock().vetting.problems().clone()
     }
 
+    pub fn stores_holding_up_purges(&self) -> std::collections::BTreeSet<Arc<str>> {
+        self.members.lock().holding_up_purges(crate::clock::now())
+    }
+
     /// The stores that some worker cannot dial.
     pub fn unreached_stores(&self) -> std::collections::BTreeSet<Arc<str>> {
         self.members.lock().iter().flat_map(|(_, node)| node.unreached.clone()).collect()

@@ -44,12 +44,17 @@ fn listing(kind: &str, predicate: &str, names: &[&str]) -> Option<String> {
 }
 
 impl Health {
-    /// Adds the `stores` that answer routers, and that workers cannot dial.
-    pub fn note_unreached(&mut self, nodes: &[NodeStatus], stores: &BTreeSet<Arc<str>>) {
-        let unreached =
+    /// Adds the `stores` that answer routers, and of which `predicate` says what else is wrong.
+    pub fn note_stores(
+        &mut self,
+        nodes: &[NodeStatus],
+        stores: &BTreeSet<Arc<str>>,
+        predicate: &str,
+    ) {
+        let troubled =
             nodes.iter().filter(|it| it.state.takes_requests() && stores.contains(&it.name));
-        let names = Vec::from_iter(unreached.map(|it| &*it.name));
-        if let Some(problem) = listing("store", "out of some workers' reach", &names) {
+        let names = Vec::from_iter(troubled.map(|it| &*it.name));
+        if let Some(problem) = listing("store", predicate, &names) {
             self.level = self.level.max(Level::Degraded);
             self.problems.push(problem);
         }

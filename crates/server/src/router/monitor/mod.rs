@@ -265,7 +265,12 @@ impl Monitor {
         };
         let names: Vec<_> = misconfigured.keys().map(|name| &**name).collect();
         let mut health = Health::judge(now.unix, &cluster, &nodes, &names);
-        health.note_unreached(&nodes, &self.directory.unreached_stores());
+        health.note_stores(
+            &nodes,
+            &self.directory.unreached_stores(),
+            "out of some workers' reach",
+        );
+        health.note_stores(&nodes, &self.directory.stores_holding_up_purges(), "holding up purges");
         View { time: now.unix, health, cluster, nodes, misconfigured }
     }
 }
