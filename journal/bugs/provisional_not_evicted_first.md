@@ -17,3 +17,5 @@
 **The fuzzer.** Its bound on a store's own blocks contradicts this fix once there are copies, and was at first compared with a limit that the catalog itself raises. Now a store that has had no copy is held to its size at every step. In others, excess may arise only while there are copies, each new block must then push out one, none of the store's own may go before a copy, and the size holds again at the end. A seed fills the store, which two million inputs had not done beside copies.
 
 **What failed.** We first rewrote the promise, which was no fix. Dropping copies until the store's own blocks fit would drop all of them for one write.
+
+**The same mistake elsewhere.** A store that was short of inodes looked only at its latest copy, and evicted one of its own files if that copy was no file. `a_provisional_file_goes_first_even_behind_other_copies` shows it.

@@ -344,6 +344,18 @@ fn a_full_store_evicts_none_of_its_own_blocks_while_it_has_provisional_ones() {
 }
 
 #[test]
+fn a_provisional_file_goes_first_even_behind_other_copies() {
+    let mut catalog = Catalog::new(1_000_000);
+    for (number, is_provisional) in [(0, false), (1, true)] {
+        let file = Filed { number: number.into(), bytes: 100 };
+        catalog.write_filed(&write(&chain(&[number], 1), 0, 0), file, is_provisional).unwrap();
+    }
+    lend(&mut catalog, 10..11);
+    catalog.evict_file();
+    assert_eq!([0, 1].map(|it| held(&catalog, &chain(&[it], 1))), [1, 0]);
+}
+
+#[test]
 fn a_move_takes_only_free_room_and_a_removal_the_place_of_the_coldest() {
     let mut catalog = Catalog::new(1_000);
     fill(&mut catalog, "acme", false, 0..99);

@@ -101,7 +101,7 @@ impl Catalog {
     /// Gives up one engine's block, if there is any.
     pub fn evict_file(&mut self) {
         let is_filed = |slot: &u32| self.files.of(*slot).is_some();
-        let provisional = self.provisional.last().map(|run| run.slot).filter(is_filed);
+        let provisional = self.provisional.iter().rev().map(|run| run.slot).find(is_filed);
         let next = provisional.or_else(|| self.eviction.victim(Claim::New).filter(is_filed));
         let oldest =
             || self.files().map(|it| it.0.slot).min_by_key(|&it| self.eviction.last_use(it));
