@@ -1,5 +1,6 @@
 """Purges and starts while engines' files are copied back, ahead of the segments that name them."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -12,6 +13,7 @@ from cluster import binary, eventually
 from engines import ask, await_saves, metric, running, token_ids
 from hazards import ENGINE_TOKENS
 from test_plugin import TOKENS, folder_of_weights
+from test_store_restores import TAG_BYTES
 
 BLOCKS_PER_PROMPT = 23
 BLOCKS = 4 * BLOCKS_PER_PROMPT
@@ -22,13 +24,17 @@ STALLED = 20
 class Restore:
     """A stopped store that holds only acme's blocks, and a copy of its folder."""
 
-    def __init__(self, fleet, folder):
+    def __init__(self, fleet, folder, has_tags):
         self.fleet, self.store, self.data = fleet, fleet.stores["store-0"], fleet.logs / "store-0"
         for _ in range(4):
             self.save()
         self.await_blocks(BLOCKS)
         self.store.signal(signal.SIGTERM)
         self.store.process.wait()
+        self.has_tags = has_tags
+        if not has_tags:
+            for file in self.data.glob("blocks-v3/*/*"):
+                os.truncate(file, file.stat().st_size - TAG_BYTES)
         self.backup = shutil.copytree(self.data, folder / "backup")
         self.files = sorted(self.backup.glob("blocks-v3/*/*"))
         self.segments = sorted(self.backup.glob("blocks-v2-*"), reverse=True)
@@ -66,13 +72,13 @@ class Restore:
         assert all(self.home(it).read_bytes() == it.read_bytes() for it in self.files)
 
 
-@pytest.fixture
-def scene(tmp_path):
+@pytest.fixture(params=[True, False], ids=["tags", "earlier release"])
+def scene(tmp_path, request):
     engine = [sys.executable, str(Path(__file__).with_name("fake_vllm.py")), "--name=engine-0"]
     engine += ["--port={port}", "--socket={socket}", f"--tokens={ENGINE_TOKENS}"]
     engine += [f"--weights={folder_of_weights(tmp_path / 'weights', 'first')}"]
     with running([engine], 1) as fleet:
-        yield Restore(fleet, tmp_path)
+        yield Restore(fleet, tmp_path, has_tags=request.param)
 
 
 def test_a_purge_spares_files_that_are_copied_into_a_store_in_use(scene):
@@ -85,14 +91,14 @@ def test_a_purge_spares_files_that_are_copied_into_a_store_in_use(scene):
     is_confirmed = scene.purge_globex()
     scene.copy(scene.segments)
     scene.expect(BLOCKS_PER_PROMPT + BLOCKS)
-    assert not is_confirmed
+    assert is_confirmed == scene.has_tags
 
 
 def test_a_purge_waits_for_as_long_as_files_keep_arriving(scene):
     shutil.rmtree(scene.data)
     scene.start()
     scene.copy(scene.files[:5])
-    assert not scene.purge_globex()
+    assert scene.purge_globex() == scene.has_tags
     scene.copy(scene.files[5:], seconds=STALLED + 5)
     scene.copy(scene.segments)
     scene.expect(BLOCKS)

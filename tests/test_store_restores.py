@@ -13,6 +13,7 @@ from test_store_damage import TOKENS, held, on_disk, save, zero
 
 PROMPTS = [prompt_of(number, TOKENS) for number in range(8)]
 ACME, GLOBEX = PROMPTS[::2], PROMPTS[1::2]
+TAG_BYTES = 25
 
 
 class Restore:
@@ -40,6 +41,15 @@ class Restore:
 
     def copy_records(self):
         shutil.copy(self.backup / self.records.name, self.records)
+
+    def erase_tags(self):
+        """Earlier releases wrote none."""
+        records, at = bytearray(self.records.read_bytes()), 0
+        while at < len(records):
+            length = int.from_bytes(records[at + 18 : at + 21], "little")
+            records[at : at + TAG_BYTES] = bytes(TAG_BYTES)
+            at += TAG_BYTES + length
+        self.records.write_bytes(records)
 
     def copy_half_of_heads(self):
         """Returns what copies the rest."""
@@ -108,10 +118,22 @@ def test_an_old_purge_spares_other_tenants_in_a_half_restored_segment(nodes):
     eventually(lambda: not on_disk(scene.store, "acme", ACME), "the erasing of the rest")
 
 
-@pytest.mark.parametrize("stall_s", [0, 25])
-def test_a_new_purge_waits_for_heads_that_are_being_restored(nodes, stall_s):
+def test_a_purge_beside_half_of_the_heads_is_true_at_once_and_spares_other_tenants(nodes):
     scene = Restore(nodes)
     scene.store.stop()
+    finish = scene.copy_half_of_heads()
+    scene.start()
+    assert scene.purge()
+    assert on_disk(scene.store, "globex", GLOBEX) == 4
+    finish()
+    scene.await_globex()
+
+
+@pytest.mark.parametrize("stall_s", [0, 25])
+def test_a_new_purge_waits_for_the_heads_of_records_that_have_no_tags(nodes, stall_s):
+    scene = Restore(nodes)
+    scene.store.stop()
+    scene.erase_tags()
     finish = scene.copy_half_of_heads()
     scene.start()
     assert not scene.purge()

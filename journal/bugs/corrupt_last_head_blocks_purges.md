@@ -15,3 +15,5 @@
 **Tests.** In `store/tests/headless.rs`, `a_flipped_bit_in_the_last_head_holds_up_no_purge` and `a_flipped_bit_beside_a_purged_head_holds_up_no_purge` fail without the fix. Two more check that unfinished copies are still spared, and two that are expected to fail carry this bug's name.
 
 **Cost.** A scrub of a segment that is not final parses its heads again, and tries up to 3,248 flips for each damaged entry. No request's path is touched.
+
+**Since then.** [Tags](abandoned_restore_is_erased.md) have ended the wait for all that this release writes. The rest of this page concerns earlier releases' blocks.

@@ -7,3 +7,5 @@
 **Why it holds.** Since `repaired_segment_deletes_newer.md`, a duplicate is shelved and never noted as free. Segments that a start finds count as unsynced, and one with shelved runs is deleted only after all of those have been synced.
 
 **Test.** The seeded test in `crates/server/src/store/tests/model.rs` mixes kills and power cuts with cleaning.
+
+**Cost.** None, since nothing has changed.

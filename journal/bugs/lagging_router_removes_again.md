@@ -15,3 +15,5 @@ believed, but can end only caches from before the upgrade.
 
 **Tests.** `test_a_router_whose_file_lags_does_not_erase_the_next_holder` in `tests/test_tenants.py`, and
 `test_a_store_from_another_cluster_brings_no_purge` in `tests/test_purges.py`.
+
+**Cost.** The ledger keeps a book for each cluster secret that it has met.

@@ -16,3 +16,5 @@ for this had been changed to leave out the router's start. That test is as it wa
 
 **Tests.** `a_purge_outlasts_a_change_of_the_secret` and `another_clusters_ledger_erases_only_its_own_blocks` in `crates/core/src/ledger/tests/edits.rs`, and
 `test_a_store_that_missed_a_purge_erases_its_part_after_a_change_of_secret` in `tests/test_purges.py`.
+
+**Cost.** A look at each other secret's book when a store asks whether an owner is gone.

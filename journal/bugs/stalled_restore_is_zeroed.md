@@ -21,3 +21,5 @@
 **What is left: `abandoned_restore_is_erased`.** A copy that stands still for ten minutes leaves the very bytes that a power cut or a truncation does, and nothing in a record names its tenant. So a store must either erase them in the end, or never confirm a purge again. It erases them. `a_purge_spares_records_however_long_the_copy_of_their_heads_stalls` is expected to fail.
 
 **Other ways.** One clock with no regard to corruption would have failed every purge for ten minutes after a start on a damaged disk. No wait at all beside corruption would have broken the commonest restore, which is the repair of such a disk. A lease on the file shows whether a copier has it open, but not between two files, nor on a network's file system.
+
+**Since then.** Records have [tags](abandoned_restore_is_erased.md), so all this concerns only those of earlier releases.

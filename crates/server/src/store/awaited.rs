@@ -35,6 +35,10 @@ impl Awaited {
         self.files.iter().filter(|it| it.1.0.is_some()).map(|(&number, it)| (number, it.0))
     }
 
+    pub fn has(&self, number: u64) -> bool {
+        self.files.contains_key(&number)
+    }
+
     pub fn forget(&mut self, is_back: impl Fn(&u64) -> bool) {
         self.files.retain(|number, _| !is_back(number));
         self.waited_since = self.waited_since.filter(|_| self.files.values().any(|it| it.1));

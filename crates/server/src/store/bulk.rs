@@ -9,10 +9,11 @@ use quillpath_core::store::{Extract, Filed, Layout, Written};
 use quillpath_core::wire::{BlockName, ChunkRead, ChunkWrite, ToBulk};
 use rustix::io::Errno;
 
-use super::files::Unused;
+use super::files::{Unused, write_tag};
 use super::folder::Free;
 use super::pending::Change;
 use super::shard::{Shard, State};
+use super::tag::TAG_BYTES;
 use crate::link::Bulk;
 use crate::transfer::DIGEST_BYTES;
 
@@ -65,7 +66,9 @@ impl Shard {
         let opened = File::open(self.folder.files.path(filed))
             .and_then(|file| Ok((file.metadata()?.len(), file)));
         match opened {
-            Ok((bytes, file)) if bytes == u64::from(filed.bytes) => {
+            Ok((bytes, file))
+                if (0..=TAG_BYTES).contains(&bytes.wrapping_sub(filed.bytes.into())) =>
+            {
                 return Some((file, filed.bytes));
             }
             Err(error)
@@ -144,7 +147,7 @@ impl Shard {
             |_| Ok(()),
         ))
         .and_then(|()| self.folder.files.open_to_write(file))
-        .and_then(|file| fill(&file))
+        .and_then(|opened| write_tag(&opened, Unused { file, owner }).and_then(|()| fill(&opened)))
         .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
         self.update(|state| {
             let at = state.arriving.iter().position(|it| it.file == file);

@@ -2,11 +2,13 @@
 //!
 //! They are megabytes, so many can be written at once, read with no copy, and deleted without moving
 //! others. Their heads are in the log with all the rest. The files are not synced and have no
-//! checksum: whoever reads one checks its digest, and reports it if that fails.
+//! checksum: whoever reads one checks its digest, and reports it if that fails. Each ends with a
+//! [`Tag`], which is no part of its size.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -18,6 +20,7 @@ use quillpath_core::store::{Catalog, Filed};
 use super::awaited::Awaited;
 use super::segment::{options, sync_part, unless_deleted, zero_all_but};
 use super::shard::{Shard, State};
+use super::tag::{TAG_BYTES, Tag};
 
 /// A folder takes one new or deleted name at a time, so there are many.
 const FOLDERS: u64 = 64;
@@ -154,12 +157,16 @@ impl Files {
         }
         drop(awaited);
         catalog.files().for_each(|(_, file)| _ = is_taken.remove(&file.number));
-        let unused = |number| {
-            let file = Filed { number, bytes: 0 };
-            let bytes = fs::metadata(self.path(file)).map_or(0, |it| it.len() as u32);
-            Unused { file: Filed { bytes, ..file }, owner: None }
-        };
-        Ok(is_taken.into_keys().map(unused).collect())
+        Ok(is_taken.into_keys().map(|number| self.identify(number)).collect())
+    }
+
+    /// What a file that has no head says of itself.
+    pub fn identify(&self, number: u64) -> Unused {
+        let path = self.path(Filed { number, bytes: 0 });
+        let length = fs::metadata(&path).map_or(0, |it| it.len());
+        let tag = |at| Some((at, Tag::at(&File::open(&path).ok()?, at, number)?.owner));
+        let (bytes, owner) = length.checked_sub(TAG_BYTES).and_then(tag).unzip();
+        Unused { file: Filed { number, bytes: bytes.unwrap_or(length) as u32 }, owner }
     }
 
     fn delete(&self, file: Filed, must_erase: bool) -> io::Result<()> {
@@ -172,14 +179,20 @@ impl Files {
     }
 }
 
+/// Call before the file is filled, so that no kill leaves its bytes without a tag.
+pub fn write_tag(opened: &File, Unused { file, owner }: Unused) -> io::Result<()> {
+    let tag = owner.map(|owner| Tag { owner, bytes: 0 }.encode(file.number));
+    opened.write_all_at(&tag.unwrap_or_default(), file.bytes.into())
+}
+
 /// Only a name that the store would have given counts.
 fn number_in(name: &str) -> Option<u64> {
     name.parse().ok().filter(|number: &u64| number.to_string() == name)
 }
 
 impl Shard {
-    /// Whether somebody has put back files that are neither in use nor set `aside`.
-    pub(super) fn has_unknown_files(&self, aside: &[&[Unused]]) -> io::Result<bool> {
+    /// The files that somebody has put back, and that are neither in use nor set `aside`.
+    pub(super) fn unknown_files(&self, aside: &[&[Unused]]) -> io::Result<Vec<u64>> {
         let files = &self.folder.files;
         let (found, state) = (files.list()?, self.state.lock());
         let aside = aside.iter().copied().flatten();
@@ -189,8 +202,8 @@ impl Shard {
         drop(state);
         known.sort_unstable();
         drop(files.deleting.write());
-        let mut unknown = found.into_iter().filter(|it| known.binary_search(it).is_err());
-        Ok(unknown.any(|number| files.path(Filed { number, bytes: 0 }).exists()))
+        let unknown = found.into_iter().filter(|it| known.binary_search(it).is_err());
+        Ok(unknown.filter(|&number| files.path(Filed { number, bytes: 0 }).exists()).collect())
     }
 
     /// Deletes about `bytes` of the unused files, but not the `spared` latest. Returns whether more

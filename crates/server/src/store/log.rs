@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use super::folder::{Folder, Mark};
 use super::segment::{Records, Segment};
 use super::shard::Gone;
+use super::tag::TAG_BYTES;
 
 /// About the most that a power cut loses.
 const UNSYNCED_BYTES: u64 = 32 << 20;
@@ -26,9 +27,9 @@ pub const REPAIR: Duration = Duration::from_secs(20);
 /// The value of [`Mark::Appending`] between writes.
 const NOT_APPENDING: u64 = u64::MAX;
 
-/// A little more than a run takes on disk, its head included.
+/// A little more than a run takes on disk, its head and its tag included.
 pub fn cost(size: Size) -> u64 {
-    (size.bytes() + 4 * usize::from(size.blocks) + 80) as u64
+    (size.bytes() + 4 * usize::from(size.blocks) + 80) as u64 + TAG_BYTES
 }
 
 /// That would keep every later segment shut, and the node's links too.
@@ -75,7 +76,9 @@ pub struct Usage {
     pub has_dead: bool,
     /// It takes the next runs.
     pub is_open: bool,
-    /// More of it may be held once a missing file is back.
+    /// More of it may be held once a missing file is back, so only a lack of room deletes it.
+    pub may_hold_more: bool,
+    /// That is so, and the folder has lately been opened or written to by others.
     pub is_doubtful: bool,
 }
 
@@ -270,6 +273,13 @@ impl Log {
         is_damaged
     }
 
+    /// Returns whether a segment that was changed now has records of an owner that is gone.
+    pub fn note_tags(&mut self, number: u32, gone: &Gone) -> bool {
+        let Some(held) = self.segments.get_mut(&number) else { return false };
+        held.segment.note_tags();
+        held.segment.is_tainted(gone, true)
+    }
+
     pub fn has_healed(&self, number: u32) -> bool {
         let mut withdrawn = self.segments[&number].withdrawn.iter();
         withdrawn.any(|&(id, place, bytes)| self.is_intact(id, place, bytes))
@@ -429,6 +439,7 @@ impl Log {
             held: held.live as f64 / held.segment.bytes().max(held.live + held.dead).max(1) as f64,
             has_dead: held.dead > 0,
             is_open: number == self.newest,
+            may_hold_more: held.may_hold_more() && held.segment.bytes() > 0,
             is_doubtful: may_doubt && held.may_hold_more(),
         })
     }

@@ -22,6 +22,7 @@ mod room;
 mod segment;
 mod service;
 mod shard;
+mod tag;
 mod tampering;
 #[cfg(test)]
 pub(crate) mod testing;

@@ -1,7 +1,8 @@
 //! One piece of the log on disk: a file of records and a file of heads, both only appended to.
 //!
 //! Heads lie apart from records, so that a restart reads only the heads. Every run's records and
-//! every entry among the heads end with a checksum, so damage costs only what it touches.
+//! every entry among the heads end with a checksum, so damage costs only what it touches. A run
+//! whose owner is known has a [`Tag`] before its records.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -15,17 +16,21 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use quillpath_core::Owner;
-use quillpath_core::store::{Extract, Head, Place, RunId};
+use quillpath_core::store::{Extract, Head, Origin, Place, RunId};
+use quillpath_core::wire::{Label, ShortKey};
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, preadv2};
 use serde::{Deserialize, Serialize};
 
 use super::folder::Folder;
 use super::shard::Gone;
+use super::tag::{Survey, TAG_BYTES, Tag};
 
 const CHECKSUM_BYTES: usize = 4;
 /// More than the longest entry. It bounds the search for the next entry after damage.
 const MAX_ENTRY_BYTES: usize = 400;
+/// The first part of a head has no key in it yet.
+const KEYLESS_BYTES: usize = 16;
 
 /// So many zeros in a row are no part of an entry. A copy that is made in pieces leaves them.
 const HOLE: [u8; 16] = [0; _];
@@ -97,7 +102,7 @@ struct Heads {
     replacing: HashMap<u32, Head>,
     /// Where the records of the last whole run end.
     end: u64,
-    /// The bytes of records that whole runs take.
+    /// The bytes of records that whole runs take, with their tags.
     named: u64,
     /// It accounts for all of the records, names none that are missing, and ends with an entry.
     is_whole: bool,
@@ -130,13 +135,14 @@ impl Heads {
                     heads.replacing.insert(at, head);
                 }
                 Entry::Stored(at, head) if extent(at, &head).end <= records_bytes => {
+                    let run = with_tag(heads.end, extent(at, &head));
                     if has_damage && !has_hole {
                         heads.is_corrupt = true;
-                        lost += u64::from(at) - heads.end;
+                        lost += run.start - heads.end;
                     }
                     (has_damage, has_hole) = (false, false);
-                    heads.end = extent(at, &head).end;
-                    heads.named += heads.end - u64::from(at);
+                    heads.end = run.end;
+                    heads.named += run.end - run.start;
                 }
                 Entry::Stored(_, head) => _ = heads.lack_records.insert(head.label.owner),
                 Entry::Freed(offset) => _ = heads.freed.insert(offset),
@@ -162,6 +168,40 @@ impl Heads {
             && Self::parse(mended, records_bytes).is_final
     }
 
+    /// What is neither an entry nor zeros, and is long enough to hold a block's key. `headless` are
+    /// the runs that have no entry, by their offsets, in records that are known up to `known_to`.
+    fn fragments(&self, headless: &BTreeMap<u32, Option<Owner>>, known_to: u64) -> Vec<Fragment> {
+        let entries = Entry::all(&self.bytes).map(|(entry, at)| match entry {
+            Entry::Stored(offset, _) => (at, Some(offset)),
+            _ => (at, None),
+        });
+        let length = self.bytes.len();
+        let (mut fragments, mut waiting, mut parsed, mut after) = (Vec::new(), Vec::new(), 0, 0);
+        for (at, offset) in entries.chain([(length..length, Some(u32::MAX))]) {
+            let between = &self.bytes[parsed..at.start];
+            if let Some(first) = between.iter().position(|&byte| byte != 0) {
+                let last = between.iter().rposition(|&byte| byte != 0).unwrap_or(first);
+                waiting.push(parsed + first..parsed + last + 1);
+            }
+            parsed = at.end;
+            let Some(next) = offset.filter(|&it| it >= after) else { continue };
+            for at in waiting.drain(..).filter(|it| it.len() > KEYLESS_BYTES) {
+                // Heads are in the order of their runs.
+                let around: Vec<_> = headless.range(after..next).map(|it| *it.1).collect();
+                let (start, are_all_known) = (&self.bytes[at.clone()], u64::from(next) <= known_to);
+                let by_offset = || headless.get(&offset_in(start)?).copied();
+                let own = (at.len() <= MAX_ENTRY_BYTES && !are_all_known)
+                    .then(|| by_offset().or_else(|| owner_in(start)));
+                let is_certain = are_all_known || matches!(own, Some(Some(_)));
+                let owners = own.flatten().map_or(around, |it| vec![it]);
+                let at = at.start as u64..at.end as u64;
+                fragments.push(Fragment { at, owners, is_certain });
+            }
+            after = next;
+        }
+        fragments
+    }
+
     /// Each run's offset and latest head, in order, whether it is held or not.
     fn runs(&self) -> impl Iterator<Item = (u32, Head)> + '_ {
         let mut next = 0;
@@ -174,6 +214,28 @@ impl Heads {
             })
         })
     }
+}
+
+/// What is left of one or more heads.
+struct Fragment {
+    at: Range<u64>,
+    /// Whose they may be. There are none if nothing says, or their records have been erased.
+    owners: Vec<Option<Owner>>,
+    /// It can be nobody else's.
+    is_certain: bool,
+}
+
+/// The offset in the first part of a run's entry.
+fn offset_in(fragment: &[u8]) -> Option<u32> {
+    let (_, kind, offset): ([u8; 2], u8, u32) = postcard::from_bytes(fragment).ok()?;
+    (kind == 0).then_some(offset)
+}
+
+/// The same for its owner, if it reaches so far.
+fn owner_in(fragment: &[u8]) -> Option<Option<Owner>> {
+    type Start = ([u8; 2], u8, u32, RunId, Origin, ShortKey, [u8; 8], Label);
+    let (_, kind, .., label): Start = postcard::from_bytes(fragment).ok()?;
+    (kind == 0).then_some(label.owner)
 }
 
 /// Flips the bit that makes an entry of what lies amid the zeros of `gap`. Returns whether that
@@ -250,7 +312,7 @@ pub struct Segment {
     heads_bytes: u64,
     /// Whose runs are in the files, held or not.
     owners: HashSet<Option<Owner>>,
-    /// There may be *strays*: bytes that no head names, and so may be any tenant's.
+    /// There may be *strays*: bytes that neither a head nor a tag names, and so may be any tenant's.
     has_strays: bool,
     /// A scrub has seen strays, and left them because the rest of the files may be on its way.
     pub has_spared: bool,
@@ -340,7 +402,22 @@ impl Segment {
                 found(head, segment.place(offset));
             }
         }
+        if segment.is_torn {
+            segment.note_tags_beside(&heads);
+        }
         Ok(segment)
+    }
+
+    /// Learns the owners of the records that have no head. If that fails, they count as strays.
+    pub fn note_tags(&mut self) {
+        _ = self.read_heads().map(|heads| self.note_tags_beside(&heads));
+    }
+
+    fn note_tags_beside(&mut self, heads: &Heads) {
+        let Ok(length) = self.records.0.metadata().map(|it| it.len()) else { return };
+        let unnamed = gaps(length, with_tags(heads.runs().map(|(at, head)| extent(at, &head))));
+        let survey = Survey::of(&self.records.0, length, &unnamed).unwrap_or_default();
+        self.owners.extend(survey.tagged.iter().map(|it| Some(it.1)));
     }
 
     /// Erases the records from `offset` on, if a kill came between them and their heads.
@@ -433,10 +510,14 @@ impl Segment {
     }
 
     pub fn append(&mut self, runs: Vec<(Head, Bytes)>) -> io::Result<Vec<Place>> {
-        let size = runs.iter().map(|(_, records)| records.len() + CHECKSUM_BYTES).sum();
+        let size = runs.iter().map(|it| TAG_BYTES as usize + it.1.len() + CHECKSUM_BYTES).sum();
         let (mut sealed, mut entries) = (Vec::with_capacity(size), Vec::new());
         let mut places = Vec::with_capacity(runs.len());
         for (head, records) in runs {
+            if let Some(owner) = head.label.owner {
+                let tag = Tag { owner, bytes: (records.len() + CHECKSUM_BYTES) as u32 };
+                sealed.extend(tag.encode(self.records_bytes + sealed.len() as u64));
+            }
             let offset = (self.records_bytes + sealed.len() as u64) as u32;
             sealed.extend_from_slice(&records);
             sealed.extend(checksum(head.id, &records));
@@ -525,8 +606,8 @@ impl Segment {
     }
 
     /// Overwrites with zeros the runs of the owners that are gone, and the strays. A run is known by
-    /// its head in the file, or by being `held`. While the store `awaits_heads`, strays are spared
-    /// unless the file of heads is final.
+    /// its head in the file, by being `held`, or by its tag. While the store `awaits_heads`, strays are
+    /// spared unless the file of heads is final.
     pub fn scrub(
         &mut self,
         is_gone: impl Fn(Option<Owner>) -> bool,
@@ -544,7 +625,7 @@ impl Segment {
                 runs.insert(offset, (extent(offset, &head), head.label.owner));
             }
         }
-        let in_file = runs.len();
+        let in_file: HashSet<_> = runs.keys().copied().collect();
         // Listing them holds up the whole store.
         if self.is_touched || !heads.is_whole {
             let run = |(head, at): (Head, Place)| {
@@ -554,23 +635,49 @@ impl Segment {
         }
         self.owners.extend(runs.values().map(|it| it.1));
         let end = self.records.0.metadata()?.len().min(self.records_bytes);
-        let kept = runs.values().filter(|it| !is_gone(it.1)).map(|it| it.0.clone());
-        let unnamed = gaps(end, runs.values().map(|it| it.0.clone()));
-        let has_strays =
-            heads.is_damaged || heads.is_cut || self.has_data(&unnamed).unwrap_or(true);
+        let named: Vec<_> = with_tags(runs.values().map(|it| it.0.clone())).collect();
+        let unnamed = gaps(end, named.iter().cloned());
+        let survey = Survey::of(&self.records.0, end, &unnamed)
+            .unwrap_or_else(|_| Survey { has_untagged: true, ..Survey::default() });
+        self.owners.extend(survey.tagged.iter().map(|it| Some(it.1)));
         let may_get_heads =
             awaits_heads && !heads.is_final && !heads.is_final_but_for_flips(self.records_bytes);
-        let mut gone = runs.values().filter(|it| is_gone(it.1)).map(|it| &it.0);
-        // Such a run's head stays, to say whose its records are when they come.
-        let is_awaited = |run: &Range<u64>| may_get_heads && run.end > end;
-        let spares = has_strays && may_get_heads || gone.clone().any(is_awaited);
-        let has_gone = gone.next().is_some();
+        // Without tags such a run's head stays, to say whose its records are when they come.
+        let has_tags = named.iter().zip(runs.values()).any(|(named, run)| *named != run.0)
+            || !survey.tagged.is_empty()
+            || offset_in(&heads.bytes) == Some(TAG_BYTES as u32);
+        let is_awaited = |run: &Range<u64>| may_get_heads && !has_tags && run.end > end;
+        let tagged = survey.tagged.iter().map(|it| ((it.0.start + TAG_BYTES) as u32, Some(it.1)));
+        let all = runs.iter().map(|(&offset, it)| (offset, it.1)).chain(tagged);
+        let headless: BTreeMap<_, _> = all.filter(|it| !in_file.contains(&it.0)).collect();
+        let mut fragments = heads.fragments(&headless, if survey.has_untagged { 0 } else { end });
+        fragments.retain(|it| it.owners.is_empty() || it.owners.iter().any(|&it| is_gone(it)));
+        let is_doubtful =
+            |it: &Fragment| !(has_tags && it.is_certain && it.owners.iter().all(|&it| is_gone(it)));
+        let has_strays = survey.has_untagged || fragments.iter().any(is_doubtful);
+        fragments.retain(|it| !(may_get_heads && is_doubtful(it)));
+        let spares = has_strays && may_get_heads
+            || runs.values().any(|it| is_gone(it.1) && is_awaited(&it.0));
 
-        let mut has_missed = false;
+        let known = named.into_iter().zip(runs.values().map(|it| it.1));
+        let tagged = survey.tagged.iter().map(|(run, owner)| (run.clone(), Some(*owner)));
+        let (gone, kept): (Vec<_>, Vec<_>) = known.chain(tagged).partition(|it| is_gone(it.1));
+        let mut left: Vec<_> = kept.into_iter().map(|it| it.0).collect();
+        if spares {
+            let erased = in_order(gone.iter().map(|it| it.0.clone()).collect());
+            left = gaps(end, erased.into_iter());
+        }
+        if may_get_heads || end < self.records_bytes {
+            // The tag of the run at which the file is cut says whose the rest is when it comes.
+            let cut = gone.iter().map(|it| &it.0).filter(|it| it.start < end && it.end > end);
+            let has_tag =
+                |at: &u64| *at + TAG_BYTES > end || Tag::at(&self.records.0, *at, *at).is_some();
+            let tags = cut.map(|it| it.start).filter(has_tag).chain(survey.cut_tag);
+            left.extend(tags.map(|at| at..at + TAG_BYTES));
+        }
+        let (left, mut has_missed) = (in_order(left), false);
+        let has_gone = !gone.is_empty() || !fragments.is_empty();
         if has_gone || has_strays && !spares || self.is_half_scrubbed {
-            let mut left: Vec<_> =
-                kept.clone().chain(unnamed.into_iter().filter(|_| spares)).collect();
-            left.sort_unstable_by_key(|it| it.start);
             self.is_half_scrubbed = true;
             self.change(RECORDS, |it| zero_all_but(&it.records.0, end, left.iter().cloned()))?;
             // The file's time does not show what somebody else has written meanwhile.
@@ -578,13 +685,16 @@ impl Segment {
             has_missed = self.has_data(&gaps(end, left.into_iter())).unwrap_or(false);
         }
         // Heads go last. After a crash they show that the work must be done again.
-        let is_being_copied = may_get_heads || runs.len() > in_file;
+        let is_being_copied = may_get_heads
+            || runs.len() > in_file.len()
+            || headless.values().any(|&it| !is_gone(it));
         if self.is_half_scrubbed || !heads.is_whole && !is_being_copied {
             let is_theirs = |offset| is_gone(runs[&offset].1) && !is_awaited(&runs[&offset].0);
-            let within = kept.filter(|it| it.end <= self.records_bytes);
+            let kept = runs.values().filter(|it| !is_gone(it.1)).map(|it| it.0.clone());
+            let within = with_tags(kept.filter(|it| it.end <= self.records_bytes));
             let erased =
                 self.records_bytes.saturating_sub(within.map(|it| it.end - it.start).sum());
-            self.scrub_heads(&heads, is_theirs, (!is_being_copied).then_some(erased))?;
+            self.scrub_heads(&heads, is_theirs, &fragments, (!is_being_copied).then_some(erased))?;
         }
         self.owners.retain(|&owner| !is_gone(owner));
         (self.has_strays, self.has_spared) = (spares || has_missed, spares && !has_missed);
@@ -592,13 +702,14 @@ impl Segment {
         Ok(())
     }
 
-    /// Overwrites the heads at the offsets that are `theirs`. Given how many bytes of records are
-    /// `erased`, it notes that, and clears what is no entry. In a file that is being copied, that may be
-    /// the first part of one.
+    /// Overwrites the heads at the offsets that are `theirs`, and these `fragments`. Given how many
+    /// bytes of records are `erased`, it notes that, and clears all that is no entry. In a file that is
+    /// being copied, that may be the first part of one.
     fn scrub_heads(
         &mut self,
         heads: &Heads,
         is_theirs: impl Fn(u32) -> bool,
+        fragments: &[Fragment],
         erased: Option<u64>,
     ) -> io::Result<()> {
         let must_go = |entry: &Entry| match entry {
@@ -611,8 +722,10 @@ impl Segment {
             chosen.map(|(_, at)| at.start as u64..at.end as u64)
         };
         let (file, end) = (self.heads()?, heads.bytes.len() as u64);
+        let going =
+            in_order(entries(true).chain(fragments.iter().map(|it| it.at.clone())).collect());
         let left =
-            if erased.is_some() { entries(false).collect() } else { gaps(end, entries(true)) };
+            if erased.is_some() { entries(false).collect() } else { gaps(end, going.into_iter()) };
         self.change(HEADS, |_| zero_all_but(&file, end, left.into_iter()))?;
         let mut note = Vec::new();
         erased.inspect(|&bytes| Entry::Erased(bytes).encode(&mut note));
@@ -691,6 +804,21 @@ fn open(path: &Path) -> io::Result<File> {
 /// Where a run's records and their checksum lie.
 fn extent(offset: u32, head: &Head) -> Range<u64> {
     offset.into()..u64::from(offset) + (head.size().bytes() + CHECKSUM_BYTES) as u64
+}
+
+/// Adds its tag to a run that follows the byte `after`, if nothing else lies between.
+fn with_tag(after: u64, run: Range<u64>) -> Range<u64> {
+    if run.start == after + TAG_BYTES { after..run.end } else { run }
+}
+
+/// The same for runs that are in order.
+fn with_tags(runs: impl Iterator<Item = Range<u64>>) -> impl Iterator<Item = Range<u64>> {
+    runs.scan(0, |after, run| Some(with_tag(std::mem::replace(after, run.end), run)))
+}
+
+fn in_order(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    ranges.sort_unstable_by_key(|it| it.start);
+    ranges
 }
 
 /// The parts of `0..length` that lie outside `ranges`, which must be in order.

@@ -31,6 +31,8 @@ impl Shard {
         if log.has_healed(number) {
             return true;
         }
+        let gone = self.state.lock().gone.clone();
+        let has_gone = log.note_tags(number, &gone);
         let mut runs = self.state.lock().catalog.runs_in(number);
         runs.retain(|(head, at)| head.file.is_none() && log.withdraw_if_damaged(head, *at));
         if !runs.is_empty() {
@@ -42,6 +44,7 @@ impl Shard {
             self.metrics.damaged_runs.inc_by(runs.len() as u64);
         }
         self.update(|state| {
+            state.is_purging |= has_gone;
             for (head, at) in runs {
                 state.catalog.run_at(&head, at).map(|run| state.catalog.discard(run));
             }

@@ -12,6 +12,7 @@ use quillpath_core::wire::{ChunkWrite, Member};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
+pub use super::tag::TAG_BYTES;
 use super::{Peers, Service, Settings, Shard, blocks_in};
 use crate::link::{LinkArgs, Network};
 use crate::uplink::Holder;

@@ -4,6 +4,7 @@ mod model;
 mod restores;
 mod returns;
 mod shortage;
+mod tags;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -3,10 +3,10 @@
 //!
 //! No error deletes anything. The store serves what it holds, takes no writes, and tries again.
 //!
-//! Records and files that have no head may be any tenant's, and their heads may be on their way back
-//! from a backup. They stay while the log is in doubt, and no new purge is confirmed beside them,
-//! unless there is evidence of another cause: the store has noted that it left them so, or heads
-//! have failed their checksums.
+//! Records and files that have no head stay until their room is needed, since the heads may be on
+//! their way back from a backup. A purge goes by their tags. What has no tag either may be any
+//! tenant's, so a purge erases it, but not while the log is in doubt, unless there is evidence of
+//! another cause: the store has noted that it left it so, or heads have failed their checksums.
 
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,7 @@ use super::loose::Loose;
 use super::migrate;
 use super::pending::Pending;
 use super::reader::Piece;
-use super::shard::{Settings, Shard, State};
+use super::shard::{Gone, Settings, Shard, State};
 
 /// How long writes gather before they go to the disk, and so about what a crash loses.
 const LINGER: Duration = Duration::from_millis(50);
@@ -43,8 +43,7 @@ pub(super) struct Disk {
     /// After an error, cleaning rests until then.
     pub cleans_from: Instant,
     pub checked: Instant,
-    /// The engines' files that were of no use at the opening, and whose owners are known. They stay
-    /// while the log is in doubt.
+    /// The engines' files that were of no use at the opening, and whose owners are known.
     shelved: Vec<Unused>,
     /// The same for those of which nothing is known.
     unclaimed: Vec<Unused>,
@@ -138,6 +137,7 @@ impl Shard {
     /// Returns whether more is due at once.
     pub(super) fn step(&self, disk: &mut Disk, free: u64) -> Result<bool> {
         self.take_back_files(disk)?;
+        self.give_up_idle_files(disk, free);
         let Disk { log, cleaner, loose, .. } = disk;
         // The evictions that made room for a batch reach the disk first, so a kill undoes none.
         let state = self.state.lock();
@@ -202,7 +202,24 @@ impl Shard {
         Ok(())
     }
 
-    /// Gives up what has found no head, unless a last look shows that a copy is still under way.
+    /// The files that have no run make way for those that have, once the doubt is over.
+    fn give_up_idle_files(&self, Disk { log, shelved, unclaimed, .. }: &mut Disk, free: u64) {
+        if log.is_in_doubt() || shelved.is_empty() && unclaimed.is_empty() {
+            return;
+        }
+        let idle = shelved.iter().chain(&*unclaimed).map(|it| u64::from(it.file.bytes));
+        let (mut bytes, mut state) = (idle.sum::<u64>() + log.bytes(), self.state.lock());
+        let is_short = state.has_told_shortage || free < self.room.spare();
+        while (is_short || bytes + state.catalog.file_bytes() > self.room.log)
+            && let Some(unused) = unclaimed.pop().or_else(|| shelved.pop())
+        {
+            bytes -= u64::from(unused.file.bytes);
+            state.pending.unused.push_back(unused);
+            self.metrics.removed_runs.inc();
+        }
+    }
+
+    /// Stops waiting for heads, unless a last look shows that a copy is still under way.
     fn end_doubt(&self, disk: &mut Disk) {
         let files = disk.shelved.len() + disk.unclaimed.len();
         let segments = disk.log.usage().filter(|it| it.is_doubtful).count();
@@ -210,11 +227,10 @@ impl Shard {
             if self.may_get_heads(disk).unwrap_or(true) {
                 return disk.log.renew_doubt();
             }
-            tracing::info!(files, segments, "nothing more was put back, so what is of no use goes");
+            tracing::info!(files, segments, "nothing more was put back, so what has no use may go");
         }
         disk.log.end_doubt();
         let mut state = self.state.lock();
-        state.pending.unused.extend(disk.shelved.drain(..).chain(disk.unclaimed.drain(..)));
         // For the strays that have been spared.
         state.is_purging |= state.gone != <_>::default();
     }
@@ -361,6 +377,7 @@ impl Shard {
         if self.state.lock().arriving.iter().any(|it| is_gone(it.owner)) {
             return Ok(false);
         }
+        let has_strays = self.identify_files(disk);
         let theirs = disk.shelved.extract_if(.., |it| is_gone(it.owner));
         self.state.lock().pending.unused.extend(theirs);
         if !(disk.unclaimed.is_empty()
@@ -369,7 +386,7 @@ impl Shard {
         {
             self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
         }
-        let Disk { log, unclaimed, shelved, .. } = disk;
+        let Disk { log, unclaimed, .. } = disk;
         if self.delete_files(FILE_BYTES_PER_STEP, 0)? {
             return Ok(true);
         }
@@ -385,14 +402,14 @@ impl Shard {
         if has_scrubbed || !log.is_whole() {
             return Ok(has_scrubbed);
         }
-        let holds_back_files = !unclaimed.is_empty() && !log.spares_strays(&gone);
+        let holds_back_files = has_strays && !unclaimed.is_empty() && !log.spares_strays(&gone);
         if holds_back_files && !disk.is_outdated {
             self.ensure_all_open(log)?;
         }
         ensure!(
             !log.is_tainted(&gone) && !holds_back_files,
-            "some records or files have no head, and may be another tenant's that are being restored. \
-             They are erased once the folder has been left alone for ten to twenty minutes"
+            "some records or files have no head or tag, and may be another tenant's that are being \
+             restored. They are erased once the folder has been left alone for ten to twenty minutes"
         );
         // Segments that were deleted must not come back either.
         self.folder.sync()?;
@@ -401,8 +418,8 @@ impl Shard {
             !self.folder.files.awaited.lock().holds_up_purges(),
             "files that must be erased are away with their folder, and have ten minutes to return"
         );
-        if !disk.is_outdated && !log.spares_strays(&gone) {
-            disk.is_outdated = self.has_unknown_files(&[shelved])?;
+        if !disk.is_outdated && !log.spares_strays(&gone) && self.take_in_files(disk, &gone)? {
+            return Ok(false);
         }
         if self.look_for_returns(disk) || disk.is_outdated {
             return Ok(!disk.is_outdated);
@@ -413,12 +430,40 @@ impl Shard {
         Ok(false)
     }
 
+    /// Shelves the files whose tags have come since. Returns whether it met one that has bytes and
+    /// no tag.
+    fn identify_files(&self, Disk { shelved, unclaimed, .. }: &mut Disk) -> bool {
+        for at in (0..unclaimed.len()).rev() {
+            unclaimed[at] = self.folder.files.identify(unclaimed[at].file.number);
+            match unclaimed[at] {
+                Unused { owner: Some(_), .. } => shelved.push(unclaimed.swap_remove(at)),
+                Unused { file, .. } if file.bytes > 0 => return true,
+                _ => {}
+            }
+        }
+        false
+    }
+
+    /// Sets aside the files that have been put back. Returns whether the purge must deal with any.
+    fn take_in_files(&self, disk: &mut Disk, gone: &Gone) -> Result<bool> {
+        let mut is_concerned = false;
+        for number in self.unknown_files(&[&disk.shelved, &disk.unclaimed])? {
+            // Its head is there already.
+            disk.is_outdated |= self.folder.files.awaited.lock().has(number);
+            disk.log.renew_doubt();
+            let found = self.folder.files.identify(number);
+            is_concerned |= found.owner.is_none() || gone.covers(found.owner);
+            if found.owner.is_some() { &mut disk.shelved } else { &mut disk.unclaimed }.push(found);
+        }
+        Ok(is_concerned)
+    }
+
     /// Whether anything has been copied in that the store has not read yet.
     fn may_get_heads(&self, disk: &mut Disk) -> Result<bool> {
         if self.look_for_returns(disk) || disk.is_outdated || disk.log.unopened()?.is_some() {
             return Ok(true);
         }
-        disk.is_outdated = self.has_unknown_files(&[&disk.shelved, &disk.unclaimed])?;
+        disk.is_outdated = !self.unknown_files(&[&disk.shelved, &disk.unclaimed])?.is_empty();
         Ok(disk.is_outdated)
     }
 
@@ -469,7 +514,10 @@ impl Shard {
             shelved.clear();
         }
         let loose = Loose::take(&self.folder);
-        let own: Vec<_> = unclaimed.extract_if(.., |it| loose.has(it.file.number)).collect();
+        // A write that was cut short may have left any tenant's bytes under the file's old tag.
+        let own = unclaimed.extract_if(.., |it| loose.has(it.file.number));
+        let own: Vec<_> = own.map(|it| Unused { owner: None, ..it }).collect();
+        shelved.extend(unclaimed.extract_if(.., |it| it.owner.is_some()));
         let cleaner = Cleaner::new(self, &log, catalog.file_bytes())?;
         let _replaced = self.update(|state| {
             catalog.succeed(&state.catalog);

@@ -1,4 +1,5 @@
-//! What has no head is erased at once if the store left it so, and is otherwise kept while in doubt.
+//! What has neither a head nor a tag is erased at once if the store left it so, and is otherwise kept
+//! while in doubt.
 
 use std::io::Write;
 
@@ -10,24 +11,25 @@ use super::*;
 use crate::store::folder::Mark;
 use crate::store::log::{DOUBT, REPAIR};
 use crate::store::loose::MAX_WRITING;
+use crate::store::tag::Untagged;
 
 const FILE_BYTES: u32 = 4_096;
 const ALMOST: Duration = DOUBT.saturating_sub(Duration::from_secs(60));
 
 impl Stepped {
     /// An engine's block.
-    fn save(&self, tenant: &str, family: u32) {
+    pub fn save(&self, tenant: &str, family: u32) {
         let block = ChunkWrite::new(label(tenant), &chunk(family, 0, 1), 0, Bytes::new());
         let fill = |mut file: &fs::File| file.write_all(&[7; FILE_BYTES as usize]);
         self.store.0.receive_file(&block, FILE_BYTES, false, fill).unwrap();
     }
 
-    fn files(&self) -> Vec<Filed> {
+    pub fn files(&self) -> Vec<Filed> {
         self.store.0.state.lock().catalog.files().map(|it| it.1).collect()
     }
 
     /// Returns whether all purges are confirmed.
-    fn work(&mut self) -> bool {
+    pub fn work(&mut self) -> bool {
         for _ in 0..12 {
             self.disk.checked -= Duration::from_secs(1);
             _ = (self.step(u64::MAX), self.store.0.purge(&mut self.disk));
@@ -35,17 +37,17 @@ impl Stepped {
         !self.store.0.is_retiring()
     }
 
-    fn work_after(&mut self, time: Duration) -> bool {
+    pub fn work_after(&mut self, time: Duration) -> bool {
         self.disk.log.let_pass(time);
         self.work()
     }
 }
 
-fn engine_files(data: &Path) -> Vec<PathBuf> {
+pub fn engine_files(data: &Path) -> Vec<PathBuf> {
     files(&data.join("blocks-v3")).iter().flat_map(|folder| files(folder)).collect()
 }
 
-fn copy(paths: &[PathBuf], from: &Path, to: &Path) {
+pub fn copy(paths: &[PathBuf], from: &Path, to: &Path) {
     for path in paths {
         let home = to.join(path.strip_prefix(from).unwrap());
         fs::create_dir_all(home.parent().unwrap()).and_then(|()| fs::copy(path, home)).unwrap();
@@ -53,7 +55,7 @@ fn copy(paths: &[PathBuf], from: &Path, to: &Path) {
 }
 
 /// Eight of `acme`'s blocks, of which the second segment has the heads.
-fn backup() -> (tempfile::TempDir, [PathBuf; 2]) {
+pub fn backup() -> (tempfile::TempDir, [PathBuf; 2]) {
     let dir = tempdir().unwrap();
     Store::open(dir.path(), 100_000).write(&chunk(99, 0, 64));
     let mut node = Stepped::open(dir.path(), 100_000);
@@ -65,6 +67,7 @@ fn backup() -> (tempfile::TempDir, [PathBuf; 2]) {
 
 #[test]
 fn files_that_come_ahead_of_their_heads_outlast_kills_and_purges() {
+    let _earlier_release = Untagged::begin();
     let ((backup, segment), dir) = (backup(), tempdir().unwrap());
     let mut node = Stepped::open(dir.path(), 100_000);
     node.save("globex", 50);
@@ -84,6 +87,7 @@ fn files_that_come_ahead_of_their_heads_outlast_kills_and_purges() {
 
 #[test]
 fn a_copy_that_takes_longer_than_the_doubt_loses_no_file() {
+    let _earlier_release = Untagged::begin();
     let ((backup, segment), dir) = (backup(), tempdir().unwrap());
     let files = engine_files(backup.path());
     copy(&files[..1], backup.path(), dir.path());
@@ -128,15 +132,21 @@ fn a_backups_list_of_loose_files_condemns_none_when_copied_over_the_stores_own()
 
 #[test]
 fn a_purge_erases_files_that_were_put_back_under_a_running_store() {
+    let _earlier_release = Untagged::begin();
     let ((backup, _), dir) = (backup(), tempdir().unwrap());
     let mut node = Stepped::open(dir.path(), 100_000);
     node.save("globex", 50);
     assert!(node.work_after(DOUBT));
-    copy(&engine_files(backup.path()), backup.path(), dir.path());
-    node.store.purge("acme");
-    assert!(!node.work());
-    assert!(node.work_after(DOUBT));
-    assert_eq!((engine_files(dir.path()).len(), node.files().len()), (1, 1));
+    let mut ledger = Ledger::default();
+    // The second time, the files have the numbers of ones that this store has erased.
+    for _ in 0..2 {
+        copy(&engine_files(backup.path()), backup.path(), dir.path());
+        ledger.purge("acme", Duration::ZERO);
+        node.store.0.retire(&ledger.retired());
+        assert!(!node.work());
+        assert!(node.work_after(DOUBT));
+        assert_eq!((engine_files(dir.path()).len(), node.files().len()), (1, 1));
+    }
 }
 
 #[test]
@@ -186,6 +196,12 @@ fn records_that_a_kill_leaves_without_heads_hold_up_no_purge() {
 /// Purges a stranger beside `globex`'s heads as `spoil` leaves them. Returns whether that is confirmed
 /// after `time`, and whether all records are still there.
 fn purge_beside(time: Duration, spoil: impl Fn(&mut Vec<u8>)) -> (bool, bool) {
+    let _earlier_release = Untagged::begin();
+    purge_beside_heads(time, spoil)
+}
+
+/// The same with tags, unless they are left out.
+pub fn purge_beside_heads(time: Duration, spoil: impl Fn(&mut Vec<u8>)) -> (bool, bool) {
     let (dir, chunks) = (tempdir().unwrap(), [0, 1, 2, 3].map(|it| chunk(it, 0, 64)));
     let mut node = Stepped::open(dir.path(), 100_000);
     chunks.iter().for_each(|keys| node.store.write_for("globex", keys));
@@ -240,6 +256,7 @@ fn a_flipped_bit_in_the_last_head_holds_up_no_purge() {
 
 #[test]
 fn a_flipped_bit_beside_a_purged_head_holds_up_no_purge() {
+    let _earlier_release = Untagged::begin();
     for flipped in [1, 3] {
         let (dir, chunks) = (tempdir().unwrap(), [0, 1, 2, 3, 4].map(|it| chunk(it, 0, 64)));
         let mut node = Stepped::open(dir.path(), 100_000);
@@ -302,6 +319,7 @@ fn wider_damage_to_the_last_head_holds_up_a_purge_only_briefly() {
 #[test]
 #[should_panic(expected = "corrupt_last_head_blocks_purges")]
 fn a_flipped_bit_in_the_last_head_of_an_engines_file_holds_up_a_purge_only_briefly() {
+    let _earlier_release = Untagged::begin();
     let (dir, [_, heads]) = backup();
     let mut bytes = fs::read(&heads).unwrap();
     *bytes.iter_mut().nth_back(10).unwrap() ^= 1;
@@ -324,6 +342,7 @@ fn heads_that_are_corrupt_and_cut_hold_up_a_purge_only_briefly() {
 
 #[test]
 fn records_that_were_given_up_are_not_awaited_after_each_start() {
+    let _earlier_release = Untagged::begin();
     let dir = tempdir().unwrap();
     let mut node = Stepped::open(dir.path(), 100_000);
     (0..4).for_each(|family| node.store.write_for("globex", &chunk(family, 0, 64)));

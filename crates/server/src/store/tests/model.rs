@@ -1,15 +1,20 @@
 //! A store under random writes, purges, stops, kills, failed calls and power cuts, beside a model
 //! of what it must still hold.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::io::{Read, Write};
 
 use fastrand::Rng;
 
+use super::headless::engine_files;
 use super::losses::{Stepped, contents};
 use super::*;
 use crate::store::log::DOUBT;
 
-const CHUNKS: usize = 600;
+/// So many of the first chunks are engines', with a file for each block.
+const ENGINE_CHUNKS: usize = 48;
+const ENGINE_BLOCKS: usize = 3;
+const CHUNKS: usize = ENGINE_CHUNKS + 600;
 const TENANTS: usize = 4;
 
 /// How many leading blocks of a chunk the store has been seen to hold.
@@ -34,14 +39,17 @@ struct Run {
     generations: [u32; TENANTS],
     ledger: Ledger,
     synced: HashMap<u32, [u64; 2]>,
+    /// The engines' files that are durable.
+    synced_files: HashSet<PathBuf>,
     /// No other fault may make a purge wait.
-    has_lost_power: bool,
+    has_lost_records_and_heads: bool,
 }
 
 impl Run {
     fn new(seed: u64, size: u64) -> Self {
         let (random, dir) = (Rng::with_seed(seed), tempdir().unwrap());
-        let (generations, ledger, synced, has_lost_power) = Default::default();
+        let (generations, ledger, synced, synced_files, has_lost_records_and_heads) =
+            Default::default();
         let chunks = vec![Chunk::default(); CHUNKS];
         let mut run = Self {
             random,
@@ -52,7 +60,8 @@ impl Run {
             generations,
             ledger,
             synced,
-            has_lost_power,
+            synced_files,
+            has_lost_records_and_heads,
         };
         (0..CHUNKS).for_each(|at| run.renew(at));
         run.start();
@@ -70,7 +79,10 @@ impl Run {
 
     fn renew(&mut self, at: usize) {
         let base = self.generations[at / 6 % TENANTS] * 1_000;
-        let keys = chunk(base + at as u32 / 6, base + at as u32 % 6, 64);
+        let keys = match at < ENGINE_CHUNKS {
+            true => chunk(base + 500 + at as u32, 0, ENGINE_BLOCKS),
+            false => chunk(base + at as u32 / 6, base + at as u32 % 6, 64),
+        };
         self.chunks[at] = Chunk { keys, ..Chunk::default() };
     }
 
@@ -115,6 +127,10 @@ impl Run {
     fn write(&mut self) {
         for _ in 0..self.random.usize(1..20) {
             let at = self.random.usize(..CHUNKS);
+            if at < ENGINE_CHUNKS {
+                self.save(at);
+                continue;
+            }
             let keys = self.chunks[at].keys[..self.random.usize(1..100).min(64)].to_vec();
             let (tenant, size, store) = (self.tenant(at), self.size as i64, &self.node().store);
             let before = store.0.metrics.blocks.get();
@@ -123,6 +139,24 @@ impl Run {
             assert!(store.0.metrics.blocks.get() > before.min(size) - 64);
             // Room is made by eviction, so a chunk may lose blocks and gain them again.
             self.expect(if self.is_roomy() { |it| it.held } else { |_| 0 }, "a write");
+        }
+    }
+
+    /// Saves an engine's blocks, of which the last may be cut short by its link.
+    fn save(&mut self, at: usize) {
+        let (keys, label) = (self.chunks[at].keys.clone(), label(&self.tenant(at)));
+        let (blocks, is_cut) = (self.random.usize(1..=ENGINE_BLOCKS), self.random.u8(..8) == 0);
+        for block in self.node().store.held(&keys)..blocks {
+            let (bytes, fails) = (records(&keys[block..=block]), is_cut && block + 1 == blocks);
+            let fill = |mut file: &fs::File| match fails {
+                true => file.write_all(&bytes[..40]).and(Err(std::io::Error::other("cut"))),
+                false => file.write_all(&bytes),
+            };
+            let write = ChunkWrite::new(label, &keys[..=block], block as u8, Bytes::new());
+            let store = &self.node().store;
+            let saved = store.0.receive_file(&write, bytes.len() as u32, false, fill);
+            assert_eq!((saved.is_err(), store.held(&keys)), (fails, block + usize::from(!fails)));
+            self.expect(if self.is_roomy() { |it| it.held } else { |_| 0 }, "a save");
         }
     }
 
@@ -135,6 +169,16 @@ impl Run {
         for chunk in self.random.choose_multiple(&self.chunks, 30) {
             let name = ChunkName::Keys(ShortKey::of(&chunk.keys));
             let extracts = store.0.state.lock().catalog.locate(&name);
+            if chunk.keys.len() == ENGINE_BLOCKS {
+                assert_eq!(extracts.len(), chunk.held);
+                for (run, key) in extracts.iter().zip(chunk.keys.chunks(1)) {
+                    let (mut file, bytes) = store.0.open_file(run).expect("a held block's file");
+                    let mut found = vec![0; bytes as usize];
+                    file.read_exact(&mut found).unwrap();
+                    assert_eq!(found, records(key));
+                }
+                continue;
+            }
             let piece = |it| super::super::reader::Piece::new(&store.0.state.lock(), it);
             let pieces: Vec<_> = extracts.into_iter().map(piece).collect();
             let found = pieces.iter().flat_map(|it| store.0.read_or_lose(it).unwrap().unwrap());
@@ -149,7 +193,7 @@ impl Run {
         let Stepped { store, disk } = self.node();
         store.0.flush(disk).unwrap();
         self.expect(|it| it.held, "the last writes");
-        self.chunks.iter_mut().for_each(|it| it.durable = it.held);
+        self.note_durable();
     }
 
     /// What a store does before it lets another delete its copies.
@@ -159,20 +203,48 @@ impl Run {
         shard.state.lock().to_sync.end = next;
         wait_until(|| self.node().step(u64::MAX).is_ok() && shard.state.lock().to_sync.is_empty());
         self.expect(|it| it.held, "a sync");
+        self.note_durable();
+    }
+
+    /// The system is taken to have written the engines' files back by then.
+    fn note_durable(&mut self) {
         self.chunks.iter_mut().for_each(|it| it.durable = it.held);
+        self.synced_files = engine_files(self.dir.path()).into_iter().collect();
     }
 
     /// Each file keeps some or none of what was not synced.
     fn cut_power(&mut self) {
-        self.has_lost_power = true;
         let folder = self.node.take().unwrap().store.0.folder.clone();
         for (&number, lengths) in self.synced.iter().collect::<std::collections::BTreeMap<_, _>>() {
+            let mut has_lost_both = true;
             for (path, &synced) in folder.segment_files(number).iter().zip(lengths) {
                 let file = fs::File::options().write(true).open(path).unwrap();
                 let unsynced = file.metadata().unwrap().len() - synced;
-                file.set_len(synced + unsynced * self.random.u64(..3) / 2).unwrap();
+                let kept = unsynced * self.random.u64(..3) / 2;
+                file.set_len(synced + kept).unwrap();
+                has_lost_both &= kept < unsynced;
+            }
+            self.has_lost_records_and_heads |= has_lost_both;
+        }
+        _ = fs::remove_file(folder.loose_files());
+        // Their names are random, so their order must not steer the seed.
+        let empties = self.random.bool();
+        for path in engine_files(self.dir.path()) {
+            if empties && !self.synced_files.contains(&path) {
+                fs::write(&path, "").unwrap();
             }
         }
+    }
+
+    /// A file that is cut is given up when it is first wanted.
+    fn open_files(&mut self) {
+        let shard = self.node().store.0.clone();
+        let runs: Vec<_> = shard.state.lock().catalog.files().map(|it| it.0).collect();
+        for run in runs {
+            let whole = shard.state.lock().catalog.whole(run);
+            whole.and_then(|it| shard.open_file(&it));
+        }
+        self.node().drain();
     }
 
     /// Moves one of the store's files away for as long as `meanwhile` takes.
@@ -201,7 +273,11 @@ impl Run {
         let theirs = || (0..CHUNKS).filter(move |at| at / 6 % TENANTS == tenant);
         let keys: Vec<_> = theirs().flat_map(|at| self.chunks[at].keys.clone()).collect();
         let keys: foldhash::HashSet<_> = keys.iter().map(|key| &key.0[..]).collect();
-        let opened: Vec<_> = files(self.dir.path()).iter().flat_map(fs::File::open).collect();
+        // An evicted file is deleted without being erased.
+        let folder = self.node().store.0.folder.clone();
+        let held = self.node().files().into_iter().map(|it| folder.files.path(it));
+        let opened: Vec<_> = held.chain(files(self.dir.path())).flat_map(fs::File::open).collect();
+        drop(folder);
         self.ledger.purge(&self.tenant(6 * tenant), Duration::ZERO);
         self.generations[tenant] += 1;
         theirs().for_each(|at| self.renew(at));
@@ -213,17 +289,19 @@ impl Run {
             self.start();
             self.expect(|it| it.written, "a kill in a purge");
         }
-        // What a power cut leaves looks like a copy in progress, which is waited for.
-        if self.has_lost_power && self.node().disk.log.usage().any(|it| it.is_doubtful) {
-            self.node().disk.log.let_pass(DOUBT);
-        }
+        let has_lost_power = self.has_lost_records_and_heads;
         wait_until(|| {
             self.work(u64::MAX);
-            !self.node().store.0.is_retiring()
+            let Stepped { store, disk } = self.node();
+            if let Err(error) = store.0.purge(disk) {
+                // That leaves nothing to say whose a head was, if it is cut and its records are lost.
+                assert!(has_lost_power && error.to_string().contains("no head or tag"), "{error}");
+                disk.log.let_pass(DOUBT);
+            }
+            !store.0.is_retiring()
         });
-        let is_in_doubt = self.node().disk.log.usage().any(|it| it.is_doubtful);
-        self.has_lost_power &= is_in_doubt;
-        let later = files(self.dir.path()).into_iter().flat_map(fs::File::open);
+        let later = [files(self.dir.path()), engine_files(self.dir.path())].concat();
+        let later = later.into_iter().flat_map(fs::File::open);
         for file in opened.into_iter().chain(later).filter(|it| it.metadata().unwrap().is_file()) {
             // A record is its key five times, so one of these windows lies on a key.
             let bytes = contents(&file);
@@ -248,6 +326,7 @@ impl Run {
             3 => {
                 self.cut_power();
                 self.start();
+                self.open_files();
                 return self.expect(|it| it.durable, "a power cut");
             }
             4 => {
@@ -262,6 +341,10 @@ impl Run {
             6 => self.purge(),
             7 => self.fail_calls(),
             8 => self.work(0),
+            12 => {
+                self.node().disk.log.let_pass(DOUBT);
+                self.work(u64::MAX);
+            }
             9..=11 => self.read(),
             _ => {
                 self.write();
@@ -275,16 +358,17 @@ impl Run {
 #[test]
 fn a_store_keeps_all_that_the_model_says_it_must() {
     let seeds = std::env::var("STORE_SEEDS").map_or(6, |count| count.parse().unwrap());
-    let (mut moved, mut evicted) = (0, 0);
+    let (mut moved, mut evicted, mut saved) = (0, 0, 0);
     for seed in 0..seeds {
         println!("seed {seed}");
         let mut run = Run::new(seed, [6_000, 12_000, 100_000][seed as usize % 3]);
         for _ in 0..300 {
             run.act();
             let metrics = &run.node().store.0.metrics;
+            saved = saved.max(metrics.engine_blocks.get());
             moved = moved.max(metrics.moved_bytes.get());
             evicted = evicted.max(metrics.evicted_blocks.get());
         }
     }
-    assert!(moved > 0 && evicted > 0);
+    assert!(moved > 0 && evicted > 0 && saved > 0);
 }

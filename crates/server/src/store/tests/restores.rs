@@ -6,6 +6,7 @@ use std::io::Write;
 use super::losses::{Stepped, has};
 use super::*;
 use crate::store::log::DOUBT;
+use crate::store::tag::Untagged;
 
 const RECORDS: usize = 0;
 const HEADS: usize = 1;
@@ -55,6 +56,8 @@ struct Case {
     purge: Purge,
     /// Whether the purged tenant's runs are the even ones or the odd, and so whose run is cut.
     parity: usize,
+    /// Otherwise an earlier release has written the segment.
+    has_tags: bool,
 }
 
 struct Scene {
@@ -158,6 +161,7 @@ impl Copy {
 }
 
 fn play(case: Case) {
+    let _earlier_release = (!case.has_tags).then(Untagged::begin);
     let mut scene = Scene::new(case.parity);
     let mut copies = scene.paths.each_ref().map(Copy::of);
     if case.purge != Purge::New {
@@ -221,9 +225,11 @@ fn play_all(purge: Purge) {
         }
         for life in [Life::Unaware, Life::Running, Life::Restarted, Life::Stopped] {
             for (copied, parity) in (1..=order.len()).flat_map(|it| [(it, 0), (it, 1)]) {
-                let case = Case { order, copied, was_lost, life, purge, parity };
-                if std::panic::catch_unwind(|| play(case)).is_err() {
-                    failed.push(format!("{case:?}"));
+                for has_tags in [false, true] {
+                    let case = Case { order, copied, was_lost, life, purge, parity, has_tags };
+                    if std::panic::catch_unwind(|| play(case)).is_err() {
+                        failed.push(format!("{case:?}"));
+                    }
                 }
             }
         }
@@ -253,6 +259,7 @@ fn an_old_purge_at_any_point_of_a_restore_from_after_it() {
 
 #[test]
 fn a_purge_gives_up_on_heads_that_never_come() {
+    let _earlier_release = Untagged::begin();
     let mut scene = Scene::new(0);
     Copy::of(&scene.paths[HEADS]).advance();
     scene.start();

@@ -113,8 +113,8 @@ fn a_folder_in_the_place_of_a_file_is_no_reason_to_read_the_segments_again() {
 fn a_store_takes_no_write_that_reading_its_folder_again_would_lose() {
     let (dir, keys) = (tempdir().unwrap(), chunk(0, 0, 64));
     let mut node = Stepped::open(dir.path(), 1_000);
-    let (shard, stray) = (node.store.0.clone(), dir.path().join("blocks-v3/5/5"));
-    fs::create_dir(stray.parent().unwrap()).and_then(|()| fs::write(stray, "a block")).unwrap();
+    let shard = node.store.0.clone();
+    shard.folder.segment_files(5).iter().for_each(|path| fs::write(path, "").unwrap());
     node.store.purge("globex");
     shard.purge(&mut node.disk).unwrap();
     // The opening that this leads to stops at a pipe.

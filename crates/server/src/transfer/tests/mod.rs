@@ -10,6 +10,7 @@ use quillpath_core::wire::{ChunkWrite, Event};
 
 use self::rig::*;
 use super::*;
+use crate::store::testing::TAG_BYTES;
 
 #[test]
 fn blocks_come_back_from_stores_and_peers_with_and_without_tls() {
@@ -134,7 +135,7 @@ fn a_purge_erases_one_tenants_files_and_refuses_its_later_writes() {
     wait_until(|| !store.holder().is_retiring());
     for file in &opened {
         let bytes = io::read_to_string(file).unwrap();
-        assert_eq!(bytes, "\0".repeat(BLOCK_BYTES + DIGEST_BYTES));
+        assert_eq!(bytes, "\0".repeat(BLOCK_BYTES + DIGEST_BYTES + TAG_BYTES as usize));
     }
     assert_eq!((opened.len(), write(&client, &gone), rig.files("a").len()), (10, 0, 10));
     drop(store);

@@ -9,7 +9,7 @@ use quillpath_core::store::{Chain, Layout};
 use quillpath_core::wire::Event;
 
 use super::rig::*;
-use crate::store::testing::Node;
+use crate::store::testing::{Node, TAG_BYTES};
 use crate::transfer::Transfer;
 
 fn prompts(tenant: &str, families: std::ops::Range<u32>) -> Vec<Chain> {
@@ -197,6 +197,11 @@ fn a_purge_spares_the_files_whose_heads_are_being_restored() {
     let (store, client) = (rig.store("a", 20), rig.client());
     assert_eq!(write(&client, &blocks), 8);
     drop(store);
+    // As an earlier release wrote them.
+    for path in rig.files("a") {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() - TAG_BYTES).unwrap();
+    }
     let heads = rig.data("a/blocks-v2-00000000.heads");
     let whole = fs::read(&heads).unwrap();
     fs::write(&heads, &whole[..whole.len() / 2]).unwrap();

@@ -1,0 +1,140 @@
+//! What has a tag and no head holds up no purge, and goes only with its tenant or for room.
+
+use super::headless::{backup, copy, engine_files, purge_beside_heads};
+use super::losses::{Stepped, has};
+use super::*;
+use crate::store::log::DOUBT;
+
+#[test]
+fn no_state_of_the_heads_holds_up_a_purge_or_costs_another_tenant_its_records() {
+    for (at, time) in (0..1_200).step_by(53).flat_map(|at| [(at, Duration::ZERO), (at, DOUBT)]) {
+        for kind in ["cut", "hole", "damage"] {
+            let spoil = |heads: &mut Vec<u8>| match kind {
+                "cut" => heads.truncate(at),
+                "hole" => heads[at..at + 64].fill(0),
+                _ => heads[at + 70] ^= 0xff,
+            };
+            assert_eq!(purge_beside_heads(time, spoil), (true, true), "{kind} at {at}");
+        }
+    }
+}
+
+/// Both files are cut, as by a power cut or a copy that has stalled, and the rest comes much later.
+#[test]
+fn a_purge_beside_cut_files_is_true_at_once_and_the_copy_can_end_at_any_time() {
+    let (from, chunks) = (tempdir().unwrap(), [0, 1, 2, 3].map(|it| chunk(it, 0, 64)));
+    let mut node = Stepped::open(from.path(), 100_000);
+    for (keys, tenant) in chunks.iter().zip(["acme", "globex"].repeat(2)) {
+        node.store.write_for(tenant, keys);
+    }
+    node.drain();
+    let paths = node.store.0.folder.segment_files(0);
+    let whole = paths.each_ref().map(|it| fs::read(it).unwrap());
+    let run = whole[0].len() / 4;
+    let in_records = [0, 1, 9, 25, run / 2].into_iter().flat_map(|it| [it, run + it, 2 * run + it]);
+    let in_heads = [0, 100, 500, 800, whole[1].len()];
+    for cuts in in_records.chain([4 * run]).flat_map(|it| in_heads.map(|heads| [it, heads])) {
+        let dir = tempdir().unwrap();
+        let homes = paths.each_ref().map(|it| dir.path().join(it.file_name().unwrap()));
+        (0..2).for_each(|at| fs::write(&homes[at], &whole[at][..cuts[at]]).unwrap());
+        let has_acme = || {
+            let bytes = fs::read(&homes[0]).unwrap();
+            let has_key = |key: &BlockKey| memchr::memmem::find(&bytes, &key.0).is_some();
+            chunks[0].iter().chain(&chunks[2]).any(has_key)
+        };
+        let mut node = Stepped::open(dir.path(), 100_000);
+        node.store.purge("acme");
+        assert!(node.work() && !has_acme(), "cut at {cuts:?}");
+        for at in 0..2 {
+            let file = fs::File::options().write(true).open(&homes[at]).unwrap();
+            let rest = &whole[at][cuts[at]..];
+            std::os::unix::fs::FileExt::write_all_at(&file, rest, cuts[at] as u64).unwrap();
+            assert!(node.work() && !has_acme(), "cut at {cuts:?}, with file {at}");
+            assert!(at == 1 || node.work_after(DOUBT) || node.work_after(DOUBT));
+        }
+        assert_eq!(chunks.each_ref().map(|it| node.store.held(it)), [0, 64, 0, 64], "{cuts:?}");
+        assert!([1, 3].iter().all(|&at| has(&fs::read(&homes[0]).unwrap(), &chunks[at])));
+    }
+}
+
+#[test]
+fn files_without_heads_outlast_any_wait_and_other_tenants_purges() {
+    let ((backup, segment), dir) = (backup(), tempdir().unwrap());
+    let mut node = Stepped::open(dir.path(), 100_000);
+    copy(&engine_files(backup.path()), backup.path(), dir.path());
+    for tenant in ["globex", "initech"] {
+        node.store.purge(tenant);
+        assert!(node.work() && node.work_after(DOUBT) && node.work_after(DOUBT));
+        drop(node);
+        node = Stepped::open(dir.path(), 100_000);
+    }
+    copy(&segment, backup.path(), dir.path());
+    assert!(node.work());
+    assert_eq!(node.files().len(), 8);
+}
+
+#[test]
+fn each_purge_erases_its_tenants_files_that_were_put_back_at_once() {
+    let ((backup, _), dir, mut ledger) = (backup(), tempdir().unwrap(), Ledger::default());
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.save("globex", 50);
+    for _ in 0..2 {
+        copy(&engine_files(backup.path()), backup.path(), dir.path());
+        ledger.purge("acme", Duration::ZERO);
+        node.store.0.retire(&ledger.retired());
+        assert!(node.work());
+        assert_eq!((engine_files(dir.path()).len(), node.files().len()), (1, 1));
+    }
+}
+
+#[test]
+fn a_purge_waits_for_a_file_only_while_it_has_bytes_and_lacks_its_end() {
+    let ((backup, _), dir) = (backup(), tempdir().unwrap());
+    let file = &engine_files(backup.path())[..1];
+    copy(file, backup.path(), dir.path());
+    let (home, bytes) = (engine_files(dir.path()).remove(0), fs::read(&file[0]).unwrap());
+    fs::write(&home, "").unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.store.purge("globex");
+    assert!(node.work());
+    fs::write(&home, &bytes[..100]).unwrap();
+    node.store.purge("acme");
+    assert!(!node.work());
+    fs::write(&home, bytes).unwrap();
+    assert!(node.work() && !home.exists());
+}
+
+#[test]
+fn files_without_heads_make_way_for_new_blocks() {
+    let ((backup, _), dir) = (backup(), tempdir().unwrap());
+    copy(&engine_files(backup.path()), backup.path(), dir.path());
+    let mut node = Stepped::open(dir.path(), 2_000);
+    node.work_after(DOUBT);
+    assert_eq!(engine_files(dir.path()).len(), 8);
+    let bytes = node.store.0.room.log as u32 - 20_000;
+    fs::write(&engine_files(dir.path())[0], vec![7; bytes as usize]).unwrap();
+    drop(node);
+    let mut node = Stepped::open(dir.path(), 2_000);
+    (0..10).for_each(|family| node.save("globex", 100 + family));
+    node.work_after(DOUBT);
+    let taken: u64 = engine_files(dir.path()).iter().map(|it| it.metadata().unwrap().len()).sum();
+    assert!(node.files().len() == 10 && taken <= node.store.0.room.log, "{taken}");
+}
+
+#[test]
+fn a_file_that_a_kill_has_cut_short_holds_up_no_purge_without_the_list_of_loose_files() {
+    let (from, dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let block = ChunkWrite::new(label("acme"), &chunk(0, 0, 1), 0, Bytes::new());
+    let half = |mut file: &fs::File| {
+        std::io::Write::write_all(&mut file, &[7; 2_048])?;
+        copy(&engine_files(from.path()), from.path(), dir.path());
+        Ok(())
+    };
+    Stepped::open(from.path(), 100_000).store.0.receive_file(&block, 4_096, false, half).unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    for (tenant, left) in [("globex", 1), ("acme", 0)] {
+        node.store.purge(tenant);
+        assert!(node.work());
+        assert_eq!(engine_files(dir.path()).len(), left);
+    }
+}
