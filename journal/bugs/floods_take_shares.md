@@ -14,3 +14,5 @@
 
 **Other ways.** Strict equal shares cost 191% more compute, against 19%, when tenants were uneven. So the rest of those two rules stays: floods that use each prompt three times can still share a worker, and a tenant that loops over more than a store holds can still take half of a share.
 Two rows of the first test show those, and are expected to fail.
+
+**Why the store's half stays.** A tenant that sends its prompts again after they were evicted may be a flood, or a busy tenant beside idle ones. A store sees the same writes from both. `idle_tenants_give_way_to_one_that_misses_its_blocks` needs the idle tenants to lose, and this bug needs them to keep their shares. A loop that is larger than the whole store could be told apart, since it gains nothing, but the flood need only be a little smaller. Stopping once the tenants above their share hold half of the store would lock the busy tenant out of the other half. We built neither.

@@ -71,6 +71,32 @@ fn a_rolling_restart_of_full_stores_costs_no_block() {
     assert_eq!(read_all(&client, &prompts), before);
 }
 
+/// The files that are lost when a full store leaves one with `free` room, and a new one of `size`.
+/// Each of its three chunks has eight files.
+fn lost_to_a_replacement(free: usize, size: usize) -> usize {
+    let (rig, prompts) = (Rig::new(), [0, 1, 2].map(|it| chain("t", it, it, 8)));
+    let (old, client) = (rig.store("a", 24), rig.client());
+    prompts.iter().for_each(|it| assert_eq!(write(&client, it), 8));
+    let staying = [rig.store("b", free), rig.store("c", size)];
+    rig.runtime.block_on(old.leave());
+    let held = |family, store: &Node| {
+        store.ranges(&prompt(family, family, 8)).first().map_or(0, |it| it.end / 8)
+    };
+    (0..3).map(|it| 8 - held(it, &staying[0]).max(held(it, &staying[1]))).sum()
+}
+
+#[test]
+fn a_chunk_of_spare_room_lets_a_full_store_leave_without_loss() {
+    assert_eq!(lost_to_a_replacement(12, 20), 0);
+}
+
+/// A replacement of the same size leaves just as much room, once chunks have moved to it.
+#[test]
+#[should_panic(expected = "replaced_store_leaves_engine_blocks")]
+fn just_enough_room_lets_a_full_store_leave_without_loss() {
+    assert!(lost_to_a_replacement(12, 12) == 0, "replaced_store_leaves_engine_blocks");
+}
+
 #[test]
 fn an_earlier_releases_folder_takes_engines_blocks_and_keeps_its_own() {
     let chunks = |store: &Node| match &store.holder().snapshot().1[..] {
