@@ -504,6 +504,25 @@ def test_what_continues_a_text_is_not_reasoning(nodes, opening, kind):
     assert [(it.type, getattr(it, it.type)) for it in answer.content] == [(kind, " so.")]
 
 
+@pytest.mark.parametrize("has_switch", [False, True])
+def test_no_effort_reaches_an_engine_whose_template_has_a_switch(nodes, has_switch):
+    """vLLM renders a chat without its effort."""
+    engine, send = behind_template(nodes, lambda chat: chat["messages"])
+    render = engine.on_probe
+
+    def on_probe(handler, body):
+        if handler.path != "/tokenize":
+            return render(handler, body)
+        is_off = has_switch and body.get("chat_template_kwargs", {}).get("enable_thinking") is False
+        prompt = json.dumps(body["messages"]) + "<think>" + "</think>" * is_off
+        return handler.reply({"tokens": list(prompt.encode())})
+
+    engine.on_probe = on_probe
+    answer = send(path="/v1/responses", input="Go.", reasoning={"effort": "none"}, max_tokens=None)
+    assert answer.status == 200, answer.body
+    assert engine.seen[0].get("reasoning_effort") == ("none" if has_switch else None)
+
+
 def test_streamed_thinking_ends_with_its_signature(nodes):
     router = answering(nodes, {"reasoning": "Hm."}, {"content": "Yes."})
     with messages_of(router).stream(model=MODEL, max_tokens=9, messages=[QUESTION]) as stream:

@@ -10,4 +10,7 @@
 
 **Test.** `thinking_is_turned_off_only_where_it_can_be` and `test_an_engine_is_not_told_that_a_model_which_always_thinks_does_not`. The case passes on live vLLM.
 
+**A bug that it caused,** `effort_none_turns_thinking_on`, found by another such test. vLLM's `/tokenize` ignores an effort, so a template that has a switch looked like one that always thinks, and the bridge took `none` out.
+The chat that is rendered now has the variables that vLLM would derive: `test_no_effort_reaches_an_engine_whose_template_has_a_switch`.
+
 **Cost.** The client gets a `thinking` block that it did not want, as from vLLM's own Messages.

@@ -9,6 +9,9 @@
 **Fix.** The doubt is lifted by proof. On vLLM the bridge asks for the answer's ids, and gives the router their text. The calls are whole if every tag of a call is closed, or, in a format without such tags, if the text has the arguments' whole JSON.
 On any engine, text in a stream after the last call is proof too.
 
+**Two bugs that it caused,** found by another such test. Any tag with a word such as `param` or `function` in its name counted. So C#'s `<param>…</param>` in a cut call of Gemma's was proof (`cut_call_with_quoted_tags_looks_whole`),
+and `#include <functional>` left a whole call open (`whole_call_with_tag_like_text_looks_cut`). Only the exact names of calls' tags count now, and not within reasoning or an argument that the engine has parsed: `tags_in_an_argument_or_in_reasoning_prove_nothing`.
+
 **Considered.** Withholding the stop sequences from the engine. In a whole response `hermes` drops the text between calls, so calls that the model made after the sequence would be delivered.
 
 **Test.** `test_a_stop_string_cuts_only_a_call_that_it_is_within`, `test_a_call_that_is_whole_before_a_stop_string_is_finished`, and those in `answer/written.rs`. Live vLLM gave the right ending for five places of the sequence, whole and streamed, with both parsers.

@@ -131,6 +131,13 @@ impl Marked {
             json!([{"type": "function", "function": {"name": name, "description": "A tool.",
                 "parameters": {"type": "object", "properties": {}}}}])
         });
+        // vLLM turns an effort into variables when it answers a chat, but not when it renders one.
+        if chat.reasoning_effort.as_ref().is_some_and(|it| it == "none")
+            && let Value::Object(variables) = chat.chat_template_kwargs.get_or_insert(json!({}))
+        {
+            variables.entry("enable_thinking").or_insert(false.into());
+            variables.entry("reasoning_effort").or_insert("none".into());
+        }
         let fields = [
             ("model", Some(model.into())),
             ("messages", Some(chat.messages.into())),

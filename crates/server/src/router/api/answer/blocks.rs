@@ -11,7 +11,7 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::reply::Writer;
-use super::written::has_whole_calls;
+use super::written::{self, Calls};
 use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, is_cut};
 
@@ -121,10 +121,10 @@ impl Blocks {
         !self.calls.is_empty()
     }
 
-    /// Whether the model's own text shows that it had finished its calls.
-    pub fn are_whole_in(&self, text: &str) -> bool {
-        let last = self.calls.iter().rfind(|it| !(it.is_echo && it.arguments.is_empty()));
-        last.is_some_and(|it| has_whole_calls(text, &it.name, &it.arguments))
+    /// What the model's own text shows of its calls.
+    pub fn judge(&self, text: &str) -> Calls {
+        let calls = self.calls.iter().filter(|it| !(it.is_echo && it.arguments.is_empty()));
+        written::judge(text, &Vec::from_iter(calls.map(|it| (&*it.name, &*it.arguments))))
     }
 
     /// `is_at_limit` says that the answer has all the tokens that it may have. A last call with no

@@ -13,7 +13,7 @@ use super::blocks::{Blocks, CallDelta};
 use super::relay::{collect, next_relayed};
 use super::reply::{Source, Writer, broken_off};
 use super::stop::StopScanner;
-use super::written::ends_in_call;
+use super::written::Calls;
 use crate::router::api::body::EVENT_STREAM;
 use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, Ending, Finish, Usage};
@@ -182,13 +182,12 @@ impl<A: Answer> Translated<A> {
             if let Some(reason) = finish_reason {
                 // An engine also stops at strings of its model's own.
                 let stop = self.asking.stop.iter().find(|stop| stop_reason == **stop).cloned();
-                if let Some(written) = written {
+                if let Some(calls) = written.map(|it| self.blocks.judge(&it)) {
                     // A stop token may be the model's own end, so it cuts a call only by proof.
-                    if stop_reason.is_number() && self.blocks.has_calls() && ends_in_call(&written)
-                    {
+                    if stop_reason.is_number() && calls == Calls::Cut {
                         self.finish = Some(Finish::Length);
                     }
-                    self.is_past_calls = self.blocks.are_whole_in(&written);
+                    self.is_past_calls = calls == Calls::Whole;
                 }
                 self.finish.get_or_insert(Finish::of(&reason, stop).ok_or_else(broken_off)?);
             }

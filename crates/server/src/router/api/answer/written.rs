@@ -3,64 +3,123 @@
 //! An engine's parser closes a call that was cut, so only the model's own text can show that. Models
 //! write calls either between tags or as bare JSON. Text of any other form proves nothing.
 
-/// A tag whose name has one of these is part of a call.
-const WORDS: [&str; 5] = ["call", "function", "invoke", "param", "arg_"];
+use serde_json::Value;
 
-/// `name` and `arguments` are those of the last call that the engine has found in `text`.
-pub fn has_whole_calls(text: &str, name: &str, arguments: &str) -> bool {
-    let (is_open, last) = read_tags(text);
+/// The tags that enclose a call, without any prefix of a model's own.
+const CALLS: [&str; 6] =
+    ["tool_call", "tool_calls", "function", "function_call", "function_calls", "invoke"];
+const ARGUMENTS: [&str; 2] = ["parameter", "arg_value"];
+/// Each takes a search of the text.
+const MOST_VALUES: usize = 64;
+
+#[derive(Debug, PartialEq)]
+pub enum Calls {
+    Whole,
+    Cut,
+    Unknown,
+}
+
+/// `calls` are the names and arguments that the engine has found in `text`.
+pub fn judge(text: &str, calls: &[(&str, &str)]) -> Calls {
+    let Some(&(name, arguments)) = calls.last() else { return Calls::Unknown };
+    let frame = without_values(text, calls);
+    let frame = frame.rsplit("</think>").next().unwrap_or_default();
+    let (mut open, mut last) = (Vec::new(), None);
+    for (at, tag) in tags(frame) {
+        match (tag.strip_prefix('/'), open.last()) {
+            (None, _) => open.push((at, tag)),
+            (Some(closed), Some(&(start, opened))) if closed == opened => {
+                open.pop();
+                last = is_one_of(closed, &CALLS).then(|| &frame[start..at]);
+            }
+            (Some(_), _) => {}
+        }
+    }
     let squeezed = |text: &str| String::from_iter(text.split_whitespace());
     let is_printed = || {
         let arguments = squeezed(arguments);
         // A parser gives an empty object for arguments that were cut at their start.
         arguments.len() > "{}".len() && squeezed(text).contains(&arguments)
     };
-    !is_open && last.map_or_else(is_printed, |it| it.contains(name))
+    if open.iter().any(|(_, tag)| is_one_of(tag, &CALLS)) {
+        Calls::Cut
+    } else if last.map_or_else(is_printed, |it| it.contains(name)) {
+        Calls::Whole
+    } else {
+        Calls::Unknown
+    }
 }
 
-pub fn ends_in_call(text: &str) -> bool {
-    read_tags(text).0
-}
-
-/// Whether a tag is left open, and what the last one that was closed encloses.
-fn read_tags(text: &str) -> (bool, Option<&str>) {
-    let (mut open, mut last) = (Vec::new(), None);
-    for (at, tag) in tags(text) {
-        match (tag.strip_prefix('/'), open.last()) {
-            (None, _) => open.push((at, tag)),
-            (Some(closed), Some(&(start, opened))) if closed == opened => {
-                open.pop();
-                last = Some(&text[start..at]);
-            }
-            (Some(_), _) => {}
+/// Tags within what the engine has taken for an argument are only quoted.
+fn without_values(text: &str, calls: &[(&str, &str)]) -> String {
+    let parsed = calls.iter().filter_map(|(_, arguments)| serde_json::from_str(arguments).ok());
+    let (mut unread, mut values) = (Vec::<Value>::from_iter(parsed), Vec::new());
+    while let Some(value) = unread.pop() {
+        match value {
+            Value::String(value) if tags(&value).next().is_some() => values.push(value),
+            Value::Array(items) => unread.extend(items),
+            Value::Object(fields) => unread.extend(fields.into_values()),
+            _ => {}
         }
     }
-    (!open.is_empty(), last)
+    values.iter().take(MOST_VALUES).fold(text.to_owned(), |mut text, value| {
+        let (value, json) = (value.trim(), Value::from(&**value).to_string());
+        // The call's own tags may be spelt like a value, and come before it.
+        let places = [&*json, value].map(|it| text.rfind(it).map(|at| at..at + it.len()));
+        places.into_iter().flatten().take(1).for_each(|place| text.replace_range(place, ""));
+        text
+    })
+}
+
+fn is_one_of(tag: &str, names: &[&str]) -> bool {
+    tag.rsplit(['/', ':', '｜']).next().is_some_and(|it| names.contains(&it))
 }
 
 /// Each with its place. Tokens such as `<|tool_call_begin|>` do not come in pairs of one name.
 fn tags(text: &str) -> impl Iterator<Item = (usize, &str)> {
-    let names = text.match_indices('<').filter_map(|(at, _)| {
+    text.match_indices('<').filter_map(|(at, _)| {
         let rest = &text[at + 1..];
-        let end = rest.find(|it: char| it.is_whitespace() || "<=>".contains(it))?;
-        let is_tag = if rest.starts_with('/') {
-            rest[end..].starts_with('>')
-        } else {
-            !rest[end..].starts_with('<')
-        };
-        is_tag.then(|| (at, &rest[..end]))
-    });
-    let is_in_name = |it: char| it.is_alphabetic() || "/_:-｜".contains(it);
-    names.filter(move |(_, name)| {
-        name.chars().all(is_in_name)
-            && !name.ends_with(['｜', '/'])
-            && WORDS.iter().any(|word| name.contains(word))
+        let (tag, after) =
+            rest.split_at(rest.find(|it: char| it.is_whitespace() || "<=>".contains(it))?);
+        let is_tag =
+            if tag.starts_with('/') { after.starts_with('>') } else { !after.starts_with('<') };
+        (is_tag && (is_one_of(tag, &CALLS) || is_one_of(tag, &ARGUMENTS))).then_some((at, tag))
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn has_whole_calls(text: &str, name: &str, arguments: &str) -> bool {
+        judge(text, &[(name, arguments)]) == Calls::Whole
+    }
+
+    #[test]
+    fn tags_in_an_argument_or_in_reasoning_prove_nothing() {
+        for value in [
+            "#include <functional>",
+            "a <function> or <tool_call>",
+            "<param>write</param>",
+            "<invoke name=\"write\">a</invoke>",
+        ] {
+            let arguments = serde_json::json!({"text": value}).to_string();
+            let verdict = |text: String| {
+                judge(&format!("A <tool_call>.</think>{text}END"), &[("write", &arguments)])
+            };
+            let opening = format!("<tool_call><function=write><parameter=text>\n{value}\n");
+            assert_eq!(
+                verdict(format!("{opening}</parameter></function></tool_call>")),
+                Calls::Whole
+            );
+            assert_eq!(verdict(format!("<tool_call>write{arguments}</tool_call>")), Calls::Whole);
+            assert_eq!(verdict(opening), Calls::Cut);
+            assert_eq!(
+                verdict(format!("<|tool_call>call:write{{text:<|\"|>{value}")),
+                Calls::Unknown
+            );
+        }
+    }
 
     #[test]
     fn a_call_is_whole_only_once_the_model_has_closed_it() {
