@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 from clients import KEYS, complete, prompt_of, quillpath, sources
 from cluster import eventually, up
+from fleet import metric
 from test_store_damage import on_disk
 
 SMALL = ["--workers", 1, "--store-blocks", 10_000, "--profile", "light"]
@@ -47,6 +48,8 @@ def test_a_purge_reaches_the_store_that_a_smaller_up_would_leave_out(tmp_path):
         shutil.copytree(cluster.folder, tmp_path / "copy", ignore=of_the_run)
     archive = shutil.make_archive(tmp_path / "copy", "tar", tmp_path / "copy")
     with up(*SMALL, "--stores", 1, tenants=KEYS, unpack=archive) as cluster:
+        # The store that was asked for has the whole size, or it would evict what it holds.
+        assert metric(cluster.stores[0], "store_capacity_blocks") == 10_000
         purged = quillpath("purge", "acme", "--dir", cluster.folder)
         assert purged.returncode == 0 and not in_second_store(cluster), purged
 

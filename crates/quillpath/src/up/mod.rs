@@ -82,8 +82,8 @@ impl Cluster {
                 folder.stores().display()
             );
         }
-        let args = &Args { stores, ..args.clone() };
-        let (mut nodes, ports) = plan::plan(args, &folder)?;
+        let (mut nodes, ports) =
+            plan::plan(&Args { stores, ..args.clone() }, args.stores, &folder)?;
         for alike in nodes.chunk_by_mut(|a, b| a.role == b.role) {
             // Only the parsed flags tell whether --router-arg or a variable has asked for TLS.
             if let Command::Router(router) = parse_command_line(&alike[0])?

@@ -13,8 +13,9 @@ use crate::cli::{Cli, absolute};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
-/// The nodes to start, routers first, and the claim on their ports.
-pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> {
+/// The nodes to start, routers first, and the claim on their ports. Only the first `asked_stores`
+/// were asked for.
+pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> {
     let outside = Interface::for_other_hosts(args);
     let mut claim = Ports::new(outside.ip);
     let ports = take_ports(args, &mut claim)?;
@@ -38,6 +39,8 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
         [(Role::Router, args.routers), (Role::Store, args.stores), (Role::Worker, args.workers)];
     for (role, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
         let shared = role_flags(role, args, folder, &routers)?;
+        let sizes =
+            (role == Role::Store).then(|| store_sizes(args, asked_stores, folder)).transpose()?;
         for number in 0..count {
             let name = format!("{prefix}{}-{number}", role.as_str());
             let http = (role == Role::Router).then(&mut port);
@@ -57,6 +60,10 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
                 let others: Vec<&str> =
                     routers.iter().filter(|other| **other != address).map(|it| &**it).collect();
                 argv.optional("join", (!others.is_empty()).then(|| others.join(",")));
+            }
+            if let Some(sizes) = sizes {
+                let (flag, size) = sizes[usize::from(number >= asked_stores)];
+                argv.flag(flag, size);
             }
             argv.0.extend_from_slice(&shared.0);
             nodes.push(Node {
@@ -84,6 +91,24 @@ fn take_ports(args: &Args, claim: &mut Ports) -> anyhow::Result<Vec<u16>> {
     let range = args.hosts.port_range.clone().unwrap_or_else(ports::default_range);
     ports.extend(claim.pick(range, for_routers + for_others - ports.len())?);
     Ok(ports)
+}
+
+/// The flag for the size of a store that was `asked` for, and that for one which only has data here.
+/// The latter take nothing from a size that was given, or the former would evict.
+fn store_sizes(
+    args: &Args,
+    asked: u16,
+    folder: &Folder,
+) -> anyhow::Result<[(&'static str, u64); 2]> {
+    let disk = quillpath_server::store::available_disk(&folder.stores())?;
+    let default = ("default-blocks", capacity::blocks_per_store(args, disk)?);
+    let asked = u64::from(asked.max(1));
+    let given = match (args.store_bytes, args.store_blocks) {
+        (Some(bytes), _) => ("store-bytes", bytes / asked),
+        (None, Some(blocks)) => ("store-blocks", blocks.div_ceil(asked)),
+        (None, None) => default,
+    };
+    Ok([given, default])
 }
 
 /// The flags that are the same for every node of a role.
@@ -125,16 +150,7 @@ fn role_flags(
             argv.0.extend(args.test_hooks.then(|| "--test-hooks".into()));
             &args.worker_arg
         }
-        Role::Store => {
-            let disk = quillpath_server::store::available_disk(&folder.stores())?;
-            let blocks = capacity::blocks_per_store(args, disk)?;
-            match (args.store_bytes, args.store_blocks) {
-                (Some(bytes), _) => argv.flag("store-bytes", bytes / u64::from(args.stores)),
-                (None, Some(_)) => argv.flag("store-blocks", blocks),
-                (None, None) => argv.flag("default-blocks", blocks),
-            }
-            &args.store_arg
-        }
+        Role::Store => &args.store_arg,
     };
     argv.0.extend_from_slice(extra);
     Ok(argv)
