@@ -181,7 +181,9 @@ impl Heads {
             let between = &self.bytes[parsed..at.start];
             if let Some(first) = between.iter().position(|&byte| byte != 0) {
                 let last = between.iter().rposition(|&byte| byte != 0).unwrap_or(first);
-                waiting.push(parsed + first..parsed + last + 1);
+                // The length of an entry of 256 bytes begins with a zero.
+                let is_256 = between[first.saturating_sub(1)..].starts_with(&[0, 1, 0]);
+                waiting.push(parsed + first - usize::from(is_256)..parsed + last + 1);
             }
             parsed = at.end;
             let Some(next) = offset.filter(|&it| it >= after) else { continue };

@@ -138,3 +138,35 @@ fn a_file_that_a_kill_has_cut_short_holds_up_no_purge_without_the_list_of_loose_
         assert_eq!(engine_files(dir.path()).len(), left);
     }
 }
+
+#[test]
+fn half_a_head_of_any_length_is_erased_with_its_tenant_and_holds_up_no_purge() {
+    // A head's length depends on its blocks, its offset, its id and its tenant's name.
+    let mut lengths = std::collections::BTreeSet::new();
+    for (blocks, earlier) in
+        (44..=52).flat_map(|it| [0, 1, 4].map(|earlier| (it, earlier))).cycle().take(2_000)
+    {
+        let dir = tempdir().unwrap();
+        let mut node = Stepped::open(dir.path(), 100_000);
+        let tenant = format!("tenant-{}", fastrand::u8(..));
+        (0..earlier).for_each(|family| node.store.write_for("globex", &chunk(family, 0, 64)));
+        node.drain();
+        let [_, heads] = node.store.0.folder.segment_files(0);
+        let start = heads.metadata().map_or(0, |it| it.len() as usize);
+        node.store.write_for(&tenant, &chunk(9, 0, blocks));
+        node.drain();
+        drop(node);
+        let bytes = fs::read(&heads).unwrap();
+        lengths.insert(bytes.len() - start - 6);
+        fs::write(&heads, &bytes[..start + 100]).unwrap();
+        let mut node = Stepped::open(dir.path(), 100_000);
+        node.store.purge(&tenant);
+        assert!(node.work(), "a head of {} bytes", bytes.len() - start);
+        let left = fs::read(&heads).unwrap_or_default();
+        assert!(memchr::memmem::find(&left, &bytes[start + 10..start + 40]).is_none());
+        if (255..=257).all(|it| lengths.contains(&it)) {
+            return;
+        }
+    }
+    panic!("only heads of {lengths:?} bytes were tried");
+}
