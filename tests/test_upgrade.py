@@ -92,6 +92,22 @@ def test_old_blocks_stay_with_their_keys_through_restarts_and_reach_no_later_hol
         assert sum(credit(router, TRUNK, "acme").values()) == kept
 
 
+def test_an_old_store_that_joins_late_gives_a_later_holder_nothing(nodes):
+    shutil.unpack_archive(Path(__file__).parent / "releases/9bb35fe.tar.gz", nodes.folder / "old")
+    nodes.list_tenants(*KEYS)
+    secret = ["--cluster-secret-file", nodes.folder / "old/cluster.secret"]
+    router, _ = nodes.router(*secret), nodes.worker(*secret)
+    nodes.ready()
+    nodes.tenants.write_text(nodes.tenants.read_text().replace(KEYS["acme"], "sk-newcomer"))
+    eventually(lambda: "none of their keys left" in router.log(), "the hand-over")
+    for number in "01":
+        nodes.store(*secret, "--data", nodes.folder / f"old/stores/store-{number}")
+    nodes.ready()
+    ledger = nodes.folder / router.name / "ledger.json"
+    eventually(lambda: "Claimed" in ledger.read_text(), "the old caches to be given out")
+    assert not sum(credit(router, TRUNK, "acme").values())
+
+
 def test_a_ledger_that_an_earlier_release_has_written_over_gives_out_no_cache(nodes):
     nodes.list_tenants("acme")
     router = nodes.router()

@@ -36,6 +36,9 @@ pub(super) struct Book {
     /// Some router has had no tenants file, so the heritage has heirs that no record names.
     #[serde(default)]
     pub ran_without_file: bool,
+    /// The names that got a new holder before the heritage was claimed, each by its [`lot_of`].
+    #[serde(default)]
+    pub newcomers: Shards<bool>,
     /// Holders that died before this time are forgotten.
     horizon: u64,
     pub tenures: Shards<Tenure>,
@@ -52,6 +55,7 @@ impl Book {
         self.heritage = self.heritage.max(other.heritage);
         self.has_purge |= other.has_purge;
         self.ran_without_file |= other.ran_without_file;
+        other.newcomers.iter().for_each(|(lot, _)| self.newcomers.update(lot, |it| *it = true));
         self.forget_before(other.horizon);
         for (tag, theirs) in other.tenures.iter() {
             self.tenures.update(tag, |ours| absorb(ours, theirs, self.horizon));
@@ -70,14 +74,25 @@ impl Book {
             }
         }
         let seats = self.seats.news_for(&known.seats);
+        let mut newcomers = Shards::default();
+        for (lot, _) in self.newcomers.differing_from(&known.newcomers) {
+            newcomers.update(lot, |it| *it = true);
+        }
         let is_news = self.origins.adds_to(&known.origins)
             || !seats.is_empty()
+            || newcomers.len() > 0
             || self.heritage > known.heritage
             || self.has_purge && !known.has_purge
             || self.ran_without_file && !known.ran_without_file
             || self.horizon > known.horizon
             || tenures.iter().next().is_some();
-        is_news.then_some(Self { tenures, seats, origins: self.origins.clone(), ..*self })
+        is_news.then_some(Self {
+            tenures,
+            seats,
+            newcomers,
+            origins: self.origins.clone(),
+            ..*self
+        })
     }
 
     /// The holder that `keys` begin if the name has none with any of them. Routers that know the
@@ -156,6 +171,11 @@ impl Book {
             }
         }
     }
+}
+
+/// Names share 16,384 lots, so that a cluster which never has a heritage keeps little for one.
+pub(super) fn lot_of(name: &str) -> TenantTag {
+    TenantTag(TenantTag::of(name).0 & 0x3fff)
 }
 
 fn absorb(ours: &mut Tenure, theirs: &Tenure, horizon: u64) {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::origins::Origin;
 use super::seats::Seat;
-use super::tenure::heir_of;
+use super::tenure::{hash, heir_of};
 use super::trail::{List, Trail};
 use crate::Generation;
 
@@ -50,6 +50,9 @@ pub(super) struct Holder {
     pub born: u64,
     pub changed: u64,
     is_removed: bool,
+    /// It never had a cache, and says that the name was removed with its keys.
+    #[serde(default)]
+    pub is_tombstone: bool,
     /// Shared, since a ledger's entries are copied several times on their way in.
     #[serde(alias = "keys", alias = "trails", deserialize_with = "super::legacy::trail")]
     pub trail: Arc<Trail>,
@@ -66,7 +69,7 @@ impl Holder {
         // One without keys is made for every request, and is never recorded.
         let trail =
             if keys.is_empty() { NO_TRAIL.clone() } else { Trail::new(&List::of(keys)).into() };
-        let (is_removed, consents, dissents) = Default::default();
+        let (is_removed, is_tombstone, consents, dissents) = Default::default();
         Self {
             id,
             origin,
@@ -74,6 +77,7 @@ impl Holder {
             born,
             changed: born,
             is_removed,
+            is_tombstone,
             trail,
             consents,
             dissents,
@@ -84,6 +88,27 @@ impl Holder {
     pub fn heir(generation: Generation, keys: &Keys) -> Self {
         let holder = Self::new(heir_of(generation), Origin::Heritage, 0, keys);
         Self { inherited: Some(generation), ..holder }
+    }
+
+    pub fn into_tombstone(mut self) -> Self {
+        (self.id, self.is_tombstone) = (hash(&("tombstone", self.id)), true);
+        self.remove();
+        self
+    }
+
+    /// Whether this is the tombstone of `other`, which came from a ledger that was not known then.
+    /// One with any other key may be the next holder, under a slow clock.
+    pub fn buries(&self, other: &Self) -> bool {
+        self.is_tombstone
+            && other.origin != self.origin
+            && other.born < self.born
+            && !other.trail.is_closed()
+            && other
+                .trail
+                .claims()
+                .iter()
+                .flat_map(|it| it.list.keys())
+                .all(|it| self.trail.has_had(it))
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -157,6 +182,12 @@ impl Holder {
 
     pub fn has_consent_of(&self, seat: Seat) -> bool {
         !self.consents.is_empty() && self.consents.contains(&(seat, self.trail.gist()))
+    }
+
+    /// One that has stopped is not otherwise asked, though it may be back at once with a newer file.
+    pub fn has_consent_of_claimants(&self) -> bool {
+        let stamps = self.trail.claims().iter().flat_map(|claim| &claim.stamps);
+        stamps.filter_map(|it| it.seat).all(|seat| self.has_consent_of(seat))
     }
 
     pub fn remove(&mut self) {

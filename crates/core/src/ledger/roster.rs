@@ -188,7 +188,7 @@ impl Roster {
         ledger: &mut Ledger,
         unix_time: Duration,
     ) -> Vec<(Arc<str>, Movement)> {
-        let movements = self.note(changes);
+        let movements = self.note(changes, ledger);
         self.conclude(movements, Duration::ZERO, ledger, unix_time)
     }
 
@@ -201,7 +201,7 @@ impl Roster {
         ledger: &mut Ledger,
         unix_time: Duration,
     ) -> Vec<(Arc<str>, Movement)> {
-        let mut movements = self.note(changes);
+        let mut movements = self.note(changes, ledger);
         let refilled_from = self.refilled_from.take();
         (self.readings, self.has_tenants) = (self.readings + 1, has_tenants);
         for absence in self.missing.values_mut() {
@@ -236,10 +236,22 @@ impl Roster {
         self.conclude(movements, watched, ledger, unix_time)
     }
 
-    fn note<'a>(&mut self, changes: impl Iterator<Item = Change<'a>>) -> Vec<(Arc<str>, Movement)> {
+    fn note<'a>(
+        &mut self,
+        changes: impl Iterator<Item = Change<'a>>,
+        ledger: &mut Ledger,
+    ) -> Vec<(Arc<str>, Movement)> {
+        let is_first = self.readings == 0 && self.names.len() == 0;
         let moved = |(name, keys): Change| {
             let movement = match keys {
-                Some(keys) => self.list(name, keys)?,
+                Some(keys) => {
+                    let last = self.names.get(TenantTag::of(name)).and_then(Sighting::keys);
+                    let is_new = || last.is_none_or(|last| widened(last, keys).is_disjoint(keys));
+                    if !is_first && !keys.is_empty() && is_new() {
+                        ledger.note_newcomer(name);
+                    }
+                    self.list(name, keys)?
+                }
                 None => self.miss(TenantTag::of(name))?,
             };
             Some((name.clone(), movement))
@@ -304,6 +316,7 @@ impl Roster {
                         holder.remove();
                     }
                 });
+                ledger.note_removal(tag, sighting.keys().unwrap_or(&Keys::new()), unix_time);
                 self.names.update(tag, |it| *it = Sighting::default());
                 self.disowned.insert(tag);
             }
@@ -375,6 +388,7 @@ impl Roster {
         now: Duration,
     ) -> Option<Arc<str>> {
         self.contested.remove(&tag);
+        ledger.bury(tag, now);
         if self.names.get(tag).is_none() {
             if ledger.book().tenures.get(tag).is_none_or(|it| it.living().next().is_none()) {
                 self.disowned.remove(&tag);
@@ -425,7 +439,8 @@ impl Roster {
                     .filter(|_| !self.is_out_of_touch && (is_witnessed || silent.is_empty()))
                     .map_or(Duration::ZERO, |&it| it + watched);
                 let is_agreed = !self.is_out_of_touch && silent.is_empty();
-                let is_over = is_disowned || is_witnessed && holder.trail.is_left_behind();
+                let is_over = is_disowned && holder.has_consent_of_claimants()
+                    || is_witnessed && holder.trail.is_left_behind();
                 if is_agreed && is_over || waited >= TIME_TO_GIVE_UP {
                     silent.into_iter().for_each(|seat| seats.vacate(seat));
                     holder.remove();

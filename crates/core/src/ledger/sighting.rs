@@ -84,6 +84,7 @@ impl Sighting {
         let holders = ledger.book().tenures.get(tag).into_iter().flat_map(|it| &it.holders);
         let claims = holders.filter(|it| !it.trail.is_new()).flat_map(|it| it.trail.claims());
         let known = Vec::from_iter(claims.map(|it| &it.list).chain(&readings).cloned());
+        let has_rivals = ledger.has_rivals();
         ledger.revise(tag, now, |holder| {
             if holder.is_dead() {
                 places.remove(&holder.id);
@@ -104,7 +105,10 @@ impl Sighting {
                 place.follow(trail, list, reader);
             } else if let Some(place) = Place::join(trail, &readings, reader) {
                 places.insert(id, place);
-            } else if !was_told && let Some(place) = Place::dispute(trail, &readings, reader) {
+            } else if !was_told
+                && let Some(place) = Place::catch_up(trail, &readings, reader, has_rivals)
+                    .or_else(|| Place::dispute(trail, &readings, reader))
+            {
                 places.insert(id, place);
                 *is_told = true;
             } else if !was_told && !trail.is_closed() {

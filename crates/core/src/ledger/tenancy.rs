@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use super::book::{Book, Heritage};
+use super::book::{Book, Heritage, lot_of};
 use super::holder::{Holder, KeyId, Keys};
 use super::tenure::{Tenure, hash};
 use super::{Ledger, millis};
@@ -156,6 +156,25 @@ impl Ledger {
         self.book_mut().forget_oldest(millis(unix_time));
     }
 
+    /// Leaves word of a name's removal, for caches that a late store has yet to bring.
+    pub(super) fn note_removal(&mut self, tag: TenantTag, keys: &Keys, now: Duration) {
+        let tenure = self.book().tenures.get(tag).unwrap_or(&NO_TENURE);
+        let tombstone = self.book().newcomer(tenure, keys, millis(now)).into_tombstone();
+        self.book_mut().tenures.update(tag, |tenure| tenure.enter(&tombstone));
+    }
+
+    pub(super) fn bury(&mut self, tag: TenantTag, now: Duration) {
+        let holders = self.book().tenures.get(tag).into_iter().flat_map(|it| &it.holders);
+        let tombstones = Vec::from_iter(holders.filter(|it| it.is_tombstone).cloned());
+        if !tombstones.is_empty() {
+            self.book_mut().revise(tag, millis(now), |holder| {
+                if tombstones.iter().any(|it| it.buries(holder)) {
+                    holder.remove();
+                }
+            });
+        }
+    }
+
     /// In every cluster's book, since a store keeps its blocks when the secret changes.
     pub(super) fn revise(
         &mut self,
@@ -172,11 +191,23 @@ impl Ledger {
         self.book().heritage == Heritage::Unclaimed
     }
 
+    /// The name's holder is not one that it had when the cluster began.
+    pub(super) fn note_newcomer(&mut self, name: &str) {
+        if self.book().heritage != Heritage::Claimed {
+            self.book_mut().newcomers.update(lot_of(name), |it| *it = true);
+        }
+    }
+
     /// Gives what an earlier release cached for each name to these keys, unless it has had others.
     pub fn claim_heritage<'a>(&mut self, entries: impl IntoIterator<Item = (&'a str, &'a Keys)>) {
         let book = self.book_mut();
         book.heritage = Heritage::Claimed;
         for (name, keys) in entries.into_iter().filter(|(_, keys)| !keys.is_empty()) {
+            if book.newcomers.get(lot_of(name)).is_some()
+                || book.ran_without_file && is_keyless(name)
+            {
+                continue;
+            }
             book.tenures.update(TenantTag::of(name), |tenure| {
                 if tenure.holders.iter().all(|holder| holder.has_any(keys)) {
                     let former = tenure.former.as_ref();
@@ -186,4 +217,9 @@ impl Ledger {
             });
         }
     }
+}
+
+/// Whether a router without a tenants file may have given a client this name.
+fn is_keyless(name: &str) -> bool {
+    name == Tenant::OPEN || name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit())
 }

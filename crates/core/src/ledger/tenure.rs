@@ -133,9 +133,11 @@ impl Tenure {
 
     /// Whether blocks of this generation must go.
     pub fn has_ended(&self, generation: Generation) -> bool {
+        let is_unclaimed =
+            || is_inherited(generation) && self.holders.iter().any(|it| it.is_tombstone);
         generation < self.floor()
             || self.is_purged() && generation.0 & !HOLDER_BITS != self.purge_bits()
-            || self.holder_in(generation).is_some_and(Holder::is_dead)
+            || self.holder_in(generation).map_or_else(is_unclaimed, Holder::is_dead)
     }
 
     /// All that [`has_ended`](Self::has_ended) depends on.

@@ -128,6 +128,20 @@ fn a_removal_is_not_undone_by_a_router_that_takes_it_for_a_rotation() {
 }
 
 #[test]
+fn a_removal_ends_the_cache_that_a_late_store_brings_though_the_tenant_is_back() {
+    let (mut earlier, first) = single();
+    let (other, mut router) = (earlier.serve("b"), Node::new(7, START + TIME_TO_REMOVE));
+    router.read("a1 b9");
+    router.serve("b");
+    router.read("b9");
+    router.wait(TIME_TO_REMOVE);
+    router.read("a1 b9");
+    let next = router.serve("a");
+    router.hear(&earlier.ledger);
+    assert!(router.erases(&first) && !router.erases(&other) && router.serve("a") == next);
+}
+
+#[test]
 fn a_rewrite_erases_nothing_for_as_long_as_it_goes_on_filling_the_file() {
     for is_restarted in [false, true] {
         let mut router = Node::listing("a1 b2 c3 d4");

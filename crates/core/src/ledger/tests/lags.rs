@@ -611,7 +611,11 @@ fn a_name_that_no_router_lists_is_erased_and_one_that_some_router_lists_is_not()
         }
         old.roster.move_to(None, &mut old.ledger);
         new.hear(&old.ledger);
-        assert_eq!(new_router_without_the_name(&mut new).erases(&first), !has_caught_up);
+        let mut last = new_router_without_the_name(&mut new);
+        // The old router may only be restarting.
+        assert!(!last.erases(&first) && !new.erases(&first));
+        last.wait(TIME_TO_GIVE_UP + READING);
+        assert_eq!(last.erases(&first), !has_caught_up);
     }
 }
 
@@ -623,4 +627,16 @@ fn a_name_that_is_deleted_as_its_router_is_killed_for_good_is_erased() {
     let mut new = new_router_without_the_name(&mut killed.clone());
     new.wait(TIME_TO_GIVE_UP + READING);
     assert!(new.erases(&first), "new_router_misses_removal");
+}
+
+#[test]
+fn a_cache_that_a_late_store_brings_follows_the_edits_that_were_read_meanwhile() {
+    // A holder of the last list may have begun with it.
+    for (files, is_kept) in EDITS.into_iter().filter(|it| it.0.last() != Some(&"a1")) {
+        let ((earlier, first), mut router) = (single(), Node::listing("a1 b9"));
+        router.serve("b");
+        files.iter().for_each(|file| _ = router.read(file));
+        router.hear(&earlier.ledger);
+        assert_eq!(router.serve("a") == first, is_kept, "{files:?}");
+    }
 }

@@ -42,12 +42,56 @@ fn a_folder_that_is_upgraded_late_gives_a_new_holder_no_old_cache() {
 
 #[test]
 #[should_panic(expected = "upgrade_drops_tenant_that_was_shut_out")]
-fn the_cache_of_a_tenant_whose_keys_an_old_roster_lacks_is_kept_or_erased() {
+fn the_cache_of_a_tenant_whose_keys_an_old_roster_lacks_is_kept() {
+    let is_kept = upgraded(SHUT_OUT, "n6 x8").serve("n") == old("n", 0);
+    assert!(is_kept, "upgrade_drops_tenant_that_was_shut_out");
+}
+
+#[test]
+fn the_cache_of_a_tenant_whose_keys_an_old_roster_lacks_is_erased_with_its_entry() {
     let mut router = upgraded(SHUT_OUT, "n6 x8");
-    let is_kept = router.serve("n") == old("n", 0);
     router.read("x8");
     router.wait(TIME_TO_REMOVE);
-    assert!(is_kept || router.erases(&old("n", 0)), "upgrade_drops_tenant_that_was_shut_out");
+    assert!(router.erases(&old("n", 0)) && !router.erases(&old("x", 0)));
+}
+
+#[test]
+fn an_old_store_that_comes_late_gives_its_caches_only_to_those_who_had_the_names_at_first() {
+    for (first, later, is_kept) in [
+        ("n6", &["n67", "n", "n7"][..], true),
+        ("n6", &["n7"], false),
+        ("n6", &["", "n7"], false),
+        ("n6", &["", "n6"], false),
+        ("n", &["n7"], false),
+        ("", &["n7"], false),
+    ] {
+        let mut router = Node::listing(&format!("x8 {first}"));
+        for entry in later {
+            router.read(&format!("x8 {entry}"));
+            router.wait(TIME_TO_REMOVE);
+        }
+        let mut new = Node::listing(&format!("x8 {}", later.last().unwrap()));
+        new.hear(&router.ledger);
+        for node in [&mut router, &mut new] {
+            node.hear(&old_store());
+            assert_eq!(
+                [node.serve("n") == old("n", 0), node.serve("x") == old("x", 0)],
+                [is_kept, true]
+            );
+            assert_eq!(node.erases(&old("n", 0)), later.contains(&""), "{later:?}");
+        }
+    }
+}
+
+#[test]
+fn a_first_tenants_file_gets_no_cache_of_clients_without_keys() {
+    let mut router = Node { ledger: old_store(), ..Node::default() };
+    router.ledger.note_no_file();
+    let names = [Tenant::OPEN, "0123456789abcdef", "named"];
+    router.file = names.into_iter().zip(1..).map(|it| (it.0.into(), [key(it.1)].into())).collect();
+    router.ledger.found(1);
+    router.wait(READING);
+    assert_eq!(names.map(|name| router.serve(name) == old(name, 0)), [false, false, true]);
 }
 
 #[test]

@@ -165,10 +165,14 @@ impl Trail {
         self.tidy();
     }
 
+    pub fn came_after(&self, list: &List) -> bool {
+        self.earlier.get(&list.id()).is_some()
+    }
+
     /// Records the explanations, which would be lost with their lists. A router that has come to the
     /// holder's keys from its `former` lists has seen the name change hands, unless it was only late.
     pub fn explain_breaks(&mut self, former: &[List]) {
-        let is_late = |list: &List| former.contains(list) && self.earlier.get(&list.id()).is_some();
+        let is_late = |list: &List| former.contains(list) && self.came_after(list);
         let is_explained = |what: &Break, height| {
             self.explains(what, height) || matches!(what, Break::Found(it) if is_late(it))
         };

@@ -50,6 +50,26 @@ impl Place {
         Some(Self::enter(trail, readings, list, reader))
     }
 
+    /// The same if `readings` lead on from a claim that has been out of touch, as a late store's has.
+    pub fn catch_up(
+        trail: &mut Trail,
+        readings: &[List],
+        reader: &Reader,
+        may_be_rival: bool,
+    ) -> Option<Self> {
+        let from =
+            readings.iter().rposition(|it| trail.claim_of(it).is_some() && trail.admits(it))?;
+        let mut stamps = trail.claims().iter().flat_map(|claim| &claim.stamps);
+        let is_behind = (may_be_rival || stamps.all(|it| reader.has_outlasted(it)))
+            && !readings[from..].iter().any(|it| trail.came_after(it));
+        is_behind.then(|| {
+            let earlier = &Reader { is_fresh: false, ..*reader };
+            let mut place = Self::enter(trail, &readings[..=from], &readings[from], earlier);
+            readings[from + 1..].iter().for_each(|list| place.follow(trail, list, earlier));
+            place
+        })
+    }
+
     /// The same if it overlaps only some claims, which puts the cache out of reach until routers agree.
     pub fn dispute(trail: &mut Trail, readings: &[List], reader: &Reader) -> Option<Self> {
         let list = readings.last()?;
