@@ -1,6 +1,7 @@
 """A call that vLLM has cut is not reported as finished, and one that is whole is."""
 
 import json
+import threading
 from functools import partial
 
 import pytest
@@ -42,7 +43,9 @@ def vllm(nodes, text, stop=None, most_tokens=10_000):
 
     def on_probe(handler, body):
         if handler.path == "/detokenize":
-            return handler.reply({"prompt": bytes(body["tokens"]).decode()})
+            return handler.reply(
+                {"prompt": bytes(body["tokens"]).decode().replace(chr(END), "<|end|>")}
+            )
         if "allowed_token_ids" in body:
             handler.engine.questions += 1
             reason = "stop" if body["allowed_token_ids"] == [END] else "length"
@@ -141,3 +144,27 @@ def test_a_call_that_was_stopped_for_repeating_itself_ends_as_in_a_stream(nodes)
     router, _ = nodes.router(), vllm(nodes, CUT, "repetition_detected")
     nodes.ready()
     assert reason(chat(router)) == "repetition"
+
+
+@pytest.mark.parametrize("limit", [len(CUT), float(len(CUT)), str(len(CUT))])
+def test_a_call_runs_out_at_its_limit_however_that_is_spelt(nodes, limit):
+    router, _ = nodes.router(), vllm(nodes, CUT)
+    nodes.ready()
+    assert reason(chat(router, max_tokens=limit)) == "length"
+
+
+def test_an_answer_does_not_wait_for_a_full_engine_to_show_its_end_token(nodes):
+    router, engine, has_room = nodes.router(), vllm(nodes, CUT, None, len(CUT)), threading.Event()
+    reply = engine.on_probe
+
+    def on_probe(handler, body):
+        if "allowed_token_ids" in body:
+            has_room.wait(60)
+        return reply(handler, body)
+
+    engine.on_probe = on_probe
+    nodes.ready()
+    for text, finish in [(CUT, "length"), (CALL, "tool_calls")]:
+        engine.text = text
+        assert reason(chat(router, timeout=20)) == finish
+    has_room.set()

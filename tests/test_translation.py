@@ -480,15 +480,18 @@ def test_an_engine_is_not_told_that_a_model_which_always_thinks_does_not(nodes, 
     assert ("chat_template_kwargs" in engine.seen[0]) == opening.endswith("</think>")
 
 
-@pytest.mark.parametrize("pieces", [["[1,", "2]"], ["{'a': ", "1}"], ['{"a": 1}}'], ["null"]])
+@pytest.mark.parametrize(
+    "pieces", [["[1,", "2]"], ["{'a': ", "1}"], ['{"a": 1 2}'], ['[{"a": 1}', "]"], ["null"]]
+)
 def test_streamed_arguments_that_are_no_object_are_wrapped(nodes, pieces):
     calls = [calling(it, index) for index in (0, 1) for it in pieces]
     router = answering(nodes, *calls, finish="tool_calls")
     assert [it.input for it in streamed(router).content] == [{"INVALID_JSON": "".join(pieces)}] * 2
 
 
-def test_a_streamed_call_that_turns_out_to_be_no_json_is_not_finished(nodes):
-    router = answering(nodes, calling('{"a": "b'), calling('" c"}'), finish="tool_calls")
+@pytest.mark.parametrize("rest", ['" c"}', '"}, {"a": "c"}'])
+def test_a_streamed_call_that_turns_out_to_be_no_json_is_not_finished(nodes, rest):
+    router = answering(nodes, calling('{"a": "b'), calling(rest), finish="tool_calls")
     answer = ask(router, path="/v1/messages", messages=[QUESTION], max_tokens=9, stream=True)
     assert "content_block_stop" not in answer.body, answer.body
     assert "not valid JSON" in answer.events[-1][2]["error"]["message"]
@@ -500,8 +503,10 @@ def test_a_streamed_call_that_turns_out_to_be_no_json_is_not_finished(nodes):
 def test_what_continues_a_text_is_not_reasoning(nodes, opening, kind):
     router = answering(nodes, {"reasoning": " so.", "content": None})
     messages = [QUESTION, {"role": "assistant", "content": opening}]
-    answer = messages_of(router).create(model=MODEL, max_tokens=9, messages=messages)
-    assert [(it.type, getattr(it, it.type)) for it in answer.content] == [(kind, " so.")]
+    asked = {"model": MODEL, "max_tokens": 9, "messages": messages}
+    with messages_of(router).stream(**asked) as stream:
+        for answer in (stream.get_final_message(), messages_of(router).create(**asked)):
+            assert [(it.type, getattr(it, it.type)) for it in answer.content] == [(kind, " so.")]
 
 
 @pytest.mark.parametrize("has_switch", [False, True])
@@ -521,6 +526,17 @@ def test_no_effort_reaches_an_engine_whose_template_has_a_switch(nodes, has_swit
     answer = send(path="/v1/responses", input="Go.", reasoning={"effort": "none"}, max_tokens=None)
     assert answer.status == 200, answer.body
     assert engine.seen[0].get("reasoning_effort") == ("none" if has_switch else None)
+
+
+@pytest.mark.parametrize("rest", [', "name": "delete"', ', "id": "c"}', "}"])
+def test_the_rest_of_a_calls_own_object_is_no_part_of_its_arguments(nodes, rest):
+    arguments = {"a": {"b": '"} é\\'}}
+    text = json.dumps(arguments, ensure_ascii=False) + rest
+    pieces = ({"tool_calls": [{"index": 0, "function": {"arguments": it}}]} for it in text)
+    router = answering(nodes, calling(""), *pieces, finish="tool_calls")
+    assert [it.input for it in streamed(router).content] == [arguments]
+    answer = ask(router, path="/v1/responses", input="Go.", stream=True)
+    assert json.loads(answer.events[-1][2]["response"]["output"][0]["arguments"]) == arguments
 
 
 def test_streamed_thinking_ends_with_its_signature(nodes):

@@ -12,6 +12,9 @@ A cut answer has run out if it is at the request's limit, the window or the engi
 
 vLLM withholds ids under `include_reasoning: false`, so the bridge asks for the reasoning too, and takes it out.
 
+**Two bugs that it caused,** found by another such test. In a full engine the question about the end token waited behind another client's long answer, and so did the first call (`first_call_waits_for_others_answer`).
+After a second without a reply, or an error, the token's spelling now decides. And a limit of `58.0` was not read, so running out looked like an abort (`limit_written_as_float_looks_aborted`).
+
 **Tried.** Asking for a stream and gathering it was undone: see [gathered_stream_garbles_answers](gathered_stream_garbles_answers.md).
 
 **Test.** `tests/test_cut_calls.py`. On live vLLM with `qwen3_coder` and `hermes`, cuts at both limits gave `length`, an answer that a pause had aborted was made again, and a whole response had the same bytes as the engine's own.

@@ -6,7 +6,7 @@
 
 **Cause.** vLLM's parser of whole responses does not look at the prompt, in which the template has ended the reasoning, and takes an answer without `</think>` for reasoning.
 
-**Fix.** If a converted request's opening is text and leaves no `<think>` open, a whole response that has only reasoning is read as text.
+**Fix.** If a converted request's opening is text and leaves no `<think>` open, a whole response that has only reasoning is read as text. So is a stream's reasoning before its first text: another such test found that on templates which print no `</think>` before the opening (`continued_stream_becomes_thinking`), where taking out the switches had made it worse.
 
 **Test.** `test_what_continues_a_text_is_not_reasoning`.
 

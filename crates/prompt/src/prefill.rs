@@ -61,11 +61,12 @@ fn refusal(problem: &str) -> BadRequest {
 }
 
 impl Body {
-    /// Whether a converted request gives its answer an opening that is not within reasoning.
+    /// Whether a converted request gives its answer an opening that is not within reasoning, and the
+    /// engine may not notice that. llama.cpp's parser reads the opening too.
     pub fn continues_text(&self) -> bool {
         let Input::Chat(chat) = &self.content.input else { return false };
-        let last =
-            chat.messages.last().filter(|_| chat.is_converted && chat.continue_final_message);
+        let is_unseen = chat.is_converted && self.dialect != Dialect::LlamaCpp;
+        let last = chat.messages.last().filter(|_| is_unseen && chat.continue_final_message);
         let [opening, closing] = THOUGHT;
         let text = last.and_then(|it| it.texts().last());
         text.is_some_and(|it| !it.trim().is_empty() && it.rfind(opening) <= it.rfind(closing))

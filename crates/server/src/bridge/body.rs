@@ -106,7 +106,9 @@ fn watch_calls(fields: &mut Object, is_converted: bool) -> serde_json::Result<Op
         && ["response_format", "structured_outputs"].into_iter().all(is_unset);
     let hides_ids = is_off("return_token_ids");
     let stop_tokens = field(fields, "stop_token_ids").unwrap_or_default();
-    let max_tokens = field(fields, "max_completion_tokens").or(field(fields, "max_tokens"));
+    // vLLM also takes a count in quotes, or with a fraction of zero.
+    let count = |name: &str| fields.get(name)?.get().trim_matches(['"', ' ']).parse::<f64>().ok();
+    let max_tokens = count("max_completion_tokens").or(count("max_tokens")).map(|it| it as u32);
     for (name, is_ours) in [("return_token_ids", hides_ids), ("include_reasoning", hides_reasoning)]
     {
         is_ours.then(|| set(fields, name, &true)).transpose()?;

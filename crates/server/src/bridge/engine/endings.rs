@@ -8,23 +8,31 @@ use quillpath_core::engine::trial_salt;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{Engine, Unsuccessful, read_whole};
+use super::{Engine, read_whole};
 
-/// For a question whose likely answer is known. An engine that is paused may never reply.
+/// An engine that is full or paused may not reply for minutes.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// End tokens are spelt like `<|im_end|>` or `[EOS]`, or have no text.
+fn looks_like_an_end(text: &str) -> bool {
+    let is_special =
+        text.len() > 3 && text.starts_with(['<', '[']) && text.ends_with(['>', ']', '[']);
+    let is_in_answer = ["call", "arg", "param", "function", "think"]
+        .iter()
+        .any(|it| text.to_lowercase().contains(it));
+    text.is_empty() || is_special && !is_in_answer
+}
 
 impl Engine {
     /// Whether the model ends its answers with `token`, if the engine shows that.
     pub async fn is_end_token(&self, model: &str, token: u32) -> anyhow::Result<Option<bool>> {
-        let known = *self.end_token.lock();
-        let verdict = match known {
-            Some(known) if known == token => Some(true),
-            // There is only one, but the engine may have been given another model.
-            Some(_) => {
-                let verdict = timeout(PATIENCE, self.stops_at(model, token)).await;
-                Some(matches!(verdict, Ok(Ok(Some(true)))))
-            }
-            None => self.stops_at(model, token).await?,
+        if *self.end_token.lock() == Some(token) {
+            return Ok(Some(true));
+        }
+        // There is only one such token, but the engine may have been given another model.
+        let verdict = match timeout(PATIENCE, self.stops_at(model, token)).await {
+            Ok(Ok(does)) => Some(does),
+            _ => self.detokenize(model, vec![token]).await?.map(|it| looks_like_an_end(&it)),
         };
         if verdict == Some(true) {
             *self.end_token.lock() = Some(token);
@@ -33,21 +41,15 @@ impl Engine {
     }
 
     /// Has the model write only that token.
-    async fn stops_at(&self, model: &str, token: u32) -> anyhow::Result<Option<bool>> {
+    async fn stops_at(&self, model: &str, token: u32) -> anyhow::Result<bool> {
         let body = json!({"model": model, "prompt": [1], "max_tokens": 1,
             "allowed_token_ids": [token], "cache_salt": trial_salt(0)});
-        let reply = match self.ask(Method::POST, "/v1/completions", body.to_string().into()).await {
-            // An engine that is dying says the same as one that cannot do this.
-            Err(error) if Unsuccessful::status(&error) == Some(500) => {
-                return self.check_health().await.map(|()| None);
-            }
-            reply => serde_json::from_slice::<Value>(&reply?).unwrap_or_default(),
-        };
+        let reply = self.ask(Method::POST, "/v1/completions", body.to_string().into()).await?;
+        let reply: Value = serde_json::from_slice(&reply).unwrap_or_default();
         match reply["choices"][0]["finish_reason"].as_str() {
-            None => Ok(None),
-            Some("stop") => Ok(Some(true)),
-            Some("length") => Ok(Some(false)),
-            Some(_) => bail!("the engine is aborting its requests"),
+            Some("stop") => Ok(true),
+            Some("length") => Ok(false),
+            _ => bail!("the engine did not write the token"),
         }
     }
 

@@ -35,9 +35,43 @@ struct Call {
     id: String,
     name: String,
     arguments: String,
+    nesting: Nesting,
+    /// What a stream has added after the end of their object.
+    rest: String,
     /// Whether it began with the name and id of the call before it. Unless arguments follow, the
     /// engine was only repeating those.
     is_echo: bool,
+}
+
+/// Finds the end of a JSON object that comes in pieces.
+#[derive(Default)]
+struct Nesting {
+    depth: usize,
+    is_in_string: bool,
+    is_escaped: bool,
+    has_ended: bool,
+}
+
+impl Nesting {
+    /// How many of the piece's bytes are not past that end.
+    fn read(&mut self, piece: &str) -> usize {
+        let is_past = |byte| {
+            let had_ended = self.has_ended;
+            match byte {
+                _ if std::mem::take(&mut self.is_escaped) => {}
+                b'\\' => self.is_escaped = true,
+                b'"' => self.is_in_string ^= true,
+                b'{' if !self.is_in_string => self.depth += 1,
+                b'}' if !self.is_in_string && self.depth > 0 => {
+                    self.depth -= 1;
+                    self.has_ended |= self.depth == 0;
+                }
+                _ => {}
+            }
+            had_ended
+        };
+        piece.bytes().position(is_past).unwrap_or(piece.len())
+    }
 }
 
 #[derive(Default)]
@@ -76,7 +110,11 @@ impl Blocks {
         let call = self.call_for(index, delta.id.unwrap_or_default(), name.unwrap_or_default());
         // White space alone is no sign of arguments, and Anthropic's SDK cannot parse it.
         let piece = arguments.unwrap_or_default();
-        call.arguments += if call.arguments.is_empty() { piece.trim_start() } else { &piece };
+        let piece = if call.arguments.is_empty() { piece.trim_start() } else { &piece };
+        let (own, rest) =
+            piece.split_at(if is_chunk { call.nesting.read(piece) } else { piece.len() });
+        call.arguments += own;
+        call.rest += rest;
         // Only its arguments show that a call's name is complete.
         let first = &self.calls[0];
         if first.arguments.len() > self.written && !self.is_held {
@@ -139,9 +177,13 @@ impl Blocks {
     /// Fails if the call that has been passed on turned out to be no JSON. That cannot be taken back,
     /// and some clients would run it with the part that they can read.
     pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) -> Result<(), ApiError> {
+        self.calls.iter_mut().for_each(Call::settle_rest);
         if self.written > 0 && !has_run_out && self.calls[0].is_unfit(writer) {
             let message = "the model wrote a call whose arguments are not valid JSON";
             return Err(ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message));
+        }
+        if self.written > 0 && self.calls[0].arguments.len() > self.written {
+            writer.delta(&self.calls[0].arguments[self.written..]);
         }
         let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
         for (at, call) in self.calls.drain(..).enumerate().skip(usize::from(self.written > 0)) {
@@ -169,6 +211,17 @@ impl Blocks {
 }
 
 impl Call {
+    /// vLLM's parser for Hermes streams all that follows `"arguments":`, and so also the later
+    /// members of the call's own object. Anything else belongs to the arguments.
+    fn settle_rest(&mut self) {
+        let rest = std::mem::take(&mut self.rest);
+        let ends_call =
+            |end| serde_json::from_str::<IgnoredAny>(&format!(r#"{{"a":{{}}{rest}{end}"#)).is_ok();
+        if !["", "}"].into_iter().any(ends_call) {
+            self.arguments += &rest;
+        }
+    }
+
     /// Whether its arguments are to be streamed as an object, and are not even the start of one.
     fn is_unfit(&self, writer: &Writer) -> bool {
         let is_invalid =

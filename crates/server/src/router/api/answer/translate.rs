@@ -77,7 +77,7 @@ pub struct Translated<A> {
     asking: Asking,
     /// The opening that the client gave the answer, if the engine repeats it.
     repeated: String,
-    /// The client's opening is text, and the engine sends a whole response.
+    /// The client's opening is text, and the engine has given no text since.
     continues_text: bool,
     /// The most tokens of the prompt and the answer together, if the engine says.
     window: Option<u32>,
@@ -106,7 +106,7 @@ impl<A: Answer> Translated<A> {
             answer: Some(answer),
             asking,
             repeated,
-            continues_text: continues_text && !is_stream,
+            continues_text,
             window,
             buffer,
             blocks,
@@ -151,8 +151,9 @@ impl<A: Answer> Translated<A> {
             let mut reasoning =
                 delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
             let (mut text, repeated) = (delta.content.unwrap_or_default(), &*self.repeated);
-            // vLLM's parsers of whole responses do not see that the prompt has ended the reasoning.
-            if self.continues_text && text.is_empty() {
+            // Parsers take all that comes before `</think>` for reasoning, even if none was opened.
+            self.continues_text &= text.is_empty();
+            if self.continues_text {
                 text = reasoning.take().unwrap_or_default().into();
             }
             // Its template may have trimmed the opening.
