@@ -16,6 +16,8 @@ Tags come before records so that a cut file still has them. A purge leaves the t
 
 **What the model test found.** Once it covered engines' files and stopped skipping the wait, it showed that half a head can hold a block's key. A purge now works out whose such a fragment is, from its offset, its label or its neighbours. Taking it for the first run without a head was wrong, since an earlier purge may have zeroed heads whose records have been copied back.
 
+**A bug that it caused.** Behind the gap of an earlier purge, the tag of the run at the cut was erased, so the rest of that run came back unnamed and held up purges. An independent test (by a model) found that. `the_run_at_a_cut_keeps_its_tag_also_behind_the_gap_of_an_earlier_purge` shows it.
+
 **Tests.** `store/tests/tags.rs`, the table in `restores.rs` with and without tags, and `test_a_purge_beside_half_of_the_heads_is_true_at_once_and_spares_other_tenants`.
 
 **Cost.** 25 bytes for each run and file, and one more small write for each file. With the light profile, a store holds 4% fewer blocks if its writes average four. A start reads the unnamed parts of torn segments. 9bb35fe still opens the folder.

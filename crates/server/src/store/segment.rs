@@ -672,9 +672,13 @@ impl Segment {
         if may_get_heads || end < self.records_bytes {
             // The tag of the run at which the file is cut says whose the rest is when it comes.
             let cut = gone.iter().map(|it| &it.0).filter(|it| it.start < end && it.end > end);
-            let has_tag =
-                |at: &u64| *at + TAG_BYTES > end || Tag::at(&self.records.0, *at, *at).is_some();
-            let tags = cut.map(|it| it.start).filter(has_tag).chain(survey.cut_tag);
+            // Behind a gap, a run's range begins after its tag.
+            let starts = cut.flat_map(|it| [it.start.saturating_sub(TAG_BYTES), it.start]);
+            let is_tag = |&at: &u64| match at + TAG_BYTES > end {
+                true => runs.contains_key(&((at + TAG_BYTES) as u32)),
+                false => Tag::at(&self.records.0, at, at).is_some(),
+            };
+            let tags = starts.filter(is_tag).chain(survey.cut_tag);
             left.extend(tags.map(|at| at..at + TAG_BYTES));
         }
         let (left, mut has_missed) = (in_order(left), false);

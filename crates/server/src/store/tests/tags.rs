@@ -170,3 +170,34 @@ fn half_a_head_of_any_length_is_erased_with_its_tenant_and_holds_up_no_purge() {
     }
     panic!("only heads of {lengths:?} bytes were tried");
 }
+
+#[test]
+fn the_run_at_a_cut_keeps_its_tag_also_behind_the_gap_of_an_earlier_purge() {
+    for kept in [1, 20, 2_000] {
+        let (dir, mut ledger) = (tempdir().unwrap(), Ledger::default());
+        let mut purge = |node: &mut Stepped, tenant| {
+            ledger.purge(tenant, Duration::ZERO);
+            node.store.0.retire(&ledger.retired());
+            node.work()
+        };
+        let mut node = Stepped::open(dir.path(), 100_000);
+        for (family, tenant) in (0..).zip(["globex", "initech", "acme", "globex"]) {
+            node.store.write_for(tenant, &chunk(family, 0, 64));
+        }
+        node.drain();
+        assert!(purge(&mut node, "initech"));
+        let [path, _] = node.store.0.folder.segment_files(0);
+        drop(node);
+        let whole = fs::read(&path).unwrap();
+        let start = memchr::memmem::find(&whole, &chunk(2, 0, 1)[0].0).unwrap();
+        let is_erased =
+            |bytes| fs::read(&path).unwrap()[start..][..bytes].iter().all(|&it| it == 0);
+        fs::write(&path, &whole[..start + kept]).unwrap();
+        let mut node = Stepped::open(dir.path(), 100_000);
+        assert!(purge(&mut node, "acme") && is_erased(kept), "{kept} bytes");
+        let mut file = fs::File::options().append(true).open(&path).unwrap();
+        std::io::Write::write_all(&mut file, &whole[start + kept..]).unwrap();
+        assert!(node.work() && is_erased(64 * RECORD_BYTES), "{kept} bytes");
+        assert!(purge(&mut node, "acme") && node.store.held(&chunk(3, 0, 64)) == 64);
+    }
+}
