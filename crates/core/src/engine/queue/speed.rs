@@ -20,6 +20,9 @@ const SAMPLES: usize = 15;
 const MEMORY: Duration = Duration::from_secs(30);
 /// No sample weighs more than one that took this many seconds, so a single pause moves nothing.
 const HEAVIEST_S: f32 = 0.1;
+/// Any longer wait was a stall. An unstreamed answer earns no time until its latency has passed, and
+/// teaches none, so believing more would have every long one refused from then on.
+const LONGEST_LATENCY: Duration = Duration::from_secs(2);
 
 /// A weighted median of recent samples. It follows a change within a few of them, while a mean
 /// would go on inviting work that the engine can no longer do.
@@ -99,7 +102,8 @@ impl Speed {
     }
 
     pub fn learn_latency(&mut self, now: Time, tokens: u32, took: Duration) {
-        self.latency.add(now, (took.as_secs_f32() - self.seconds(tokens)).max(0.0), 1.0);
+        let latency = took.as_secs_f32() - self.seconds(tokens);
+        self.latency.add(now, latency.clamp(0.0, LONGEST_LATENCY.as_secs_f32()), 1.0);
     }
 
     pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
@@ -126,7 +130,9 @@ impl Speed {
     /// These `tokens` are the engine's own.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
         let (is_tiny, tokens) = (tokens < FEWEST_TOKENS, (tokens as f32 / self.scale()) as u32);
-        if is_tiny {
+        if is_tiny && took > LONGEST_LATENCY {
+            return;
+        } else if is_tiny {
             self.latency = Median::default();
             return self.learn_latency(now, tokens, took);
         }
