@@ -84,6 +84,15 @@ def test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route(tmp_path
 
 
 @pytest.mark.long
+@pytest.mark.xfail(reason="own_first_try_counts_as_hit", raises=Broken, strict=False)
+def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_path):
+    """It takes a bridge that hands a computed job back, so it may pass."""
+    flags = ["--quick", "--bridged", "--record", tmp_path / "record"]
+    figures = harness(*flags, "--only", "slow-fleet", may_breach=["tenants"])
+    promise(not figures["breaches"], figures)
+
+
+@pytest.mark.long
 def test_a_fleet_on_tight_links_recovers_from_a_dip():
     figures = harness("--quick", "--congested", "1.5", "--load", "0.76", "--only", "dip-workers-2")
     assert figures["recovery_2_s_dip_of_workers_s"] <= 3
