@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import Fleet, ask, credit, in_background, promise
+from fleet import Fleet, ask, credit, in_background, metric, promise
 from stepping import Stepping
 from test_stalls import bridged, has_answered, ids, passed_over, stall
 
@@ -476,3 +476,24 @@ def test_unstreamed_requests_in_a_full_engine_wait_ten_seconds_beside_a_retrial(
         time.sleep(2.2)
     eventually(lambda: "tried again" in bridge.log(), "the retrial")
     assert all(it.result().status in (429, 503) and it.result().ended < 13 for it in answers)
+
+
+def test_the_blocks_of_a_cancelled_request_do_not_hide_that_its_retry_waits(nodes, pool):
+    def publish_late_or_wait(handler, body):
+        rank = handler.rank
+        if len(engine.seen) == 2:
+            rank.running.add(threading.get_ident())
+            eventually(lambda: len(engine.seen) == 3, "the retry")
+            return rank.publish(rank.stored(body["prompt"], body.get("cache_salt"))) or True
+        rank.waiting.add(threading.get_ident())
+        return over.wait(30)
+
+    over = threading.Event()
+    router, [engine] = bridged(nodes, 1)
+    begin_stream(router)
+    engine.on_request = publish_late_or_wait
+    ask(router, ids(1, 300), timeout=0.5)
+    eventually(lambda: metric(nodes["bridge-0"], "bridge_requests_open") == 1, "the cancel")
+    retry = ask(router, ids(1, 300), timeout=13)
+    over.set()
+    assert retry.status == 429 and retry.ended < 11

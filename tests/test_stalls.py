@@ -82,7 +82,23 @@ def test_a_slow_step_in_one_of_two_engines_leaves_the_other_to_other_requests(no
     assert has_answered(ask(router, ids(1, 300), stream=True), 4)
 
 
-def test_a_small_prompt_on_a_starved_host_is_answered_by_another_engine(nodes, pool):
+def test_a_request_asks_the_last_engine_in_time_though_its_slow_step_has_ended(nodes):
+    def take_two_slow_steps(handler, body):
+        if sum(bool(it.seen) for it in engines) == 1:
+            rank = handler.rank
+            rank.running.add(threading.get_ident())
+            with rank.computing:
+                time.sleep(5.8)
+                rank.publish(rank.stored(body["prompt"][:2048], body.get("cache_salt")))
+                time.sleep(8)
+
+    router, engines = bridged(nodes, 2, on_request=take_two_slow_steps)
+    answer = ask(router, ids(1, 3000), stream=True)
+    assert has_answered(answer, 4) and answer.began < 8.8
+
+
+@pytest.mark.parametrize("stream", [True, False])
+def test_a_small_prompt_on_a_starved_host_is_answered_by_another_engine(nodes, pool, stream):
     def crawl_at_first(handler, body):
         if sum(bool(it.seen) for it in engines) == 1:
             rank, prompt = handler.rank, body["prompt"]
@@ -91,8 +107,14 @@ def test_a_small_prompt_on_a_starved_host_is_answered_by_another_engine(nodes, p
                 time.sleep(0.5)
                 rank.publish(rank.stored(prompt[:end], body.get("cache_salt"), (end - 256) // 16))
 
-    router, engines = bridged(nodes, 2, on_request=crawl_at_first)
-    answer = pool.submit(ask, router, ids(1, 9000), stream=True)
+    router, engines = bridged(nodes, 2)
+    seeds = itertools.count(2)
+    # Each bridge must first see that routers count tokens as its engine does.
+    while min(len(it.seen) for it in engines) < 4:
+        list(pool.map(lambda it: ask(router, ids(it, 3000)), itertools.islice(seeds, 4)))
+    for engine in engines:
+        engine.seen, engine.on_request = [], crawl_at_first
+    answer = pool.submit(ask, router, ids(1, 9000), stream=stream)
     eventually(lambda: any(it.seen for it in engines), "it to reach an engine")
     starved = nodes["bridge-0" if engines[0].seen else "bridge-1"]
     while not answer.done():
@@ -107,6 +129,25 @@ def test_a_request_that_comes_during_a_stall_of_the_only_engine_waits_for_it(nod
     in_background(stall, engine.ranks[0], 10)
     time.sleep(5)
     assert has_answered(ask(router, ids(1, 300), stream=True), 4)
+
+
+def test_long_unstreamed_answers_are_kept_after_a_hang_of_an_idle_engine(nodes):
+    def hang_once(handler, body):
+        if body["prompt"] == [1] and not has_hung.is_set():
+            has_hung.set()
+            stall(handler.rank, 10.5)
+            handler.answer(body)
+            return has_woken.set() or True
+        if body["prompt"] != [1] and has_hung.is_set():
+            # A salt trial would time the engine afresh, but those soon become rare.
+            time.sleep(20)
+
+    has_hung, has_woken = threading.Event(), threading.Event()
+    router, [engine] = bridged(nodes, 1)
+    engine.on_probe = hang_once
+    assert has_woken.wait(30)
+    time.sleep(0.2)
+    assert has_answered(ask(router, ids(1, 300), max_tokens=550), 550)
 
 
 def test_a_hung_rank_of_sglang_loses_its_credit_and_its_sessions(nodes):

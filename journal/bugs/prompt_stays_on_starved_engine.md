@@ -8,6 +8,9 @@
 
 **Fix.** Once a small prompt has lost 2 s with its bridge, it asks one other engine and keeps its place, as in a stall. It asks no third, since the whole fleet may be starved.
 
-**Test.** `test_a_small_prompt_on_a_starved_host_is_answered_by_another_engine`.
+That first covered only streams, as a second test (by a model, `unstreamed_stays_on_starved_host`) found. An unstreamed request is taken to have begun when its first token is due.
+It now asks too, while its [witness](answer_taken_for_the_request_it_passed.md) has not shown. Without events nothing tells it from an answer that runs, and it stays.
+
+**Test.** `test_a_small_prompt_on_a_starved_host_is_answered_by_another_engine`, streamed and not.
 
 **Cost.** Such a prompt may be computed twice, also when only the bridge was starved.

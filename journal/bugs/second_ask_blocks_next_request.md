@@ -10,7 +10,7 @@
 
 **Fix, in part.** The harm is worst when the second ask takes the last sound engine, since one request then stalls the whole fleet. So a request that may be the cause asks that engine only at its last call,
 with 2.5 s and twice its predicted time left. While two others are sound it asks at once, as before, and so does a request that cannot be the cause.
-[More requests are now cleared](bystanders_follow_slow_request.md), so few bystanders wait for the last call.
+[More requests are now cleared](bystanders_follow_slow_request.md), so few bystanders wait for the last call. It asks sooner if [that engine is filling](last_call_finds_engine_full.md), and also after [a step that ends too early](slow_step_skips_last_call.md).
 
 **Cost.** With one sound engine left, a request that was in the step at which its engine hung is answered after about 7 s and not 3. It is refused if it also needs an unforeseen step of over 2 s at the other.
 That takes two rare events together, and a stalled fleet took only one. The table below shows that no rule serves both.

@@ -157,6 +157,7 @@ impl RelayJob {
     async fn show_progress(&self) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
         let (mut report_at, mut awaited) = (now() + PROGRESS_INTERVAL, None::<Time>);
+        let mut was_advised = false;
         loop {
             if *is_up.borrow() {
                 let _ = timeout(TICK.max(report_at - now()), is_up.wait_for(|is_up| !is_up)).await;
@@ -178,7 +179,13 @@ impl RelayJob {
                 drop(state);
                 return Ok(self.hand_back());
             }
+            // Its router may have put the second ask off, and the next step may be slow too.
+            let is_held_up = was_advised && state.queue.is_quiet()
+                || state.queue.is_starved(self.ticket)
+                    && state.awaits_witness((self.router.id(), self.id), &self.relay);
             let advice = state.queue.advice(now, self.ticket, &state.pulse);
+            let advice = advice.or(is_held_up.then_some(Advice::AskAnother));
+            was_advised |= advice == Some(Advice::AskAnother);
             let news = match advice.filter(|_| !is_streaming) {
                 Some(Advice::AskAnother) => Some(Update::Stalled { may_be_cause: true }),
                 Some(Advice::AskOthers) => Some(Update::Stalled { may_be_cause: false }),

@@ -1,6 +1,6 @@
 //! What a bridge's tasks share, and the face that it shows to routers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -22,6 +22,9 @@ use super::metrics::Metrics;
 use super::salt_check::Planted;
 use crate::clock::now;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
+
+/// So many prompts of unfinished jobs are remembered, which is more than one step has.
+const MOST_WITHDRAWN: usize = 64;
 
 /// One engine as a worker, or one of its data-parallel ranks.
 pub struct Bridge {
@@ -69,6 +72,8 @@ pub struct State {
     pub pulse: Pulse,
     pub listing: Listing,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
+    /// The blocks of the latest jobs that left unfinished. A step that had begun still publishes them.
+    withdrawn: VecDeque<Vec<ShortHash>>,
     /// The jobs that have yet to go to the engine, and those whose streams have begun.
     pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
     pub streaming: HashSet<Ticket>,
@@ -117,6 +122,7 @@ impl State {
             pulse: Pulse::new(now(), !args.let_engine_idle),
             listing: Listing::default(),
             jobs: HashMap::new(),
+            withdrawn: VecDeque::new(),
             turns: HashMap::new(),
             streaming: HashSet::new(),
             admitted: 0,
@@ -137,17 +143,34 @@ impl State {
     }
 
     /// Finds the last block that the engine will publish for a new request, which holds so many of
-    /// them. A block that two open requests share is the witness of neither.
+    /// them. A block that two requests may bring is the witness of neither.
     fn choose_witness(&mut self, relay: &Relay, held: usize) -> Option<usize> {
-        let shares = |job: &Handle, at: usize| job.blocks.get(at) == relay.short_hashes.get(at);
+        let shares = |blocks: &[ShortHash], at: usize| blocks.get(at) == relay.short_hashes.get(at);
         for job in self.jobs.values_mut() {
-            job.witness = job.witness.filter(|&at| !shares(job, at));
+            job.witness = job.witness.filter(|&at| !shares(&job.blocks, at));
         }
         let is_wanted = relay.is_rendered && !relay.client_streams && self.mirror.has_events();
         let size = self.mirror.block_tokens().filter(|_| is_wanted)?;
         let end = (relay.prompt_tokens.saturating_sub(1) / size * size) as usize / BLOCK_TOKENS;
         let last = (held..end.min(relay.short_hashes.len())).last()?;
-        self.jobs.values().all(|job| !shares(job, last)).then_some(last)
+        let mut others = self.jobs.values().map(|job| &job.blocks).chain(&self.withdrawn);
+        others.all(|blocks| !shares(blocks, last)).then_some(last)
+    }
+
+    /// Forgets a job, which cancels it. Returns the tokens that were computed for it.
+    pub fn end_job(&mut self, job: (RouterId, JobId)) -> u32 {
+        let Some(Handle { computed, blocks, .. }) = self.jobs.remove(&job) else { return 0 };
+        if computed > 0 && blocks.last().is_some_and(|&last| !self.mirror.holds(last)) {
+            self.withdrawn.truncate(MOST_WITHDRAWN - 1);
+            self.withdrawn.push_front(blocks);
+        }
+        computed
+    }
+
+    /// Whether the engine's events show that it has yet to finish an unstreamed job's prompt. They
+    /// may only be late, so this can steer a request and must not fail it.
+    pub fn awaits_witness(&self, job: (RouterId, JobId), relay: &Relay) -> bool {
+        self.agrees_on(relay) && self.jobs.get(&job).is_some_and(|job| job.witness.is_some())
     }
 
     fn hear_witnesses(&mut self) {
@@ -404,8 +427,8 @@ impl Holder for Bridge {
                 job.and_then(|job| job.send(tokens).ok());
             }
             Order::Cancel => {
-                let job = self.state.lock().jobs.remove(&(router.id(), id));
-                router.send(id, Update::Cancelled { computed: job.map_or(0, |job| job.computed) });
+                let computed = self.state.lock().end_job((router.id(), id));
+                router.send(id, Update::Cancelled { computed });
             }
             Order::Run(_) => router.send(id, Update::Failed),
             Order::Plan(_) | Order::Claim(_) => {}
@@ -427,6 +450,8 @@ impl Holder for Bridge {
 
     fn router_lost(&self, router: RouterId) {
         let mut state = self.state.lock();
-        state.jobs.retain(|&(sender, _), _| sender != router);
+        for job in Vec::from_iter(state.jobs.keys().copied().filter(|job| job.0 == router)) {
+            state.end_job(job);
+        }
     }
 }

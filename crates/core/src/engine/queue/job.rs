@@ -186,6 +186,8 @@ pub struct Hidden {
     pub most_allowed: Duration,
     pub patience: Duration,
     pub brings_all: bool,
+    /// The time since it was sent in which the bridge could not run.
+    pub starved: Duration,
     /// Its prompt has blocks that the engine must publish after this time, before any token.
     pub publishes_after: Option<Time>,
     /// When it was due, or was last counted as waiting.

@@ -440,6 +440,7 @@ impl Queue {
             most_allowed: job.most_allowed(),
             patience: job.patience(),
             brings_all: job.brings_all(),
+            starved: job.starved,
             served: Duration::ZERO,
             publishes_after: has_new_block.then_some(looked_up),
             since: now,

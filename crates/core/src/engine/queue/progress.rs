@@ -126,6 +126,19 @@ impl Queue {
         for (_, job) in self.jobs.iter_mut().filter(|(ticket, job)| is_computing(**ticket, job)) {
             job.starved = job.own.min(job.starved + late);
         }
+        for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
+            hidden.starved = (now - hidden.sent).min(hidden.starved + late);
+        }
+    }
+
+    /// Whether an unstreamed request with a small prompt has lost much time with its bridge.
+    pub fn is_starved(&self, ticket: Ticket) -> bool {
+        let hidden = self.answers.get(&ticket).and_then(|answer| answer.hidden);
+        hidden.is_some_and(|it| it.most_allowed.is_zero() && it.starved > MOST_STARVED)
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.is_quiet
     }
 
     /// Sets the engine's signs of life against the requests that it has. Call it often.

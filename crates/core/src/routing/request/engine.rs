@@ -30,6 +30,9 @@ const MOST_SPARES: usize = 3;
 /// The last sound engine is asked when this much of the usual deadline is left, beyond twice the
 /// time that it is predicted to need. A stall is reported twice a second.
 const LAST_CALL: Duration = Duration::from_millis(2500);
+/// It gets all new requests meanwhile, so with this share of its seats or memory in use it may have
+/// no room by then.
+const FILLING: f32 = 0.5;
 
 /// What becomes of a spare attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,9 +131,14 @@ impl Request {
         sound: impl Fn(&Candidate) -> bool,
     ) -> bool {
         let spare_time = self.waiting_since + (DEADLINE - LAST_CALL) - router.now();
-        let (_, mut others) = router.query(|pool, query| pool.explain(query));
-        others.retain(sound);
-        matches!(others[..], [last] if 2.0 * last.estimate.first_token() < spare_time.as_secs_f32())
+        router.query(|pool, query| {
+            let (_, mut others) = pool.explain(query);
+            others.retain(sound);
+            let [last] = others[..] else { return false };
+            let used = pool.endpoints.read(last.slot, |it| it.load.engine_use).unwrap_or_default();
+            used.iter().all(|&share| share < FILLING)
+                && 2.0 * last.estimate.first_token() < spare_time.as_secs_f32()
+        })
     }
 
     /// The fault may be the engine's or the request's, so one other engine is asked. After that the

@@ -43,6 +43,17 @@ fn only_a_request_that_may_have_caused_a_stall_leaves_the_last_engine_to_others_
 }
 
 #[test]
+fn such_a_request_asks_the_last_engine_before_that_fills() {
+    for (seats, spares) in [(0.4, 0), (0.5, 1)] {
+        let mut rig = Rig::new(2);
+        rig.start(Input::Timer);
+        rig.report_all(&Load { engine_use: Some([0.1, seats]), ..at_pace(1.0) });
+        rig.step(stalled());
+        assert_eq!(rig.request.spares(), spares);
+    }
+}
+
+#[test]
 fn a_stall_that_a_request_cannot_have_caused_does_not_use_up_its_engines() {
     let mut rig = Rig::new(4);
     rig.start(Input::Timer);
