@@ -97,6 +97,19 @@ def test_a_request_asks_the_last_engine_in_time_though_its_slow_step_has_ended(n
     assert has_answered(answer, 4) and answer.began < 8.8
 
 
+def test_a_stream_in_an_engine_with_steps_of_two_seconds_is_answered_by_another(nodes):
+    def take_slow_steps(handler, _):
+        if sum(bool(it.seen) for it in engines) == 1:
+            handler.rank.running.add(threading.get_ident())
+            with handler.rank.computing:
+                for _ in range(6):
+                    time.sleep(2)
+                    handler.rank.generated += 1
+
+    router, engines = bridged(nodes, 2, on_request=take_slow_steps)
+    assert has_answered(ask(router, ids(1, 1500), stream=True), 4)
+
+
 @pytest.mark.parametrize("stream", [True, False])
 def test_a_small_prompt_on_a_starved_host_is_answered_by_another_engine(nodes, pool, stream):
     def crawl_at_first(handler, body):

@@ -204,12 +204,13 @@ impl Queue {
         }
     }
 
-    /// What a request with no token is to do, if the engine has stalled or is starved.
+    /// What a request with no token is to do, if the engine has stalled, is starved or is slow.
     pub fn advice(&self, now: Time, ticket: Ticket, pulse: &Pulse) -> Option<Advice> {
         let Some(silence) = pulse.stalled_for(now) else {
-            // Its host may be short of CPU, and nothing says whether that will pass in time.
+            // Its host may be short of CPU or its steps slow, and nothing says whether that will pass.
             let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some() && !job.is_large())?;
-            return (job.starved > MOST_STARVED).then_some(Advice::AskAnother);
+            let is_late = self.is_quiet && now - job.arrived > HELD_UP.max(job.entry.time_left / 2);
+            return (is_late || job.starved > MOST_STARVED).then_some(Advice::AskAnother);
         };
         if let Some(answer) = self.answers.get(&ticket) {
             let Some(hidden) = answer.hidden else { return Some(Advice::AskAnother) };
