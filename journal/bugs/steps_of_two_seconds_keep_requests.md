@@ -12,4 +12,4 @@
 
 **Cost.** Where all engines take steps of a second or more, a prompt that waits that long may be computed twice.
 
-**What is left.** An unstreamed request whose first token is overdue cannot be told from one that runs, so it stays, and may be late. That is part of [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md).
+**What is left.** A prompt whose blocks have shown for 4 s counts as large and stays, so one of the twelve in that test still [began late](starved_engine_earns_own_time.md). An unstreamed request whose first token is overdue cannot be told from one that runs, so it stays, and may be late. That is part of [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md).
