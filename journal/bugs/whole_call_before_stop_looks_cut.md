@@ -18,4 +18,4 @@ and `#include <functional>` left a whole call open (`whole_call_with_tag_like_te
 
 **Cost.** Ids for converted requests that have both tools and stop sequences, and one `/detokenize` when such a sequence is met.
 
-**What stays.** Without proof the call is still doubted: on SGLang, whose parsers could not be read or run here, and in formats with neither tags nor JSON, such as Gemma's. `test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids` is expected to fail.
+**What stays.** Without proof the call is still doubted: on SGLang, whose parsers could not be read or run here, and in formats with neither tags nor JSON, such as Python's syntax. `test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids` is expected to fail.

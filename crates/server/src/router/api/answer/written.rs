@@ -22,7 +22,7 @@ pub enum Calls {
 /// `calls` are the names and arguments that the engine has found in `text`.
 pub fn judge(text: &str, calls: &[(&str, &str)]) -> Calls {
     let Some(&(name, arguments)) = calls.last() else { return Calls::Unknown };
-    let frame = without_values(text, calls);
+    let frame = with_usual_tags(&without_values(text, calls));
     let frame = frame.rsplit("</think>").next().unwrap_or_default();
     let (mut open, mut last) = (Vec::new(), None);
     for (at, tag) in tags(frame) {
@@ -56,7 +56,9 @@ fn without_values(text: &str, calls: &[(&str, &str)]) -> String {
     let (mut unread, mut values) = (Vec::<Value>::from_iter(parsed), Vec::new());
     while let Some(value) = unread.pop() {
         match value {
-            Value::String(value) if tags(&value).next().is_some() => values.push(value),
+            Value::String(value) if tags(&with_usual_tags(&value)).next().is_some() => {
+                values.push(value)
+            }
             Value::Array(items) => unread.extend(items),
             Value::Object(fields) => unread.extend(fields.into_values()),
             _ => {}
@@ -69,6 +71,11 @@ fn without_values(text: &str, calls: &[(&str, &str)]) -> String {
         places.into_iter().flatten().take(1).for_each(|place| text.replace_range(place, ""));
         text
     })
+}
+
+/// Gemma spells its pair in a way of its own.
+fn with_usual_tags(text: &str) -> String {
+    text.replace("<|tool_call>", "<tool_call>").replace("<tool_call|>", "</tool_call>")
 }
 
 fn is_one_of(tag: &str, names: &[&str]) -> bool {
@@ -114,10 +121,10 @@ mod tests {
             );
             assert_eq!(verdict(format!("<tool_call>write{arguments}</tool_call>")), Calls::Whole);
             assert_eq!(verdict(opening), Calls::Cut);
-            assert_eq!(
-                verdict(format!("<|tool_call>call:write{{text:<|\"|>{value}")),
-                Calls::Unknown
-            );
+            let gemmas = format!("<|tool_call>call:write{{text:<|\"|>{value}");
+            assert_eq!(verdict(format!("{gemmas}<|\"|>}}<tool_call|>")), Calls::Whole);
+            assert_eq!(verdict(gemmas), Calls::Cut);
+            assert_eq!(verdict(format!("[write(text='{value}")), Calls::Unknown);
         }
     }
 
