@@ -251,13 +251,14 @@ fn a_flipped_bit_in_the_last_head_holds_up_no_purge() {
             heads[last.start + at.rem_euclid(last.len() as isize) as usize] ^= 4;
         };
         assert_eq!(purge_beside(Duration::ZERO, flip), (true, false), "at {at}");
+        assert_eq!(purge_beside_heads(Duration::ZERO, flip), (true, true), "at {at}, with tags");
     }
 }
 
 #[test]
 fn a_flipped_bit_beside_a_purged_head_holds_up_no_purge() {
-    let _earlier_release = Untagged::begin();
-    for flipped in [1, 3] {
+    for (flipped, has_tags) in [(1, false), (3, false), (1, true), (3, true)] {
+        let _earlier_release = (!has_tags).then(Untagged::begin);
         let (dir, chunks) = (tempdir().unwrap(), [0, 1, 2, 3, 4].map(|it| chunk(it, 0, 64)));
         let mut node = Stepped::open(dir.path(), 100_000);
         for (at, keys) in chunks.iter().enumerate() {
@@ -278,7 +279,7 @@ fn a_flipped_bit_beside_a_purged_head_holds_up_no_purge() {
         assert!(node.work(), "head {flipped}");
         let bytes = fs::read(records).unwrap();
         for (at, keys) in chunks.iter().enumerate() {
-            assert_eq!(has(&bytes, keys), at != 2 && at != flipped, "run {at}");
+            assert_eq!(has(&bytes, keys), at != 2 && (has_tags || at != flipped), "run {at}");
         }
     }
 }

@@ -289,17 +289,7 @@ impl Run {
             self.start();
             self.expect(|it| it.written, "a kill in a purge");
         }
-        let has_lost_power = self.has_lost_records_and_heads;
-        wait_until(|| {
-            self.work(u64::MAX);
-            let Stepped { store, disk } = self.node();
-            if let Err(error) = store.0.purge(disk) {
-                // That leaves nothing to say whose a head was, if it is cut and its records are lost.
-                assert!(has_lost_power && error.to_string().contains("no head or tag"), "{error}");
-                disk.log.let_pass(DOUBT);
-            }
-            !store.0.is_retiring()
-        });
+        self.finish_purge();
         let later = [files(self.dir.path()), engine_files(self.dir.path())].concat();
         let later = later.into_iter().flat_map(fs::File::open);
         for file in opened.into_iter().chain(later).filter(|it| it.metadata().unwrap().is_file()) {
@@ -311,6 +301,34 @@ impl Run {
                 "a purge left a block in {file:?}"
             );
         }
+    }
+
+    /// It may wait once, and only as the first after a power cut that has left nothing to say whose
+    /// half a head was.
+    fn finish_purge(&mut self) {
+        let mut may_wait = std::mem::take(&mut self.has_lost_records_and_heads);
+        wait_until(|| {
+            self.work(u64::MAX);
+            let Stepped { store, disk } = self.node();
+            if let Err(error) = store.0.purge(disk) {
+                let is_wait = error.to_string().contains("no head or tag");
+                assert!(is_wait && std::mem::take(&mut may_wait), "{error}");
+                disk.log.let_pass(DOUBT);
+                // The writer's next turn ends the doubt.
+                _ = store.0.step(disk, u64::MAX);
+            }
+            !store.0.is_retiring()
+        });
+    }
+
+    /// A purge comes first, so that no wait that it would meet runs out unseen.
+    fn end_doubt(&mut self) {
+        self.ledger.purge("a stranger", Duration::ZERO);
+        let retired = self.ledger.retired();
+        self.node().store.0.retire(&retired);
+        self.finish_purge();
+        self.node().disk.log.let_pass(DOUBT);
+        self.work(u64::MAX);
     }
 
     fn act(&mut self) {
@@ -341,10 +359,7 @@ impl Run {
             6 => self.purge(),
             7 => self.fail_calls(),
             8 => self.work(0),
-            12 => {
-                self.node().disk.log.let_pass(DOUBT);
-                self.work(u64::MAX);
-            }
+            12 => self.end_doubt(),
             9..=11 => self.read(),
             _ => {
                 self.write();
