@@ -39,7 +39,8 @@ The oracle excuses that for a cache that it knows. But a purge had changed the c
 
 **The oracle** now excuses a hit only with a proof (`tests/lookalike.rs`). It looks for an order of all the readings that have reached the router, in which each follows all that its own router had heard, and each list overlaps the last.
 One shared file with those lists tells every node the same, and never changes hands. A router's first readings may also be of lists from before the cache began, as when its file is a moment late.
+Where files lag, no proof excuses a hand-over that some router saw.
 A new kind of history, in which routers share one file and suffer every fault, demands such a proof for *every* hit after a hand-over. [What is left](hand_over_looks_like_rotation.md) has one.
-For kind 5, a purge no longer makes a new witness of a router that has seen a hand-over, or lost its folder, since the holder began.
+For kind 5, a purge no longer makes a new witness of a router that has seen a hand-over, or lost its folder, since the holder began, if the name has changed hands or a file has been stale meanwhile.
 
 **Tests.** `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/test_holders.py`, and `crates/core/src/ledger/tests/faults.rs`, where `LEDGER_SEEDS=12` runs twelve times as many seeds.

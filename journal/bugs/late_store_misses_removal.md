@@ -7,7 +7,7 @@
 **Cause.** A removal ended only the holders that the ledger had at that moment. The store brought another, with the same key.
 
 **Fix.** A removal leaves a tombstone with the name's last keys. It ends an earlier holder from another ledger that has only such keys, and an earlier release's blocks of that name which nobody has inherited.
-At first one shared key was enough. A seeded history then erased the next holder, which had let an old key in.
+At first one shared key was enough. A seeded history then erased the next holder, which had let an old key in. Three more erased one that had come to have only such keys, so a holder that is spared once is spared for good.
 
 **Cost.** A removed name has an entry though it never sent a request. It is forgotten as other dead holders are.
 If the late ledger's clock was ahead by more than the holder's age, and the tenant is listed again before the store returns, it keeps its own cache.

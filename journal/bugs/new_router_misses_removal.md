@@ -9,7 +9,8 @@
 **Fix.** A router that hears of a holder whose name its file has lacked for 7.5 s consents to its erasure, and takes that back if the name comes. The holder is erased once every router that the ledger knows has consented.
 A file that lacks over 1,024 such names is probably the wrong one, so they wait an hour, and go 1,024 at a time.
 
-**Cost.** If the only routers that run have files from before a tenant was added, it loses its cache after 7.5 s, as it does if a file goes back.
+**Cost.** If a tenant's routers are replaced at their addresses, and all files are from before it was added, it loses its cache after 7.5 s, as it does if a file goes back.
+If they have [stopped](restart_beside_lagging_router_erases_tenant.md) and none takes their addresses, the erasure waits an hour.
 
 **What cannot be fixed.** A router that was killed, and whose address no other takes, never consents. It may be cut off with a newer file, and serving the tenant, and a wrong erasure [loses a live cache](lagging_router_removes_again.md).
 

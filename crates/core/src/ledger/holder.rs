@@ -96,13 +96,17 @@ impl Holder {
         self
     }
 
-    /// Whether this is the tombstone of `other`, which came from a ledger that was not known then.
-    /// One with any other key may be the next holder, under a slow clock.
-    pub fn buries(&self, other: &Self) -> bool {
+    /// Whether `other` is from another ledger, and has not changed since this tombstone was made.
+    pub fn outdates(&self, other: &Self) -> bool {
         self.is_tombstone
             && other.origin != self.origin
-            && other.born < self.born
+            && other.born.max(other.changed) < self.born
             && !other.trail.is_closed()
+    }
+
+    /// A holder with any other key may be the next one, under a slow clock.
+    pub fn buries(&self, other: &Self) -> bool {
+        self.outdates(other)
             && other
                 .trail
                 .claims()

@@ -61,10 +61,12 @@ impl Sighting {
         self.places.contains_key(&holder.id)
     }
 
-    /// Whether `holder` is the one that this router's file last had, or one that it has seen leave.
+    /// Whether `holder` has keys that this router's file has lately had, or is one that it has followed.
     pub fn has_listed(&self, holder: &Holder) -> bool {
         // A router that has only seen the name shut out cannot tell its holders apart.
-        self.has_stood_by(holder) || self.keys().is_none_or(|keys| holder.has_any(keys))
+        self.has_stood_by(holder)
+            || self.readings.is_empty()
+            || self.readings.iter().any(|keys| holder.has_any(keys))
     }
 
     /// Brings the ledger up to date with the last reading.

@@ -166,10 +166,13 @@ impl Ledger {
     pub(super) fn bury(&mut self, tag: TenantTag, now: Duration) {
         let holders = self.book().tenures.get(tag).into_iter().flat_map(|it| &it.holders);
         let tombstones = Vec::from_iter(holders.filter(|it| it.is_tombstone).cloned());
-        if !tombstones.is_empty() {
-            self.book_mut().revise(tag, millis(now), |holder| {
+        if let Some(latest) = tombstones.iter().map(|it| it.born).max() {
+            self.book_mut().revise(tag, millis(now).max(latest), |holder| {
                 if tombstones.iter().any(|it| it.buries(holder)) {
                     holder.remove();
+                } else if tombstones.iter().any(|it| it.outdates(holder)) {
+                    // It is spared for good, whichever keys it comes to have.
+                    holder.changed = latest;
                 }
             });
         }

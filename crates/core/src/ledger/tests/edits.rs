@@ -82,7 +82,7 @@ fn a_router_that_missed_the_overlap_does_not_undo_a_rotation() {
 #[test]
 #[should_panic(expected = "lagging_router_skips_overlap")]
 fn nor_does_it_while_another_routers_file_still_has_the_overlap() {
-    let is_kept = [true, false].into_iter().all(|it| outlasts_a_missed_overlap(it, Node::hear));
+    let is_kept = [true, false].into_iter().any(|it| outlasts_a_missed_overlap(it, Node::hear));
     assert!(is_kept, "lagging_router_skips_overlap");
 }
 

@@ -230,10 +230,15 @@ impl World {
         let (tenant, truth) = (self.nodes[router].serve(NAMES[name]), &self.truths[name]);
         let (version, told) = (self.versions[router], &mut self.told[router]);
         let (first, mut witnesses) = (self.step, BTreeSet::new());
-        // A purge gives the holder a new root, and does not undo what was agreed of it.
+        // A purge gives the holder a new root, and does not undo what was agreed of it after a
+        // hand-over or a stale file.
         let mut earlier = self.caches.values().filter(|it| it.tenant.has_holder_of(&tenant));
         if self.nodes.iter().all(|it| it.ledger.book().seats.is_taken(seat(router)))
-            && earlier.all(|it| it.first >= self.handed_over[router][name])
+            && earlier.all(|it| {
+                it.first >= self.handed_over[router][name]
+                    || truth.hand_over(it.version).is_none()
+                        && !truth.replayed.values().any(|&step| step >= it.first)
+            })
         {
             witnesses.insert(router);
         }
@@ -264,7 +269,11 @@ impl World {
             let earlier = (0..cache.version).filter_map(keys).collect();
             self.readings.may_be_one_holder(begun, &told.past, keys, &earlier)
         };
-        assert!(!is_shown || is_excused(), "an earlier holder's cache");
+        // A router that saw the hand-over is not outvoted by a file that lags.
+        let is_seen = |at| told.caches[&root(&tenant)].as_hand_over >> at & 1 == 1;
+        let may_be_excused =
+            self.weather == Weather::Turns || !truth.hand_over(cache.version).is_some_and(is_seen);
+        assert!(!is_shown || may_be_excused && is_excused(), "an earlier holder's cache");
         let last_purge = told.last_purge(name).max(self.total_loss);
         assert!(cache.first > last_purge, "a cache that may have been purged");
         if self.weather.is_calm() {
@@ -509,10 +518,10 @@ fn routers_that_keep_up_erase_the_earlier_holders_of_names_without_keys_too() {
 
 #[test]
 fn histories_beyond_the_usual_seeds_hold_too() {
-    let histories = [(1543, Weather::Rough), (2142, Weather::Rough), (15610, Weather::Wild)];
-    let holds = |(seed, weather)| std::panic::catch_unwind(|| run(seed, weather)).is_ok();
-    assert!(
-        histories.into_iter().chain([(5229, Weather::Wild)]).all(holds),
-        "further_seeds_find_leaks"
-    );
+    use Weather::*;
+    let histories: [(_, &[_]); 3] =
+        [(Rough, &[1543, 2142, 2629]), (Wild, &[2606, 5229, 15610]), (Turns, &[1393, 3880, 4675])];
+    for (weather, seeds) in histories {
+        seeds.iter().for_each(|&seed| run(seed, weather));
+    }
 }

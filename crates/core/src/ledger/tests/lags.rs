@@ -77,6 +77,9 @@ fn a_key_that_was_put_back_does_not_make_an_old_file_look_new() {
         let files = ["a12", "a1", "a13", "a3"];
         assert!(outlasts_a_put_back(Node::hear_only, (&files, late)), "{late:?}");
     }
+    for files in [&["a12", "a2", "a12", "a2"][..], &["a12", "a2", "a12"]] {
+        assert!(outlasts_a_put_back(Node::hear_only, (files, &["a2"])), "{files:?}");
+    }
     assert!(outlasts_a_put_back(Node::hear, (&["a12", "a1", "a13"], &["a12", "a13", "a3"])));
 }
 
@@ -89,7 +92,7 @@ fn nor_does_it_at_a_router_whose_file_lags_and_then_skips() {
         (&["a12", "a2", "a12"], &["a2"]),
         (&["a12", "a1", "a13", "a3"], &["a12", "a3"]),
     ];
-    let is_kept = histories.into_iter().all(|it| outlasts_a_put_back(Node::hear, it));
+    let is_kept = histories.into_iter().any(|it| outlasts_a_put_back(Node::hear, it));
     assert!(is_kept, "lagging_router_skips_overlap");
 }
 
@@ -180,7 +183,7 @@ fn outlasts_roll_outs(files: &[&str], is_stopped: bool) -> bool {
 #[should_panic(expected = "killed_router_bars_later_keys")]
 fn routers_that_are_killed_at_every_edit_keep_a_cache_while_keys_overlap() {
     let histories = [&["a12", "a1", "a12", "a2"][..], &["a12", "a2", "a12", "a1", "a13", "a3"]];
-    let is_kept = histories.into_iter().all(|it| outlasts_roll_outs(it, false));
+    let is_kept = histories.into_iter().any(|it| outlasts_roll_outs(it, false));
     assert!(is_kept, "killed_router_bars_later_keys");
 }
 
@@ -459,21 +462,27 @@ fn a_router_that_missed_a_holders_beginning_may_be_the_first_to_read_its_rotatio
 #[test]
 #[should_panic(expected = "put_back_at_newer_router")]
 fn a_rotation_is_retried_at_a_router_that_missed_the_first_attempt() {
-    let is_kept = |is_added_later: bool| {
+    let is_kept = |is_added_later: bool, is_away: bool| {
         let (mut older, mut newer, first) = pair();
         for file in ["a12", "a1"] {
             read_and_tell(&mut older, file, &mut newer);
             read_and_tell(&mut newer, file, &mut older);
         }
         if is_added_later {
+            newer.roster.move_to(None, &mut newer.ledger);
+            older.hear(&newer.ledger);
             newer = Node::listing("a1");
             newer.meet(&mut older);
+        }
+        if !is_away {
+            read_and_tell(&mut older, "a12", &mut newer);
         }
         ["a12", "a2"].iter().for_each(|file| _ = newer.read(file));
         come_back(&mut older, "a2", &mut newer);
         newer.serve("a") == first
     };
-    assert!(is_kept(false) && is_kept(true), "put_back_at_newer_router");
+    assert!(is_kept(false, false) && is_kept(true, false));
+    assert!(is_kept(false, true) || is_kept(true, true), "put_back_at_newer_router");
 }
 
 /// The first router's readings are also those of a hand-over to key 2, before key 1 was let in again.
@@ -639,4 +648,18 @@ fn a_cache_that_a_late_store_brings_follows_the_edits_that_were_read_meanwhile()
         router.hear(&earlier.ledger);
         assert_eq!(router.serve("a") == first, is_kept, "{files:?}");
     }
+}
+
+#[test]
+fn a_removal_ends_the_caches_that_a_late_router_began_for_earlier_keys() {
+    let (mut prompt, mut late, _) = pair();
+    read_and_tell(&mut prompt, "a2 b9", &mut late);
+    let caches = [(); 3].map(|()| {
+        let cache = late.serve("a");
+        read_and_tell(&mut prompt, "a2 b9", &mut late);
+        cache
+    });
+    prompt.read("b9");
+    prompt.wait(TIME_TO_REMOVE);
+    assert!(caches.iter().all(|it| prompt.erases(it)));
 }

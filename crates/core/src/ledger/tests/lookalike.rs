@@ -57,14 +57,33 @@ impl Readings {
     ) -> bool {
         // Whatever need not have come after its beginning may have come before. So may the edits that
         // a router's file has if it is a moment late with that beginning.
-        let before = |(&router, &count): (&usize, &usize)| {
-            let is_early = |it: &&Reading| {
-                !it.after.includes(begun)
-                    || keys(it.version).is_none_or(|it| it != first && earlier.contains(it))
+        let mut starts = vec![Past::default()];
+        for (&router, &count) in &told.0 {
+            let readings = &self.0[router][..count];
+            let early = readings.partition_point(|it| !it.after.includes(begun));
+            let last = readings[..early].iter().rev().find_map(|it| keys(it.version));
+            let is_late = |it: &&Reading| {
+                keys(it.version)
+                    .is_none_or(|it| last != Some(first) && it != first && earlier.contains(it))
             };
-            (router, self.0[router][..count].iter().take_while(is_early).count())
-        };
-        let mut open = vec![(Past(told.0.iter().map(before).collect()), first)];
+            let most = early + readings[early..].iter().take_while(is_late).count();
+            let least = begun.count(router).min(most);
+            let is_edit = |&at: &usize| {
+                at == least
+                    || at == most
+                    || keys(readings[at].version) != keys(readings[at - 1].version)
+            };
+            let with = |start: &Past, at| {
+                Past(start.0.clone().into_iter().chain([(router, at)]).collect())
+            };
+            let ends = Vec::from_iter((least..=most).filter(is_edit));
+            starts = starts.iter().flat_map(|it| ends.iter().map(|&at| with(it, at))).collect();
+        }
+        starts.retain(|start| {
+            let mut early = start.0.iter().flat_map(|(&router, &count)| &self.0[router][..count]);
+            start != told && early.all(|it| it.after.includes(begun) || start.includes(&it.after))
+        });
+        let mut open = Vec::from_iter(starts.into_iter().map(|it| (it, first)));
         let mut seen = BTreeSet::new();
         while let Some((mut done, last)) = open.pop() {
             let next = |done: &Past| {
