@@ -15,7 +15,7 @@ use crate::clock;
 use crate::link::{Network, Receiver, Sender};
 
 /// How often a router looks for peers and greets them.
-pub const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_millis(250);
 
 impl Quotas {
     /// Keeps a link to each address that `routers` gives. It says too whether they are all known.

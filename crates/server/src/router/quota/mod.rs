@@ -362,8 +362,7 @@ impl Permit {
         // It may have lain in the socket of a paused router before it `arrived`.
         let left = DEADLINE.saturating_sub(clock::now() - arrived + MOST_AGEING);
         // Once a silent arbiter is passed over, the next one gives this request's place to another.
-        // Its client must have had the end by then, and other routers may have heard an earlier greeting.
-        let is_heard = || self.quotas.state.lock().has_heard(link, ANSWER_TIME - links::TICK);
+        let is_heard = || self.quotas.state.lock().has_heard(link, ANSWER_TIME);
         let wait =
             async { while is_heard() && timeout(RETRY_PAUSE, &mut receipt).await.is_err() {} };
         _ = timeout(ANSWER_TIME.min(left + RECEIPT_TIME), wait).await;
