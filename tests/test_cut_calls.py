@@ -136,8 +136,8 @@ def test_so_does_a_stop_token_of_the_clients(nodes, stream):
     router, engine = nodes.router(), vllm(nodes, CUT + ";", ord(";"))
     nodes.ready()
     assert endings(router, stop_token_ids=[ord(";")], stream=stream) == RAN_OUT
-    engine.text = CALL + ";"
-    assert endings(router, stop_token_ids=[ord(";")], stream=stream) == FINISHED
+    for engine.text in (CALL + ";", f"I write a <tool_call> now. {CALL};"):
+        assert endings(router, stop_token_ids=[ord(";")], stream=stream) == FINISHED
 
 
 def test_a_call_that_was_stopped_for_repeating_itself_ends_as_in_a_stream(nodes):

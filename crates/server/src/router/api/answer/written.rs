@@ -27,6 +27,8 @@ pub fn judge(text: &str, calls: &[(&str, &str)]) -> Calls {
     let (mut open, mut last) = (Vec::new(), None);
     for (at, tag) in tags(frame) {
         match (tag.strip_prefix('/'), open.last()) {
+            // No call begins directly within another, so the text had only mentioned that tag.
+            (None, Some(&(_, opened))) if tag == opened && is_one_of(tag, &CALLS) => {}
             (None, _) => open.push((at, tag)),
             (Some(closed), Some(&(start, opened))) if closed == opened => {
                 open.pop();
