@@ -1,5 +1,6 @@
 //! Links between nodes: typed messages over TCP, once both ends have proved the cluster secret.
 
+mod backoff;
 mod bulk;
 mod channel;
 mod dialler;
@@ -30,6 +31,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+pub use self::backoff::resending_time;
 pub use self::bulk::{Bulk, BulkHandler, BulkPool};
 pub use self::channel::{Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
 pub use self::dialler::Dialler;
@@ -237,13 +239,19 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 async fn secure(tcp: TcpStream, credentials: &Credentials, side: Side) -> Result<Proved> {
+    tune(&tcp)?;
+    credentials.shake_hands(tcp, side).await
+}
+
+fn tune(tcp: &TcpStream) -> Result<()> {
     tcp.set_nodelay(true)?;
     // The kernel ends a link whose other host has gone silent, with or without bytes in flight.
-    let socket = SockRef::from(&tcp);
+    let socket = SockRef::from(tcp);
     let keepalive = TcpKeepalive::new().with_time(STALL_LIMIT).with_interval(STALL_LIMIT / 5);
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_user_timeout(Some(STALL_LIMIT))?;
-    credentials.shake_hands(tcp, side).await
+    backoff::limit(&socket);
+    Ok(())
 }
 
 pub struct Listener<Out, In> {

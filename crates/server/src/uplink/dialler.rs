@@ -3,11 +3,14 @@
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Retired};
@@ -20,7 +23,7 @@ use super::reporter::Reporter;
 use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared};
 use crate::clock;
 use crate::ledger::in_parts;
-use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
+use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, resending_time};
 
 const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
 /// A router that starts counts on every live node to dial it within this time.
@@ -31,7 +34,14 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 /// How often a router is told again of the other routers that this node reaches.
 const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
 /// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
-const SILENT_CHECKS: u32 = 4;
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
+/// still end, and after it a stream has just the time to go on over another link.
+const DEAD_AFTER: Duration = Duration::from_millis(7500);
+/// The time that one trial of a new connection gets, which is how often TCP would ask at first.
+const TRIAL: Duration = Duration::from_secs(1);
+/// The time in which a router that wakes from a pause speaks on its old links.
+const WAKING: Duration = Duration::from_millis(250);
 /// Once the job link has closed, the time for the reason to arrive on the stream link.
 const LAST_WORDS: Duration = Duration::from_millis(100);
 const RETIRING_POLL: Duration = Duration::from_millis(20);
@@ -185,7 +195,7 @@ impl Dialler {
             never = log_recovery => never,
             outcome = self.pass_ledger_on(&sender, told) => outcome,
             outcome = self.take_orders(&router, orders) => outcome,
-            outcome = self.serve(id, incarnation, &sender, receiver) => outcome,
+            outcome = self.serve(dialled, (id, incarnation), &sender, receiver) => outcome,
         };
         sender.close();
         router.sender.close();
@@ -258,15 +268,14 @@ impl Dialler {
 
     async fn serve(
         self: &Arc<Self>,
-        router: RouterId,
-        incarnation: Incarnation,
+        dialled: &str,
+        (router, incarnation): (RouterId, Incarnation),
         sender: &Sender<ToRouter>,
         mut receiver: Receiver<FromRouter>,
     ) -> Result<Infallible> {
-        let period = STALL_LIMIT / SILENT_CHECKS;
-        let mut checks = interval_at(Instant::now() + period, period);
+        let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut silent_checks = 0;
+        let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
         let mut links = self.shared.links.subscribe();
         let mut next_vouch = Time::ZERO;
         loop {
@@ -274,12 +283,18 @@ impl Dialler {
                 biased;
                 message = receiver.recv() => message.context("it closed the link")?,
                 _ = checks.tick() => {
-                    silent_checks += 1;
-                    anyhow::ensure!(silent_checks <= SILENT_CHECKS, "it went silent");
+                    anyhow::ensure!(silence < STALL_LIMIT, "it went silent");
+                    let grace = resending_time() + WAKING;
+                    if silence + grace >= DEAD_AFTER && new_path.is_terminated() {
+                        new_path.set(self.await_new_path(dialled, grace).fuse());
+                    }
+                    silence += CHECK_INTERVAL;
                     continue;
                 }
+                () = &mut new_path => bail!("it went silent, though new connections pass"),
             };
-            silent_checks = 0;
+            silence = Duration::ZERO;
+            new_path.set(Fuse::terminated());
             match message {
                 FromRouter::Probe(sent) => {
                     self.reporter.probed(router, sent);
@@ -307,6 +322,20 @@ impl Dialler {
                 _ => bail!("it spoke out of turn"),
             }
         }
+    }
+
+    /// Ends once a router has welcomed a new connection, and its old link has had the `grace` to speak too.
+    async fn await_new_path(&self, dialled: &str, grace: Duration) {
+        let welcome = || async {
+            let dialling =
+                self.shared.network.dial_with::<ToRouter, FromRouter>(dialled, Urgency::Patient);
+            let (_sender, mut receiver) = dialling.await.ok()?;
+            receiver.recv().await
+        };
+        while !matches!(timeout(TRIAL, welcome()).await, Ok(Some(_))) {
+            sleep(SHORTEST_REDIAL).await;
+        }
+        sleep(grace).await;
     }
 
     fn learn(self: &Arc<Self>, router: Incarnation, fleet: Fleet) {
