@@ -50,8 +50,13 @@ struct State {
     outlives_client: bool,
     /// The longest that bytes have lain in its socket since this was last taken.
     unread: Option<Duration>,
-    /// When its client opened it, if that is known.
-    opened: Option<Instant>,
+    /// When it last had nothing unread, if that is known.
+    emptied: Option<Instant>,
+}
+
+tokio::task_local! {
+    /// The request that is being handled was sent no sooner.
+    static SENT_AFTER: Option<Instant>;
 }
 
 /// Keeps a connection open until it is dropped.
@@ -79,7 +84,7 @@ impl Connections {
             untaken: 0,
             outlives_client: false,
             unread: Some(Duration::ZERO),
-            opened: None,
+            emptied: None,
         };
         let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
         let key = self.open.lock().insert(connection.clone());
@@ -142,12 +147,24 @@ impl Connection {
 
     /// For how long the request that has just been read can have lain in the socket, if that is known.
     pub fn take_unread(&self) -> Option<Duration> {
-        let State { unread, opened, .. } = &mut *self.state.lock();
-        unread.as_mut().map(std::mem::take).or_else(|| opened.map(|it| it.elapsed()))
+        let own = self.state.lock().unread.as_mut().map(std::mem::take);
+        own.or_else(|| Some(SENT_AFTER.try_get().ok()??.elapsed()))
+    }
+
+    /// Wraps the handling of a request whose head has just been read. The connection will be emptied
+    /// again before that asks how long it lay there.
+    pub fn dating<F: Future>(self: Arc<Self>, handling: F) -> impl Future<Output = F::Output> {
+        let emptied = self.state.lock().emptied;
+        SENT_AFTER.scope(emptied, handling)
     }
 
     pub(super) fn note_age(&self, age: Duration) {
-        self.state.lock().opened = Instant::now().checked_sub(age);
+        self.state.lock().emptied = Instant::now().checked_sub(age);
+    }
+
+    /// Every request that was sent before this time has been read.
+    pub(super) fn note_emptied(&self, at: Instant) {
+        self.state.lock().emptied = Some(at);
     }
 
     pub(super) fn note_unread(&self, time: Duration) {

@@ -72,6 +72,11 @@ impl Traffic {
         }
     }
 
+    /// Whether reading has stopped for this turn, perhaps with bytes that TLS has yet to hand over.
+    pub fn is_turn_over(&self) -> bool {
+        self.state.lock().may_read == 0
+    }
+
     /// Whether closing the connection would lose part of a response.
     pub fn owes_client(&self) -> bool {
         let state = self.state.lock();

@@ -332,6 +332,8 @@ impl<H: Handler> Server<H> {
                     biased;
                     may_linger = driven => Some(may_linger),
                     () = may_be_dismissed => None,
+                    // Last, so that it runs only when all that was read has been handed on.
+                    never = unread::watch(&ending, &traffic, connection) => match never {},
                 }
             })
             .await;

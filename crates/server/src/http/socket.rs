@@ -1,6 +1,7 @@
 //! A client's socket, which gives up on one that does not read, and notices one that has gone.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -36,6 +37,12 @@ impl Ending {
             let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
             _ = SockRef::from(&*tcp).set_tcp_keepalive(&keepalive);
         })
+    }
+
+    /// Whether the kernel has no bytes from the client. The runtime may not know that yet.
+    pub fn is_drained(&self) -> bool {
+        let peeked = SockRef::from(&*self.0).peek(&mut [MaybeUninit::uninit()]);
+        peeked.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
     }
 
     /// Resolves once the client takes no more either.

@@ -1,9 +1,36 @@
 //! How long a client's bytes have lain in its socket, which only the kernel can say.
 
+use std::convert::Infallible;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep};
+
+use super::Connection;
+use super::frames::Traffic;
+use super::socket::Ending;
+
+/// The pauses between looks at a socket that had nothing to read, and at one that had. The first is
+/// about as long as a stall that ages requests, so a look is due as soon as the router wakes.
+const LOOK_AGAIN: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(10)];
+
+/// Keeps noting when an HTTP/2 connection is empty. The kernel dates only the newest bytes, which says
+/// nothing of the other requests among them.
+pub(super) async fn watch(
+    socket: &Ending,
+    traffic: &Traffic,
+    connection: &Connection,
+) -> Infallible {
+    loop {
+        let now = Instant::now();
+        let is_empty = !traffic.is_turn_over() && socket.is_drained();
+        if is_empty {
+            connection.note_emptied(now);
+        }
+        sleep(LOOK_AGAIN[usize::from(!is_empty)]).await;
+    }
+}
 
 /// The time since bytes last came, or the longest possible if that is unknown.
 pub(super) fn unread_for(tcp: &TcpStream) -> Duration {

@@ -96,7 +96,7 @@ impl<B: Backend> http::Handler for Service<B> {
         let (is_notice, dialect) = (matches!(endpoint, Ok(Endpoint::Prefetch(_))), head.dialect);
         connection.set_outlives_client(is_notice);
         let closing = is_notice.then(|| self.api.metering.closing.child_token());
-        let responding = Box::pin(async move {
+        let responding = Box::pin(connection.clone().dating(async move {
             head.identify(&self.api.tenants).await;
             let response = self.serve(endpoint, &head, &mut body, &connection).await;
             let mut response = response.unwrap_or_else(|error| error.response(head.dialect));
@@ -111,7 +111,7 @@ impl<B: Backend> http::Handler for Service<B> {
             tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
             head.sign(response.headers_mut());
             response
-        });
+        }));
         let Some(closing) = closing else { return responding.left_future() };
         // A notice has a task of its own from the start, because its client need not stay.
         tokio::spawn(closing.run_until_cancelled_owned(responding))
