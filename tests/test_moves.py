@@ -7,7 +7,7 @@ import time
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, metric, promise
+from fleet import ask, metric, promise
 
 
 def batch_job_beside_a_context(nodes, pool):
@@ -64,6 +64,32 @@ def test_a_job_leaves_a_worker_that_stalls_for_a_second_at_a_time(nodes, pool, t
     promise(answer.result().status == 200, answer.result())
 
 
+def test_a_prompt_that_is_nearly_done_leaves_a_worker_that_stutters(nodes, pool):
+    """It stands still for 1.5 s and runs for 0.3 s, in turn, and the answer needs 0.8 s more."""
+    router, workers = nodes.router(), [nodes.worker("--decode-tokens-per-s", 50) for _ in "ab"]
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 30_000), max_tokens=40)
+    [starved] = eventually(lambda: [it for it in workers if metric(it, "worker_open_jobs")], "it")
+    time.sleep(0.75)
+    starve(starved, answer, 1.5, 0.3)
+    assert answer.result().status == 200
+
+
+def test_a_stream_that_would_be_just_late_leaves_a_second_slow_worker(nodes, pool):
+    """Both get 40% of the time, and a third is sound."""
+    router, first = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 100_000), max_tokens=20, stream=True)
+    eventually(lambda: metric(first, "worker_open_jobs"), "the job")
+    second = nodes.worker()
+    nodes.ready()
+    pool.submit(starve, first, answer, 0.3, 0.2)
+    eventually(lambda: metric(second, "worker_open_jobs"), "the move")
+    pool.submit(starve, second, answer, 0.3, 0.2)
+    nodes.worker()
+    assert answer.result().is_whole
+
+
 @pytest.mark.parametrize(
     ("tokens", "max_tokens", "pause_s", "run_s"),
     [(100, 600, 1.6, 2.3), (100, 600, 1.2, 3), (250_000, 1, 1.6, 2.3)],
@@ -111,11 +137,12 @@ def test_a_prompt_stays_through_a_passing_shortage_if_the_other_workers_stall(no
     promise(answer.result().status == 200, answer.result())
 
 
-def test_a_long_prompt_does_not_tour_workers_that_are_all_slow(nodes, pool):
+@pytest.mark.parametrize("max_tokens", [1, 40])
+def test_a_long_prompt_does_not_tour_workers_that_are_all_slow(nodes, pool, max_tokens):
     """Each has 69% of the time, so the prompt loses 6 s on any, and more with every move."""
     router, workers = nodes.router(), [nodes.worker() for _ in range(7)]
     nodes.ready()
-    answer = pool.submit(ask, router, prompt_of(1, 200_000), max_tokens=1)
+    answer = pool.submit(ask, router, prompt_of(1, 200_000), max_tokens=max_tokens)
     list(pool.map(lambda it: starve(it, answer, 0.1, 0.19), workers))
     promise(answer.result().status == 200, answer.result())
 
@@ -133,6 +160,30 @@ def test_a_prompt_moves_on_from_a_second_starved_worker(nodes, pool):
     nodes.ready()
     starve(second, answer, 0.45, 0.05)
     promise(answer.result().status == 200, answer.result())
+
+
+def test_a_prompt_that_is_late_on_two_workers_tries_a_third_whose_link_has_jitter(nodes, pool):
+    """They get half and a tenth of the time, and its round trip is 0 and 0.26 s in turn."""
+    router, first = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 260_000), max_tokens=1)
+    eventually(lambda: metric(first, "worker_open_jobs"), "the job")
+    link = nodes.proxy(router.listen, 0.13)
+    nodes.worker("--routers", link.address)
+    second = nodes.worker()
+    nodes.ready()
+
+    def shake():
+        while not answer.done():
+            link.delay = 0.13 - link.delay
+            time.sleep(1.5)
+
+    pool.submit(shake)
+    time.sleep(1)
+    pool.submit(starve, first, answer, 0.25, 0.25)
+    eventually(lambda: answer.done() or metric(first, "worker_open_jobs") == 0, "the move", 30)
+    starve(second, answer, 0.45, 0.05)
+    assert answer.result().status == 200
 
 
 def test_a_prompt_leaves_a_worker_before_its_shortage_grows(nodes, pool):
@@ -284,7 +335,6 @@ def test_a_queued_prompt_moves_to_a_worker_that_has_come_free(nodes, pool):
     promise(queued.result().status == 200, queued.result())
 
 
-@pytest.mark.xfail(reason="healed_cut_still_ends_streams", raises=Broken)
 def test_a_stream_outlasts_a_cut_after_which_only_new_connections_pass(nodes, pool):
     """The old ones are as if in TCP's back-off. The network is back after 6 s."""
     router, seen = nodes.router(), []

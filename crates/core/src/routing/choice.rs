@@ -366,7 +366,7 @@ impl Choice<'_> {
             let is_suspect = has_failed || load.stalled || query.now < endpoint.suspect_until;
             let demand = demand(load);
             let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
-            candidate.may_stall = !query.leases.is_punctual(slot, query.now);
+            candidate.jitter = query.leases.jitter(slot, query.now);
             let own = self.claim.filter(|&(claimed, _)| claimed == slot).map(|(_, claim)| claim);
             // Once the worker reports it, the worker has judged whether a drain can meet it.
             let own = own.filter(|own| load.claim.is_none_or(|it| it.rank != own.rank));

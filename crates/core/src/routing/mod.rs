@@ -44,7 +44,7 @@ use crate::admission::{Door, MOST_DISTANCE};
 use crate::engine::{Catalog, Offer};
 use crate::index::{Lookup, Slot};
 use crate::stream::Leases;
-use crate::wire::{Load, Member, Outline, Plan, Rank, Terms};
+use crate::wire::{Load, Member, Outline, Plan, Rank, Shortage, Terms};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Span, Tenant, Time};
 
 /// The most holders, and the most producers, that are weighed for one request.
@@ -269,6 +269,10 @@ impl Pool {
     /// The tokens a second that a worker computes, or zero if it has left.
     pub fn pace(&self, slot: Slot) -> f32 {
         self.endpoints.read(slot, |endpoint| Some(endpoint.load.paces.compute)).unwrap_or(0.0)
+    }
+
+    fn shortage(&self, slot: Slot) -> Shortage {
+        self.endpoints.read(slot, |endpoint| endpoint.load.shortage).unwrap_or(Shortage::NONE)
     }
 
     pub fn offer(&self, slot: Slot) -> Option<Arc<Offer>> {

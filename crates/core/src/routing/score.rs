@@ -4,6 +4,8 @@
 //! from others. The effect is that short jobs leave a worker while it computes a long one, and gather
 //! on the rest. Long jobs then run at nearly full pace, and no worker idles while one waits.
 
+use std::time::Duration;
+
 use crate::BLOCK_TOKENS;
 use crate::admission::Network;
 use crate::index::Slot;
@@ -63,8 +65,10 @@ pub struct Candidate {
     pub can_pin_all: bool,
     /// Its memory is being kept for an older request.
     pub is_claimed: bool,
-    /// It may be slower than it says, since it has lately answered a probe late.
-    pub may_stall: bool,
+    /// The part of its full pace that `pace` is.
+    pub share: f32,
+    /// How late it has lately answered a probe. It may then be slower than it says.
+    pub jitter: Duration,
     /// Lowest wins.
     pub score: f32,
 }
@@ -109,7 +113,8 @@ impl Candidate {
             is_suspect,
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             is_claimed: false,
-            may_stall: false,
+            share: load.shortage.map_or(1.0, |it| it.share),
+            jitter: Duration::ZERO,
             score,
         }
     }

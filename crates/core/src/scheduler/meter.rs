@@ -40,6 +40,8 @@ pub struct Efficiency {
     lost: Meter,
     /// When the last long pause ended.
     paused: Option<Time>,
+    /// The share of the time that it ran between its last two, and until when that may go on.
+    stutter: (f32, Time),
     spaced: SpacedPauses,
 }
 
@@ -73,8 +75,13 @@ impl Efficiency {
         // One long pause says little about the pace after it, and must not leave an idle worker
         // looking too slow to take anything. One that soon follows another does.
         const PAUSE: Duration = Duration::from_secs(1);
-        let counts =
-            lost < PAUSE || self.paused.replace(now).is_some_and(|it| now - lost - it < CLOSE);
+        let before = (lost >= PAUSE).then(|| self.paused.replace(now)).flatten();
+        let ran = before.map(|it| now - lost - it).filter(|&it| it < CLOSE);
+        let counts = lost < PAUSE || ran.is_some();
+        // The lane and the link may both tell of one pause.
+        if let Some(ran) = ran.filter(|it| !it.is_zero()) {
+            self.stutter = (ran.div_duration_f32(ran + lost), now + 2 * ran);
+        }
         self.lost.add(now, if counts { lost.min(PAUSE).as_secs_f32() } else { 0.0 });
         if lost >= SpacedPauses::SHORTEST {
             self.spaced.add(now, lost);
@@ -87,6 +94,12 @@ impl Efficiency {
         let worked = self.worked.share(now) + PRIOR;
         let spaced = if now < self.spaced.until { self.spaced.lost } else { 0.0 };
         (worked / (worked + self.lost.share(now))).min(1.0 - spaced)
+    }
+
+    /// What a job that is under way must reckon with. New work gets the benefit of the doubt.
+    pub fn feared_share(&self, now: Time) -> f32 {
+        let (share, until) = self.stutter;
+        self.share(now).min(if now < until { share } else { 1.0 })
     }
 }
 

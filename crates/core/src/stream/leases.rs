@@ -20,7 +20,8 @@ struct Ends {
     /// Written by whoever reads the node's link.
     responsive: AtomicU64,
     round_trip: AtomicU64,
-    /// Until then, a late echo is held against it.
+    /// The most by which that has lately changed, and until when that is held against it.
+    jitter: AtomicU64,
     unpunctual: AtomicU64,
     /// Written by whoever applies the node's events.
     credited: AtomicU64,
@@ -75,14 +76,25 @@ impl Leases {
         self.answered(slot, sent.min(now));
         let before = self.round_trip(slot);
         self.ends(slot).round_trip.store((now - sent).as_nanos() as u64, Ordering::Relaxed);
-        if (now - sent).abs_diff(before) > PUNCTUAL {
+        let change = (now - sent).abs_diff(before);
+        if change > PUNCTUAL {
+            let most = change.max(self.recent_jitter(slot, now));
+            self.ends(slot).jitter.store(most.as_nanos() as u64, Ordering::Relaxed);
             self.ends(slot).unpunctual.store((now + LATENESS_MEMORY).as_nanos(), Ordering::Relaxed);
         }
     }
 
-    /// Whether all its recent echoes took about as long. Nothing else shows that an idle node stalls.
-    pub fn is_punctual(&self, slot: Slot, now: Time) -> bool {
-        now.as_nanos() >= self.ends(slot).unpunctual.load(Ordering::Relaxed)
+    /// By how much its recent echoes' round trips differed, or zero if they were about the same.
+    /// Nothing else shows that an idle node stalls.
+    pub fn jitter(&self, slot: Slot, now: Time) -> Duration {
+        let overdue = if self.is_fresh(slot, now) { Duration::ZERO } else { LEASE };
+        self.recent_jitter(slot, now).max(overdue)
+    }
+
+    fn recent_jitter(&self, slot: Slot, now: Time) -> Duration {
+        let Ends { jitter, unpunctual, .. } = self.ends(slot);
+        let is_recent = now.as_nanos() < unpunctual.load(Ordering::Relaxed);
+        Duration::from_nanos(if is_recent { jitter.load(Ordering::Relaxed) } else { 0 })
     }
 
     /// That of the latest probe that the node answered.

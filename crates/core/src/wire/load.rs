@@ -35,10 +35,25 @@ impl Paces {
     }
 }
 
+/// A stand-in's want of CPU.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// The part of its full pace that it keeps.
+    pub share: f32,
+    /// The seconds in which it would decode a token at full pace.
+    pub token_s: f32,
+}
+
+impl Shortage {
+    pub const NONE: Self = Self { share: 1.0, token_s: 0.0 };
+}
+
 /// A worker's state at one moment. Each report replaces the one before, so none needs repair.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     pub paces: Paces,
+    /// Why the pace of its compute is below the full one, if it is.
+    pub shortage: Option<Shortage>,
     /// The work that waits for the compute lane, and for the inbound link.
     pub compute: Backlog,
     pub inbound: Backlog,
@@ -113,6 +128,7 @@ impl Load {
         ]
         .iter()
         .all(|n| n.is_finite() && *n >= 0.0)
+            && self.shortage.is_none_or(|it| it.share > 0.0 && it.share <= 1.0 && it.token_s >= 0.0)
             && self.compute.is_plausible()
             && self.inbound.is_plausible()
     }

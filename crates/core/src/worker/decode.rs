@@ -142,7 +142,7 @@ impl Decoder {
             if answer.timing.slip >= LAGGING_AFTER && !answer.unsent.is_empty() {
                 answer.timing.slip = Duration::ZERO;
                 let decoding = answer.timing.gap * answer.unsent.len() as u32;
-                let left = decoding.mul_f32(1.0 / self.efficiency.share(now) - 1.0);
+                let left = decoding.mul_f32(1.0 / self.efficiency.feared_share(now) - 1.0);
                 out.update(ticket, Update::Lagging(left));
             }
             let was_turn = answer.timing.gap.is_zero();

@@ -3,7 +3,7 @@
 use super::job::PrefillJob;
 use super::{Kernel, Worker};
 use crate::scheduler::{Backlog, Claim, Demand, Occupancy, SHORT_TOKENS, Standing, Work};
-use crate::wire::{Load, Paces, TokenSources};
+use crate::wire::{Load, Paces, Shortage, TokenSources};
 use crate::{BLOCK_TOKENS, ShortHash, Time};
 
 /// The most jobs that may wait for their first token, and the most answers in progress.
@@ -11,6 +11,8 @@ const MAX_JOBS: usize = 1024;
 const MAX_ANSWERS: usize = 65_536;
 /// Reading prompts at so many times the pace of computing takes about a sixth of a core.
 const MODEST_READING: f32 = 400.0;
+/// Any machine loses a little of its pace.
+const SHORT_OF_CPU: f32 = 0.99;
 
 impl PrefillJob {
     /// What it still needs, by the source that is expected to give it.
@@ -81,8 +83,11 @@ impl<K: Kernel> Worker<K> {
         let jobs = || self.jobs.iter();
         // A frozen router's jobs would keep other routers' away for as long as it sleeps.
         let ready = || jobs().filter(|job| !job.is_stuck(now));
+        let share = paces.compute / self.paces.compute;
+        let token_s = self.decode_pace.map_or(0.0, f32::recip);
         Load {
             paces,
+            shortage: (share < SHORT_OF_CPU).then_some(Shortage { share, token_s }),
             compute: Backlog::new(
                 ready().map(|job| job.lane_work(now, &paces)),
                 self.short_work.share(now),

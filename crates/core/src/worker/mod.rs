@@ -195,7 +195,7 @@ impl<K: Kernel> Worker<K> {
     /// Does all that is due, and returns when to call again.
     pub fn poll(&mut self, now: Time) -> Option<Time> {
         self.cache.tick(now);
-        let progress = self.report_progress(now);
+        self.report_progress(now);
         let prefill = self.poll_prefill(now);
         let answers = self.decoder.len();
         let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);
@@ -206,7 +206,7 @@ impl<K: Kernel> Worker<K> {
         let held = (&mut self.cache, &mut self.spill);
         let outbound = self.outbound.poll(now, held, &self.jobs, &self.paces, &mut self.out);
         let emptying = (self.is_emptying && self.spill.is_half_empty()).then_some(now);
-        let progress = progress.filter(|_| !self.jobs.is_empty());
+        let progress = Some(self.progress_at).filter(|_| !self.jobs.is_empty());
         [progress, prefill, decode, outbound, emptying, self.spill.due(), self.claim.ends(now)]
             .into_iter()
             .flatten()

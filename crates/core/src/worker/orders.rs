@@ -107,7 +107,7 @@ impl<K: Kernel> Worker<K> {
 
     /// Shows routers that waiting jobs are alive. A stuck job falls silent, so that its router takes
     /// it elsewhere.
-    pub(super) fn report_progress(&mut self, now: Time) -> Option<Time> {
+    pub(super) fn report_progress(&mut self, now: Time) {
         if self.progress_at <= now {
             self.progress_at = now + PROGRESS_INTERVAL;
             let pace = self.measured_paces(now).compute;
@@ -119,6 +119,7 @@ impl<K: Kernel> Worker<K> {
             for job in self.jobs.iter().filter(|job| !job.is_stuck(now)) {
                 self.out.update(job.ticket, Update::Progress(self.own_time(job)));
                 if job.lag >= LAGGING_AFTER {
+                    let pace = pace.min(self.paces.compute * self.efficiency.feared_share(now));
                     let copying_s = job.link_work(now, &self.paces).seconds;
                     let copying = Duration::from_secs_f32(copying_s * self.paces.compute / pace);
                     let left = time_for(job.tokens_to_compute(), pace) + copying;
@@ -152,6 +153,5 @@ impl<K: Kernel> Worker<K> {
             // Routers compare this worker's pace with others' before they move a job.
             self.is_urgent |= self.jobs.iter().any(|job| job.lag >= LAGGING_AFTER);
         }
-        Some(self.progress_at)
     }
 }

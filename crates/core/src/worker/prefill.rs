@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::cache::{Chunk, Doomed, Origin};
-use super::decode::{Answer, Timing};
+use super::decode::{Answer, LAGGING_AFTER, Timing};
 use super::fetch::{Fetch, Source, Sources};
 use super::inbound::Transfer;
 use super::job::{LaneNeed, PrefillJob};
@@ -213,6 +213,10 @@ impl<K: Kernel> Worker<K> {
     fn note_pace(&mut self, now: Time, worked: Duration, lost: Duration) {
         self.efficiency.add(now, worked, lost);
         self.jobs.iter_mut().for_each(|job| job.lag += lost);
+        // The next pause may come before the next report is due.
+        if lost >= LAGGING_AFTER {
+            self.progress_at = now;
+        }
     }
 
     /// The key and the checked record of the block before a job's pin, or that block's position if

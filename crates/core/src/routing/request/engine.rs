@@ -64,7 +64,6 @@ impl Request {
             (Some(Update::RelayHead { .. } | Update::Tokens(_)), Some(_)) => {
                 self.promote_spare(now, number);
                 self.spares.clear();
-                self.left_behind = None;
                 Spare::Promoted
             }
             (_, None) => Spare::Dropped,

@@ -16,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub use self::engine::Spare;
+use self::lagging::Trail;
 use super::choice::QUEUE_S;
 use super::{Obstacle, Pool, Query, Route};
 use crate::admission::{Share, Ticket};
@@ -219,10 +220,7 @@ pub struct Request {
     /// The worker that has just handed it back on the widest terms. It is passed over once, and so
     /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
-    /// The worker that it last left while that still had the job, unless it was going back.
-    left_behind: Option<Slot>,
-    /// Since the last token, its prompt has left a stand-in that was short of CPU.
-    has_left_slow: bool,
+    trail: Trail,
     is_stranded: bool,
     usage: Option<EngineUsage>,
 }
@@ -250,8 +248,7 @@ impl Request {
             failed,
             faults,
             full,
-            left_behind: None,
-            has_left_slow: false,
+            trail: Trail::default(),
             is_stranded,
             usage,
         }
@@ -278,6 +275,7 @@ impl Request {
     /// unstreamed or they may begin a stop string, so all its waits share one deadline.
     pub fn delivered(&mut self, now: Time) {
         (self.waiting_since, self.demands.share.priority) = (now, Priority::Accepted);
+        self.trail.moves = 0;
     }
 
     /// The worker could not have answered before this time, since an order was on its way to it.
@@ -520,7 +518,7 @@ impl Request {
         self.demands.output.start += tokens.len() as u32;
         self.spares.clear();
         self.set_stranded(false);
-        (self.refusals, self.has_left_slow) = (0, false);
+        self.refusals = 0;
         self.failed.clear();
         Ok(Action::Tokens(tokens))
     }

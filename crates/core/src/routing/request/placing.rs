@@ -203,8 +203,8 @@ impl Request {
         match self.route(router, |it| Some(it.slot) != slot && is_better(it)) {
             Ok(route) => {
                 self.head.take_if(|head| head.relay.is_some());
-                if self.left_behind != Some(route.slot) {
-                    self.left_behind = slot;
+                if let Some(slot) = slot {
+                    self.trail.add(router.now(), slot, router.query(|pool, _| pool.shortage(slot)));
                 }
                 Step { ended: Some(error), action: Action::Start(route) }
             }

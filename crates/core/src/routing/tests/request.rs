@@ -52,7 +52,8 @@ pub(super) fn request(arrived: Time, extra_wait: Duration) -> Request {
 }
 
 pub(super) fn at_pace(share: f32) -> Load {
-    Load { paces: Paces::stand_in(share), ..Load::default() }
+    let shortage = (share < 1.0).then_some(Shortage { share, token_s: 0.0 });
+    Load { paces: Paces::stand_in(share), shortage, ..Load::default() }
 }
 
 pub(super) fn full() -> Load {

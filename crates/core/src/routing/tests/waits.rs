@@ -363,7 +363,8 @@ fn moved_in_vain(paces: [f32; 2], max_tokens: u32) -> (Rig, [Slot; 3]) {
     let second = rig.start(Input::Update(Update::Lagging(16 * SECOND.div_f32(paces[0])))).slot;
     rig.router.now += 3 * SECOND;
     rig.step(Input::Update(Update::Progress(SECOND)));
-    rig.router.pool.report(rig.router.now, second, at_pace(paces[1]));
+    let shortage = Some(Shortage { share: paces[1], token_s: 0.05 });
+    rig.router.pool.report(rig.router.now, second, Load { shortage, ..at_pace(paces[1]) });
     (rig, [first, second, Slot(3 - first.0 - second.0)])
 }
 
@@ -393,7 +394,6 @@ fn a_long_unstreamed_answer_does_not_let_its_prompt_use_up_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "lost_bet_shuns_sound_worker")]
 fn a_prompt_that_is_sure_to_be_late_on_both_its_workers_tries_a_third_that_may_stall() {
     let (mut rig, [first, _, third]) = moved_in_vain([0.5, 0.1], 16);
     assert_eq!(rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot, third, "no jitter");
@@ -403,6 +403,39 @@ fn a_prompt_that_is_sure_to_be_late_on_both_its_workers_tries_a_third_that_may_s
     assert_eq!(rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot, first);
     let action = rig.step(Input::Update(Update::Lagging(32 * SECOND)));
     assert!(matches!(action, Action::Start(it) if it.slot == third), "lost_bet_shuns_sound_worker");
+}
+
+#[test]
+fn a_long_unstreamed_answer_that_has_the_time_does_not_move_a_second_time() {
+    let (mut rig, _) = moved_in_vain([0.79; 2], 100);
+    assert!(matches!(rig.step(Input::Update(Update::Lagging(19 * SECOND))), Action::Wait));
+}
+
+#[test]
+fn a_prompt_does_not_count_on_a_worker_that_has_frozen_since_it_left() {
+    let (mut rig, [first, _, third]) = moved_in_vain([0.6, 0.2], 16);
+    rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
+    rig.router.leases.link_closed(first);
+    rig.router.leases.answered(first, rig.router.now - 2 * SECOND);
+    rig.router.workers = 0..0;
+    rig.router.leases.answered(third, rig.router.now);
+    assert_eq!(rig.start(Input::Update(Update::Lagging(75 * SECOND))).slot, third);
+}
+
+#[test]
+fn a_stream_tries_a_worker_again_long_after_it_came_back_from_there() {
+    let (mut rig, lagging) = (streaming(), || Input::Update(Update::Lagging(20 * SECOND)));
+    let first = rig.begin_answer(true);
+    rig.router.pool.report(Time::ZERO, first, at_pace(0.5));
+    let second = rig.start(lagging()).slot;
+    rig.router.pool.report(Time::ZERO, second, at_pace(0.1));
+    assert_eq!(rig.start(lagging()).slot, first);
+    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.router.now += 60 * SECOND;
+    rig.request.delivered(rig.router.now);
+    rig.router.pool.report(rig.router.now, first, at_pace(0.5));
+    rig.router.pool.report(rig.router.now, second, at_pace(1.0));
+    assert_eq!(rig.start(lagging()).slot, second);
 }
 
 #[test]
