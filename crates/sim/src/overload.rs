@@ -36,8 +36,8 @@ impl Sent {
     }
 }
 
-fn warm_fleet(seed: u64) -> (Cluster, Workload) {
-    let mut cluster = Cluster::new(Setup {
+fn setup(seed: u64) -> Setup {
+    Setup {
         fleet: FLEET,
         routers: 2,
         shares_index: false,
@@ -48,7 +48,11 @@ fn warm_fleet(seed: u64) -> (Cluster, Workload) {
         decode_tokens_per_s: None,
         tactics: Tactics::QUILLPATH,
         seed,
-    });
+    }
+}
+
+fn warm_fleet(seed: u64) -> (Cluster, Workload) {
+    let mut cluster = Cluster::new(setup(seed));
     let mut workload = Workload::new(Kind::Steady, FLEET, seed);
     cluster.warm_up(workload.warm_up().into_iter());
     (cluster, workload)
@@ -119,5 +123,103 @@ fn a_fleet_that_has_lost_half_of_its_pace_refuses_at_once() {
         refused.retain(|it| it.time.start - start >= Duration::from_secs(5));
         let waits = Quantiles::of(refused.iter().map(|it| it.longest_wait.as_secs_f64()));
         assert!(waits.p90 <= 1.0, "mild_overload_refuses_slowly: {} s", waits.p90);
+    }
+}
+
+/// Four workers, behind one router or two, and prompts that none has seen.
+struct Cold {
+    cluster: Cluster,
+    prompts: u64,
+}
+
+impl Cold {
+    const PACE: f64 = 4.0 * 15_000.0;
+
+    fn new(seed: u64) -> Self {
+        let (fleet, routers) = (Fleet { workers: 4, ..FLEET }, 1 + seed as usize % 2);
+        Self { cluster: Cluster::new(Setup { fleet, routers, ..setup(seed) }), prompts: 0 }
+    }
+
+    fn send(&mut self, tenant: &str, tokens: u32, after_s: f64) -> usize {
+        self.prompts += 1;
+        let (at, tenant) = (Duration::from_secs_f64(after_s), Tenant::new(tenant));
+        let segments = vec![Segment { id: self.prompts, tokens }];
+        let request = Request { at, tenant, segments, output_tokens: 1 };
+        self.cluster.send(self.cluster.world.now() + at, request, None)
+    }
+
+    /// One tenant asks for so many times what the fleet can compute.
+    fn flood(&mut self, times: f64, mut tokens: impl FnMut() -> u32) {
+        let mut after_s = 0.0;
+        while after_s < RUN.as_secs_f64() {
+            let tokens = tokens();
+            self.send("flood", tokens, after_s);
+            after_s += f64::from(tokens) / (times * Self::PACE);
+        }
+    }
+}
+
+fn is_refused(exchange: &Exchange) -> bool {
+    matches!(exchange.outcome, Some(Outcome::Refused))
+}
+
+/// Two tenants each send one long prompt at a time, while a flood of longer ones begins. Gives how
+/// many of theirs each run refuses.
+fn refused_beside_long_floods(seeds: Range<u64>) -> impl Iterator<Item = usize> {
+    const STEP: Duration = Duration::from_millis(50);
+    let cases = [
+        (60_000, 45_000, 0.0),
+        (100_000, 45_000, 0.0),
+        (100_000, 90_000, 3.0),
+        (200_000, 45_000, 0.0),
+    ];
+    seeds.flat_map(move |seed| cases.map(|it| (seed, it))).map(
+        |(seed, (tokens, lone_tokens, gap_s))| {
+            let (mut fleet, mut rng, mut refused) =
+                (Cold::new(seed), fastrand::Rng::with_seed(seed), 0);
+            fleet.flood(2.0, || tokens);
+            let mut open = ["a", "b"].map(|it| (it, fleet.send(it, lone_tokens, 3.0 * rng.f64())));
+            for _ in 0..RUN.div_duration_f32(STEP) as u32 {
+                fleet.cluster.run_for(STEP);
+                for ended in fleet.cluster.take_ended() {
+                    if let Some((tenant, last)) = open.iter_mut().find(|it| it.1 == ended.number) {
+                        refused += usize::from(is_refused(&ended));
+                        *last = fleet.send(tenant, lone_tokens, gap_s);
+                    }
+                }
+            }
+            refused
+        },
+    )
+}
+
+#[test]
+fn tenants_only_requests_are_seldom_refused_as_a_flood_of_long_prompts_begins() {
+    let refused: usize = refused_beside_long_floods(0..10).sum();
+    assert!(refused <= 4, "{refused} in 40 runs");
+}
+
+/// Two of them may meet at one worker, where each lets the flood's job go first for a while.
+#[test]
+#[should_panic(expected = "lone_request_refused_beside_long_flood")]
+fn tenants_only_requests_are_never_refused_as_a_flood_of_long_prompts_begins() {
+    let is_none = refused_beside_long_floods(0..100).all(|refused| refused == 0);
+    assert!(is_none, "lone_request_refused_beside_long_flood");
+}
+
+#[test]
+fn a_quiet_tenants_long_prompts_are_answered_beside_a_flood_of_short_ones() {
+    for (times, together) in [(1.15, 2), (1.3, 2), (2.0, 2), (1.3, 3)] {
+        for seed in 0..10 {
+            let (mut fleet, mut rng) = (Cold::new(seed), fastrand::Rng::with_seed(seed));
+            fleet.flood(times, || rng.u32(200..2_000));
+            let turns = (0..4 * together).map(|number| 7.0 * f64::from(number / together));
+            let send = |at_s| fleet.send("quiet", rng.u32(20_000..30_000), at_s + 3.0 * rng.f64());
+            let quiet = Vec::from_iter(turns.map(send));
+            fleet.cluster.run_for(2 * RUN);
+            let ended = fleet.cluster.take_ended();
+            let answered = ended.iter().filter(|it| quiet.contains(&it.number) && !is_refused(it));
+            assert_eq!(answered.count(), quiet.len(), "{together} beside {times}, seed {seed}");
+        }
     }
 }

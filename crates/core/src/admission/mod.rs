@@ -67,6 +67,7 @@ struct Entry {
     began: Option<Time>,
     /// Whether it is a long job, for as long as it has no first token.
     waits_as: Option<bool>,
+    has_asked: bool,
     is_charged: bool,
     /// Whether it came as batch work, once it has looked for a worker.
     is_batch: Option<bool>,
@@ -133,6 +134,7 @@ impl Door {
                 arrived,
                 began: None,
                 waits_as,
+                has_asked: false,
                 is_charged,
                 is_batch: None,
                 held,
@@ -205,7 +207,7 @@ impl State {
         self.overloads.iter_mut().any(|it| it.blames(self.now, tenant))
             && (!self.line.is_empty()
                 || self.shares.standing(self.now, tenant, false).is_heavy
-                    && !self.shares.is_sparing(tenant, self.entries.len()))
+                    && !self.shares.is_sparing(self.now, tenant))
     }
 
     /// A cut takes longer to notice than a request to shed, and the fleet is not called busy on old news.
@@ -232,6 +234,13 @@ impl State {
         entry.place.take().inspect(|place| _ = self.line.remove(place));
         self.called -= if entry.is_called { entry.work } else { 0 };
         std::mem::take(&mut entry.is_called)
+    }
+
+    fn ask(&mut self, key: usize, tokens: u32) {
+        let entry = &mut self.entries[key];
+        if !std::mem::replace(&mut entry.has_asked, true) {
+            self.shares.ask(self.now, entry.tenant, tokens);
+        }
     }
 
     fn release(&mut self, key: usize) {
@@ -307,6 +316,7 @@ impl Ticket {
     pub fn sent(&self, now: Time, tokens: u32, service_s: f32, ping: Option<link::Ping>) {
         self.door.at(now, |state| {
             state.release(self.key);
+            state.ask(self.key, tokens);
             let (work, entry) = (FIXED_TOKENS + tokens, &mut state.entries[self.key]);
             entry.work = work;
             if let Some(is_long) = entry.waits_as.filter(|_| !entry.is_charged) {
@@ -326,7 +336,9 @@ impl Ticket {
 
     /// Notes that a request of so many tokens has to wait. Returns for how long it has.
     pub fn hold(&self, now: Time, tokens: u32) -> Duration {
-        self.door.at(now, |State { entries, shares, overloads, window, held, .. }| {
+        self.door.at(now, |state| {
+            state.ask(self.key, tokens);
+            let State { entries, shares, overloads, window, held, .. } = state;
             let entry = &mut entries[self.key];
             let overload = entry.overload(overloads);
             let (since, _) = *entry.held.get_or_insert_with(|| {

@@ -20,15 +20,18 @@ struct Class {
     /// The recent means of its requests that had no first token, and of those being served.
     mean_waiting: f32,
     in_service: f32,
-    /// What `queued` was when a request came that has had no other beside it since.
-    queued_before: Option<f32>,
+    /// What `queued` was when it last began to wait, and whether one request has waited alone since.
+    queued_before: f32,
+    is_alone: bool,
 }
 
 impl Class {
-    /// How many of its requests have lately been in queues. A lone request's own wait is left out,
-    /// or being held would cost it the place that it is waiting for.
-    fn queued(&self) -> f32 {
-        (self.mean_waiting - self.in_service).min(self.queued_before.unwrap_or(f32::MAX))
+    /// How many of its requests have lately been in queues. The present wait of a lone request or a
+    /// sparing tenant is left out, or being held would cost it the place that it is waiting for.
+    fn queued(&self, is_sparing: bool) -> f32 {
+        let is_spared = self.is_alone || is_sparing && self.waiting > 0;
+        let most = if is_spared { self.queued_before } else { f32::MAX };
+        (self.mean_waiting - self.in_service).min(most)
     }
 }
 
@@ -66,9 +69,27 @@ impl Ages {
     }
 }
 
+/// Tokens to copy or compute, each over its tenant's weight. They are forgotten as service is.
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    work: f32,
+    since: Time,
+}
+
+impl Asked {
+    fn add(&mut self, now: Time, work: f32) {
+        *self = Self { work: self.at(now) + work, since: self.since.max(now) };
+    }
+
+    fn at(self, now: Time) -> f32 {
+        self.work * (-(now - self.since).as_secs_f32() / Standing::MEMORY_S).exp()
+    }
+}
+
 #[derive(Default)]
 struct Account {
     weight: f32,
+    asked: Asked,
     at: Time,
     /// When its latest request came.
     opened: Time,
@@ -83,6 +104,9 @@ struct Account {
 #[derive(Default)]
 pub(super) struct Shares {
     accounts: HashMap<TenantTag, Account>,
+    /// Of all tenants.
+    open: u32,
+    asked: Asked,
     ages: [Ages; 2],
 }
 
@@ -117,13 +141,32 @@ impl Shares {
         self.accounts.get(&tenant).map_or(Time::ZERO, |account| account.opened)
     }
 
-    /// Whether the tenant has one request open, and that is under half of the mean, of `open` in all.
-    pub fn is_sparing(&self, tenant: TenantTag, open: usize) -> bool {
-        self.accounts.get(&tenant).is_some_and(|it| it.ages[0].count == 1)
-            && open > 2 * self.ages[0].count as usize
+    /// Whether the tenant asks little beside others: it has one request open where they have over two
+    /// on average, or fewer than they have and under half of their recent work.
+    pub fn is_sparing(&self, now: Time, tenant: TenantTag) -> bool {
+        let Some(Account { ages: [Ages { count, .. }, _], asked, .. }) = self.accounts.get(&tenant)
+        else {
+            return false;
+        };
+        let (tenants, open) = (self.ages[0].count as f32, self.open as f32);
+        let asks_little = 2.0 * tenants * asked.at(now) < self.asked.at(now);
+        match count {
+            0 => false,
+            1 if 2.0 * tenants < open => true,
+            _ => tenants * (*count as f32) < open && asks_little,
+        }
+    }
+
+    /// Counts a request's work once, whether or not it is ever served.
+    pub fn ask(&mut self, now: Time, tenant: TenantTag, tokens: u32) {
+        let account = self.account(now, tenant);
+        let work = tokens as f32 / account.weight;
+        account.asked.add(now, work);
+        self.asked.add(now, work);
     }
 
     pub fn begin(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since) {
+        self.open += u32::from(matches!(since, Since::Arrival));
         let own = &mut self.account(now, tenant).ages[since as usize];
         own.add(1, now, 1.0 / weight);
         let is_first = own.count == 1;
@@ -131,6 +174,7 @@ impl Shares {
     }
 
     pub fn end(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since, began: Time) {
+        self.open -= u32::from(matches!(since, Since::Arrival));
         let account = self.account(now, tenant);
         if let Since::FirstToken = since {
             let seconds = (now - began).as_secs_f32();
@@ -144,13 +188,15 @@ impl Shares {
 
     pub fn begin_wait(&mut self, now: Time, tenant: TenantTag, is_long: bool) {
         let class = &mut self.account(now, tenant).classes[usize::from(is_long)];
-        class.queued_before = (class.waiting == 0).then(|| class.queued());
-        class.waiting += 1;
+        if class.waiting == 0 {
+            class.queued_before = class.queued(false);
+        }
+        (class.waiting, class.is_alone) = (class.waiting + 1, class.waiting == 0);
     }
 
     pub fn end_wait(&mut self, now: Time, tenant: TenantTag, is_long: bool) {
         let class = &mut self.account(now, tenant).classes[usize::from(is_long)];
-        (class.waiting, class.queued_before) = (class.waiting - 1, None);
+        (class.waiting, class.is_alone) = (class.waiting - 1, false);
     }
 
     pub fn hold_long(&mut self, now: Time, tenant: TenantTag, change: i32) {
@@ -177,9 +223,10 @@ impl Shares {
     /// same measure, taken from their first tokens, if that comes to a second.
     pub fn standing(&mut self, now: Time, tenant: TenantTag, is_long: bool) -> Standing {
         let half_mean = self.ages.map(|it| it.at(now) / f64::from(2 * it.count.max(1)) - 1e-6);
+        let is_sparing = self.is_sparing(now, tenant);
         let account = self.account(now, tenant);
         let classes = account.classes[..=usize::from(is_long)].iter();
-        let queued = classes.clone().map(Class::queued).fold(0.0, f32::max);
+        let queued = classes.clone().map(|it| it.queued(is_sparing)).fold(0.0, f32::max);
         let served_s: f32 = classes.map(|it| it.served_s).sum();
         let own = account.classes[usize::from(is_long)];
         // The means take seconds to show a tenant that has just filled every worker.

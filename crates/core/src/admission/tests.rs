@@ -257,19 +257,23 @@ fn a_long_queue_that_does_not_grow_is_an_overload_only_while_its_tenant_keeps_se
 }
 
 #[test]
-#[should_panic(expected = "quiet_refused_beside_short_flood")]
-fn one_long_prompt_is_not_blamed_for_a_flood_of_short_ones() {
-    let (mut overload, mut now) = (Overload::default(), Time::ZERO);
-    let [flood, quiet] = [0, 1].map(TenantTag);
+fn two_long_prompts_are_not_blamed_for_a_flood_of_short_ones() {
+    let (door, mut now) = (Door::default(), Time::ZERO);
+    let (mut flood, mut quiet) = (VecDeque::new(), Vec::new());
+    let held = |now, tenant, tokens| {
+        let ticket = door.enter(now, TenantTag(tenant), 1.0);
+        ticket.hold(now, tokens);
+        ticket
+    };
     for step in 0..40 {
-        overload.held(now, flood, 1_700);
-        if step == 30 {
-            overload.held(now, quiet, 20_000);
-        }
+        flood.push_front(held(now, 0, 1_700));
+        flood.truncate(5);
+        door.enter(now, TenantTag(0), 1.0).sent(now, 1_700, 0.1, None);
+        quiet.extend((step == 25 || step == 30).then(|| held(now, 1, 20_000)));
         now += 50 * STEP;
     }
-    assert!(overload.blames(now, flood));
-    assert!(!overload.blames(now, quiet), "quiet_refused_beside_short_flood");
+    assert!(flood[0].is_blamed(now));
+    assert!(!quiet[0].is_blamed(now), "quiet_refused_beside_short_flood");
 }
 
 #[test]

@@ -25,6 +25,7 @@ pub(super) struct Flow {
     /// As its newest job has it. Of the flows that are overdue, the lightest goes first.
     pub usage: f32,
     is_backlogged: bool,
+    is_heavy: bool,
     is_blamed: bool,
     /// How much longer its jobs give way to shorter ones: for about their own length, or for
     /// several times that if they are cold prompts.
@@ -46,6 +47,7 @@ impl Flow {
             seconds,
             usage: standing.usage_after(waited),
             is_backlogged: standing.is_backlogged,
+            is_heavy: standing.is_heavy,
             // An overload's long jobs outlast it by seconds.
             is_blamed: standing.is_blamed && waited < FRESH_BLAME_S,
             slack: (0.03 + each + 2.0 * each * each).min(2.0) - waited,
@@ -60,7 +62,8 @@ impl Flow {
     pub fn add(&mut self, newer: &Self) {
         (self.seconds, self.is_backlogged) = (self.seconds + newer.seconds, newer.is_backlogged);
         self.is_blamed |= newer.is_blamed;
-        (self.usage, self.slack) = (newer.usage, self.slack.min(newer.slack));
+        (self.usage, self.is_heavy) = (newer.usage, newer.is_heavy);
+        self.slack = self.slack.min(newer.slack);
         self.lengths =
             [self.lengths[0].min(newer.lengths[0]), self.lengths[1].max(newer.lengths[1])];
     }
@@ -74,6 +77,7 @@ impl Flow {
     pub fn passes_in(&self, other: &Self) -> Option<f32> {
         // Any finer order than this would cost a healthy fleet the gain of serving the shortest first.
         let is_far_below = |usage| 2.0 * self.usage + Standing::ALWAYS_WAITING_S / 4.0 < usage;
+        let is_lighter = (self.is_heavy, self.usage) < (other.is_heavy, other.usage);
         let may_pass = match other.is_backlogged {
             // Otherwise a fleet's largest tenant can starve on one worker while others have time. But
             // a tenant that seldom waits takes little of any, however far the other's label has faded.
@@ -81,10 +85,14 @@ impl Flow {
                 self.usage < other.usage.min(Standing::ALWAYS_WAITING_S).max(other.usage / 2.0)
             }
             true => self.usage < other.usage,
-            // A flood's first jobs were labelled before their tenants had waited at all.
+            // A flood's first jobs were labelled before their tenants had waited at all, and a prompt
+            // that waits out one or two of them has no time left.
             false if other.is_long => {
-                (!self.is_long || 4.0 * self.seconds < other.seconds)
-                    && is_far_below(other.usage.max(Standing::ALWAYS_WAITING_S))
+                (self.is_long || self.has_aged())
+                    && is_lighter
+                    && (other.is_heavy || self.seconds < other.seconds)
+                    || (!self.is_long || 4.0 * self.seconds < other.seconds)
+                        && is_far_below(other.usage.max(Standing::ALWAYS_WAITING_S))
             }
             false => is_far_below(other.usage),
         };
