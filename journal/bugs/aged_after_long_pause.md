@@ -14,13 +14,12 @@ A request that was sent in that half second was still aged. So the age is now me
 the router asks the kernel when the socket last got bytes (`TCP_INFO`), and no request is aged by more than that. Asking
 after the read would be wrong for a large body, since the read lets the rest of it in.
 
-Over HTTP/2 no request is aged by more than its connection, which the kernel dates from its opening. On a connection from before
-the wake the guess stays. The kernel dates only the newest bytes, and a connection may hold one request from the start of
-the pause and another from after it. Dating both by the newer would trade this refusal for a wait past 10 s.
+That does not work over HTTP/2. The kernel dates only the newest bytes, and a connection may hold one request from the start of
+the pause and another from after it. So the router looks every 0.5 s whether such a connection is empty, and a look is overdue as soon as it wakes.
+No request is aged by more than the time since the last such moment before it was read, or else since the connection was opened.
 
-**Tests.** `test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it` in `tests/test_router_pauses.py`, and
+**Tests.** `test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it` and the one after it in `tests/test_router_pauses.py`, and
 `requests_are_aged_only_until_the_router_has_caught_up` in `routing/stalls.rs`.
-`a_request_that_is_sent_just_after_a_pause_is_not_aged` beside that is expected to fail, for those older connections.
 
-**Cost.** A system call for each connection and for each request on one that was idle, and an unsafe block. A body that was sent during
-the pause, and is still arriving after the router has caught up, is dated from its last byte.
+**Cost.** A system call for each connection and for each request on one that was idle, two a second for each HTTP/2 connection, and an unsafe block. A body that was sent during
+the pause, and is still arriving after the router has caught up, is dated from its last byte. A request that reaches an HTTP/2 connection before the woken router has emptied it is still aged, since nothing tells it from the older ones.

@@ -12,3 +12,5 @@
 `a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_is`.
 
 **Cost.** Where all workers stall badly, such a job may be computed on two before it is refused.
+
+These rules, and their costs, have since been [replaced](lost_bet_shuns_sound_worker.md). The tests remain.

@@ -19,3 +19,5 @@
 **Cost.** A prompt whose second worker is slow too stays there, although a third may be sound, while it is not sure to be late. If it is only just late, it may be refused. The rule [leaves out long unstreamed answers](second_slow_worker_keeps_answer.md), whose prompts still tour as under 9bb35fe.
 
 **What is left.** The first move is still made in vain. Time that a slow core loses counts as waiting, so a fleet at under two thirds of its pace refuses the largest prompts, as 9bb35fe did. Give such a fleet a lower `--speed`.
+
+These rules, and their costs, have since been [replaced](lost_bet_shuns_sound_worker.md). The tests remain.

@@ -24,3 +24,5 @@ and lost an unstreamed answer (`move_loses_unstreamed_answer`). Keeping the old 
 
 **Cost.** A stream stays on a very slow worker if its prompt is over about 110,000 tokens and is nowhere else. It is slow there, but whole.
 Any stream does if all links have a jitter of 0.2 s.
+
+These rules, and their costs, have since been [replaced](lost_bet_shuns_sound_worker.md). The tests remain.

@@ -17,3 +17,6 @@ takes an accepted answer if everything else fits.
 
 **Cost.** The bound is what it was, one prompt past the limit, but a worker comes nearer to it. Streams that do not fit
 within that anywhere still end in an error.
+
+**Why that stays.** Every other worker is then past its fast memory by a whole prompt, and takes no new work either. Letting more in would have no bound, since any number of workers can die.
+Taking memory from running answers would only cut those in its place.

@@ -1,4 +1,4 @@
-# A quiet tenant's cold prompt is refused beside a mild flood of short jobs (open if it has two)
+# A quiet tenant's cold prompts were refused beside a mild flood of short jobs
 
 **Found by** an independent test of clients' records (by a model).
 
@@ -11,12 +11,12 @@ wait raises its tenant's usage, until it can no longer pass the flood's jobs.
 **Tried and undone** (e40ddfb). A tenant that added fewer than two requests was not blamed beside a flood, and a lone request's wait counted only against its tenant's next. The failing seeds passed.
 But a second test (by a model, `long_flood_escapes_blame`) sent 100,000 tokens every 1.2 s, which never came to two. That flood was hardly shed, and a quiet tenant was refused in 3 runs of 8, and in none before.
 
-**Fix, in part.** A tenant that has only one request open is not shed for want of workers, while tenants have more than two each on average. So a flood gains one request at most, and a crowd of tenants with one each is still shed.
+**First fix.** A tenant that has only one request open is not shed for want of workers, while tenants have more than two each on average. So a flood gains one request at most, and a crowd of tenants with one each is still shed.
 A lone request's wait again counts only against its tenant's next. The quiet tenant was refused in 1 of 16 seeded runs of 50 s, against 8 before. Beside the flood of 100,000 tokens it was refused in none of 6, before or after, and as much of that flood was answered.
 
-**What is left.** The door's queue still blames the long prompt's tenant. In the one run that failed, its prompt was shed after 5.1 s, which by the code needs a second to have come.
+**Second fix.** A tenant with two or three prompts open was still refused. It is now spared too, if it has fewer requests open than the mean and has lately asked for under half of an equal share of the work, by its weight.
+Work counts whether or not it is served, so a flood of long prompts does not escape. In 40 simulated runs, 20 of its prompts were refused before, 9 with only the shedding changed, and none once its present wait was left out too.
 
-**Cost.** A flooding tenant's only request may wait until its deadline, where it was refused after 0.25 s.
+**Cost.** A flooding tenant's first few requests may wait until their deadlines, where they were refused after 0.25 s.
 
-**Tests.** `a_tenants_only_request_is_not_shed_beside_a_flood_however_long_it_is` and `a_lone_requests_wait_counts_only_against_its_tenants_next` in `admission/tests.rs`.
-`one_long_prompt_is_not_blamed_for_a_flood_of_short_ones` beside them is still expected to fail.
+**Tests.** `a_quiet_tenants_long_prompts_are_answered_beside_a_flood_of_short_ones` in `sim/src/overload.rs`, and the last three in `admission/tests.rs`.

@@ -13,3 +13,5 @@
 **Test.** `a_long_unstreamed_answer_does_not_let_its_prompt_use_up_the_deadline`, which failed without the fix.
 
 **Cost.** The prompt of a longer unstreamed answer can again tour a fleet that is slow all over, as under 9bb35fe, and make [a second bet](doomed_job_moves_to_worse_worker.md) on a worker that stalls.
+
+These rules, and their costs, have since been [replaced](lost_bet_shuns_sound_worker.md). The tests remain.

@@ -20,3 +20,5 @@ up to 95% of the ceiling. But in a minute at 105%, on eight simulated workers, i
 [A fix for cold prompts](patient_tenant_starves_quiet.md) lets jobs pass once they have aged too. That brought the ratios to 4.0 and 0.25, where 3 is right.
 
 **Test.** `weights_hold_between_short_jobs_and_ones_that_take_seconds` in `scheduler/tests.rs` is expected to fail.
+
+Letting any job pass the long jobs of a tenant with more usage changed neither ratio. With the rule for aged jobs out as well, they were 2.9 and 2.3 again, and two tests of starvation failed.
