@@ -10,6 +10,9 @@ const MEMORY_S: f32 = 2.0;
 /// Pauses with less than this between them are remembered together.
 const CLOSE: Duration = Duration::from_secs(2);
 
+/// The share of the time in which a worker is taken to have kept its pace, on top of what it measures.
+const PRIOR: f32 = 0.025;
+
 /// Seconds of something for each second that passes, with older ones forgotten exponentially.
 #[derive(Clone, Copy, Default)]
 pub struct Meter {
@@ -90,7 +93,6 @@ impl Efficiency {
 
     /// It drifts back to 1 while the worker idles, so that one which was once slow is tried again.
     pub fn share(&self, now: Time) -> f32 {
-        const PRIOR: f32 = 0.025;
         let worked = self.worked.share(now) + PRIOR;
         let spaced = if now < self.spaced.until { self.spaced.lost } else { 0.0 };
         (worked / (worked + self.lost.share(now))).min(1.0 - spaced)
@@ -99,7 +101,9 @@ impl Efficiency {
     /// What a job that is under way must reckon with. New work gets the benefit of the doubt.
     pub fn feared_share(&self, now: Time) -> f32 {
         let (share, until) = self.stutter;
-        self.share(now).min(if now < until { share } else { 1.0 })
+        let worked = self.worked.share(now) + PRIOR / 10.0;
+        let measured = worked / (worked + self.lost.share(now));
+        self.share(now).min(measured).min(if now < until { share } else { 1.0 })
     }
 }
 

@@ -195,8 +195,11 @@ impl<K: Kernel> Worker<K> {
     /// Does all that is due, and returns when to call again.
     pub fn poll(&mut self, now: Time) -> Option<Time> {
         self.cache.tick(now);
-        self.report_progress(now);
+        let has_reported = self.report_progress(now);
         let prefill = self.poll_prefill(now);
+        if has_reported {
+            self.report_lag(now);
+        }
         let answers = self.decoder.len();
         let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);
         self.load_changed |= self.decoder.len() != answers;

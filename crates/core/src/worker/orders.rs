@@ -106,9 +106,10 @@ impl<K: Kernel> Worker<K> {
     }
 
     /// Shows routers that waiting jobs are alive. A stuck job falls silent, so that its router takes
-    /// it elsewhere.
-    pub(super) fn report_progress(&mut self, now: Time) {
-        if self.progress_at <= now {
+    /// it elsewhere. Returns whether that was due.
+    pub(super) fn report_progress(&mut self, now: Time) -> bool {
+        let is_due = self.progress_at <= now;
+        if is_due {
             self.progress_at = now + PROGRESS_INTERVAL;
             let pace = self.measured_paces(now).compute;
             let mut queued = BTreeMap::<Priority, usize>::new();
@@ -118,13 +119,6 @@ impl<K: Kernel> Worker<K> {
             }
             for job in self.jobs.iter().filter(|job| !job.is_stuck(now)) {
                 self.out.update(job.ticket, Update::Progress(self.own_time(job)));
-                if job.lag >= LAGGING_AFTER {
-                    let pace = pace.min(self.paces.compute * self.efficiency.feared_share(now));
-                    let copying_s = job.link_work(now, &self.paces).seconds;
-                    let copying = Duration::from_secs_f32(copying_s * self.paces.compute / pace);
-                    let left = time_for(job.tokens_to_compute(), pace) + copying;
-                    self.out.update(job.ticket, Update::Lagging(left));
-                }
                 let ahead_of =
                     |class| queued.range(..class).map(|(_, tokens)| tokens).sum::<usize>();
                 let ahead = match job.priority {
@@ -150,8 +144,23 @@ impl<K: Kernel> Worker<K> {
             while let Some(job) = self.jobs.iter().find(is_orphan) {
                 self.fail(now, job.ticket);
             }
+        }
+        is_due
+    }
+
+    /// Call after the lane has run. Only then is a pause that has just ended known.
+    pub(super) fn report_lag(&mut self, now: Time) {
+        let feared = self.paces.compute * self.efficiency.feared_share(now);
+        let pace = self.measured_paces(now).compute.min(feared);
+        for job in self.jobs.iter().filter(|job| job.lag >= LAGGING_AFTER) {
             // Routers compare this worker's pace with others' before they move a job.
-            self.is_urgent |= self.jobs.iter().any(|job| job.lag >= LAGGING_AFTER);
+            self.is_urgent = true;
+            if !job.is_stuck(now) {
+                let copying_s = job.link_work(now, &self.paces).seconds;
+                let copying = Duration::from_secs_f32(copying_s * self.paces.compute / pace);
+                let left = time_for(job.tokens_to_compute(), pace) + copying;
+                self.out.update(job.ticket, Update::Lagging(left));
+            }
         }
     }
 }

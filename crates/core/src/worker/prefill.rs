@@ -213,9 +213,9 @@ impl<K: Kernel> Worker<K> {
     fn note_pace(&mut self, now: Time, worked: Duration, lost: Duration) {
         self.efficiency.add(now, worked, lost);
         self.jobs.iter_mut().for_each(|job| job.lag += lost);
-        // The next pause may come before the next report is due.
+        // The next pause may come before the next report is due. Routers need the new pace first.
         if lost >= LAGGING_AFTER {
-            self.progress_at = now;
+            self.progress_at = self.progress_at.min(now + Duration::from_millis(40));
         }
     }
 

@@ -20,8 +20,9 @@ use crate::wire::Shortage;
 const FASTER: f32 = 1.25;
 /// An answer that has lost half of its deadline bit by bit would lose the rest too, so it needs less.
 const SLIGHTLY_FASTER: f32 = 1.01;
-/// The allowance for error in an estimate that has to keep a deadline.
-const MARGIN: f32 = 1.25;
+/// A job that expects to lose the first of these parts of its time is sure to keep its deadline, and
+/// at the second it is sure to miss it.
+const IN_DOUBT: [f32; 2] = [0.8, 1.05];
 /// How long a worker's shortage is held against it.
 const MEMORY: Duration = Duration::from_secs(30);
 /// A worker whose probes' round trips vary by so many seconds is feared to run for half of the time.
@@ -69,8 +70,8 @@ struct Prospects<'a> {
 impl Prospects<'_> {
     /// The chance of keeping the deadline, if so much of it is expected to be lost.
     fn chance(&self, loss_s: f32) -> f32 {
-        ((MARGIN - loss_s / self.time_s.max(f32::EPSILON)) / (MARGIN - 1.0 / MARGIN))
-            .clamp(0.0, 1.0)
+        let ([safe, late], part) = (IN_DOUBT, loss_s / self.time_s.max(f32::EPSILON));
+        ((late - part) / (late - safe)).clamp(0.0, 1.0)
     }
 
     /// What the job would lose on a worker that turns out to keep this share of its pace.

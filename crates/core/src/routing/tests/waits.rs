@@ -406,6 +406,12 @@ fn a_prompt_that_is_sure_to_be_late_on_both_its_workers_tries_a_third_that_may_s
 }
 
 #[test]
+fn a_prompt_that_has_moved_in_vain_moves_on_if_it_would_be_only_just_late() {
+    let (mut rig, [.., third]) = moved_in_vain([0.65; 2], 1);
+    assert_eq!(rig.start(Input::Update(Update::Lagging(22 * SECOND))).slot, third);
+}
+
+#[test]
 fn a_long_unstreamed_answer_that_has_the_time_does_not_move_a_second_time() {
     let (mut rig, _) = moved_in_vain([0.79; 2], 100);
     assert!(matches!(rig.step(Input::Update(Update::Lagging(19 * SECOND))), Action::Wait));
