@@ -74,9 +74,10 @@ impl Prospects<'_> {
         ((late - part) / (late - safe)).clamp(0.0, 1.0)
     }
 
-    /// What the job would lose on a worker that turns out to keep this share of its pace.
-    fn loss_s(&self, it: &Candidate, share: f32) -> f32 {
-        let compute_s = it.estimate.compute.seconds * it.share;
+    /// What the job would lose on a worker that turns out to keep this share of its pace, and to
+    /// compute so many tokens.
+    fn loss_s(&self, it: &Candidate, share: f32, computed: u32) -> f32 {
+        let compute_s = computed as f32 / it.pace * it.share;
         let own_s = self.decoding_s + if self.owns_compute { compute_s } else { 0.0 };
         let all_s = it.estimate.wait() * it.share + it.estimate.copy.seconds + compute_s;
         (all_s + self.decoding_s) / share - own_s
@@ -102,8 +103,11 @@ impl Prospects<'_> {
         };
         let hope = self.trust() * hope.min(steady);
         let feared = feared.min(it.share).min(steady);
-        hope * self.chance(self.loss_s(it, hoped))
-            + (1.0 - hope) * self.chance(self.loss_s(it, feared))
+        // A copy is given up at the first long stall.
+        let uncopied = if it.jitter.is_zero() { 0 } else { it.tokens.peer };
+        let computed = it.tokens.computed;
+        hope * self.chance(self.loss_s(it, hoped, computed))
+            + (1.0 - hope) * self.chance(self.loss_s(it, feared, computed + uncopied))
     }
 }
 
@@ -174,8 +178,11 @@ impl Request {
             self.leave(AttemptError::Slow, router, |it| {
                 let first_token_s = it.estimate.first_token();
                 // A client that has had tokens would notice all of it.
-                let loss_s =
-                    if has_tokens { first_token_s } else { prospects.loss_s(it, it.share) };
+                let loss_s = if has_tokens {
+                    first_token_s
+                } else {
+                    prospects.loss_s(it, it.share, it.tokens.computed)
+                };
                 let is_doubtful =
                     it.is_suspect || !it.jitter.is_zero() || trail.of(it.slot).is_some();
                 !is_doubtful
