@@ -13,3 +13,5 @@
 **Test.** `test_a_prompt_that_is_nearly_done_leaves_a_worker_that_stutters` in `tests/test_moves.py`.
 
 **Cost.** After two long pauses in a row, a job may move although no third comes.
+
+**What it uncovered.** With the truer estimate, `test_a_prompt_outlasts_workers_that_all_stall` failed in most runs. A node that wakes echoes only the latest probe, so an idle worker that stalled could look punctual. A probe that was skipped now counts as late, and the test passed 16 times of 16.

@@ -9,8 +9,12 @@
 grow for 2 s. So shedding begins 6 to 11 s into the shortage, and the check leaves out only 5 s. The slow refusals are mostly those
 that were being held at that moment.
 
-**Fix.** Open, and not tried. Shedding sooner would refuse bursts that the fleet can carry. Leaving those already held to wait would keep a backlog.
+**Fix.** Open. Shedding sooner would refuse bursts that the fleet can carry. Leaving those already held to wait would keep a backlog.
 
 **Test.** `a_fleet_that_has_lost_half_of_its_pace_refuses_at_once` in `sim/src/overload.rs` is expected to fail.
 
 **Cost.** None.
+
+**Tried since, and not kept.** Two changes together met the limit. A request that was held went on counting as growth while it queued at a worker, and one that had waited for a second was shed only if 2.5 times as much work came as passed.
+Refusals then took under a second at p90 on all of twelve simulated seeds, and 0.37 s on real nodes with starved workers. But what was kept had to drain. In that run of the congested fault check, recovery from the burst took 10 s where it had taken 5, and refusals in the long dip took 3.8 s.
+Builds shared the cores in both runs. See [the other attempts](shedding_outlasts_shortage.md).

@@ -35,3 +35,14 @@ A third run refused for 4 s after the fivefold burst, and one at 1.25 times miss
 `a_fleet_with_some_headroom_stops_shedding_when_a_burst_ends` in `sim/src/congestion.rs` are expected to fail.
 
 **Cost.** None.
+
+**A second attempt, on real nodes.** These are single runs with links of 1.5 times, on four cores of a busy machine. The first and the last had all faults, and shared their cores with builds. The others had only these three.
+
+| Change | Recovery from the long dip, starved workers and the burst | Refusals at p90 in the first two |
+|---|---|---|
+| None | 6, 5 and 5 s | 0.5 and 3.4 s |
+| A held request counts as growth until it is served, growth needs no share of the work, and a mild overload keeps what has waited | 1, 1 and 4 s | 0.3 and 0.4 s |
+| That, a wait of 1.4 s counts as growth, and others' blame always counts | 1, 3 and 11 s | 0.3 and 0.3 s |
+| Only the first and third parts, and counting only where the worker's queue is long | 8, 4 and 10 s | 3.8 and 0.4 s |
+
+The second row came nearest. It was not kept, because in the simulator it refused 58 requests on one seed of four, where eight workers at 80% lost one, and none was refused before. The door sees nothing for the first 5 s of a mild overload, since the queue forms at the workers.

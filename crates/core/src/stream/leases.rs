@@ -73,10 +73,13 @@ impl Leases {
 
     /// The same for a probe, whose echo has just come.
     pub fn echoed(&self, slot: Slot, sent: Time, now: Time) {
+        // A node that wakes may echo only the latest probe, which then looks punctual.
+        let last = Time::from_nanos(self.ends(slot).responsive.load(Ordering::Acquire)) - LEASE;
+        let skipped = (sent - last).saturating_sub(super::PROBE_INTERVAL);
         self.answered(slot, sent.min(now));
         let before = self.round_trip(slot);
         self.ends(slot).round_trip.store((now - sent).as_nanos() as u64, Ordering::Relaxed);
-        let change = (now - sent).abs_diff(before);
+        let change = (now - sent + skipped).abs_diff(before);
         if change > PUNCTUAL {
             let most = change.max(self.recent_jitter(slot, now));
             self.ends(slot).jitter.store(most.as_nanos() as u64, Ordering::Relaxed);
