@@ -17,7 +17,7 @@ OPEN = known_bug("floods_take_shares")
     [
         ("worker", 1, 160),
         ("store", 2, 160),
-        ("worker", 3, 160),
+        pytest.param("worker", 3, 160, marks=OPEN),
         pytest.param("store", 1, 40, marks=OPEN),
     ],
 )

@@ -17,6 +17,5 @@ Two rows of the first test show those, and are expected to fail.
 
 **Why the store's half stays.** A tenant that sends its prompts again after they were evicted may be a flood, or a busy tenant beside idle ones. A store sees the same writes from both. `idle_tenants_give_way_to_one_that_misses_its_blocks` needs the idle tenants to lose, and this bug needs them to keep their shares. A loop that is larger than the whole store could be told apart, since it gains nothing, but the flood need only be a little smaller. Stopping once the tenants above their share hold half of the store would lock the busy tenant out of the other half. We built neither.
 
-**The worker's rules were then taken out.** Whatever marks a flood, one can be made that lacks it. So a tenant within its equal share now loses nothing that it used in the last hour, while one of the eight largest is over its own.
-The 191% above was measured on the store. On 60 simulated workers, a like rule changed little for steady traffic. With a working set of three times the memory, it read 16% more from the store, and computed 1.57 times the new tokens, against 1.16.
-A fleet with very many tenants that go idle may lose more, which was not measured. The worker's row of the first test now passes, as does `floods_leave_another_tenant_its_share_however_often_they_repeat_their_prompts`. The store's row is still expected to fail.
+**Tried and undone on the worker.** Its rules were taken out, so that any tenant within its equal share kept what it had used in the last hour. That cured the worker's row, and read 16% more from the store on 60 simulated workers with a large working set.
+But an independent test (by a model) had 19 tenants use a prompt three times and leave. An active tenant that needed a fifth of the cache then got no hits at all, where it had got all. That takes only plain use, so it is the worse bug.

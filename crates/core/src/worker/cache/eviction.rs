@@ -3,14 +3,13 @@
 //! A run is worth its hit density times what a miss on it would cost. Only leaves are ranked, and
 //! the one of least worth goes, unless that would let one tenant push out another's fair share.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::HashMap;
 
 use super::returns::Returns;
-use super::usage::Usage;
+use super::usage::{Origin, Usage};
 use super::{Run, RunId};
 use crate::wire::Paces;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Owner, Time};
@@ -18,8 +17,15 @@ use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Owner, Time};
 /// Runs age, so they are ranked afresh this often, and whenever this share of the memory is new.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const REVIEW_SHARE: f32 = 1.0 / 32.0;
-/// So many of the largest tenants give way for one that is within its share.
-const GIVERS: usize = 8;
+/// A tenant that holds more than this share of the memory, and more than an equal share, may not
+/// evict from a tenant that holds less than an equal share. Below it, usefulness alone decides:
+/// reserving equal shares on every worker would fill the memory with idle tenants' old blocks.
+const DOMINANT_SHARE: f32 = 0.25;
+/// Tenants whose blocks are mostly fresh count as one once they hold this share of the memory, since
+/// several floods can each stay below the other share.
+const FLOODED_SHARE: f32 = 0.5;
+/// A block is fresh if it was computed here, and has had no more uses than a retry gives it.
+const FRESH_USES: u8 = 2;
 /// A tenant's share is kept for blocks that were used this recently.
 const SHARE_LASTS: Duration = Duration::from_secs(3600);
 /// The end of a prompt that can be back within this many seconds is evicted first.
@@ -39,8 +45,8 @@ pub struct Eviction {
     tenants: HashMap<Owner, Holding>,
     /// Whose blocks were added last, and so need the room.
     pub newest: Option<Owner>,
-    /// The tenants that held most at the last review.
-    largest: Vec<Owner>,
+    /// The tenants that flood the memory together, as of the last review, the largest first.
+    floods: Vec<Owner>,
     reviewed: Time,
     added_since: usize,
 }
@@ -60,7 +66,7 @@ impl Eviction {
             leaves: BTreeSet::new(),
             tenants: HashMap::default(),
             newest: None,
-            largest: Vec::new(),
+            floods: Vec::new(),
             reviewed: Time::ZERO,
             added_since: 0,
         }
@@ -101,20 +107,30 @@ impl Eviction {
         let run = &runs[least as usize];
         let is_protected =
             self.tenants[&run.owner].blocks <= equal_share && run.usage.age(now) < SHARE_LASTS;
-        if !is_protected {
-            return Some(least);
-        }
-        let givers = self.largest.iter().chain(&self.newest).filter_map(|it| self.tenants.get(it));
-        let leaves = givers.filter(|it| it.blocks > equal_share).filter_map(|it| it.leaves.first());
-        Some(leaves.min().map_or(least, |&(_, id)| id))
+        let dominant = equal_share.max((DOMINANT_SHARE * self.capacity as f32) as usize);
+        let newest = self.newest.and_then(|owner| self.tenants.get(&owner));
+        let floods = self.floods.iter().filter_map(|owner| self.tenants.get(owner));
+        let mut instead = (newest.filter(|it| it.blocks > dominant).into_iter())
+            .chain(floods.filter(|it| it.blocks > equal_share));
+        let other = is_protected.then(|| instead.find_map(|it| it.leaves.first())).flatten();
+        Some(other.map_or(least, |&(_, id)| id))
     }
 
-    /// Those that have something to evict.
-    fn find_largest(&self) -> Vec<Owner> {
-        let able = self.tenants.iter().filter(|(_, it)| !it.leaves.is_empty());
-        let mut all = Vec::from_iter(able.map(|(&owner, it)| (Reverse(it.blocks), owner)));
-        all.sort_unstable();
-        all.into_iter().take(GIVERS).map(|(_, owner)| owner).collect()
+    fn find_floods(&self, runs: &slab::Slab<Run>) -> Vec<Owner> {
+        let mut fresh = HashMap::<Owner, usize>::default();
+        for (_, Run { owner, keys, usage, .. }) in runs {
+            if usage.origin == Origin::Computed && usage.uses <= FRESH_USES {
+                *fresh.entry(*owner).or_default() += keys.len();
+            }
+        }
+        let blocks = |owner: &Owner| self.tenants[owner].blocks;
+        fresh.retain(|owner, fresh| 2 * *fresh > blocks(owner));
+        let mut floods = Vec::from_iter(fresh.into_keys());
+        if floods.iter().map(blocks).sum::<usize>() as f32 <= FLOODED_SHARE * self.capacity as f32 {
+            floods.clear();
+        }
+        floods.sort_unstable_by_key(|owner| (std::cmp::Reverse(blocks(owner)), *owner));
+        floods
     }
 
     /// Learns from what has happened since the last review and ranks the leaves again, if that is due.
@@ -126,7 +142,7 @@ impl Eviction {
             return;
         }
         (self.reviewed, self.added_since) = (now, 0);
-        self.largest = self.find_largest();
+        self.floods = self.find_floods(runs);
         self.returns.fit(now, elapsed, runs.iter().map(|(_, run)| (&run.usage, run.keys.len())));
         for (id, run) in runs.iter_mut().filter(|(_, run)| run.is_evictable()) {
             if run.rank.0 != self.worth(now, run).to_bits() {

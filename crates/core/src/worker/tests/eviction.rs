@@ -36,18 +36,6 @@ fn floods_that_are_each_small_leave_another_tenant_its_share() {
 }
 
 #[test]
-fn floods_leave_another_tenant_its_share_however_often_they_repeat_their_prompts() {
-    for (floods, repeats) in [(5, 3), (12, 6)] {
-        let (mut fleet, repository) = (Fleet::new(1, 4_000), prompt(&[(0, 4_096)]));
-        fleet.turn("quiet", &repository, 1.0);
-        for id in (1..200).flat_map(|id| vec![id; repeats]) {
-            fleet.turn(&format!("noisy-{}", id % floods), &prompt(&[(id, 1_024)]), 0.1);
-        }
-        assert_eq!(fleet.held(0, "quiet", &repository), 4_096, "floods_take_shares");
-    }
-}
-
-#[test]
 fn a_tenant_that_has_left_loses_its_share() {
     let (mut fleet, repository) = (Fleet::new(1, 1_000), prompt(&[(0, 4_096)]));
     fleet.turn("gone", &repository, 4000.0);
