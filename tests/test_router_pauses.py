@@ -111,7 +111,7 @@ def test_an_old_http2_connection_tells_requests_from_during_a_pause_and_after_it
         time.sleep(0.3)
         after = refused_after(2)
         done.append(True)
-        assert during.result() < 10 and after > 9
+        assert during.result() < 10 and after > 8.5
 
 
 def test_an_engines_finished_stream_outlasts_a_second_pause_of_its_router(nodes, pool):

@@ -15,11 +15,14 @@ the router asks the kernel when the socket last got bytes (`TCP_INFO`), and no r
 after the read would be wrong for a large body, since the read lets the rest of it in.
 
 That does not work over HTTP/2. The kernel dates only the newest bytes, and a connection may hold one request from the start of
-the pause and another from after it. So the router looks every 0.5 s whether such a connection is empty, and a look is overdue as soon as it wakes.
+the pause and another from after it. So the router looks every 0.5 s whether such a connection is empty and stays so for 0.1 s and two round trips, and a look is overdue as soon as it wakes.
+At first being empty was enough. An independent test (by a model) then had a request refused after 12.8 s, since it had lain in the client's kernel behind a full window.
 No request is aged by more than the time since the last such moment before it was read, or else since the connection was opened.
 
 **Tests.** `test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it` and the one after it in `tests/test_router_pauses.py`, and
 `requests_are_aged_only_until_the_router_has_caught_up` in `routing/stalls.rs`.
 
-**Cost.** A system call for each connection and for each request on one that was idle, two a second for each HTTP/2 connection, and an unsafe block. A body that was sent during
-the pause, and is still arriving after the router has caught up, is dated from its last byte. A request that reaches an HTTP/2 connection before the woken router has emptied it is still aged, since nothing tells it from the older ones.
+**Cost.** A system call for each connection and for each request on one that was idle, several a second for each HTTP/2 connection, and an unsafe block. A body that was sent during
+the pause, and is still arriving after the router has caught up, is dated from its last byte. 
+
+**Still open** on an HTTP/2 connection that has not been quiet since the router woke. `a_request_that_is_sent_just_after_a_pause_is_not_aged` in `routing/stalls.rs` is expected to fail.

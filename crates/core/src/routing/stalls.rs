@@ -134,4 +134,11 @@ mod tests {
     fn requests_are_aged_only_until_the_router_has_caught_up() {
         assert!(!is_aged(600, 101) && is_aged(3_000, 200));
     }
+
+    /// On a busy HTTP/2 connection, nothing tells this request from one that waited in the socket.
+    #[test]
+    #[should_panic(expected = "aged_after_long_pause")]
+    fn a_request_that_is_sent_just_after_a_pause_is_not_aged() {
+        assert!(!is_aged(300, 101), "aged_after_long_pause");
+    }
 }

@@ -39,6 +39,10 @@ impl Ending {
         })
     }
 
+    pub fn tcp(&self) -> &TcpStream {
+        &self.0
+    }
+
     /// Whether the kernel has no bytes from the client. The runtime may not know that yet.
     pub fn is_drained(&self) -> bool {
         let peeked = SockRef::from(&*self.0).peek(&mut [MaybeUninit::uninit()]);

@@ -11,9 +11,13 @@ use super::Connection;
 use super::frames::Traffic;
 use super::socket::Ending;
 
-/// The pauses between looks at a socket that had nothing to read, and at one that had. The first is
-/// about as long as a stall that ages requests, so a look is due as soon as the router wakes.
-const LOOK_AGAIN: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(10)];
+/// The pause between looks at a socket that had nothing to read. It is about as long as a stall that
+/// ages requests, so a look is due as soon as the router wakes.
+const LOOK_AGAIN: Duration = Duration::from_millis(400);
+/// More may wait in the client's kernel while the window is full. It comes within this time and two
+/// round trips.
+const QUIET: Duration = Duration::from_millis(100);
+const MOST_ROUND_TRIP: Duration = Duration::from_secs(5);
 
 /// Keeps noting when an HTTP/2 connection is empty. The kernel dates only the newest bytes, which says
 /// nothing of the other requests among them.
@@ -22,13 +26,16 @@ pub(super) async fn watch(
     traffic: &Traffic,
     connection: &Connection,
 ) -> Infallible {
+    let is_empty = || !traffic.is_turn_over() && socket.is_drained();
     loop {
+        let (looked, was_empty) = (Instant::now(), is_empty());
+        sleep(QUIET + 2 * time(socket.tcp(), |info| info.tcpi_rtt / 1000).min(MOST_ROUND_TRIP))
+            .await;
         let now = Instant::now();
-        let is_empty = !traffic.is_turn_over() && socket.is_drained();
-        if is_empty {
+        if was_empty && is_empty() && unread_for(socket.tcp()) >= now - looked {
             connection.note_emptied(now);
+            sleep(LOOK_AGAIN).await;
         }
-        sleep(LOOK_AGAIN[usize::from(!is_empty)]).await;
     }
 }
 
