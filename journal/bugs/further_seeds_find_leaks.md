@@ -1,4 +1,4 @@
-# The seeded histories fail beyond their usual seeds
+# The seeded histories fail beyond their usual seeds (partly open)
 
 **Found by** running twelve times as many seeds, 39,600 in all.
 
@@ -42,5 +42,13 @@ One shared file with those lists tells every node the same, and never changes ha
 Where files lag, no proof excuses a hand-over that some router saw.
 A new kind of history, in which routers share one file and suffer every fault, demands such a proof for *every* hit after a hand-over. [What is left](hand_over_looks_like_rotation.md) has one.
 For kind 5, a purge no longer makes a new witness of a router that has seen a hand-over, or lost its folder, since the holder began, if the name has changed hands or a file has been stale meanwhile.
+
+**What is left.** With eight times the usual seeds, all 28,800 histories of the other kinds hold. Three of the 8,000 on a shared file give a hit that has no such proof. Each lists an old key again, at a router that has not heard of the hand-over.
+
+- 4145: a router hears of the claim A while it has B, and then reads AB, which overlaps both. Not tried: keeping a claim that a router has stepped wholly away from as a bar until its own router withdraws it.
+- 2543: the file goes "A, B, A", and a router that never heard of the first holder gives the third the same id. A gets only what it sent itself. Not tried: putting the router's earlier holder into the id.
+- 4503: a router goes from AB to B, and has not heard that others read A in between. That looks like a rotation, so the search for a proof may be at fault. It was not traced further.
+
+The last test in `faults.rs` has these, and is expected to fail.
 
 **Tests.** `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/test_holders.py`, and `crates/core/src/ledger/tests/faults.rs`, where `LEDGER_SEEDS=12` runs twelve times as many seeds.

@@ -525,3 +525,10 @@ fn histories_beyond_the_usual_seeds_hold_too() {
         seeds.iter().for_each(|&seed| run(seed, weather));
     }
 }
+
+#[test]
+#[should_panic(expected = "further_seeds_find_leaks")]
+fn so_do_those_in_which_a_router_that_is_cut_off_reads_an_old_key_again() {
+    let holds = |seed| std::panic::catch_unwind(|| run(seed, Weather::Turns)).is_ok();
+    assert!([2543, 4145, 4503].into_iter().any(holds), "further_seeds_find_leaks");
+}
