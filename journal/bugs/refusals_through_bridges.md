@@ -33,8 +33,9 @@ The test is `what_a_flood_leaves_behind_is_no_overload_unless_it_lasts_or_the_fl
 
 **Cost.** A mild overload that follows a flood is shed up to 6 s later.
 
-**What is left.** All these runs had four cores of a busy machine, where the check wants eight free ones, and its clients were 0.9 to 1.9 s late. From 2 s after the overload, 87% were answered before the fix.
+**What is left.** All these runs had four cores of a busy machine, where the check wants eight free ones, and its clients were 0.85 to 1.9 s late. From 2 s after the overload, 87% were answered before the fix.
 With its first form 100% and 72% were, and with its last 99.7%. In that last run a starved router also answered late, and the flood's goodput was 0.81 against 0.9.
-The one whole run of `fleet,light`, with the first form, refused nothing while there was room. It had one refusal after 10.4 s beside long answers, which was not traced and did not repeat, and [two alarms about tenants](own_first_try_counts_as_hit.md).
+A whole run of `fleet,light` with the last form answered 99.1%, and had no breach but three of the alarms below.
+One with the first form refused nothing while there was room. It had one refusal after 10.4 s beside long answers, which was not traced and did not repeat, and [two alarms about tenants](own_first_try_counts_as_hit.md).
 
 **Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` keeps its mark, and may pass or fail.
