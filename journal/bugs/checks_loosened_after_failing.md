@@ -33,6 +33,7 @@ Simply taking the flag out was no fix: the old comparison failed two local hits 
 **Test.** `test_only_a_load_that_shared_a_step_may_differ_and_never_its_blocks`. On live vLLM 0.32.0 and 9bb35fe, `--quick` had nine exact loads, none of which shared a step.
 With one core for each engine, loads are slow enough to meet the bridge's proofs, and one spare for each source ran out. There are now as many spares as trials.
 On those cores, at 6be979a, nine loads were exact, and four more shared a step and were close.
+A second reader (a model) found the number of exact loads as it was before 3f65de5. It still calls the check looser, since a load that shares a step failed then and now only has to be close, and the spares were added after a failing run.
 
 ## A hit on a new prompt in a slowed fleet
 
