@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, in_background, known_bug, metric, promise
+from fleet import Broken, ask, in_background, metric, promise
 from stepping import Stepping
 from test_stalls import bridged, has_answered, ids
 
@@ -21,7 +21,6 @@ def unsteady(name):
     return pytest.mark.xfail(reason=name, raises=Broken, strict=False)
 
 
-@known_bug("trial_reaches_other_router")
 def test_another_routers_welcome_ends_no_link_to_a_paused_one(nodes, pool):
     router, seen = nodes.router(), []
     balancer = nodes.proxy(router.listen)

@@ -286,7 +286,7 @@ impl Dialler {
                     anyhow::ensure!(silence < STALL_LIMIT, "it went silent");
                     let grace = resending_time() + WAKING;
                     if silence + grace >= DEAD_AFTER && new_path.is_terminated() {
-                        new_path.set(self.await_new_path(dialled, grace).fuse());
+                        new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
                     }
                     silence += CHECK_INTERVAL;
                     continue;
@@ -324,15 +324,17 @@ impl Dialler {
         }
     }
 
-    /// Ends once a router has welcomed a new connection, and its old link has had the `grace` to speak too.
-    async fn await_new_path(&self, dialled: &str, grace: Duration) {
+    /// Ends once `router` has welcomed a new connection, and its old link has had the `grace` to
+    /// speak too. A balancer may lead to another router, whose welcome proves nothing.
+    async fn await_new_path(&self, dialled: &str, router: Incarnation, grace: Duration) {
         let welcome = || async {
             let dialling =
                 self.shared.network.dial_with::<ToRouter, FromRouter>(dialled, Urgency::Patient);
             let (_sender, mut receiver) = dialling.await.ok()?;
             receiver.recv().await
         };
-        while !matches!(timeout(TRIAL, welcome()).await, Ok(Some(_))) {
+        while !matches!(timeout(TRIAL, welcome()).await, Ok(Some(FromRouter::Welcome { incarnation, .. })) if incarnation == router)
+        {
             sleep(SHORTEST_REDIAL).await;
         }
         sleep(grace).await;
