@@ -435,10 +435,11 @@ def hit_of_held_request(router, key, pool):
     return hit
 
 
-@pytest.mark.parametrize("more_sleep", [0, 4], ids=["within its lease", "beyond its lease"])
+@pytest.mark.parametrize("more_sleep", [0.5, 4], ids=["within its lease", "beyond its lease"])
 def test_a_router_that_slept_through_a_hand_over_gives_a_waiting_request_no_hit(
     nodes, pool, more_sleep
 ):
+    """An edit may take half a second to apply. Until then the guest is still the owner's."""
     list_keys(nodes, acme=["owner", "guest"])
     router, away, way, flags = beside_a_router_to_cut_off(nodes)
     nodes.worker(*flags)
