@@ -107,6 +107,19 @@ The method is the same. These runs varied more than the ones above.
 | 200 tool calls as Messages, ms | 3.34, 2.95, 4.55 | 3.77, 4.85, 3.62 | +13% |
 | A token of 1,000 paced streams, µs | 23.8, 29.3, 26.2 | 31.0, 23.4, 25.9 | -1% |
 
+## 529663b against 9bb35fe
+
+The method is the same. This build has the new way to follow holders, and looks for rival caches at each request.
+
+| Router's CPU | 9bb35fe | 529663b | Medians |
+|---|---|---|--:|
+| A chat of 100 tokens, ms | 0.171, 0.165, 0.184 | 0.202, 0.188, 0.223 | **+18%** |
+| A chat of 36,000 tokens, ms | 0.374, 0.392, 0.387 | 0.523, 0.512, 0.502 | **+32%** |
+| 36,000 token ids, ms | 0.371, 0.346, 0.394 | 0.477, 0.460, 0.491 | **+29%** |
+| The same never seen, ms | 1.76, 1.80, 1.92 | 1.73, 1.75, 1.76 | -3% |
+| 200 tool calls as Messages, ms | 2.85, 2.87, 3.20 | 3.04, 3.19, 3.18 | +11% |
+| A token of 1,000 paced streams, µs | 23.0, 19.0, 25.1 | 20.5, 23.7, 22.3 | -3% |
+
 ## Not timed
 
 Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.

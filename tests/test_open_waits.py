@@ -1,4 +1,4 @@
-"""Known bugs that refuse a request, or cut a stream, while the fleet has room."""
+"""Known bugs that refuse a request while the fleet has room."""
 
 import contextlib
 import threading
@@ -19,21 +19,6 @@ FLEET_PACE = 30_000
 def unsteady(name):
     """Timing decides whether it shows, so the test may pass."""
     return pytest.mark.xfail(reason=name, raises=Broken, strict=False)
-
-
-def test_another_routers_welcome_ends_no_link_to_a_paused_one(nodes, pool):
-    router, seen = nodes.router(), []
-    balancer = nodes.proxy(router.listen)
-    nodes.bridge(nodes.engine(), "--routers", balancer.address)
-    nodes.ready()
-    other = nodes.router()
-    note = {"stream": True, "on_event": seen.append}
-    answer = pool.submit(ask, router, ids(1, 40), max_tokens=700, **note)
-    eventually(lambda: seen, "its tokens")
-    balancer.target = other.listen
-    with router.paused():
-        time.sleep(9)
-    promise(has_answered(answer.result(), 700), answer.result().body[-200:])
 
 
 @unsteady("answer_seated_late_is_refused")

@@ -146,3 +146,18 @@ def test_engines_finished_streams_outlast_many_pauses_of_their_router(nodes, poo
             time.sleep(seconds)
         time.sleep(0.0001)
     assert [it.result().is_whole for it in answers] == [True] * 2
+
+
+def test_another_routers_welcome_ends_no_link_to_a_paused_one(nodes, pool):
+    router, seen = nodes.router(), []
+    balancer = nodes.proxy(router.listen)
+    nodes.bridge(nodes.engine(), "--routers", balancer.address)
+    nodes.ready()
+    other = nodes.router()
+    note = {"stream": True, "on_event": seen.append}
+    answer = pool.submit(ask, router, prompt_of(1, 40), max_tokens=700, **note)
+    eventually(lambda: seen, "its tokens")
+    balancer.target = other.listen
+    with router.paused():
+        time.sleep(9)
+    assert answer.result().is_whole, answer.result().body[-200:]
