@@ -74,12 +74,23 @@ def test_a_small_prompt_at_starved_engines_is_answered_or_refused_in_time(tmp_pa
     harness(*flags, "--only", "stall-before-deadline")
 
 
+def shares_no_salt(folder):
+    """A hit with the right answer was then on the tenant's own blocks."""
+    verdict = Verdict()
+    check_tenants.check_salts(Record([folder]), verdict)
+    return not verdict.breaches
+
+
 @pytest.mark.long
-@pytest.mark.xfail(reason="refusals_through_bridges", raises=Broken, strict=False)
+@pytest.mark.xfail(
+    reason="refusals_through_bridges, own_first_try_counts_as_hit", raises=Broken, strict=False
+)
 def test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route(tmp_path):
     """Whether it shows depends on the machine, so it may pass."""
     flags = ["--bridged", "--record", tmp_path / "record"]
-    figures = harness(*flags, "--only", "overload,delay", may_breach=["service"])
+    figures = harness(*flags, "--only", "overload,delay", may_breach=["service", "tenants"])
+    assert shares_no_salt(tmp_path / "record")
+    assert 2 * figures["owner_hits"] >= figures["owner_repeats"]
     promise(not figures["breaches"], figures)
 
 
@@ -89,6 +100,7 @@ def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_pat
     """It takes a bridge that hands a computed job back, so it may pass."""
     flags = ["--quick", "--bridged", "--record", tmp_path / "record"]
     figures = harness(*flags, "--only", "slow-fleet", may_breach=["tenants"])
+    assert shares_no_salt(tmp_path / "record")
     promise(not figures["breaches"], figures)
 
 

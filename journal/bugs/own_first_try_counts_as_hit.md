@@ -10,4 +10,7 @@ Some had been computed, and their routers sent them to the same engine again, wh
 **Why it is open.** It costs a short delay, and those tokens are billed as cached. Leaving them out of `cached_tokens`, as for slices, needs the bridge to remember each job that it has handed back, and was not built.
 Nor was a better test of fullness: an engine's count of waiting requests does not say whether they lack a seat or compute.
 
+**Also in an overload.** At 529663b, `--bridged --only overload,delay` had two such hits in 33,093 requests, with right answers and no shared salt. Earlier builds had passed that part, and the change that brought it was not traced.
+That run's test, which was already expected to fail for its refusals, now names this bug too. It had failed outright on any breach between tenants, and now does so only on a wrong answer, a shared salt or owners who mostly miss. Make it strict again with the fix.
+
 **Test.** `test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent` is expected to fail, and may pass.
