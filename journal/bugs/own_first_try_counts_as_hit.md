@@ -11,6 +11,6 @@ Some had been computed, and their routers sent them to the same engine again, wh
 Nor was a better test of fullness: an engine's count of waiting requests does not say whether they lack a seat or compute.
 
 **Also in an overload.** At 529663b, `--bridged --only overload,delay` had two such hits in 33,093 requests, with right answers and no shared salt. Earlier builds had passed that part, and the change that brought it was not traced.
-That run's test, which was already expected to fail for its refusals, now names this bug too. It had failed outright on any breach between tenants, and now does so only on a wrong answer, a shared salt or owners who mostly miss. Make it strict again with the fix.
+So `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` can fail outright. 5559b8f made such hits an expected failure there. A second reader (a model) found that it would then pass any excess hit, so that was undone.
 
 **Test.** `test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent` is expected to fail, and may pass.
