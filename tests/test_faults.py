@@ -91,9 +91,7 @@ def test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route(tmp_path
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="own_first_try_counts_as_hit", raises=Broken, strict=False)
 def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_path):
-    """It takes a bridge that hands a computed job back, so it may pass."""
     flags = ["--quick", "--bridged", "--record", tmp_path / "record"]
     figures = harness(*flags, "--only", "slow-fleet", may_breach=["tenants"])
     assert shares_no_salt(tmp_path / "record")

@@ -1,6 +1,7 @@
 """Engines that are slow, stalled or hung. Predictions steer requests, and only facts fail them."""
 
 import itertools
+import json
 import random
 import threading
 import time
@@ -455,3 +456,38 @@ def test_whatever_an_engine_answers_directly_is_answered_through_a_router(nodes,
     tests/test_open_stalls.py has the same mix with longer delays.
     """
     assert not lost_of_a_mix(nodes, pool, seed, grammar=1.5, kernel=2.5, adapter=1)
+
+
+def cached_tokens(answer):
+    message = answer.events[-2][2] if answer.events else json.loads(answer.body)
+    return message["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+
+@pytest.mark.parametrize("is_streamed", [True, False], ids=["streamed", "whole"])
+@pytest.mark.parametrize("setback", ["handed back", "link reset"])
+def test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before(
+    nodes, setback, is_streamed
+):
+    def compute_in_vain(handler, body):
+        engine.on_request = lambda *_: None
+        handler.rank.prefill(body["prompt"], body.get("cache_salt"))
+        if setback == "link reset":
+            link.reset()
+            eventually(lambda: len(engine.seen) == 3, "the next try")
+        return handler.reply({}, 429)
+
+    router, engine, opening = nodes.router(), nodes.engine(), ids(1, 1024)
+    link = nodes.proxy(router.listen)
+    nodes.bridge(engine, "--routers", link.address)
+    nodes.ready()
+    ask(router, opening)
+    eventually(lambda: credit(router, opening), "credit")
+    engine.on_request, prompt = compute_in_vain, opening + ids(2, 801)
+    form = {"stream": True, "stream_options": {"include_usage": True}} if is_streamed else {}
+    answer = ask(router, prompt, **form)
+    assert has_answered(answer, 4) and len(engine.seen) == 3, answer
+    assert cached_tokens(answer) == 1024
+    assert answer.headers["x-quillpath-tokens"] == "fast=1024,peer=0,store=0,computed=801"
+    charged = nodes.logged(router)[-1]["prompt_tokens"]
+    assert (charged["fast"], charged["computed"]) == (1024, 801)
+    assert cached_tokens(ask(router, prompt, **form)) == 1824

@@ -229,11 +229,11 @@ impl Usage {
         self.message["choices"].as_array().is_none_or(Vec::is_empty)
     }
 
-    /// The message, with the tokens that were computed for it in slices no longer counted as hits.
-    pub fn without_slices(&self, sliced: u32) -> Vec<u8> {
+    /// The message, with its count of cached tokens changed to what they have `saved`.
+    pub fn with_saving(&self, saved: impl FnOnce(u32) -> u32) -> Vec<u8> {
         let mut message = self.message.clone();
         if let (Some(field), Some(cached)) = (message.pointer_mut(CACHED), self.counts.cached) {
-            *field = cached.saturating_sub(sliced).into();
+            *field = saved(cached).into();
         }
         message.to_string().into_bytes()
     }

@@ -79,7 +79,9 @@ pub struct Inbox {
 
 impl Drop for RelayJob {
     fn drop(&mut self) {
+        let loaded = self.found().loaded.cached();
         self.bridge.change(|state| {
+            state.tries.add_loaded(&self.relay, loaded);
             state.queue.leave(now(), self.ticket);
             state.mirror.release(self.stamp);
             state.turns.remove(&self.ticket);
@@ -318,19 +320,19 @@ impl RelayJob {
         let is_streamed = request.stream && self.relay.client_streams;
         let is_truncated = request.truncates(self.relay.prompt_tokens, window);
         let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
-        let (bridge, mut sliced) = (&self.bridge, 0);
+        let (bridge, mut sliced, mut earlier) = (&self.bridge, 0, None);
         bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
         loop {
             let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
             // The engine may have been replaced meanwhile. The router then finds another.
             self.admit().await?;
-            let (cached, to) = match turn {
-                Turn::Slice { cached, to } => (cached, to),
-                Turn::Whole { cached } => {
-                    bridge.state.lock().turns.remove(&self.ticket);
-                    self.note_computed(sliced + self.relay.prompt_tokens.saturating_sub(cached));
-                    return Ok(Forecast { cached, sliced, is_truncated });
-                }
+            let (Turn::Slice { cached, .. } | Turn::Whole { cached }) = turn;
+            let at_first_try = *earlier
+                .get_or_insert_with(|| bridge.state.lock().tries.begin(&self.relay, cached));
+            let Turn::Slice { to, .. } = turn else {
+                bridge.state.lock().turns.remove(&self.ticket);
+                self.note_computed(sliced + self.relay.prompt_tokens.saturating_sub(cached));
+                return Ok(Forecast { cached, sliced, at_first_try, is_truncated });
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
             self.note_computed(sliced + to.saturating_sub(cached));
@@ -354,7 +356,7 @@ impl RelayJob {
 
     /// An engine does not say how far it got with a request that is cancelled, or whose bridge dies,
     /// so whatever it has been sent counts as computed.
-    fn note_computed(&self, tokens: u32) {
+    pub(super) fn note_computed(&self, tokens: u32) {
         if let Some(job) = self.bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
             job.computed = tokens;
         }

@@ -16,6 +16,7 @@ mod state;
 mod template;
 #[cfg(test)]
 mod tests;
+mod tries;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};

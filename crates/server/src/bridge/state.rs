@@ -20,6 +20,7 @@ use super::engine::{Engine, Listing};
 use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
 use super::salt_check::Planted;
+use super::tries::Tries;
 use crate::clock::now;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
 
@@ -74,6 +75,7 @@ pub struct State {
     pub jobs: HashMap<(RouterId, JobId), Handle>,
     /// The blocks of the latest jobs that left unfinished. A step that had begun still publishes them.
     withdrawn: VecDeque<Vec<ShortHash>>,
+    pub tries: Tries,
     /// The jobs that have yet to go to the engine, and those whose streams have begun.
     pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
     pub streaming: HashSet<Ticket>,
@@ -123,6 +125,7 @@ impl State {
             listing: Listing::default(),
             jobs: HashMap::new(),
             withdrawn: VecDeque::new(),
+            tries: Tries::default(),
             turns: HashMap::new(),
             streaming: HashSet::new(),
             admitted: 0,

@@ -138,7 +138,7 @@ impl RelayJob {
                 (None, false) => {
                     body.add_choices(chunk.get_mut("choices").map(Value::take).unwrap_or_default())
                 }
-                (Some(counts), _) => body.add(&counts.without_slices(forecast.sliced)),
+                (Some(counts), _) => body.add(&counts.with_saving(self.saving(forecast))),
                 (None, true) => body.add(&data),
             }
             usage = counts.as_ref().map(Counted::of).or(usage);

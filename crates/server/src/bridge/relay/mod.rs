@@ -37,8 +37,16 @@ pub struct Forecast {
     pub cached: u32,
     /// The part of `cached` that was computed for this request, in slices.
     pub sliced: u32,
+    /// What was cached when the engine was first given this request, if that was in an earlier try.
+    pub at_first_try: Option<u32>,
     /// The engine is to compute only part of it, so the router's keys and count do not describe it.
     pub is_truncated: bool,
+}
+
+impl Forecast {
+    fn may_hit_own_work(&self) -> bool {
+        self.sliced > 0 || self.at_first_try.is_some()
+    }
 }
 
 /// What is kept of an engine's usage, without the message that held it.
@@ -75,10 +83,11 @@ impl RelayJob {
             Err(error) if error.is::<TooLong>() => return Ok(self.reject(400, &error.to_string())),
             body => body?,
         };
+        let saving = self.saving(forecast);
         let reading = work_on(body, move |body| {
             Choices::default().read(&body)?;
             let Some(usage) = Usage::find(&body) else { return Ok((None, body)) };
-            let corrected = (forecast.sliced > 0).then(|| usage.without_slices(forecast.sliced));
+            let corrected = forecast.may_hit_own_work().then(|| usage.with_saving(saving));
             anyhow::Ok((Some(Counted::of(&usage)), corrected.map_or(body, Bytes::from)))
         });
         let (usage, body) = match reading.await? {
@@ -104,7 +113,7 @@ impl RelayJob {
     ) -> Update {
         let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
         self.release_slot().await;
-        self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
+        self.begin_answer(content_type, cached, forecast);
         usage.inspect(|usage| self.send_usage(usage, forecast));
         Update::RelayEnd(body)
     }
@@ -211,13 +220,28 @@ impl RelayJob {
         })
     }
 
-    fn found(&self) -> Found {
+    pub(super) fn found(&self) -> Found {
         self.permit.as_deref().map(Permit::found).unwrap_or_default()
     }
 
     /// The tokens that hit, before the engine has counted them. Its plug-in knows.
     fn cached(&self, forecast: Forecast) -> u32 {
         self.found().cached.unwrap_or(forecast.cached)
+    }
+
+    /// Takes from a count of hits those that were computed for the request itself.
+    fn saving(&self, forecast: Forecast) -> impl FnOnce(u32) -> u32 + use<> {
+        let loaded = self.found().loaded.cached();
+        let most = forecast.at_first_try.map_or(u32::MAX, |cached| cached.saturating_add(loaded));
+        move |hits| hits.saturating_sub(forecast.sliced).min(most)
+    }
+
+    fn begin_answer(&self, content_type: String, hits: u32, forecast: Forecast) {
+        // The head covers all its tries in this engine, and routers have counted the earlier ones.
+        if forecast.at_first_try.is_some() {
+            self.note_computed(0);
+        }
+        self.send_head(200, content_type, self.saving(forecast)(hits));
     }
 
     fn send_head(&self, status: u16, content_type: String, cached: u32) {
@@ -227,7 +251,7 @@ impl RelayJob {
 
     fn send_usage(&self, usage: &Counted, forecast: Forecast) {
         let (prompt, completion) = (usage.counts.prompt, usage.completion_tokens);
-        let cached = usage.counts.cached.map(|cached| cached.saturating_sub(forecast.sliced));
+        let cached = usage.counts.cached.map(self.saving(forecast));
         self.router.send(self.id, Update::RelayUsage(EngineUsage { prompt, cached, completion }));
     }
 }

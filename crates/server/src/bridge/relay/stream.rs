@@ -40,7 +40,7 @@ impl Stream<'_> {
     async fn send(&mut self, event: Option<Bytes>) {
         let Self { job, forecast, .. } = *self;
         if let Some(content_type) = self.content_type.take() {
-            job.send_head(200, content_type, job.cached(forecast).saturating_sub(forecast.sliced));
+            job.begin_answer(content_type, job.cached(forecast), forecast);
             job.bridge.state.lock().streaming.insert(job.ticket);
         }
         let held = Some(Bytes::from(std::mem::take(&mut self.held))).filter(|it| !it.is_empty());
@@ -205,8 +205,8 @@ impl RelayJob {
                 last_usage = Some(Counted::of(&usage));
                 if usage.stands_alone() && !wants_usage {
                     continue;
-                } else if forecast.sliced > 0 {
-                    event = data_event(&usage.without_slices(forecast.sliced));
+                } else if forecast.may_hit_own_work() {
+                    event = data_event(&usage.with_saving(self.saving(forecast)));
                 }
             } else if !wants_usage && choices.have_finished() {
                 last_chunk = Some(event);

@@ -14,7 +14,7 @@ use clap::Parser;
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{JobId, Load, Member, Order, Relay, Terms, Update};
+use quillpath_core::wire::{JobId, Load, Member, Order, Rank, Relay, Terms, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -305,6 +305,7 @@ impl Rig {
         let patience = Duration::from_secs(9);
         let root = namespace.root(self.spy.0.lock().model.as_ref().unwrap());
         let asks_for_stream = memchr::memmem::find(&body, br#""stream":true"#).is_some();
+        let id = JobId(self.ids.fetch_add(1, Ordering::Relaxed));
         let relay = Relay {
             namespace: namespace.clone(),
             path: "/v1/completions".into(),
@@ -324,10 +325,9 @@ impl Rig {
             plan: <_>::default(),
             is_notice: false,
             short_hashes: root.chain(&vec![0; cached]).map(BlockKey::short_hash).collect(),
-            terms: Terms { max_wait: patience, ..Terms::default() },
+            terms: Terms { rank: Rank(id.0), max_wait: patience, ..Terms::default() },
             time_left: patience,
         };
-        let id = JobId(self.ids.fetch_add(1, Ordering::Relaxed));
         self.order(id, Order::Relay(Box::new(relay)));
         id
     }

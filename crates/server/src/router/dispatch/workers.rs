@@ -141,8 +141,12 @@ impl Watcher for Workers {
             Update::Cancelled { computed } => {
                 worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.raise(computed));
             }
-            Update::Began { sources, .. } | Update::RelayHead { sources, .. } => {
+            Update::Began { sources, .. } => {
                 worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.set(sources.computed));
+            }
+            Update::RelayHead { sources, .. } => {
+                let meter = worker.meters.lock().remove(&id);
+                meter.into_iter().for_each(|mut it| it.correct(sources.computed));
             }
             _ => {}
         }

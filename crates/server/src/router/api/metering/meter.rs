@@ -59,6 +59,13 @@ impl JobMeter {
         self.computed = computed;
     }
 
+    /// The same, unless its bridge has reported none because the new count includes earlier tries.
+    pub fn correct(&mut self, computed: u32) {
+        if self.computed > 0 {
+            self.set(computed);
+        }
+    }
+
     /// A worker that has forgotten the job reports less than it did before.
     pub fn raise(&mut self, computed: u32) {
         self.set(self.computed.max(computed));
