@@ -8,7 +8,7 @@ import httpx2
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, metric, promise
+from fleet import ask, known_bug, metric, promise
 
 
 @pytest.mark.parametrize("kind", ["long prompt", "engine's unstreamed answer"])
@@ -161,3 +161,18 @@ def test_another_routers_welcome_ends_no_link_to_a_paused_one(nodes, pool):
     with router.paused():
         time.sleep(9)
     assert answer.result().is_whole, answer.result().body[-200:]
+
+
+@pytest.mark.parametrize(
+    "seconds", [11, pytest.param(14, marks=known_bug("long_pause_cuts_engine_streams"))]
+)
+def test_an_engines_running_stream_outlasts_a_long_pause_of_its_router(nodes, pool, seconds):
+    router, seen = nodes.router(), []
+    nodes.bridge(nodes.engine(token_time=0.2))
+    nodes.ready()
+    note = {"stream": True, "on_event": seen.append}
+    answer = pool.submit(ask, router, prompt_of(1, 40), max_tokens=5 * seconds + 10, **note)
+    eventually(lambda: seen, "its tokens")
+    with router.paused():
+        time.sleep(seconds)
+    promise(answer.result().is_whole, answer.result().body[-200:])

@@ -17,5 +17,5 @@ Linux has that option from 6.15 on, and a proxy may have a back-off of its own. 
 **Cost.** A few more packets during a cut, and a connection a second from each node to a router that is paused for over 6 s.
 A cut that heals in the deadline's last second can still end streams. On an older kernel, so can one of 7 s for engines' streams, or if only one of a node's two links comes back. That was not tried on such a kernel.
 
-A node now looks at a link's silence every 0.5 s and not every 2.5 s. So a router's pause of 10.5 to 12.5 s, which engines' streams used to outlast by chance, always ends them. The documented limit is 10 s.
+A node now looks at a link's silence every 0.5 s and not every 2.5 s, which [at first cut more streams](long_pause_cuts_engine_streams.md) of a paused router.
 The new connection [could at first reach another router](trial_reaches_other_router.md).

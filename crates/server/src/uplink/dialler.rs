@@ -38,6 +38,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
 /// still end, and after it a stream has just the time to go on over another link.
 const DEAD_AFTER: Duration = Duration::from_millis(7500);
+/// Otherwise it is given up after so long. Its router may only be paused, and no other link can
+/// finish engines' streams.
+const LONGEST_SILENCE: Duration = Duration::from_secs(12);
 /// The time that one trial of a new connection gets, which is how often TCP would ask at first.
 const TRIAL: Duration = Duration::from_secs(1);
 /// The time in which a router that wakes from a pause speaks on its old links.
@@ -283,7 +286,7 @@ impl Dialler {
                 biased;
                 message = receiver.recv() => message.context("it closed the link")?,
                 _ = checks.tick() => {
-                    anyhow::ensure!(silence < STALL_LIMIT, "it went silent");
+                    anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
                     let grace = resending_time() + WAKING;
                     if silence + grace >= DEAD_AFTER && new_path.is_terminated() {
                         new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
