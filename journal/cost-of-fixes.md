@@ -120,6 +120,25 @@ The method is the same. This build has the new way to follow holders, and looks 
 | 200 tool calls as Messages, ms | 2.85, 2.87, 3.20 | 3.04, 3.19, 3.18 | +11% |
 | A token of 1,000 paced streams, µs | 23.0, 19.0, 25.1 | 20.5, 23.7, 22.3 | -3% |
 
+## The store: 7e7d1f8 against 9bb35fe
+
+The method is the same, with `bench/run store --quick`. This build writes an owner's tag with each run.
+
+| | 9bb35fe | 7e7d1f8 | Medians |
+|---|---|---|--:|
+| Writing at full speed, light profile, million blocks/s | 4.13, 4.02, 3.74 | 2.48, 2.84, 2.28 | **-38%** |
+| The same, full profile | 1.63, 2.41, 2.33 | 1.78, 1.90, 1.76 | -24% |
+| CPU for that, light profile, µs a block | 0.32, 0.28, 0.31 | 0.46, 0.40, 0.51 | **+48%** |
+| CPU while blocks are evicted out of order, light profile, µs a block | 0.46, 0.43, 0.41 | 0.51, 0.55, 0.65 | **+28%** |
+| The same, full profile | 0.69, 0.66, 0.72 | 0.73, 0.84, 0.81 | **+17%** |
+| Steady traffic, light profile, cores | 0.28, 0.28, 0.29 | 0.31, 0.29, 0.32 | +11% |
+| A read of 30 chunks in that, p50, µs | 446, 472, 458 | 573, 462, 518 | +13% |
+| The same at p99, full profile | 1,601, 1,518, 1,578 | 1,825, 3,160, 2,409 | **+53%** |
+| Cold reads, light profile, million blocks/s | 2.47, 2.86, 2.67 | 2.98, 3.01, 2.82 | +12% |
+| Disk, light profile, bytes a block | 132.6, 132.3, 132.0 | 133.2, 132.4, 133.3 | +1% |
+
+We did not profile it, so how much of the cost is the tag's is not known.
+
 ## Not timed
 
-Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.
+Fixes also touched bridges, limits and the request log.

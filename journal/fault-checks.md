@@ -241,6 +241,7 @@ The rule is that a wrong check is replaced by one as strict, which someone who d
 | 608b532, 04f5fd5, cb1ead2, 12faedc, 93927b9, 57e562d, bf3d4c9 and 6071135 | All had one, a model, who found them as strict or stricter. Since 12faedc the bridged check needs `--tokenizer` |
 | f62e426, ac01457, 3ee314e and d9d4f40 | All had one, a model, who found each looser in one respect. 57e562d took out ac01457's excuse, and [the others have been undone](bugs/checks_loosened_after_failing.md) |
 | 28e2031, d6386c1 and de3ac63 | All had one, a model. The fault checks are as strict as before those changes, or stricter. The first token's benchmark still only asks that a load in a shared step be close |
+| 427d9c1, e18d7e9, 5559b8f and 7e7d1f8 | All had one, a model. It found 5559b8f looser, since it excused hits in the bridged overload, and 7e7d1f8 undid that. The others are as strict |
 
 ### Six later changes, read again
 
