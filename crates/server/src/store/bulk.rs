@@ -239,7 +239,7 @@ impl Shard {
         Ok(())
     }
 
-    /// Returns whether the file has become a run's.
+    /// Returns whether the file has become a run's, if only for a moment.
     fn admit_file(
         &self,
         state: &mut State,
@@ -262,6 +262,9 @@ impl Shard {
             Err(Some(refusals)) => _ = refusals.inc(),
             Ok(_) | Err(None) => {}
         }
-        false
+        // The run may have been evicted at once, which gives its file up too.
+        let earlier = state.pending.unused.len();
+        self.take_removed(state);
+        state.pending.unused.range(earlier..).any(|it| it.file == file)
     }
 }

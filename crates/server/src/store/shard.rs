@@ -232,7 +232,8 @@ impl Shard {
     /// What counts the reason for which the store takes nothing of `owner`'s now, if there is one.
     pub(super) fn refusal(&self, state: &State, owner: Option<Owner>) -> Option<&Counter> {
         match state {
-            _ if !state.takes_writes => Some(&self.metrics.dropped_no_disk),
+            // Once the writer has ended, nothing would note the evictions that a write makes.
+            _ if !state.takes_writes || state.stopping => Some(&self.metrics.dropped_no_disk),
             _ if state.pending.bytes() > MAX_QUEUED_BYTES => Some(&self.metrics.dropped_busy),
             _ if state.gone.covers(owner) => Some(&self.metrics.dropped_retired),
             _ => None,

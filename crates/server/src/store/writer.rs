@@ -47,6 +47,8 @@ pub(super) struct Disk {
     shelved: Vec<Unused>,
     /// The same for those of which nothing is known.
     unclaimed: Vec<Unused>,
+    /// The bytes of those files and of the held runs, when they were found.
+    found_bytes: u64,
     /// As it was last written.
     loose: Loose,
     /// Files have come back, so the folder is read again once the queue is empty.
@@ -74,6 +76,10 @@ impl Trouble {
         self.0 = error;
         outcome.unwrap_or(false)
     }
+}
+
+fn bytes_of(files: &[Unused]) -> u64 {
+    files.iter().map(|it| u64::from(it.file.bytes)).sum()
 }
 
 impl Shard {
@@ -137,7 +143,7 @@ impl Shard {
     /// Returns whether more is due at once.
     pub(super) fn step(&self, disk: &mut Disk, free: u64) -> Result<bool> {
         self.take_back_files(disk)?;
-        self.give_up_idle_files(disk, free);
+        let idle_bytes = self.give_up_idle_files(disk, free);
         let Disk { log, cleaner, loose, .. } = disk;
         // The evictions that made room for a batch reach the disk first, so a kill undoes none.
         let state = self.state.lock();
@@ -158,7 +164,8 @@ impl Shard {
             disk.cleans_from = Instant::now() + SECOND * u32::from(cleaned.is_err());
             has_more |= disk.cleaning.note(self, "clean-ups", cleaned);
         }
-        self.metrics.disk_bytes.set(disk.log.bytes() as i64 + self.metrics.engine_bytes.get());
+        let beside_held_files = (disk.log.bytes() + idle_bytes) as i64;
+        self.metrics.disk_bytes.set(beside_held_files + self.metrics.engine_bytes.get());
         written?;
         ensure!(has_more || !is_full, "the disk is full");
         ensure!(has_more || !must_wait, "no segment can be emptied to make room");
@@ -202,21 +209,29 @@ impl Shard {
         Ok(())
     }
 
-    /// The files that have no run make way for those that have, once the doubt is over.
-    fn give_up_idle_files(&self, Disk { log, shelved, unclaimed, .. }: &mut Disk, free: u64) {
-        if log.is_in_doubt() || shelved.is_empty() && unclaimed.is_empty() {
-            return;
+    /// The files that have no run make way for those that have. While their heads may still come,
+    /// only new blocks push them out. Returns the bytes of those that stay.
+    fn give_up_idle_files(&self, disk: &mut Disk, free: u64) -> u64 {
+        let Disk { log, shelved, unclaimed, found_bytes, .. } = disk;
+        if shelved.is_empty() && unclaimed.is_empty() {
+            return 0;
         }
-        let idle = shelved.iter().chain(&*unclaimed).map(|it| u64::from(it.file.bytes));
-        let (mut bytes, mut state) = (idle.sum::<u64>() + log.bytes(), self.state.lock());
-        let is_short = state.has_told_shortage || free < self.room.spare();
-        while (is_short || bytes + state.catalog.file_bytes() > self.room.log)
+        let (mut idle, mut state) = (bytes_of(shelved) + bytes_of(unclaimed), self.state.lock());
+        let for_files = if log.is_in_doubt() {
+            self.room.log.max(*found_bytes).saturating_sub(log.live_bytes())
+        } else if state.has_told_shortage || free < self.room.spare() {
+            0
+        } else {
+            self.room.log.saturating_sub(log.bytes())
+        };
+        while (for_files == 0 || idle + state.catalog.file_bytes() > for_files)
             && let Some(unused) = unclaimed.pop().or_else(|| shelved.pop())
         {
-            bytes -= u64::from(unused.file.bytes);
+            idle -= u64::from(unused.file.bytes);
             state.pending.unused.push_back(unused);
             self.metrics.removed_runs.inc();
         }
+        idle
     }
 
     /// Stops waiting for heads, unless a last look shows that a copy is still under way.
@@ -452,6 +467,7 @@ impl Shard {
             disk.is_outdated |= self.folder.files.awaited.lock().has(number);
             disk.log.renew_doubt();
             let found = self.folder.files.identify(number);
+            disk.found_bytes += u64::from(found.file.bytes);
             is_concerned |= found.owner.is_none() || gone.covers(found.owner);
             if found.owner.is_some() { &mut disk.shelved } else { &mut disk.unclaimed }.push(found);
         }
@@ -518,6 +534,11 @@ impl Shard {
         let own = unclaimed.extract_if(.., |it| loose.has(it.file.number));
         let own: Vec<_> = own.map(|it| Unused { owner: None, ..it }).collect();
         shelved.extend(unclaimed.extract_if(.., |it| it.owner.is_some()));
+        // The last go first. A chunk's files have neighbouring numbers, so few chunks are broken.
+        shelved.sort_unstable_by_key(|it| it.file.number);
+        unclaimed.sort_unstable_by_key(|it| it.file.number);
+        let found_bytes =
+            bytes_of(&shelved) + bytes_of(&unclaimed) + log.live_bytes() + catalog.file_bytes();
         let cleaner = Cleaner::new(self, &log, catalog.file_bytes())?;
         let _replaced = self.update(|state| {
             catalog.succeed(&state.catalog);
@@ -538,6 +559,7 @@ impl Shard {
             checked: now,
             shelved,
             unclaimed,
+            found_bytes,
             loose: Loose::default(),
             is_outdated,
         })

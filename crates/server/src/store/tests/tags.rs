@@ -5,6 +5,10 @@ use super::losses::{Stepped, has};
 use super::*;
 use crate::store::log::DOUBT;
 
+const LARGE_BYTES: usize = 1 << 20;
+/// The size of a store that holds sixteen such files and no more.
+const SIXTEEN_LARGE: u64 = 130_000;
+
 #[test]
 fn no_state_of_the_heads_holds_up_a_purge_or_costs_another_tenant_its_records() {
     for (at, time) in (0..1_200).step_by(53).flat_map(|at| [(at, Duration::ZERO), (at, DOUBT)]) {
@@ -119,6 +123,72 @@ fn files_without_heads_make_way_for_new_blocks() {
     node.work_after(DOUBT);
     let taken: u64 = engine_files(dir.path()).iter().map(|it| it.metadata().unwrap().len()).sum();
     assert!(node.files().len() == 10 && taken <= node.store.0.room.log, "{taken}");
+}
+
+/// A chunk of so many files, each full of the byte `family`.
+fn save_large(store: &Store, family: u32, files: usize) -> std::io::Result<()> {
+    let (keys, bytes) = (chunk(family, 0, files), vec![family as u8; LARGE_BYTES]);
+    (0..files).try_for_each(|at| {
+        let block = ChunkWrite::new(label("acme"), &keys[..=at], at as u8, Bytes::new());
+        let fill = |mut file: &fs::File| std::io::Write::write_all(&mut file, &bytes);
+        store.0.receive_file(&block, LARGE_BYTES as u32, false, fill)
+    })
+}
+
+#[test]
+fn files_without_heads_make_way_during_a_restore_too_but_only_for_new_blocks() {
+    // The second size is too small for what the folder holds.
+    for size in [SIXTEEN_LARGE, SIXTEEN_LARGE * 5 / 8] {
+        let dir = tempdir().unwrap();
+        let mut node = Stepped::open(dir.path(), SIXTEEN_LARGE);
+        (0..2).for_each(|family| save_large(&node.store, family, 8).unwrap());
+        node.work();
+        let [_, path] = node.store.0.folder.segment_files(0);
+        drop(node);
+        let heads = fs::read(&path).unwrap();
+        fs::write(&path, "").unwrap();
+        let mut node = Stepped::open(dir.path(), size);
+        node.store.purge("globex");
+        assert!(node.work() && engine_files(dir.path()).len() == 16);
+        save_large(&node.store, 2, 8).unwrap();
+        node.work();
+        let taken = (engine_files(dir.path()).len() * LARGE_BYTES) as u64;
+        assert!(taken <= disk_bytes(SIXTEEN_LARGE, &ModelSpec::light("m")), "{taken}");
+        assert!(node.store.0.metrics.disk_bytes.get() as u64 >= taken);
+        fs::write(&path, heads).unwrap();
+        node.work();
+        let held = [0, 1, 2].map(|family| node.store.held(&chunk(family, 0, 8)));
+        // Eight new files and their heads take the room of at most nine.
+        assert!(held[0] + held[1] >= 7 && held[2] == 8, "{held:?}");
+    }
+}
+
+#[test]
+fn a_save_that_comes_after_the_last_sync_takes_no_held_blocks_file() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path(), SIXTEEN_LARGE);
+    (0..2).for_each(|family| save_large(&store, family, 8).unwrap());
+    // Bulk links have threads of their own, which live until the process ends.
+    store.0.close();
+    _ = save_large(&store, 2, 8);
+    drop(store);
+    let node = Stepped::open(dir.path(), SIXTEEN_LARGE);
+    let first_byte = |file| fs::read(node.store.0.folder.files.path(file)).unwrap()[0];
+    let mut families: Vec<_> = node.files().into_iter().map(first_byte).collect();
+    families.sort_unstable();
+    assert_eq!(families, [[0; 8], [1; 8]].concat());
+}
+
+#[test]
+fn the_file_of_a_block_that_evicts_itself_is_given_up_only_once() {
+    let dir = tempdir().unwrap();
+    let mut node = Stepped::open(dir.path(), SIXTEEN_LARGE);
+    save_large(&node.store, 0, 17).unwrap();
+    assert_eq!(node.store.held(&chunk(0, 0, 17)), 16);
+    save_large(&node.store, 1, 1).unwrap();
+    node.drain();
+    let held = node.files().into_iter().map(|it| node.store.0.folder.files.path(it));
+    assert_eq!((held.filter(|it| it.exists()).count(), engine_files(dir.path()).len()), (16, 16));
 }
 
 #[test]
