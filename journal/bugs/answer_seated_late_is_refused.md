@@ -6,6 +6,8 @@
 
 **Cause** (from reading). The bridge learns of the seat from gauges that it reads every 0.4 s, needs a second reading to see a step, and reports every 0.5 s.
 
-**Not tried.** Reading the gauges as soon as one of the bridge's own answers ends, and reporting at once.
+**Tried, and not kept.** The bridge read the gauges 50 ms after one of its jobs had left an engine in which others waited. In a request's last two seconds it also reported the first time of its own at once.
+The tester's case, with seats after 8.3 to 8.7 s, then passed in 4 of 4 runs, against 2 of 4. The test, with a seat after 8.8 s, still failed, probably since time counts only up to the reading before the one that shows a step.
+So it only narrows the gap. It also lets two readings come 50 ms apart, and the proofs that an engine is full, or that a request waits, rest on two that are 0.4 s apart.
 
 **Test.** `test_an_unstreamed_answer_that_is_seated_just_in_time_is_not_refused` in `tests/test_open_waits.py` is expected to fail.

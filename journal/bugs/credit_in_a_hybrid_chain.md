@@ -18,5 +18,6 @@ requests with too much credit fell from 9 of 50 to 3. An independent test (by a 
 The eight deepest holders were also chosen before gaps were left out, and prompts that are credited as served had no gaps at all.
 
 **Not built.** Cutting the chain at an evicted state. Sliding windows leave such states behind in every long prompt, so all sessions would lose their credit.
+No change to the bridge alone can pass the test: its events name chains of blocks, so whatever credits 96 tokens credits 32. A fix needs a new kind of event.
 
 **Test.** `a_prompt_that_ends_where_a_hybrid_model_has_evicted_its_state_has_no_credit`, which is expected to fail.

@@ -7,7 +7,10 @@ The bridge warns that it has no replay from that rank. No answer is wrong.
 
 **Cause.** A bridge has one host for events, and adds each rank's number to the port. An engine does not say where its ranks run.
 
-**Why it is open.** It needs an address for each rank, which is a new setting. Crediting such a rank with what it has served would [outlast five seconds](credit_without_events.md), and a cold cache is the safer failure.
+**Tried: one name for all the hosts.** A bridge tries each address of a name in turn, and each rank has ports of its own. With such a name in `--engine-events` and `--engine-replay`, both scripted ranks had full credit, with no change to the bridge.
+The other hosts must refuse those ports, and neither drop the packets nor publish another engine's events there. No test covers this, since it needs a hosts file of its own.
+
+**Why it is open.** Given one address, a bridge cannot find the others, and an address for each rank is a new setting. Crediting such a rank with what it has served would [outlast five seconds](credit_without_events.md), and a cold cache is the safer failure.
 Give each host its own server and bridge, or forward the far ranks' ports to the bridge's host.
 
 **Test.** `test_a_rank_on_another_host_is_credited_with_what_it_holds` is expected to fail.
