@@ -1,10 +1,12 @@
 """A command that is given a cluster's folder reaches that cluster, and all of its data."""
 
 import shutil
+import subprocess
 from types import SimpleNamespace
 
+import pytest
 from clients import KEYS, complete, prompt_of, quillpath, sources
-from cluster import eventually, up
+from cluster import binary, eventually, up
 from fleet import metric
 from test_store_damage import on_disk
 
@@ -58,3 +60,33 @@ def test_up_does_not_replace_a_link_to_a_secret_that_is_away(tmp_path):
     (tmp_path / "cluster.secret").symlink_to(tmp_path / "volume/secret")
     refused = quillpath("up", *SMALL, "--dir", tmp_path, "--port", 0, "--worker-arg=--no-such-flag")
     assert refused.returncode == 1 and (tmp_path / "cluster.secret").is_symlink()
+
+
+@pytest.mark.parametrize("size", [["--store-blocks", 100_000], ["--store-bytes", "9MB"]])
+def test_a_size_in_a_variable_does_not_reach_a_store_that_was_not_asked_for(
+    tmp_path, monkeypatch, size
+):
+    (tmp_path / "old/stores/store-1").mkdir(parents=True)
+    (tmp_path / "old/stores/store-1/next-segment").write_text("1")
+    archive = shutil.make_archive(tmp_path / "old", "tar", tmp_path / "old")
+    monkeypatch.setenv("QUILLPATH" + size[0][1:].replace("-", "_").upper(), str(size[1]))
+    with up("--workers", 1, "--stores", 1, "--profile", "light", unpack=archive) as cluster:
+        flags = [{word.split("=")[0] for word in store.argv} for store in cluster.stores]
+        assert [size[0] in it for it in flags] == [True, False]
+
+
+def test_up_measures_the_disk_that_a_stores_link_leads_to(tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("needs a mount namespace")
+    (tmp_path / "large").mkdir()
+    # The third argument is the cluster's folder.
+    script = (
+        'mkdir "$3/stores" && mount -t tmpfs -o size=8m none "$3/stores" && '
+        f'ln -s {tmp_path}/large "$3/stores/store-0" && exec {binary()} "$@"'
+    )
+    program = tmp_path / "quillpath"
+    program.write_text(f"#!/bin/sh\nexec unshare -rm sh -c '{script}' sh \"$@\"\n")
+    program.chmod(0o755)
+    flags = ["--workers", 1, "--stores", 1, "--store-blocks", 200_000, "--profile", "light"]
+    with up(*flags, program=str(program)) as cluster:
+        assert metric(cluster.stores[0], "store_capacity_blocks") == 200_000

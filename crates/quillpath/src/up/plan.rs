@@ -66,11 +66,18 @@ pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(
                 argv.flag(flag, size);
             }
             argv.0.extend_from_slice(&shared.0);
+            let typed = argv.0.len();
+            let mut argv =
+                Cli::self_contained(argv.0).with_context(|| format!("cannot start {name}"))?;
+            // These variables were meant for `up`, and give the size of all stores together.
+            let is_size =
+                |it: &String| it.starts_with("--store-blocks=") || it.starts_with("--store-bytes=");
+            let from_variables = argv.split_off(typed);
+            argv.extend(from_variables.into_iter().filter(|it| !is_size(it)));
             nodes.push(Node {
                 role,
                 pid: 0,
-                argv: Cli::self_contained(argv.0)
-                    .with_context(|| format!("cannot start {name}"))?,
+                argv,
                 url: http.map(|port| clients.url(port)),
                 admin: admins.url(admin),
                 address,
@@ -100,7 +107,10 @@ fn store_sizes(
     asked: u16,
     folder: &Folder,
 ) -> anyhow::Result<[(&'static str, u64); 2]> {
-    let disk = quillpath_server::store::available_disk(&folder.stores())?;
+    let data = |number| folder.stores().join(format!("{}store-{number}", args.prefix()));
+    let folders: Vec<_> = (0..args.stores).map(data).collect();
+    let each = quillpath_server::store::disk_for_each(&folder.stores(), &folders)?;
+    let disk = each.saturating_mul(args.stores.into());
     let default = ("default-blocks", capacity::blocks_per_store(args, disk)?);
     let asked = u64::from(asked.max(1));
     let given = match (args.store_bytes, args.store_blocks) {

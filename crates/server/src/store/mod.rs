@@ -42,7 +42,8 @@ use quillpath_core::wire::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::peers::Peers;
-pub use self::room::{available_disk, blocks_in, default_blocks, disk_bytes};
+use self::room::available_disk;
+pub use self::room::{blocks_in, default_blocks, disk_bytes, disk_for_each};
 use self::service::Service;
 use self::shard::{Settings, Shard};
 use crate::admin::{self, Holding, Tier};

@@ -1,7 +1,8 @@
 //! How many blocks a store holds, and the disk that they take.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
@@ -24,14 +25,37 @@ pub fn blocks_in(bytes: u64, model: &ModelSpec) -> u64 {
     bytes / Room::new(0, model).per_block
 }
 
-/// The disk that stores under `folder` may use: what is free, and what they hold already.
+/// The disk that the store in `folder` may use: what is free, and what it holds already.
 pub fn available_disk(folder: &Path) -> Result<u64> {
     let measure = || -> io::Result<u64> {
         create_folder(folder)?;
-        let disk = rustix::fs::statvfs(folder)?;
-        Ok(disk.f_bavail * disk.f_frsize + bytes_in(folder)?)
+        Ok(free_at(folder)? + bytes_in(folder)?)
     };
     measure().with_context(|| format!("cannot measure the disk at {}", folder.display()))
+}
+
+/// The disk that each of the stores in these `folders` of `parent` may use, if all get the same.
+/// A folder may be a link to another disk, or have one mounted on it.
+pub fn disk_for_each(parent: &Path, folders: &[PathBuf]) -> Result<u64> {
+    let measure = || -> io::Result<u64> {
+        create_folder(parent)?;
+        let mut disks = BTreeMap::new();
+        for folder in folders {
+            let is_there = folder.is_dir();
+            let home = if is_there { folder } else { parent };
+            let free = (free_at(home)?, 0);
+            let (bytes, stores) = disks.entry(home.metadata()?.dev()).or_insert(free);
+            *bytes += if is_there { bytes_in(folder)? } else { 0 };
+            *stores += 1;
+        }
+        Ok(disks.into_values().map(|(bytes, stores)| bytes / stores).min().unwrap_or(0))
+    };
+    measure().with_context(|| format!("cannot measure the disk at {}", parent.display()))
+}
+
+fn free_at(path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_bavail * disk.f_frsize)
 }
 
 /// The folder itself may be a link, but none within it is followed.
