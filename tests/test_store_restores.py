@@ -142,3 +142,17 @@ def test_a_new_purge_waits_for_the_heads_of_records_that_have_no_tags(nodes, sta
     eventually(lambda: not metric(scene.store, "store_purging"), "the purge")
     assert not on_disk(scene.store, "acme", ACME)
     scene.await_globex()
+
+
+def test_a_segment_outlasts_a_copy_that_has_brought_only_a_purged_head_so_far(nodes):
+    scene = Restore(nodes)
+    assert scene.purge()
+    scene.store.stop()
+    saved = {path: path.read_bytes() for path in [scene.records, scene.heads]}
+    with scene.records.open("wb", 0) as records, scene.heads.open("wb", 0) as heads:
+        heads.write(saved[scene.heads][:100])
+        scene.start()
+        assert scene.purge()
+        heads.write(saved[scene.heads][100:])
+        records.write(saved[scene.records])
+    scene.await_globex()

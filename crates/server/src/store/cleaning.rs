@@ -109,7 +109,7 @@ impl Cleaner {
         self.set_aside.retain(|_, since| since.elapsed() < SET_ASIDE);
         let moving = self.moving.as_ref().map(|it| it.segment);
         let is_idle = |it: &Usage| Some(it.number) != moving && !self.is_set_aside(it);
-        let is_unused = |it: &Usage| it.live == 0 && !it.is_doubtful && !it.may_hold_more;
+        let is_unused = |it: &Usage| it.live == 0 && !it.may_grow && !it.may_hold_more;
         let empty = log.usage().filter(is_idle).find(is_unused);
         let (number, outcome) = if let Some(empty) = empty {
             (empty.number, delete(shard, log, empty.number))

@@ -43,6 +43,8 @@ struct Held {
     live: u64,
     /// About the bytes that no run needs.
     dead: u64,
+    /// It was there at the opening.
+    was_found: bool,
     /// It has runs that are not held, and have not been given up either.
     has_shelved: bool,
     /// The runs that another program has damaged, with the size of their records.
@@ -51,7 +53,7 @@ struct Held {
 
 impl Held {
     fn new(segment: Segment, live: u64, dead: u64) -> Self {
-        Self { segment, live, dead, has_shelved: false, withdrawn: Vec::new() }
+        Self { segment, live, dead, was_found: false, has_shelved: false, withdrawn: Vec::new() }
     }
 
     /// Whether it may have runs that are not held, and that a missing file would bring back.
@@ -80,6 +82,8 @@ pub struct Usage {
     pub may_hold_more: bool,
     /// That is so, and the folder has lately been opened or written to by others.
     pub is_doubtful: bool,
+    /// It may be the first part of a copy that is under way, even if its two files fit each other.
+    pub may_grow: bool,
 }
 
 pub struct Log {
@@ -131,7 +135,8 @@ impl Log {
                         tracing::error!("{heads} is damaged, so some of its blocks are lost");
                     }
                     let dead = segment.bytes().saturating_sub(live);
-                    segments.insert(number, Held::new(segment, live, dead));
+                    let held = Held { was_found: true, ..Held::new(segment, live, dead) };
+                    segments.insert(number, held);
                 }
                 Err(error) if is_out_of_files(&error) => return Err(error),
                 Err(_) if Segment::is_remnant(&folder, number) => {}
@@ -441,6 +446,7 @@ impl Log {
             is_open: number == self.newest,
             may_hold_more: held.may_hold_more() && held.segment.bytes() > 0,
             is_doubtful: may_doubt && held.may_hold_more(),
+            may_grow: may_doubt && (held.was_found || held.may_hold_more()),
         })
     }
 

@@ -395,7 +395,8 @@ impl Segment {
         };
         segment.heads_bytes = heads.bytes.len() as u64;
         segment.has_strays = heads.named != segment.records_bytes;
-        segment.is_torn = !heads.is_whole || heads.bytes.is_empty();
+        // Without records, heads that are empty or begin with a purge's zeros would seem whole.
+        segment.is_torn = !heads.is_whole || segment.records_bytes == 0;
         segment.owners.clone_from(&heads.lack_records);
         (segment.is_damaged, segment.is_corrupt) = (heads.is_damaged, heads.is_corrupt);
         for (offset, head) in heads.runs() {

@@ -271,3 +271,62 @@ fn the_run_at_a_cut_keeps_its_tag_also_behind_the_gap_of_an_earlier_purge() {
         assert!(purge(&mut node, "acme") && node.store.held(&chunk(3, 0, 64)) == 64);
     }
 }
+
+/// Starts a store on the first parts of a segment that has three tenants' runs, and purges the first
+/// two. `cut` gets the lengths of the files after each run. Returns what is held of the last run once
+/// the copy has ended after `pause`.
+fn held_after_copy(pause: Duration, cut: fn(&[[usize; 2]]) -> [usize; 2]) -> usize {
+    let (dir, mut ledger, mut ends) = (tempdir().unwrap(), Ledger::default(), Vec::new());
+    let mut node = Stepped::open(dir.path(), 100_000);
+    let paths = node.store.0.folder.segment_files(0);
+    let tenants = ["acme", "initech", "globex"];
+    for (family, tenant) in (0..).zip(tenants) {
+        node.store.write_for(tenant, &chunk(family, 0, 64));
+        node.drain();
+        ends.push(paths.each_ref().map(|it| it.metadata().unwrap().len() as usize));
+    }
+    drop(node);
+    let (whole, cuts) = (paths.each_ref().map(|it| fs::read(it).unwrap()), cut(&ends));
+    let mut files = paths.each_ref().map(|it| fs::File::create(it).unwrap());
+    let mut write = |at: usize, bytes: &[u8]| std::io::Write::write_all(&mut files[at], bytes);
+    (0..2).for_each(|at| write(at, &whole[at][..cuts[at]]).unwrap());
+    tenants[..2].iter().for_each(|it| ledger.purge(it, Duration::ZERO));
+    let start = || {
+        let mut node = Stepped::open(dir.path(), 100_000);
+        node.store.0.retire(&ledger.retired());
+        assert!(node.work());
+        node
+    };
+    drop(start());
+    let mut node = start();
+    node.work_after(pause);
+    (0..2).for_each(|at| write(at, &whole[at][cuts[at]..]).unwrap());
+    node.work();
+    node.store.held(&chunk(2, 0, 64))
+}
+
+#[test]
+fn a_segment_whose_copy_has_brought_only_purged_runs_so_far_is_not_deleted() {
+    assert_eq!(held_after_copy(DOUBT, |ends| [0, ends[1][1]]), 64);
+    assert_eq!(held_after_copy(Duration::ZERO, |ends| ends[1]), 64);
+}
+
+#[test]
+#[should_panic(expected = "corrupt_last_head_blocks_purges")]
+fn the_first_bytes_of_a_head_whose_records_are_missing_hold_up_no_purge() {
+    let dir = tempdir().unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    let paths = node.store.0.folder.segment_files(0);
+    node.store.write_for("acme", &chunk(0, 0, 64));
+    node.drain();
+    let lengths = paths.each_ref().map(|it| it.metadata().unwrap().len());
+    node.store.write_for("globex", &chunk(1, 0, 64));
+    node.drain();
+    drop(node);
+    for (path, length) in paths.iter().zip([lengths[0], lengths[1] + 24]) {
+        fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+    }
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.store.purge("acme");
+    assert!(node.work(), "corrupt_last_head_blocks_purges");
+}
