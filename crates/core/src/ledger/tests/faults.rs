@@ -255,7 +255,8 @@ impl World {
             witnesses,
             is_deleted: false,
         };
-        let cache = self.caches.entry(root(&tenant)).or_insert(new);
+        self.caches.entry(root(&tenant)).or_insert(new);
+        let cache = &self.caches[&root(&tenant)];
         told.caches.entry(root(&tenant)).or_default();
         assert_eq!(truth.circles[&cache.key], truth.circles[&key], "a stranger's cache");
         let is_shown = match self.weather {
@@ -264,8 +265,14 @@ impl World {
         };
         let keys =
             |version: usize| self.files[version].get(NAMES[name]).filter(|it| !it.is_empty());
-        let begun = (&truth.versions[cache.version].keys, &cache.past);
         let is_excused = || {
+            // A purge begins a cache and no holder. A router that has yet to hear of its first request
+            // can only go by the holder's last cache that it knows.
+            let is_known = |it: &&Cache| told.past.includes(&it.past);
+            let own = self.caches.values().filter(|it| it.tenant.has_holder_of(&tenant));
+            let known = own.filter(|it| it.first <= cache.first).filter(is_known);
+            let cache = known.max_by_key(|it| it.first).unwrap_or(cache);
+            let begun = (&truth.versions[cache.version].keys, &cache.past);
             let earlier = (0..cache.version).filter_map(keys).collect();
             self.readings.may_be_one_holder(begun, &told.past, keys, &earlier)
         };
@@ -519,8 +526,11 @@ fn routers_that_keep_up_erase_the_earlier_holders_of_names_without_keys_too() {
 #[test]
 fn histories_beyond_the_usual_seeds_hold_too() {
     use Weather::*;
-    let histories: [(_, &[_]); 3] =
-        [(Rough, &[1543, 2142, 2629]), (Wild, &[2606, 5229, 15610]), (Turns, &[1393, 3880, 4675])];
+    let histories: [(_, &[_]); 3] = [
+        (Rough, &[1543, 2142, 2629]),
+        (Wild, &[2606, 5229, 15610]),
+        (Turns, &[1393, 2543, 3880, 4503, 4675]),
+    ];
     for (weather, seeds) in histories {
         seeds.iter().for_each(|&seed| run(seed, weather));
     }
@@ -528,7 +538,10 @@ fn histories_beyond_the_usual_seeds_hold_too() {
 
 #[test]
 #[should_panic(expected = "further_seeds_find_leaks")]
-fn so_do_those_in_which_a_router_that_is_cut_off_reads_an_old_key_again() {
-    let holds = |seed| std::panic::catch_unwind(|| run(seed, Weather::Turns)).is_ok();
-    assert!([2543, 4145, 4503].into_iter().any(holds), "further_seeds_find_leaks");
+fn so_does_one_in_which_two_routers_each_read_one_side_of_a_hand_over() {
+    let failure = std::panic::catch_unwind(|| run(4145, Weather::Turns)).err();
+    if let Some(failure) = failure {
+        assert_eq!(failure.downcast_ref(), Some(&"an earlier holder's cache"));
+        panic!("further_seeds_find_leaks");
+    }
 }

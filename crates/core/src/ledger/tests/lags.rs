@@ -663,3 +663,41 @@ fn a_removal_ends_the_caches_that_a_late_router_began_for_earlier_keys() {
     prompt.wait(TIME_TO_REMOVE);
     assert!(caches.iter().all(|it| prompt.erases(it)));
 }
+
+/// The second router reads key 1 alone, and the first reads key 2 alone before it hears of that. Both
+/// then read `a12`, and the second reads what is `later`.
+fn is_kept_after_disjoint_readings(later: &[&str]) -> bool {
+    let (mut one, mut other) = (Node::listing("a12"), Node::listing("a1"));
+    let first = one.serve("a");
+    other.hear(&one.ledger);
+    one.read("a2");
+    one.meet(&mut other);
+    read_and_tell(&mut one, "a12", &mut other);
+    ["a12"].iter().chain(later).for_each(|file| read_and_tell(&mut other, file, &mut one));
+    one.serve("a") == first
+}
+
+/// The file goes `a1`, `a12`, `a2`, `a12`.
+#[test]
+fn a_router_that_is_two_edits_late_with_a_rotation_that_is_rolled_back_costs_no_cache() {
+    assert!(is_kept_after_disjoint_readings(&["a2", "a12"]));
+}
+
+/// The file goes `a12`, `a1`, `a2`, `a12`. If it goes on, the readings are those of the last test.
+#[test]
+#[should_panic(expected = "further_seeds_find_leaks")]
+fn a_hand_over_of_which_two_routers_each_read_one_side_outlasts_the_old_keys_return() {
+    assert!(!is_kept_after_disjoint_readings(&[]), "further_seeds_find_leaks");
+}
+
+/// The readings are also those of a name whose first request came after the last edit.
+#[test]
+#[should_panic(expected = "hand_over_looks_like_rotation")]
+fn a_key_that_gets_its_name_back_starts_empty_though_its_first_request_went_unheard() {
+    let [mut cut_off, mut other] = ["a1"; 2].map(Node::listing);
+    cut_off.meet(&mut other);
+    cut_off.meet(&mut other);
+    let first = cut_off.serve("a");
+    ["a2", "a1"].iter().for_each(|file| _ = other.read(file));
+    assert!(other.serve("a") != first, "hand_over_looks_like_rotation");
+}

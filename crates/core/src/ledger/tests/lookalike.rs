@@ -23,7 +23,7 @@ impl Past {
         self.0.get(&router).copied().unwrap_or(0)
     }
 
-    fn includes(&self, other: &Self) -> bool {
+    pub fn includes(&self, other: &Self) -> bool {
         other.0.iter().all(|(&router, &count)| self.count(router) >= count)
     }
 }
@@ -68,9 +68,12 @@ impl Readings {
             };
             let most = early + readings[early..].iter().take_while(is_late).count();
             let least = begun.count(router).min(most);
+            // Of the places where that beginning may fall, the last of each kind is enough. The very last
+            // reading must follow it, though.
             let is_edit = |&at: &usize| {
                 at == least
                     || at == most
+                    || at + 1 == early && early == count
                     || keys(readings[at].version) != keys(readings[at - 1].version)
             };
             let with = |start: &Past, at| {
