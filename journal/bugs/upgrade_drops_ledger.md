@@ -8,4 +8,6 @@
 
 **Fix.** A holder's records of keys become a trail from all the keys that it has had to those that it holds. The old roster gives each name's last keys.
 
-**Test.** `a_ledger_that_has_records_of_keys_gives_the_cache_to_those_that_were_held` in `crates/core/src/ledger/tests/upgrade.rs`.
+**Taken out again.** Neither 505a473 nor 6be979a was released, so their readers and the one test of them are gone. The readers for 4998ff3 and 9bb35fe stay.
+
+**Cost.** A node takes a ledger of those two builds for damaged, says so, and starts without it.

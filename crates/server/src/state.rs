@@ -39,23 +39,13 @@ impl StateFile {
 
     /// A file that is missing or damaged gives the default. Other nodes have what it held.
     pub fn load<T: DeserializeOwned + Default>(&self) -> Result<T> {
-        self.load_or_convert(std::convert::identity)
-    }
-
-    /// The same for a file that may have an `Old` form.
-    pub fn load_or_convert<T: DeserializeOwned + Default, Old: DeserializeOwned>(
-        &self,
-        convert: fn(Old) -> T,
-    ) -> Result<T> {
         let shown = self.path.display();
         let bytes = match create_folder(&self.folder).and_then(|()| fs::read(&self.path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(T::default()),
             read => read.with_context(|| format!("cannot read {shown}"))?,
         };
-        let value = Checked::whole(&bytes).and_then(|file| {
-            let text = file.contents.get();
-            serde_json::from_str(text).or_else(|_| serde_json::from_str(text).map(convert)).ok()
-        });
+        let value =
+            Checked::whole(&bytes).and_then(|it| serde_json::from_str(it.contents.get()).ok());
         Ok(value.unwrap_or_else(|| {
             tracing::error!("{shown} is damaged, so this node starts without it");
             T::default()

@@ -54,7 +54,6 @@ pub(super) struct Holder {
     #[serde(default)]
     pub is_tombstone: bool,
     /// Shared, since a ledger's entries are copied several times on their way in.
-    #[serde(alias = "keys", alias = "trails", deserialize_with = "super::legacy::trail")]
     pub trail: Arc<Trail>,
     /// The routers that have agreed to its removal, each with the gist of the trail that it knew.
     #[serde(default)]

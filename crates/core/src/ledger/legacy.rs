@@ -3,11 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::de::IgnoredAny;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::holder::{KeyId, Keys};
-use super::trail::{List, Trail};
 use crate::Generation;
 
 /// An entry of `tenants` in their `ledger.json`.
@@ -75,65 +73,7 @@ impl Former {
     }
 }
 
-/// 505a473 saved one for each key that a holder had had.
-#[derive(Deserialize)]
-struct OldRecord {
-    key: KeyId,
-    standing: OldStanding,
-}
-
-#[derive(Deserialize)]
-struct OldStanding {
-    state: String,
-}
-
-/// 6be979a saved every list that routers had read, in several orders.
-#[derive(Deserialize)]
-struct OldTrail(Vec<OldStep>, IgnoredAny);
-
-#[derive(Deserialize)]
-struct OldStep {
-    keys: Keys,
-}
-
-/// Reads a holder's trail, or what a file has in its place.
-pub(super) fn trail<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Trail>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum Any {
-        Trail(Trail),
-        Trails(Vec<OldTrail>),
-        Records(Vec<OldRecord>),
-    }
-    if !from.is_human_readable() {
-        return Arc::deserialize(from);
-    }
-    let mut trail = Trail::default();
-    match Any::deserialize(from)? {
-        Any::Trail(trail) => return Ok(trail.into()),
-        Any::Trails(trails) => trails.into_iter().for_each(|OldTrail(steps, _)| {
-            trail.merge(&trail_of(&Vec::from_iter(steps.iter().map(|it| List::of(&it.keys)))));
-        }),
-        Any::Records(records) => {
-            let all = records.iter().map(|it| it.key).collect();
-            let held = records.iter().filter(|it| it.standing.state == "Held").map(|it| it.key);
-            trail = trail_of(&[List::of(&all), List::of(&held.collect())]);
-        }
-    }
-    Ok(trail.into())
-}
-
-fn trail_of(lists: &[List]) -> Trail {
-    let last = lists.last().cloned().unwrap_or_default();
-    let mut trail = Trail::new(&last);
-    trail.note_gone(lists.iter().flat_map(|it| it.without(&last)));
-    if !lists.windows(2).all(|it| it[0].overlaps(&it[1])) {
-        trail.close();
-    }
-    trail
-}
-
-/// A router's `tenants.json`, or the `roster.json` of 505a473: the keys that each name last had.
+/// A router's `tenants.json`: the keys that each name last had.
 #[derive(Deserialize)]
 #[serde(transparent)]
 pub struct OldRoster(BTreeMap<Arc<str>, OldSighting>);

@@ -123,17 +123,8 @@ impl Roster {
         if ledger.book().heritage != Heritage::None {
             ledger.claim_heritage(last.iter().map(|(name, keys)| (&**name, keys)));
         }
-        Self::of(last)
-    }
-
-    /// Takes over from a release that knew holders, and so has given out the earlier caches.
-    pub fn resume(old: OldRoster) -> Self {
-        Self::of(old.entries())
-    }
-
-    fn of(entries: impl IntoIterator<Item = (Arc<str>, Keys)>) -> Self {
         let mut roster = Self::default();
-        for (name, keys) in entries {
+        for (name, keys) in last {
             roster.names.update(TenantTag::of(&name), |it| *it = Sighting::of(name, &keys));
         }
         roster

@@ -359,7 +359,7 @@ impl Tenants {
             };
             *self.roster.lock() = match old {
                 Some(old) => self.revise(|ledger| Roster::upgrade(old, &listing.entries(), ledger)),
-                None => StateFile::new(folder, ROSTER_FILE).load_or_convert(Roster::resume)?,
+                None => StateFile::new(folder, ROSTER_FILE).load()?,
             };
             self.roster_changed.notify_one();
         }

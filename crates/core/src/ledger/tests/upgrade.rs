@@ -113,31 +113,6 @@ fn an_old_roster_that_missed_a_revocation_does_not_excuse_a_hand_over() {
 }
 
 #[test]
-fn a_ledger_that_has_records_of_keys_gives_the_cache_to_those_that_were_held() {
-    let (router, first) = super::edits::single();
-    let mut saved = serde_json::to_value(&router.ledger).unwrap();
-    let book = saved["books"]["0"].as_object_mut().unwrap();
-    book.remove("seats");
-    book["origins"].as_object_mut().unwrap().remove("keyless");
-    let tag = crate::TenantTag::of("a").0;
-    let tenure = &mut book["tenures"][(tag as u8).to_string()][tag.to_string()];
-    let holder = tenure["holders"][0].as_object_mut().unwrap();
-    holder.retain(|field, _| field != "trail" && field != "consents");
-    let records = [(b'1', "Dropped"), (b'2', "Held"), (b'3', "Doubted")].map(|(it, state)| {
-        serde_json::json!({"key": key(it.into()), "first_rank": 0, "standing": {"rank": 0, "state": state}})
-    });
-    holder.insert("keys".into(), records.to_vec().into());
-    let roster = format!(r#"{{"a": {{"keys": [{}], "untold": null}}}}"#, key(b'2'.into()).0);
-    for (file, is_kept) in [("a2", true), ("a24", true), ("a1", false), ("a3", false)] {
-        let saved: Saved = serde_json::from_str(&saved.to_string()).unwrap();
-        let mut node = Node { ledger: saved.in_cluster(ClusterId::default()), ..Node::default() };
-        node.roster = Roster::resume(serde_json::from_str(&roster).unwrap());
-        node.read(file);
-        assert_eq!([node.serve("a") == first, !node.erases(&first)], [is_kept; 2], "{file}");
-    }
-}
-
-#[test]
 fn each_tenant_keeps_the_generation_that_it_had_even_at_a_router_with_no_folder() {
     for (entry, generation) in [("a2", 8), ("a1", 9), ("p3", 6), ("d4", 0), ("d5", 20), ("n6", 0)] {
         let mut router = Node::listing(entry);
