@@ -15,6 +15,7 @@ use crate::{Generation, Tenant, TenantTag};
 /// it has been dead for this long, and so many others have died since.
 const SHORTEST_MEMORY: Duration = Duration::from_secs(24 * 3600);
 pub(super) const REMEMBERED_DEAD: usize = 10_000;
+const EXACT_NEWCOMERS: usize = 1 << 14;
 
 /// Whether an earlier release has left blocks, which it filed by their tenant's name alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +37,8 @@ pub(super) struct Book {
     /// Some router has had no tenants file, so the heritage has heirs that no record names.
     #[serde(default)]
     pub ran_without_file: bool,
-    /// The names that got a new holder before the heritage was claimed, each by its [`lot_of`].
+    /// The names that got a new holder at a router that knew of no claim to the heritage. Each is here
+    /// by its tag, or by its [`lot_of`] once there are many.
     #[serde(default)]
     pub newcomers: Shards<bool>,
     /// Holders that died before this time are forgotten.
@@ -131,8 +133,29 @@ impl Book {
         (self.origins.rank(holder.origin), holder.born)
     }
 
-    pub fn holder_of<'a>(&self, tenure: &'a Tenure, keys: &Keys) -> Option<&'a Holder> {
-        tenure.living().filter(|it| it.is_reached_by(keys)).min_by_key(|it| self.precedence(it))
+    /// An heir may have been named before this ledger heard that the name had changed hands.
+    pub fn reached<'a>(
+        &self,
+        tag: TenantTag,
+        tenure: &'a Tenure,
+        keys: &Keys,
+    ) -> impl Iterator<Item = &'a Holder> {
+        let is_void =
+            move |it: &Holder| it.inherited.is_some() && self.newcomers.get(tag).is_some();
+        tenure.living().filter(move |it| it.is_reached_by(keys) && !is_void(it))
+    }
+
+    pub fn holder_of<'a>(&self, name: &str, tenure: &'a Tenure, keys: &Keys) -> Option<&'a Holder> {
+        self.reached(TenantTag::of(name), tenure, keys).min_by_key(|it| self.precedence(it))
+    }
+
+    pub fn note_newcomer(&mut self, tag: TenantTag) {
+        let is_exact = self.newcomers.len() < EXACT_NEWCOMERS || self.newcomers.get(tag).is_some();
+        self.newcomers.update(if is_exact { tag } else { lot_of(tag) }, |it| *it = true);
+    }
+
+    pub fn may_be_newcomer(&self, tag: TenantTag) -> bool {
+        [tag, lot_of(tag)].into_iter().any(|it| self.newcomers.get(it).is_some())
     }
 
     /// Applies `change` to each holder of a name, and notes the time in those that it changes.
@@ -174,8 +197,8 @@ impl Book {
 }
 
 /// Names share 16,384 lots, so that a cluster which never has a heritage keeps little for one.
-pub(super) fn lot_of(name: &str) -> TenantTag {
-    TenantTag(TenantTag::of(name).0 & 0x3fff)
+fn lot_of(tag: TenantTag) -> TenantTag {
+    TenantTag(tag.0 & 0x3fff)
 }
 
 fn absorb(ours: &mut Tenure, theirs: &Tenure, horizon: u64) {

@@ -39,7 +39,7 @@ impl Ledger {
             let origins = book.origins.serving(tag).filter(|&it| seen.insert(it));
             origins.filter_map(holder).map(|it| tenant(&it)).collect()
         } else {
-            let mut reached: Vec<_> = tenure.living().filter(|it| it.is_reached_by(keys)).collect();
+            let mut reached: Vec<_> = book.reached(tag, tenure, keys).collect();
             reached.sort_by_key(|it| book.precedence(it));
             let firsts = reached.into_iter().filter(|it| seen.insert(it.origin));
             firsts.map(tenant).filter(|it| self.is_one_holder(it, preferred)).collect()

@@ -294,6 +294,8 @@ impl Roster {
         movements: &mut Vec<(Arc<str>, Movement)>,
     ) {
         let most = movements.len() + MOST_REPORTS;
+        // Word of so many names that never sent a request would swamp every node.
+        let is_clean_up = self.missing.len() > FEW_NAMES;
         self.missing.retain(|&tag, absence| {
             let Some(movement) = (movements.len() < most).then(|| absence.report()).flatten()
             else {
@@ -307,7 +309,9 @@ impl Roster {
                         holder.remove();
                     }
                 });
-                ledger.note_removal(tag, sighting.keys().unwrap_or(&Keys::new()), unix_time);
+                if !is_clean_up || ledger.book().tenures.get(tag).is_some() {
+                    ledger.note_removal(tag, &sighting.recent_keys(), unix_time);
+                }
                 self.names.update(tag, |it| *it = Sighting::default());
                 self.disowned.insert(tag);
             }

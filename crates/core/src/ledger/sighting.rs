@@ -41,6 +41,10 @@ impl Sighting {
         self.readings.last()
     }
 
+    pub fn recent_keys(&self) -> Keys {
+        self.readings.iter().flatten().copied().collect()
+    }
+
     pub fn list(&mut self, new: &Keys) {
         self.is_unlisted = new.is_empty();
         if new.is_empty() || self.keys() == Some(new) {

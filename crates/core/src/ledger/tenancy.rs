@@ -3,11 +3,14 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use super::book::{Book, Heritage, lot_of};
+use super::book::{Book, Heritage};
 use super::holder::{Holder, KeyId, Keys};
 use super::tenure::{Tenure, hash};
 use super::{Ledger, millis};
 use crate::{Generation, Tenant, TenantTag};
+
+/// Routers that remove a name within this time of each other have seen the same edit.
+const ONE_REMOVAL: Duration = Duration::from_secs(7);
 
 static NO_BOOK: LazyLock<Book> = LazyLock::new(Book::default);
 static NO_TENURE: LazyLock<Tenure> = LazyLock::new(Tenure::default);
@@ -65,7 +68,7 @@ impl Ledger {
     pub fn tenant(&self, name: Arc<str>, keys: &Keys) -> Tenant {
         let carried = self.carried_over(&name);
         let (book, tenure) = (self.book(), carried.as_ref().unwrap_or_else(|| self.tenure(&name)));
-        let unrecorded = match book.holder_of(tenure, keys) {
+        let unrecorded = match book.holder_of(&name, tenure, keys) {
             Some(holder) => return tenure.tenant(name, holder),
             None if keys.is_empty() => book.keyless(&name, tenure),
             None => book.newcomer(tenure, keys, 0),
@@ -81,7 +84,7 @@ impl Ledger {
                 let origin = book.keyless(name, self.tenure(name)).origin;
                 book.origins.is_settled() && book.origins.has_served(origin, tag)
             }
-            false => self.book().holder_of(self.tenure(name), keys).is_some(),
+            false => self.book().holder_of(name, self.tenure(name), keys).is_some(),
         }
     }
 
@@ -160,7 +163,15 @@ impl Ledger {
     pub(super) fn note_removal(&mut self, tag: TenantTag, keys: &Keys, now: Duration) {
         let tenure = self.book().tenures.get(tag).unwrap_or(&NO_TENURE);
         let tombstone = self.book().newcomer(tenure, keys, millis(now)).into_tombstone();
-        self.book_mut().tenures.update(tag, |tenure| tenure.enter(&tombstone));
+        let is_same = |it: &Holder| {
+            it.is_tombstone
+                && it.origin == tombstone.origin
+                && it.born.abs_diff(millis(now)) < millis(ONE_REMOVAL)
+                && keys.iter().all(|&key| it.has_had(key))
+        };
+        if !tenure.holders.iter().any(is_same) {
+            self.book_mut().tenures.update(tag, |tenure| tenure.enter(&tombstone));
+        }
     }
 
     pub(super) fn bury(&mut self, tag: TenantTag, now: Duration) {
@@ -197,7 +208,7 @@ impl Ledger {
     /// The name's holder is not one that it had when the cluster began.
     pub(super) fn note_newcomer(&mut self, name: &str) {
         if self.book().heritage != Heritage::Claimed {
-            self.book_mut().newcomers.update(lot_of(name), |it| *it = true);
+            self.book_mut().note_newcomer(TenantTag::of(name));
         }
     }
 
@@ -206,7 +217,7 @@ impl Ledger {
         let book = self.book_mut();
         book.heritage = Heritage::Claimed;
         for (name, keys) in entries.into_iter().filter(|(_, keys)| !keys.is_empty()) {
-            if book.newcomers.get(lot_of(name)).is_some()
+            if book.may_be_newcomer(TenantTag::of(name))
                 || book.ran_without_file && is_keyless(name)
             {
                 continue;

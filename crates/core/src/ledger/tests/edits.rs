@@ -141,6 +141,82 @@ fn a_removal_ends_the_cache_that_a_late_store_brings_though_the_tenant_is_back()
     assert!(router.erases(&first) && !router.erases(&other) && router.serve("a") == next);
 }
 
+/// Whether a late store's cache of `a12` ends, after these files and a removal.
+fn is_ended_after(files: &[&str]) -> bool {
+    let (mut earlier, mut router) = (Node::listing("a12"), Node::new(7, START + READING));
+    let first = earlier.serve("a");
+    files.iter().for_each(|file| _ = router.read(file));
+    router.read("b9");
+    router.wait(TIME_TO_REMOVE);
+    router.read("a1 b9");
+    router.hear(&earlier.ledger);
+    router.erases(&first) && router.serve("a") != first
+}
+
+#[test]
+fn so_it_does_if_keys_were_revoked_before_the_removal() {
+    assert!(is_ended_after(&["a12", "a2"]) && is_ended_after(&["a12", "a2", "a23", "a3"]));
+}
+
+/// The store's holder is just like a next one, under a slow clock, that has let the old key in.
+#[test]
+#[should_panic(expected = "removal_after_revocation_misses_late_store")]
+fn so_it_does_if_one_was_revoked_while_every_router_was_down() {
+    assert!(is_ended_after(&["a2"]), "removal_after_revocation_misses_late_store");
+}
+
+/// The other cluster's store is just like the late one of a cluster whose first router was paused.
+#[test]
+#[should_panic(expected = "moved_tenant_erased_by_old_disk")]
+fn another_clusters_removal_ends_no_cache_in_this_one() {
+    let ((mut live, first), mut other) = (single(), Node::listing("a1 b9"));
+    other.read("b9");
+    other.wait(TIME_TO_REMOVE);
+    live.hear(&other.ledger);
+    assert!(!live.erases(&first), "moved_tenant_erased_by_old_disk");
+}
+
+/// A router that has seen `a1` go with some 20,000 others, of which only one has sent a request.
+fn after_a_clean_up() -> Node {
+    let mut router = Node::new(1, START + READING);
+    router.file = (0..20_480).map(|it| (it.to_string().into(), [key(it)].into())).collect();
+    router.file.remove("1");
+    router.file.extend(file("a1"));
+    router.wait(READING);
+    let served = router.serve("0");
+    router.read("b9");
+    router.wait(TIME_TO_REMOVE);
+    assert!(router.erases(&served));
+    router
+}
+
+#[test]
+fn a_clean_up_leaves_no_entry_for_names_that_were_idle() {
+    assert_eq!(after_a_clean_up().ledger.tenant_count(), 1);
+}
+
+#[test]
+#[should_panic(expected = "clean_up_misses_late_store")]
+fn a_clean_up_ends_the_cache_that_a_late_store_brings_though_the_tenant_is_back() {
+    let ((earlier, first), mut router) = (single(), after_a_clean_up());
+    router.read("a1 b9");
+    router.hear(&earlier.ledger);
+    assert!(router.erases(&first), "clean_up_misses_late_store");
+}
+
+#[test]
+fn routers_that_see_one_removal_leave_one_word_of_it() {
+    let (mut one, mut other, _) = pair();
+    for router in [&mut one, &mut other] {
+        router.read("a1");
+    }
+    one.wait(TIME_TO_REMOVE);
+    other.hear(&one.ledger);
+    other.wait(TIME_TO_REMOVE);
+    let tenure = other.ledger.book().tenures.get(crate::TenantTag::of("b")).unwrap();
+    assert_eq!(tenure.holders.len(), 1);
+}
+
 #[test]
 fn a_rewrite_erases_nothing_for_as_long_as_it_goes_on_filling_the_file() {
     for is_restarted in [false, true] {

@@ -690,6 +690,18 @@ fn a_hand_over_of_which_two_routers_each_read_one_side_outlasts_the_old_keys_ret
     assert!(!is_kept_after_disjoint_readings(&[]), "further_seeds_find_leaks");
 }
 
+/// The readings are also those of a new router whose file is from before the holder's time.
+#[test]
+#[should_panic(expected = "further_seeds_find_leaks")]
+fn a_key_that_gets_its_name_back_starts_empty_though_only_a_new_router_saw_it_go() {
+    let (mut away, first) = single();
+    let mut new = Node::listing("a2");
+    new.hear(&away.ledger);
+    away.hear_only(&new.ledger);
+    away.read("a1");
+    assert!(away.serve("a") != first, "further_seeds_find_leaks");
+}
+
 /// The readings are also those of a name whose first request came after the last edit.
 #[test]
 #[should_panic(expected = "hand_over_looks_like_rotation")]
@@ -700,4 +712,29 @@ fn a_key_that_gets_its_name_back_starts_empty_though_its_first_request_went_unhe
     let first = cut_off.serve("a");
     ["a2", "a1"].iter().for_each(|file| _ = other.read(file));
     assert!(other.serve("a") != first, "hand_over_looks_like_rotation");
+}
+
+/// The readings are also those of a file that went `a12`, `a1`, `a2` while the two were apart.
+#[test]
+#[should_panic(expected = "late_store_misses_rotation_begun_while_down")]
+fn a_cache_that_a_late_store_brings_follows_a_rotation_that_began_while_all_were_down() {
+    let ((earlier, first), mut router) = (single(), Node::listing("a12"));
+    router.serve("a");
+    router.read("a2");
+    router.hear(&earlier.ledger);
+    let served = router.serve("a");
+    let mut caches = router.ledger.rivals(&served, &router.file["a"]).into_iter().chain([served]);
+    assert!(caches.any(|it| it == first), "late_store_misses_rotation_begun_while_down");
+}
+
+#[test]
+#[should_panic(expected = "restored_router_erases_rotated_tenant")]
+fn a_router_that_missed_a_whole_rotation_may_be_the_first_to_read_the_next_key() {
+    let (mut router, first) = single();
+    let mut restored = router.clone();
+    ["a12", "a2"].iter().for_each(|file| _ = router.read(file));
+    restored.restart(1, ClusterId::default());
+    restored.read("a23");
+    restored.hear(&router.ledger);
+    assert!(restored.serve("a") == first, "restored_router_erases_rotated_tenant");
 }

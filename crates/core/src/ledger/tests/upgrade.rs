@@ -153,3 +153,57 @@ fn tenants_without_a_file_keep_their_caches() {
     let mut router = upgraded("{}", "");
     assert_eq!(["p", "k"].map(|name| router.serve(name)), [old("p", 6), old("k", 0)]);
 }
+
+#[test]
+fn an_old_store_that_links_before_the_clusters_own_gives_a_new_holder_no_cache() {
+    for later in [&["x8", "x8 n7"][..], &["x8 n7"], &["x8", "x8 n6"]] {
+        let mut stopped = Node::listing("x8 n6");
+        for file in later {
+            stopped.read(file);
+            stopped.wait(TIME_TO_REMOVE);
+        }
+        let own = stopped.serve("n");
+        let mut router = Node::listing(later.last().unwrap());
+        router.hear(&old_store());
+        router.hear(&stopped.ledger);
+        assert_eq!([router.serve("n"), router.serve("x")], [own.clone(), old("x", 0)]);
+        assert_eq!(router.ledger.rivals(&own, &router.file["n"]), []);
+    }
+}
+
+/// Until the cluster's own ledger is heard, this is a plain upgrade with new folders for the routers.
+#[test]
+#[should_panic(expected = "old_store_first_gives_cache_to_new_holder")]
+fn nor_does_it_while_the_clusters_own_is_still_down() {
+    let mut router = Node::listing("x8 n7");
+    router.hear(&old_store());
+    assert!(router.serve("n") != old("n", 0), "old_store_first_gives_cache_to_new_holder");
+}
+
+/// Whether 60 tenants all find their caches in an old store that comes after so many sign-ups.
+fn keeps_old_caches_beside(sign_ups: u32) -> bool {
+    let entry = |number: u32| (format!("t{number}").into(), [key(number)].into());
+    let mut router = Node::new(1, START);
+    for count in [60, 60 + sign_ups] {
+        router.file = (0..count).map(entry).collect();
+        router.wait(READING);
+    }
+    router.hear(&old_store());
+    let has_old_cache = |number| {
+        let name = format!("t{number}");
+        router.ledger.tenant(name.as_str().into(), &[key(number)].into()) == old(&name, 0)
+    };
+    assert!(!(60..60 + sign_ups).any(has_old_cache));
+    (0..60).all(has_old_cache)
+}
+
+#[test]
+fn sign_ups_cost_other_tenants_no_old_cache() {
+    assert!(keeps_old_caches_beside(16_000));
+}
+
+#[test]
+#[should_panic(expected = "signups_cost_old_caches")]
+fn nor_do_very_many() {
+    assert!(keeps_old_caches_beside(30_000), "signups_cost_old_caches");
+}
