@@ -43,12 +43,33 @@ Where files lag, no proof excuses a hand-over that some router saw.
 A new kind of history, in which routers share one file and suffer every fault, demands such a proof for *every* hit after a hand-over. [What is left](hand_over_looks_like_rotation.md) has one.
 For kind 5, a purge no longer makes a new witness of a router that has seen a hand-over, or lost its folder, since the holder began, if the name has changed hands or a file has been stale meanwhile.
 
-**What is left.** With eight times the usual seeds, all 28,800 histories of the other kinds hold. Three of the 8,000 on a shared file give a hit that has no such proof. Each lists an old key again, at a router that has not heard of the hand-over.
+**The three that were left** of 8,000 histories on a shared file were cut down in the same way. Two have a twin that the search for a proof missed.
 
-- 4145: a router hears of the claim A while it has B, and then reads AB, which overlaps both. Not tried: keeping a claim that a router has stepped wholly away from as a bar until its own router withdraws it.
-- 2543: the file goes "A, B, A", and a router that never heard of the first holder gives the third the same id. A gets only what it sent itself. Not tried: putting the router's earlier holder into the id.
-- 4503: a router goes from AB to B, and has not heard that others read A in between. That looks like a rotation, so the search for a proof may be at fault. It was not traced further.
+- 2543 is "A, B, A", where the router that reads the last A has not heard of the first request. The search let that request fall before a router's edit or after all its readings, but not just before its last one. It now does.
+  It had always excused this if the router had read B itself. The leak is [one that no ledger can close](hand_over_looks_like_rotation.md).
+- 4503 is a plain step from AB to B, at a router that has not heard that another read A. A purge had given the holder a new root, and the search began at that root's first request, of which the router knew nothing.
+  It now begins at the holder's last cache that the router has heard of. Without the purge it had always found the proof.
 
-The last test in `faults.rs` has these, and is expected to fail.
+**What is left** is 8 of 24,000 histories on a shared file, of two kinds. Each needs a hand-over that no router reads both sides of, and then the old key's return.
+
+| Seeds | The file | What routers read | The same readings come from |
+|---|---|---|---|
+| 4145, 9981, 12492 | AB, A, B, AB | One reads A. Another goes from AB to B before it hears of that. Then both read AB, and B gets what A cached | A, AB, B, AB, with the first router two edits late |
+| 10969, 11578, 14352, 15007, 19739 | A, B, A | Only a router that never read A reads B. Then one that never read B reads A, which gets what it sent itself | A alone, with a new router whose file is older |
+
+**Tried for the first kind, and not kept.**
+
+- No keys reach a cache while two of its claims share none. That bars a third router, but the other two withdraw their claims as they read AB, and the seed fails a step later.
+- The same, and a router keeps its claim while its new list only bridges it to another. All tests passed, and the seed failed at the next edit, which withdraws that claim. The cache was only out of reach for a while.
+- Closing the holder when a router takes a key back, or joins, beside two such claims. That holds the seed, and loses the cache in about a quarter of the histories in which routers read every edit, however late.
+
+No rule can do both. If the file goes on to B and AB while the second router is away, each router has read just what it reads in the late history, which must end with the cache.
+A bar that lasted until the late router has made those steps would need each router's list of readings in the ledger, which is a change of format, and would still give way then.
+
+**For the second kind** the holder would have to close when a router reads A after hearing of B. One new router on a stale file would then cost every tenant whose keys it lacks its cache, and so would one that is two edits ahead in a rotation.
+Tests demand the cache in both, and the routers are told the same, so nothing was built.
+
+**Cost.** That of [the trail of claims](../holders-trail.md). The later attempts changed nothing.
 
 **Tests.** `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/test_holders.py`, and `crates/core/src/ledger/tests/faults.rs`, where `LEDGER_SEEDS=12` runs twelve times as many seeds.
+Three are expected to fail under this name: seed 4145 there, and one for each kind in `lags.rs`.

@@ -8,4 +8,6 @@
 
 **Fix.** Once a router has run without a file, no name that it could have given a client inherits anything.
 
+**Cost.** One flag in the ledger. After such a start, a listed tenant whose name is `default` or 16 hexadecimal digits starts with an empty cache.
+
 **Test.** `a_first_tenants_file_gets_no_cache_of_clients_without_keys` in `crates/core/src/ledger/tests/upgrade.rs`.

@@ -7,4 +7,8 @@
 **Why no fix is possible.** The killed router may be the only one whose file was up to date, and then A was the list after [B's revocation](stale_file_restores_revoked_key.md). No node can tell a killed router from one that is cut off.
 A router that is stopped with SIGTERM, or replaced at its address, costs nothing. Nor does a killed one that agreed with the others, if later edits add only new keys.
 
+**Looked at again.** Giving up a silent router's claim after an hour would bring the cache back, and would give it to B in the twin, only later. It was not built.
+
+**Cost.** None, since nothing was changed.
+
 **Test.** `routers_that_are_killed_at_every_edit_keep_a_cache_while_keys_overlap` in `crates/core/src/ledger/tests/lags.rs`, which is expected to fail.

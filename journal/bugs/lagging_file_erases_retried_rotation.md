@@ -12,5 +12,7 @@
 "AB, A, AB, A, B" and the first skipped a revocation. Every node sees the same in both. One needs a hit and the other a miss, so B misses. The blocks are not erased, and come back
 within reach if the second router goes on to read AB and B. `test_a_removal_of_a_key_that_is_read_late_spares_the_key_once_it_is_back` is expected to fail.
 
+**Cost.** That of [the trail of claims](../holders-trail.md), which has since replaced those trails: a few rotations beside a lagging or killed router start an empty cache.
+
 **Tests.** `a_key_that_was_put_back_does_not_make_an_old_file_look_new`, `a_cache_that_may_have_changed_hands_is_out_of_reach_and_not_erased` and the seeded
 `a_router_that_skips_any_edits_of_a_rotation_erases_nothing` in `crates/core/src/ledger/tests/lags.rs`.

@@ -14,4 +14,6 @@ whenever the earlier one is in doubt again. A safe cure is to cut off the openin
 
 **Fix.** With [one trail of claims](../holders-trail.md), a holder has one claim for each list that routers have now. A holder that was begun during a doubt is closed once all agree on the earlier one again.
 
+**Cost.** That of the trail of claims. What a tenant cached during the doubt is lost when that holder is closed.
+
 **Tests.** `ten_rotations_beside_files_that_lag_leave_a_small_entry` in `crates/core/src/ledger/tests/lags.rs`, and `so_they_do_if_routers_files_lag` in `races.rs` beside it.

@@ -8,4 +8,6 @@
 
 **Fix.** [Trails](revoked_key_inherits_cache.md) replace doubted keys. The new router's A and the other's B end two trails, and keys reach a cache only if all trails lead to them.
 
+**Cost.** That of [the trail of claims](../holders-trail.md), which has since replaced those trails: a few rotations beside a lagging or killed router start an empty cache.
+
 **Test.** In `tests/test_holders.py`.

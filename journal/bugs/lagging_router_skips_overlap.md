@@ -8,4 +8,8 @@
 The second is what they read if it goes ["A, AB, B, AB, B"](new_holder_falls_back_to_old_cache.md) with a revocation of B before the third. B must miss in both. A leak is worse than a cold cache.
 A router that reads every edit, however late, costs nothing. Nor does one that is away while the others share its file.
 
+**Looked at again.** 9bb35fe kept the cache because it took every edit for a rotation, which was the leak. The rule that bars these histories is the one that bars their twins, so there is no small fix.
+
+**Cost.** None, since nothing was changed.
+
 **Tests.** Three that are expected to fail, in `edits.rs` and `lags.rs` of `crates/core/src/ledger/tests/`. Each has a twin in which the router is away and does not lag.

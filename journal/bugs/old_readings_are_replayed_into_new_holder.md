@@ -8,4 +8,6 @@
 
 **Fix.** A router that stands by an earlier holder of the same ledger enters only its last reading in a later one, if that shares no key with it. Such a step admits nobody.
 
+**Cost.** A router's readings from before a holder began are no evidence against that holder, so a cache of A may be taken for that of A's [next turn](late_store_misses_rotation.md).
+
 **Test.** `test_a_name_that_goes_back_to_its_first_key_keeps_what_it_caches_next` in `tests/test_holders.py`.

@@ -14,4 +14,6 @@ The last kind also gave 25 and 24 hits to a next holder. Those that the tester t
 
 **Since then** it is enough that one router is away for the whole retry. It has seen B revoked and then alone, and with [one trail of claims](../holders-trail.md) nothing explains that away.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `a_rotation_is_retried_at_a_router_that_missed_the_first_attempt` in `crates/core/src/ledger/tests/lags.rs`, which is expected to fail.

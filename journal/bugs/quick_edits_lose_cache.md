@@ -17,5 +17,7 @@
 Eight routers of a development build on four cores kept the cache, but still gave both tenants 503 after the 330th.
 Forks that come from [files that lag](lagging_files_swell_ledger.md) are not joined.
 
+**Cost.** Joining took a comparison of trails at each edit. It went with the forks, when [one trail of claims](../holders-trail.md) replaced them, and so did what is left above.
+
 **Tests.** `crates/core/src/ledger/tests/races.rs`, `readings_that_are_overtaken_by_another_routers_revoke_no_key` in `crates/server/src/tenants/tests.rs`, and
 `test_keys_that_are_added_faster_than_news_travels_keep_the_cache` in `tests/test_holders.py`.

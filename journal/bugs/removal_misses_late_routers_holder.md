@@ -8,4 +8,6 @@
 
 **Fix.** The keys of all the readings that the router remembers count.
 
+**Cost.** A router with a lagging file that removes a name also ends a later holder that has one of its last eight lists' keys.
+
 **Test.** `a_removal_ends_the_caches_that_a_late_router_began_for_earlier_keys` in `crates/core/src/ledger/tests/lags.rs`.

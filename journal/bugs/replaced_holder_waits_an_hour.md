@@ -11,4 +11,6 @@
 **Why no fix is possible.** A router goes from A to B while the other is silent. Either the file did just that, or it went "A, AB, B" and only the other read AB. Until that one speaks, every other node has seen the same in both,
 and one needs an erasure that the other forbids. A build that did not wait for silent routers erased live caches in three of the four kinds of seeded history.
 
+**Cost.** None, since nothing was changed. The hour is itself the cost of the fix that is linked above.
+
 **Test.** Two that are expected to fail, in `crates/core/src/ledger/tests/lags.rs` and `faults.rs`. The seeded histories check after each step that an hour's wait erases every earlier holder and no current one.

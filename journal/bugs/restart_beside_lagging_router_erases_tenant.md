@@ -8,4 +8,6 @@
 
 **Fix.** Such a holder is erased at once only if the routers that claimed its keys have consented too, or others at their addresses. Otherwise it waits an hour.
 
+**Cost.** A deleted tenant's blocks stay on disk for an hour if only routers that have since stopped had listed it.
+
 **Test.** `a_name_that_no_router_lists_is_erased_and_one_that_some_router_lists_is_not` in `crates/core/src/ledger/tests/lags.rs`.

@@ -8,4 +8,6 @@
 
 **Why it stays.** Setting the first reading after the steps that are heard of later would keep the cache, and would give it to B in those two histories. A leak is worse than a cold cache.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `a_router_finds_a_rotations_last_step_at_its_start_while_the_other_is_down` in `crates/core/src/ledger/tests/lags.rs`, which is expected to fail.

@@ -10,4 +10,6 @@
 Each reads the same lists at the same moments as above, and every edit was read by some router, so a hit would be a leak. 505a473 chose the hit. A leak is worse than a cold cache, so this stays.
 The cache comes back if the late router reads BC too, which it does if each step waits until the new key works at every router.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `test_two_rotations_keep_the_cache_beside_a_file_that_lags` in `tests/test_holders.py`, which is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** [Trails](revoked_key_inherits_cache.md) replace the wait. The sleeper's "A, AB" is accounted for by "A, B, AB", which is broken, whenever the two meet.
 
+**Cost.** That of [the trail of claims](../holders-trail.md), which has since replaced those trails: a few rotations beside a lagging or killed router start an empty cache.
+
 **Test.** In `tests/test_holders.py`.

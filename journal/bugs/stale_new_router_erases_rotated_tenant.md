@@ -11,4 +11,6 @@
 **What cannot be fixed.** They stay out of reach. If the file went "A, AB, A, B", the new router was up to date and the first skipped the revocation, every node sees
 exactly the same, and a hit would be [a leak](lagging_router_restores_revoked_key.md).
 
+**Cost.** That of [the trail of claims](../holders-trail.md), which has since replaced those trails: a few rotations beside a lagging or killed router start an empty cache.
+
 **Test.** `stale_new_router_erases_rotated_tenant` in `tests/test_holders.py`, which is expected to fail.

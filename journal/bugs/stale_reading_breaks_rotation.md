@@ -12,4 +12,6 @@
 
 **Weighed and dropped.** A reading could be dated against the holder's birth, but then a wrong clock would cause a leak. The router could keep silent, but then a new router would give B the cache after a true revocation.
 
+**Cost.** After a pause, a router acts on news up to one reading of its file later.
+
 **Tests.** `a_router_that_wakes_reads_its_file_before_it_acts_on_news` in `crates/server/src/tenants/tests.rs`. One in `crates/core/src/ledger/tests/lags.rs` shows what is left, and is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** With [one trail of claims](../holders-trail.md) there are no forks. A key that stays overlaps every claim.
 
+**Cost.** That of the trail of claims: a few rotations beside a lagging or killed router start an empty cache.
+
 **Tests.** `so_they_do_if_other_keys_are_suspended_and_put_back` in `crates/core/src/ledger/tests/races.rs`.

@@ -11,4 +11,6 @@ handed the name over after the upgrade, and then started a router that still had
 
 **Weighed and dropped.** Putting the claim off until the router has heard from the cluster. A router that is cut off with a store as old as its folder hears just what it hears at the cluster's first start, so the leak would stay.
 
+**Cost.** None, since the attempt was undone.
+
 **Tests.** `a_folder_that_is_upgraded_late_gives_a_new_holder_no_old_cache` in `crates/core/src/ledger/tests/upgrade.rs`. The next there is expected to fail.

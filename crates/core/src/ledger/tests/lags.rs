@@ -738,3 +738,20 @@ fn a_router_that_missed_a_whole_rotation_may_be_the_first_to_read_the_next_key()
     restored.hear(&router.ledger);
     assert!(restored.serve("a") == first, "restored_router_erases_rotated_tenant");
 }
+
+#[test]
+#[should_panic(expected = "restored_router_delays_erasure")]
+fn a_hand_over_that_a_restored_router_reads_first_is_erased_at_once() {
+    let (mut router, first) = single();
+    let mut restored = router.clone();
+    router.read("a12");
+    restored.restart(1, ClusterId::default());
+    restored.read("a3");
+    restored.hear(&router.ledger);
+    assert_ne!(restored.serve("a"), first);
+    restored.wait(TIME_TO_REMOVE);
+    let is_erased = restored.erases(&first);
+    restored.wait(TIME_TO_GIVE_UP + READING);
+    assert!(restored.erases(&first));
+    assert!(is_erased, "restored_router_delays_erasure");
+}
