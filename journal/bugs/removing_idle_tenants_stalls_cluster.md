@@ -6,7 +6,7 @@
 
 **Cause.** Each name got a tombstone, and one more from each router that had already heard of that. Every node merged, swept for and saved them all.
 
-**Fix.** While over 1,024 names are missing, one that has no entry in the ledger gets no tombstone. A router makes none if another has just made the same.
+**Fix.** While over 1,024 names are missing, one that has no entry in the ledger gets no tombstone. A router makes none if another has just made the same. A dead holder and its tombstone count as one of the 10,000 that are remembered.
 
 **Tried first.** Leaving them out only once a store has linked. A cluster without stores then still stalled.
 

@@ -175,8 +175,17 @@ impl Book {
     }
 
     pub fn forget_oldest(&mut self, now: u64) {
-        let holders = self.tenures.iter().flat_map(|(_, tenure)| &tenure.holders);
-        let mut deaths: Vec<_> = holders.filter(|it| it.is_dead()).map(|it| it.changed).collect();
+        let mut deaths = Vec::new();
+        for (_, tenure) in self.tenures.iter() {
+            // A removal leaves a dead holder and a tombstone, which count as one.
+            let dead = |is_tombstone| {
+                tenure
+                    .holders
+                    .iter()
+                    .filter(move |it| it.is_dead() && it.is_tombstone == is_tombstone)
+            };
+            deaths.extend(dead(dead(true).count() > dead(false).count()).map(|it| it.changed));
+        }
         if let Some(excess) = deaths.len().checked_sub(REMEMBERED_DEAD).filter(|&it| it > 0) {
             let (older, first_kept, _) = deaths.select_nth_unstable(excess);
             let horizon = now.saturating_sub(SHORTEST_MEMORY.as_millis() as u64).min(*first_kept);

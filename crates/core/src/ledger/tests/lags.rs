@@ -727,15 +727,21 @@ fn a_cache_that_a_late_store_brings_follows_a_rotation_that_began_while_all_were
     assert!(caches.any(|it| it == first), "late_store_misses_rotation_begun_while_down");
 }
 
+fn start_and_link(router: &mut Node, file: &str, cluster: &Ledger) {
+    router.restart(1, ClusterId::default());
+    router.roster.is_out_of_touch = true;
+    router.read(file);
+    router.roster.is_out_of_touch = false;
+    router.hear(cluster);
+}
+
 #[test]
 #[should_panic(expected = "restored_router_erases_rotated_tenant")]
 fn a_router_that_missed_a_whole_rotation_may_be_the_first_to_read_the_next_key() {
     let (mut router, first) = single();
     let mut restored = router.clone();
     ["a12", "a2"].iter().for_each(|file| _ = router.read(file));
-    restored.restart(1, ClusterId::default());
-    restored.read("a23");
-    restored.hear(&router.ledger);
+    start_and_link(&mut restored, "a23", &router.ledger);
     assert!(restored.serve("a") == first, "restored_router_erases_rotated_tenant");
 }
 
@@ -745,9 +751,7 @@ fn a_hand_over_that_a_restored_router_reads_first_is_erased_at_once() {
     let (mut router, first) = single();
     let mut restored = router.clone();
     router.read("a12");
-    restored.restart(1, ClusterId::default());
-    restored.read("a3");
-    restored.hear(&router.ledger);
+    start_and_link(&mut restored, "a3", &router.ledger);
     assert_ne!(restored.serve("a"), first);
     restored.wait(TIME_TO_REMOVE);
     let is_erased = restored.erases(&first);
