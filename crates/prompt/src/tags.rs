@@ -11,34 +11,43 @@ use crate::chat::{Chat, Message, Part};
 use crate::text::Text;
 use crate::whole::{THOUGHT, quotes_thinking_tag};
 
+/// Gemma's tags for reasoning.
+const CHANNEL: [&str; 2] = ["<|channel>", "<channel|>"];
+
 pub(crate) struct Tags {
     /// Whether the template looks for the tag that ends reasoning.
     reads_thoughts: bool,
+    /// Whether it takes all before the last such tag for reasoning, in an answer with none of its own.
+    cuts_at_last: bool,
     /// Those at which it cuts even an answer that has reasoning of its own.
     cutting: BTreeSet<String>,
 }
 
-/// This suits a template that the router does not have. The tag is Gemma's.
+/// This suits a template that the router does not have.
 impl Default for Tags {
     fn default() -> Self {
-        Self { reads_thoughts: true, cutting: ["<|channel>".to_owned()].into() }
+        Self { reads_thoughts: true, cuts_at_last: true, cutting: [CHANNEL[0].to_owned()].into() }
     }
 }
 
 impl Tags {
     pub fn probe(source: &str, render: impl Fn(&Chat) -> Option<String>) -> Self {
-        let keeps = |tag: &str| {
+        let keeps_after = |thought: &str, tag: &str| {
             let (question, text) = (Message::new("user", Text::from("?")), format!("a{tag}b"));
-            let mut answer = Message::new("assistant", Text::from(&*text));
-            answer.reasoning = (tag == THOUGHT[1]).then(|| "\n".into());
-            render(&Chat::new(vec![question.clone(), answer, question]))
+            let mut answer = Message::new("assistant", Text::from(format!("{thought}{text}")));
+            answer.reasoning = (tag == THOUGHT[1] && thought.is_empty()).then(|| "\n".into());
+            // Some templates spare the latest answer.
+            let latest = Message::new("assistant", Text::from("."));
+            render(&Chat::new(vec![question.clone(), answer, question.clone(), latest, question]))
                 .map(|it| it.contains(&text))
         };
+        let keeps = |tag: &str| keeps_after("", tag);
         let pattern = Regex::new(r#"<[^\s<>'"{}\\]{2,30}>"#).expect("the pattern is valid");
         let mut cutting: BTreeSet<_> =
             pattern.find_iter(source).map(|it| it.as_str().to_owned()).collect();
         cutting.retain(|tag| keeps("<plain>") == Some(true) && keeps(tag) == Some(false));
-        Self { reads_thoughts: source.contains(THOUGHT[1]), cutting }
+        let cuts_at_last = keeps_after("<think>.</think>", THOUGHT[1]) == Some(false);
+        Self { reads_thoughts: source.contains(THOUGHT[1]), cuts_at_last, cutting }
     }
 
     /// Templates look for reasoning in an answer's text only if it has none of its own, so a blank
@@ -50,35 +59,47 @@ impl Tags {
             if !message.is("assistant") {
                 continue;
             }
+            let texts = message.content.parts.iter().enumerate().filter_map(|(at, it)| match it {
+                Part::Text(text) if !text.trim().is_empty() => Some((at, text)),
+                _ => None,
+            });
             let is_apart = has_reasoning(message);
-            let is_cut = |text: &str| self.is_cut(text, is_apart);
-            let is_escaped = message.texts().any(|it| is_cut(&it));
-            if self.reads_thoughts
+            let first = texts.clone().next().filter(|_| !is_apart);
+            let mut inline = first.map_or(0, |(_, text)| self.inline_reasoning(text));
+            let needs_blank = self.reads_thoughts
                 && !is_apart
-                && message.texts().any(|it| quotes_thinking_tag(&it))
-            {
+                && inline == 0
+                && texts.clone().any(|(_, it)| quotes_thinking_tag(it));
+            let last = (self.cuts_at_last && !is_apart && !needs_blank).then_some(THOUGHT[1]);
+            let tags = self.cutting.iter().map(|it| &**it).chain(last);
+            let changes = Vec::from_iter(texts.filter_map(|(at, text)| {
+                let (thought, answer) = text.split_at(std::mem::take(&mut inline));
+                let is_cut = tags.clone().any(|tag| answer.contains(tag));
+                is_cut.then(|| (at, format!("{thought}{}", &*escaped(answer, tags.clone(), r"<\"))))
+            }));
+            if needs_blank {
                 chat.to_mut().messages[place].reasoning = Some("\n".into());
             }
-            if is_escaped {
-                for part in &mut chat.to_mut().messages[place].content.parts {
-                    if let Part::Text(text) = part
-                        && is_cut(text)
-                    {
-                        *text = escaped(text, self.cutting.iter().map(|it| &**it), r"<\");
-                    }
-                }
+            for (at, text) in changes {
+                chat.to_mut().messages[place].content.parts[at] = Part::Text(text.into());
             }
         }
     }
 
-    /// Whether it would be cut at a tag that does not enclose reasoning.
-    fn is_cut(&self, text: &str, is_reasoning_apart: bool) -> bool {
-        let opens_with = |tag: &str| text.trim_start().starts_with(tag);
-        let is_inline =
-            || !is_reasoning_apart && text.contains(THOUGHT[1]) && !quotes_thinking_tag(text);
-        self.cutting.iter().any(|tag| text.contains(&**tag))
-            && !self.cutting.iter().map(|it| &**it).chain([THOUGHT[0]]).any(opens_with)
-            && !is_inline()
+    /// How many bytes at the start of an answer are reasoning, which an engine with no parser for it
+    /// leaves there. The answer may have run out within it.
+    fn inline_reasoning(&self, text: &str) -> usize {
+        let after = |opening: &str| text.trim_start().strip_prefix(opening);
+        let is_opened = |opening| after(opening).is_some_and(|it| !it.starts_with(' '));
+        let end = if is_opened(CHANNEL[0]) {
+            let is_labelled = after(CHANNEL[0]).is_some_and(|it| it.starts_with("thought\n"));
+            end_of_reasoning(text, CHANNEL[1]).or(is_labelled.then_some(text.len()))
+        } else if self.reads_thoughts && !quotes_thinking_tag(text) {
+            end_of_reasoning(text, THOUGHT[1]).or(is_opened(THOUGHT[0]).then_some(text.len()))
+        } else {
+            None
+        };
+        end.unwrap_or(0)
     }
 
     /// JSON of the same meaning, which can be put into an answer's text.
@@ -86,6 +107,16 @@ impl Tags {
         let thought = self.reads_thoughts.then_some(THOUGHT[1]);
         escaped(json, self.cutting.iter().map(|it| &**it).chain(thought), r"\u003c")
     }
+}
+
+/// The end of the first such tag that is not between quotes, or else of the very first.
+fn end_of_reasoning(text: &str, tag: &str) -> Option<usize> {
+    let is_quoted = |at: usize| {
+        let (before, after) = (&text[..at], &text[at + tag.len()..]);
+        ['`', '"', '\''].into_iter().any(|it| before.ends_with(it) && after.starts_with(it))
+    };
+    let bare = text.match_indices(tag).map(|(at, _)| at).find(|&at| !is_quoted(at));
+    Some(bare.or_else(|| text.find(tag))? + tag.len())
 }
 
 fn escaped<'a>(text: &str, tags: impl Iterator<Item = &'a str>, opening: &str) -> Text {

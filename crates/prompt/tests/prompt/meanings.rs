@@ -151,14 +151,45 @@ fn an_effort_sets_the_switches_that_an_engine_would_not() {
 #[test]
 fn a_tag_that_an_answer_mentions_cuts_nothing() {
     let template = "{% for m in messages %}{{ m.content.split('<|channel>')[0] }}{% endfor %}";
-    for (text, expected) in
-        [("It is `<|channel>`.", r"It is `<\|channel>`."), ("<|channel>Hm.", "<|channel>Hm.")]
-    {
+    for (text, expected) in [
+        ("It is `<|channel>`.", r"It is `<\|channel>`."),
+        ("<|channel> opens it.", r"<\|channel> opens it."),
+        ("<|channel>, then.", r"<\|channel>, then."),
+        ("<|channel>thought\nHm.", "<|channel>thought\nHm."),
+        ("<|channel>Hm.<channel|>b", "<|channel>Hm.<channel|>b"),
+        ("<|channel>Hm.<channel|>`<|channel>`", r"<|channel>Hm.<channel|>`<\|channel>`"),
+    ] {
         let request = response(json!({"input": [said("assistant", text), said("user", "a")]}));
         assert_eq!(on(template, &request)["messages"][0]["content"], expected);
         let unknown = sent_with(embedded(), request.0, &request.1);
         assert_eq!(unknown["messages"][0]["content"], expected);
     }
+}
+
+#[test]
+fn only_the_first_end_of_inline_reasoning_ends_it() {
+    let template = "{% for m in messages %}{{ m.content if m.reasoning_content \
+        else m.content.split('</think>')[-1] }}{% endfor %}";
+    for thought in ["<think>Hm.</think>", "Hm.\n</think>\n", "<think>Is it `</think>`?</think>"] {
+        for answer in ["Use `</think>` here.", "Like <think>b</think>.", "Done."] {
+            let text = format!("{thought}{answer}");
+            let request = response(json!({"input": [said("assistant", &*text), said("user", "a")]}));
+            let expected = thought.to_owned() + &answer.replace("</", r"<\/");
+            assert_eq!(on(template, &request)["messages"][0]["content"], expected);
+            let unknown = sent_with(embedded(), request.0, &request.1);
+            assert_eq!(unknown["messages"][0]["content"], expected);
+            assert_eq!(on(MESSAGES, &request)["messages"][0]["content"], text);
+        }
+    }
+}
+
+#[test]
+fn a_template_that_spares_the_latest_answer_cuts_no_earlier_one() {
+    let template = "{% for m in messages %}{{ m.content if loop.revindex < 3 \
+        else m.content.split('</think>')[-1] }}{% endfor %}";
+    let (question, done) = (said("user", "a"), said("assistant", "Done."));
+    let input = json!([said("assistant", "Use `</think>`."), question, done, question]);
+    assert_eq!(refusal(template, &response(json!({"input": input}))), None);
 }
 
 #[test]
