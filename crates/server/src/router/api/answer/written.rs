@@ -1,7 +1,7 @@
 //! Whether a model had finished its calls when it wrote the client's stop string or token.
 //!
 //! An engine's parser closes a call that was cut, so only the model's own text can show that. Models
-//! write calls either between tags or as bare JSON. Text of any other form proves nothing.
+//! write calls between tags, as bare JSON or as a list in Python's syntax. Text of any other form proves nothing.
 
 use serde_json::Value;
 
@@ -45,10 +45,51 @@ pub fn judge(text: &str, calls: &[(&str, &str)]) -> Calls {
     };
     if open.iter().any(|(_, tag)| is_one_of(tag, &CALLS)) {
         Calls::Cut
-    } else if last.map_or_else(is_printed, |it| it.contains(name)) {
+    } else if last
+        .map_or_else(|| is_printed() || are_closed_in_python(text, calls), |it| it.contains(name))
+    {
         Calls::Whole
     } else {
         Calls::Unknown
+    }
+}
+
+/// Whether the text has every call in a list such as `[f(a='b')]`, and leaves no list open.
+fn are_closed_in_python(text: &str, calls: &[(&str, &str)]) -> bool {
+    let mut names = calls.iter().map(|(name, _)| format!("{name}(")).peekable();
+    let start = names.peek().and_then(|first| text.find(&format!("[{first}")));
+    let (Some(mut rest), mut depth) = (start.map(|at| &text[at..]), 0) else { return false };
+    while let Some(next) = rest.chars().next() {
+        names.next_if(|it| depth == 1 && rest.starts_with(it));
+        // Such a list may only have been mentioned, before a call of another form.
+        if depth == 0 && calls.last().is_some_and(|(name, _)| rest.starts_with(name)) {
+            return false;
+        }
+        let quote = ["'''", "\"\"\"", "'", "\""].into_iter().find(|it| rest.starts_with(it));
+        if let Some(quote) = quote.filter(|_| depth > 0) {
+            let Some(after) = after_string(&rest[quote.len()..], quote) else { return false };
+            rest = after;
+            continue;
+        }
+        match (next, depth) {
+            ('[', _) | ('(' | '{', 1..) => depth += 1,
+            (']' | ')' | '}', 1..) => depth -= 1,
+            _ => {}
+        }
+        rest = &rest[next.len_utf8()..];
+    }
+    depth == 0 && names.next().is_none()
+}
+
+fn after_string<'a>(text: &'a str, quote: &str) -> Option<&'a str> {
+    let mut chars = text.chars();
+    loop {
+        if let Some(after) = chars.as_str().strip_prefix(quote) {
+            return Some(after);
+        }
+        if chars.next()? == '\\' {
+            chars.next();
+        }
     }
 }
 
@@ -141,6 +182,8 @@ mod tests {
             r#"<|tool_call_begin|>write:0<|tool_call_argument_begin|>{"path":"a"}"#,
             r#"<｜tool▁call▁begin｜>write<｜tool▁sep｜>{"path":"a"}"#,
             r#"[TOOL_CALLS]write[ARGS]{"path":"a"}"#,
+            r#"[write(path='a')]"#,
+            r#"[write(path="a", text='it\'s )]', more='''it's ')] é''', all=[{'b': (1,)}])]"#,
         ] {
             assert!(
                 has_whole_calls(&format!("If a < b. {call}\nEND"), "write", arguments),
@@ -150,6 +193,21 @@ mod tests {
                 let cut = format!("{} END", &call[..end]);
                 assert!(!has_whole_calls(&cut, "write", arguments), "{cut}");
             }
+        }
+    }
+
+    #[test]
+    fn every_call_in_pythons_syntax_must_be_closed() {
+        let calls = [("read", "{}"), ("write", "{}")];
+        for (text, verdict) in [
+            ("[read(), write()] That's it. END", Calls::Whole),
+            ("[read()]\n[write()]END", Calls::Whole),
+            ("[read(), write(END", Calls::Unknown),
+            ("Like [read(), write()], so: [read(), write(a='END", Calls::Unknown),
+            (r#"Like [read(), write()]. [TOOL_CALLS]write[ARGS]{"a": "END"#, Calls::Unknown),
+            ("[read()] write(a='END", Calls::Unknown),
+        ] {
+            assert_eq!(judge(text, &calls), verdict, "{text}");
         }
     }
 
