@@ -430,7 +430,6 @@ def test_tools_that_a_template_drops_at_a_word_are_missed(nodes):
     promise(answer.status == 400 or "parameters" in answer.body, answer.body)
 
 
-@known_bug("tools_dropped_unseen")
 def test_a_schema_that_the_engines_template_prints_in_part_is_missed(nodes):
     def shown(chat):
         functions = [it["function"] for it in chat["tools"]]
@@ -444,6 +443,52 @@ def test_a_schema_that_the_engines_template_prints_in_part_is_missed(nodes):
     answer = send(messages=[QUESTION], tools=[READ | {"input_schema": schema}])
     assert answer.status == 400 or "mode" in answer.body, answer.body
     promise(answer.status == 400 or "append" in answer.body, answer.body)
+
+
+@pytest.mark.parametrize("owner", ["vllm", "llamacpp"])
+def test_a_bridge_repeats_only_the_schemas_that_its_engine_prints_in_part(nodes, owner):
+    trials = []
+
+    def shown(chat):
+        functions = [it["function"] for it in chat["tools"]]
+        trials.extend(it for it in functions if it["name"] == "probed")
+        arguments = [it for one in functions for it in one["parameters"]["properties"].values()]
+        names = [(it["name"], it.get("description")) for it in functions]
+        return [names, [it.get("enum") for it in arguments], chat["messages"]]
+
+    def tool(name, **argument):
+        schema = {"type": "object", "properties": {"a": argument}}
+        return {"name": name, "description": "A.", "input_schema": schema}
+
+    engine, send = behind_template(nodes, shown, owner)
+    tools = [tool("ls", enum=["b"]), tool("grep", pattern="^c+$")]
+    for _ in range(2):
+        answer = send(messages=[QUESTION], tools=tools)
+        assert answer.status == 200 and "^c+$" in answer.body, answer.body
+    sent = [it["function"] for it in engine.seen[-1]["tools"]]
+    assert [it["parameters"] for it in sent] == [it["input_schema"] for it in tools]
+    assert sent[0]["description"] == "A." and len(trials) == 2
+
+
+@known_bug("tools_dropped_unseen")
+def test_a_keyword_that_a_template_prints_only_for_some_types_is_missed(nodes):
+    """Gemma 4's prints the `enum` only of a string."""
+
+    def shown(chat):
+        functions = [it["function"] for it in chat["tools"]]
+        arguments = [it for one in functions for it in one["parameters"]["properties"].values()]
+        values = [it.get("enum") for it in arguments if it["type"] == "string"]
+        return [[(it["name"], it.get("description")) for it in functions], values, chat["messages"]]
+
+    def is_shown(kind, value):
+        schema = {"properties": {"port": {"type": kind, "enum": [value]}}}
+        answer = send(messages=[QUESTION], tools=[READ | {"input_schema": schema}])
+        assert answer.status == 200, answer.body
+        return str(value) in answer.body
+
+    _, send = behind_template(nodes, shown)
+    assert is_shown("string", "https")
+    promise(is_shown("integer", 8443), "the model was not shown the values")
 
 
 def test_thinking_can_be_turned_off_on_an_engine_that_takes_no_variables(nodes):
@@ -507,6 +552,38 @@ def test_what_continues_a_text_is_not_reasoning(nodes, opening, kind):
     with messages_of(router).stream(**asked) as stream:
         for answer in (stream.get_final_message(), messages_of(router).create(**asked)):
             assert [(it.type, getattr(it, it.type)) for it in answer.content] == [(kind, " so.")]
+
+
+def test_reasoning_before_a_continued_text_stays_reasoning(nodes):
+    router = answering(nodes, {"reasoning": "H"}, {"reasoning": "m."}, {"content": " so."})
+    messages = [QUESTION, {"role": "assistant", "content": "It is"}]
+    with messages_of(router).stream(model=MODEL, max_tokens=9, messages=messages) as stream:
+        blocks = [(it.type, getattr(it, it.type)) for it in stream.get_final_message().content]
+    assert blocks == [("thinking", "Hm."), ("text", " so.")]
+
+
+@pytest.mark.parametrize("uses_library", [False, True])
+def test_an_engine_that_would_begin_another_answer_is_not_asked_to_continue_one(
+    nodes, uses_library
+):
+    """vLLM renders gpt-oss's chats with Harmony's library, which ends every message."""
+    engine, send = behind_template(nodes, lambda chat: ["<|channel|>", chat["messages"]])
+    render = engine.on_probe
+
+    def on_probe(handler, body):
+        if "min_tokens" not in body:
+            return render(handler, body)
+        is_harmony = uses_library and body["reasoning_effort"] == "none"
+        refusal = "Harmony does not support it" if is_harmony else "min_tokens is too large"
+        return handler.reply({"error": {"message": refusal}}, 400)
+
+    engine.on_probe = on_probe
+    messages = [QUESTION, {"role": "assistant", "content": "It is"}]
+    for stream in (True, False)[not uses_library :]:
+        answer = send(messages=messages, stream=stream)
+        assert answer.status == (400 if uses_library else 200), answer.body
+        assert ("cannot continue" in answer.body) == uses_library
+    assert send(messages=[*messages, QUESTION]).status == 200
 
 
 @pytest.mark.parametrize("has_switch", [False, True])

@@ -47,5 +47,6 @@ pub use encoder::{Encoder, Pending};
 pub use error::BadRequest;
 pub use formats::responses::{ToolAlias, ToolKind};
 pub use prompt::Prompt;
+pub use schemas::Unprinted;
 pub use tokenizer::{Tokenizer, Tokens};
 pub use whole::{mark, marked_instructions, marked_text, marks_in, opens_thought};

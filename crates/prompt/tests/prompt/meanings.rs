@@ -173,7 +173,8 @@ fn only_the_first_end_of_inline_reasoning_ends_it() {
     for thought in ["<think>Hm.</think>", "Hm.\n</think>\n", "<think>Is it `</think>`?</think>"] {
         for answer in ["Use `</think>` here.", "Like <think>b</think>.", "Done."] {
             let text = format!("{thought}{answer}");
-            let request = response(json!({"input": [said("assistant", &*text), said("user", "a")]}));
+            let request =
+                response(json!({"input": [said("assistant", &*text), said("user", "a")]}));
             let expected = thought.to_owned() + &answer.replace("</", r"<\/");
             assert_eq!(on(template, &request)["messages"][0]["content"], expected);
             let unknown = sent_with(embedded(), request.0, &request.1);
@@ -238,6 +239,26 @@ fn a_schema_that_a_template_prints_in_part_is_shown_whole() {
     assert_eq!(descriptions(MESSAGES), json!(["A.", "A."]));
     assert_eq!(descriptions(template)[0], "A.");
     assert!(descriptions(template)[1].as_str().unwrap().contains("hidden"));
+}
+
+#[test]
+fn so_is_one_whose_constraints_it_leaves_out() {
+    let template = "{% for t in tools or [] %}{{ t.function.description }}\
+        {% for name, it in t.function.parameters.properties | items %}{{ name }}{{ it.maximum }}\
+        {% endfor %}{% endfor %}{{ messages }}";
+    for (argument, is_repeated) in [
+        (json!({"type": "string", "pattern": "^b+$"}), true),
+        (json!({"type": "integer", "minimum": 1}), true),
+        (json!({"type": "integer", "maximum": 9}), false),
+        (json!({"type": "object", "additionalProperties": {"type": "integer"}}), true),
+        (json!({"type": "object", "additionalProperties": false}), false),
+    ] {
+        // An argument may have the name of a keyword.
+        let tool = json!({"type": "function", "name": "grep", "description": "A.",
+            "parameters": {"properties": {"pattern": argument}}});
+        let chat = on(template, &response(json!({"tools": [tool]})));
+        assert_eq!(chat["tools"][0]["function"]["description"] != "A.", is_repeated, "{argument}");
+    }
 }
 
 #[test]

@@ -3,11 +3,18 @@
 //! The engine renders the same chat with a numbered mark in place of each piece. That is short, and
 //! takes no step of its model.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use memchr::memmem;
+use quillpath_core::engine::EngineKind;
 use quillpath_core::wire::Update;
-use quillpath_prompt::{mark, marked_instructions, marked_text, marks_in, opens_thought};
+use quillpath_prompt::{
+    Unprinted, mark, marked_instructions, marked_text, marks_in, opens_thought,
+};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::body::without_no_thinking;
@@ -153,19 +160,33 @@ impl Marked {
     }
 }
 
+fn fields(body: &[u8]) -> Option<BTreeMap<String, &RawValue>> {
+    serde_json::from_slice(body).ok()
+}
+
+fn is_continued(body: Bytes) -> bool {
+    const NAME: &str = "continue_final_message";
+    // Most bodies need no parsing.
+    memmem::find(&body, NAME.as_bytes()).is_some()
+        && fields(&body).is_some_and(|it| it.get(NAME).is_some_and(|it| it.get() == "true"))
+}
+
+fn schema_keywords(body: Bytes) -> Option<Vec<&'static str>> {
+    Some(Unprinted::keywords_in(fields(&body)?.get("tools")?.get().as_bytes()))
+}
+
+fn with_whole_schemas(body: &[u8], unprinted: &Unprinted) -> Option<Bytes> {
+    let mut fields = fields(body)?;
+    let tools = unprinted.spell_out_json(fields.get("tools")?.get().as_bytes())?;
+    fields.insert("tools".into(), serde_json::from_slice(&tools).ok()?);
+    Some(serde_json::to_vec(&fields).ok()?.into())
+}
+
 impl RelayJob {
     /// The job's last update, if `body` must not be sent to the engine.
     pub(super) async fn check_template(&self, body: &mut Bytes) -> anyhow::Result<Option<Update>> {
-        if !self.relay.is_unchecked {
-            return Ok(None);
-        }
-        match self.omission(body).await {
-            Ok(omitted) => Ok(omitted.map(|Piece { description, .. }| {
-                let advice = "A router that has the model's --tokenizer fits most requests to it";
-                let message =
-                    format!("the model's chat template leaves out {description}. {advice}");
-                self.reject(400, &message)
-            })),
+        match self.objection(body).await {
+            Ok(objection) => Ok(objection.map(|it| self.reject(400, &it))),
             Err(error) if error.is::<serde_json::Error>() => {
                 Ok(Some(self.reject(400, &format!("the body is not valid: {error}"))))
             }
@@ -177,6 +198,35 @@ impl RelayJob {
                 None => Err(error),
             },
         }
+    }
+
+    async fn objection(&self, body: &mut Bytes) -> anyhow::Result<Option<String>> {
+        let (kind, engine) = (self.bridge.state.lock().listing.kind, &self.bridge.engine);
+        if kind == EngineKind::Vllm
+            && self.relay.is_converted
+            && work_on(body.clone(), is_continued).await?
+            && engine.uses_harmony(&self.bridge.name_at_engine()).await?
+        {
+            let message = "this model's engine cannot continue an answer, and would begin \
+                another: end with a message from the user or a tool";
+            return Ok(Some(message.into()));
+        }
+        if !self.relay.is_unchecked {
+            return Ok(None);
+        }
+        if let Some(Piece { description, .. }) = self.omission(body).await? {
+            let advice = "A router that has the model's --tokenizer fits most requests to it";
+            return Ok(Some(format!(
+                "the model's chat template leaves out {description}. {advice}"
+            )));
+        }
+        let keywords = work_on(body.clone(), schema_keywords).await?.unwrap_or_default();
+        let unprinted = engine.unprinted(kind, &self.bridge.name_at_engine(), keywords).await?;
+        if !unprinted.is_empty() {
+            let change = |it: Bytes| with_whole_schemas(&it, &Unprinted::new(unprinted));
+            work_on(body.clone(), change).await?.into_iter().for_each(|it| *body = it);
+        }
+        Ok(None)
     }
 
     async fn omission(&self, body: &mut Bytes) -> anyhow::Result<Option<Piece>> {

@@ -76,6 +76,8 @@ pub struct Engine {
     end_token: Arc<Mutex<Option<u32>>>,
     /// For each part of a chat that has been tried, whether its counts ignore that.
     ignored: Arc<Mutex<BTreeMap<Part, Arc<OnceCell<bool>>>>>,
+    /// For each keyword of a tool's schema that has been tried, whether its template leaves that out.
+    unprinted: Arc<Mutex<BTreeMap<&'static str, bool>>>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -109,6 +111,7 @@ impl Engine {
             renders: Arc::default(),
             end_token: Arc::default(),
             ignored: Arc::default(),
+            unprinted: Arc::default(),
             client,
         })
     }
@@ -171,6 +174,7 @@ impl Engine {
         page.inspect_err(|_| {
             self.has_no_lora.store(false, Relaxed);
             self.ignored.lock().clear();
+            self.unprinted.lock().clear();
         })
     }
 

@@ -5,10 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::ensure;
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
+use memchr::memmem;
 use quillpath_core::engine::EngineKind;
-use serde_json::Value;
+use quillpath_prompt::Unprinted;
+use serde_json::{Value, json};
 
-use super::{Engine, Unsuccessful};
+use super::{Engine, Unsuccessful, read_whole};
 use crate::bridge::job::work_on;
 
 /// vLLM answers gpt-oss's chats through Harmony's library, and only `/tokenize` uses the template.
@@ -18,6 +20,59 @@ impl Engine {
     /// The prompt that `chat` would become, if the engine shows it. An engine that is full or
     /// shutting down gives an [`Unsuccessful`].
     pub async fn render(
+        &self,
+        kind: EngineKind,
+        model: &str,
+        chat: Bytes,
+    ) -> anyhow::Result<Option<String>> {
+        Ok(self.render_by_template(kind, model, chat).await?.filter(|it| {
+            // llama.cpp answers every chat by its template.
+            kind == EngineKind::LlamaCpp || !it.contains(HARMONY)
+        }))
+    }
+
+    /// Those of a schema's `keywords` whose content its template is seen to leave out.
+    pub async fn unprinted(
+        &self,
+        kind: EngineKind,
+        model: &str,
+        keywords: Vec<&'static str>,
+    ) -> anyhow::Result<Vec<&'static str>> {
+        let mut unprinted = Vec::new();
+        for keyword in keywords {
+            let mut verdict = self.unprinted.lock().get(keyword).copied();
+            if verdict.is_none() && self.renders.load(Relaxed) {
+                let tool: Value = serde_json::from_slice(&Unprinted::probing_tool(keyword))?;
+                let chat = json!({"model": model, "tools": [tool],
+                    "messages": [{"role": "user", "content": "?"}]});
+                let prompt = self.render_by_template(kind, model, chat.to_string().into()).await?;
+                verdict = prompt.map(|it| Unprinted::is_shown_by(&it));
+                self.unprinted.lock().extend(verdict.map(|it| (keyword, it)));
+            }
+            unprinted.extend(verdict.filter(|&it| it).map(|_| keyword));
+        }
+        Ok(unprinted)
+    }
+
+    /// Whether vLLM answers this model's chats through Harmony's library. It says so when it refuses
+    /// the effort `none`. Other models have the same format, and are answered by their template.
+    pub async fn uses_harmony(&self, model: &str) -> anyhow::Result<bool> {
+        let turns = ["user", "assistant", "user"].map(|it| json!({"role": it, "content": "a"}));
+        let mut chat = json!({"model": model, "messages": turns});
+        let prompt = self.render_by_template(EngineKind::Vllm, model, chat.to_string().into());
+        if !prompt.await?.is_some_and(|it| it.contains(HARMONY)) {
+            return Ok(false);
+        }
+        // Any other model refuses the count, so this takes no step.
+        (chat["reasoning_effort"], chat["min_tokens"]) = ("none".into(), i32::MAX.into());
+        let path = "/v1/chat/completions";
+        let response = self.send(Method::POST, path, &[], chat.to_string().into()).await?;
+        let status = response.status();
+        ensure!(!matches!(status.as_u16(), 408 | 429 | 503), Unsuccessful { path, status });
+        Ok(memmem::find(&read_whole(response.into_body()).await?, b"Harmony").is_some())
+    }
+
+    async fn render_by_template(
         &self,
         kind: EngineKind,
         model: &str,
@@ -52,7 +107,7 @@ impl Engine {
         let Ok(Tokens { tokens }) = work_on(reply, |it| serde_json::from_slice(&it)).await? else {
             return Ok(None);
         };
-        Ok(self.detokenize(model, tokens).await?.filter(|it| !it.contains(HARMONY)))
+        self.detokenize(model, tokens).await
     }
 
     /// The text of some tokens, special ones included, if the engine shows it.

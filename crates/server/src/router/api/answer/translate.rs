@@ -1,6 +1,7 @@
 //! The events of an engine's answer, read from its chat completion or that completion's chunks.
 
 use std::borrow::Cow;
+use std::mem::take;
 
 use hyper::StatusCode;
 use memchr::memmem;
@@ -79,6 +80,8 @@ pub struct Translated<A> {
     repeated: String,
     /// The client's opening is text, and the engine has given no text since.
     continues_text: bool,
+    /// What it has given as reasoning meanwhile. That is the answer, unless text follows.
+    doubted: String,
     /// The most tokens of the prompt and the answer together, if the engine says.
     window: Option<u32>,
     /// The opening of an event that has not all arrived.
@@ -101,12 +104,13 @@ impl<A: Answer> Translated<A> {
         let Wording { repeated, continues_text, cut_at, .. } = wording;
         let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
         let is_stream = answer.relay_head().is_some_and(|(_, it)| it.starts_with(EVENT_STREAM));
-        let (buffer, blocks, finish) = Default::default();
+        let (doubted, buffer, blocks, finish) = Default::default();
         Self {
             answer: Some(answer),
             asking,
             repeated,
             continues_text,
+            doubted,
             window,
             buffer,
             blocks,
@@ -151,10 +155,17 @@ impl<A: Answer> Translated<A> {
             let mut reasoning =
                 delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
             let (mut text, repeated) = (delta.content.unwrap_or_default(), &*self.repeated);
+            let calls = delta.tool_calls.unwrap_or_default();
+            let finish_reason = finish_reason.filter(|reason| !reason.is_empty());
+            let is_last = finish_reason.is_some() || !calls.is_empty();
             // Parsers take all that comes before `</think>` for reasoning, even if none was opened.
-            self.continues_text &= text.is_empty();
             if self.continues_text {
-                text = reasoning.take().unwrap_or_default().into();
+                self.doubted += &reasoning.take().unwrap_or_default();
+                if !text.is_empty() {
+                    (reasoning, self.continues_text) = (Some(take(&mut self.doubted)), false);
+                } else if is_last {
+                    text = take(&mut self.doubted).into();
+                }
             }
             // Its template may have trimmed the opening.
             let new = [repeated, repeated.trim_start(), repeated.trim()]
@@ -164,9 +175,7 @@ impl<A: Answer> Translated<A> {
             if new.is_none() || repeated.trim().is_empty() {
                 self.blocks.text(Block::Reasoning, &reasoning.unwrap_or_default(), writer);
             }
-            let (new, calls) = (new.unwrap_or(&text), delta.tool_calls.unwrap_or_default());
-            let finish_reason = finish_reason.filter(|reason| !reason.is_empty());
-            let is_last = finish_reason.is_some() || !calls.is_empty();
+            let new = new.unwrap_or(&text);
             let settled = self.scanner.as_mut().map(|it| it.push_text(new, is_last));
             self.blocks.text(Block::Text, settled.as_deref().unwrap_or(new), writer);
             if let Some(stop) = self.cut_at() {
@@ -207,7 +216,7 @@ impl<A: Answer> Translated<A> {
     }
 
     fn read_events(&mut self, bytes: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
-        let mut buffer = std::mem::take(&mut self.buffer);
+        let mut buffer = take(&mut self.buffer);
         buffer.extend_from_slice(bytes);
         let complete = memmem::rfind(&buffer, b"\n").map_or(0, |at| at + 1);
         for line in buffer[..complete].split(|&byte| byte == b'\n') {
