@@ -32,21 +32,27 @@ impl Default for Tags {
 
 impl Tags {
     pub fn probe(source: &str, render: impl Fn(&Chat) -> Option<String>) -> Self {
-        let keeps_after = |thought: &str, tag: &str| {
+        let keeps_after = |thought: &str, reasoning: Option<&str>, tag: &str| {
             let (question, text) = (Message::new("user", Text::from("?")), format!("a{tag}b"));
             let mut answer = Message::new("assistant", Text::from(format!("{thought}{text}")));
-            answer.reasoning = (tag == THOUGHT[1] && thought.is_empty()).then(|| "\n".into());
+            answer.reasoning = reasoning.map(Text::from);
             // Some templates spare the latest answer.
             let latest = Message::new("assistant", Text::from("."));
             render(&Chat::new(vec![question.clone(), answer, question.clone(), latest, question]))
                 .map(|it| it.contains(&text))
         };
-        let keeps = |tag: &str| keeps_after("", tag);
+        let keeps = |tag: &str| match tag == THOUGHT[1] {
+            // Some templates ignore blank reasoning, and cut only beside real reasoning.
+            true => keeps_after("", Some("."), tag)
+                .filter(|&keeps| !keeps)
+                .or_else(|| keeps_after("", Some("\n"), tag)),
+            false => keeps_after("", None, tag),
+        };
         let pattern = Regex::new(r#"<[^\s<>'"{}\\]{2,30}>"#).expect("the pattern is valid");
         let mut cutting: BTreeSet<_> =
             pattern.find_iter(source).map(|it| it.as_str().to_owned()).collect();
         cutting.retain(|tag| keeps("<plain>") == Some(true) && keeps(tag) == Some(false));
-        let cuts_at_last = keeps_after("<think>.</think>", THOUGHT[1]) == Some(false);
+        let cuts_at_last = keeps_after("<think>.</think>", None, THOUGHT[1]) == Some(false);
         Self { reads_thoughts: source.contains(THOUGHT[1]), cuts_at_last, cutting }
     }
 

@@ -194,6 +194,16 @@ fn a_template_that_spares_the_latest_answer_cuts_no_earlier_one() {
 }
 
 #[test]
+fn a_template_that_cuts_only_beside_reasoning_ends_no_session() {
+    let template = "{% for m in messages %}{{ m.content.split('</think>')[-1] \
+        if (m.reasoning_content or '') | trim else m.content }}{% endfor %}";
+    let thought =
+        json!({"type": "reasoning", "content": [{"type": "reasoning_text", "text": "Hm."}]});
+    let input = json!([thought, said("assistant", "Use `</think>`."), said("user", "a")]);
+    assert_eq!(refusal(template, &response(json!({"input": input}))), None);
+}
+
+#[test]
 fn a_tag_in_a_call_that_is_written_as_text_cuts_nothing() {
     let template = "{% for m in messages %}{{ m.content.split('</think>')[-1] }}{% endfor %}";
     let mut input = turns(". a A");
