@@ -110,16 +110,71 @@ def test_a_chat_gets_only_what_its_client_asked_for(nodes):
     assert engine.questions == 1
 
 
-@pytest.mark.parametrize(
-    "grammar",
-    [None, pytest.param({"type": "json_object"}, marks=known_bug("cut_call_without_ids"))],
-)
+@pytest.mark.parametrize("grammar", [None, {"type": "json_object"}])
 def test_a_cut_call_is_noticed_in_a_chat_that_hides_its_reasoning(nodes, grammar):
     router, _ = nodes.router(), vllm(nodes, CUT, most_tokens=len(CUT))
     nodes.ready()
     send = partial(chat, router, response_format=grammar)
     assert reason(send()) == "length"
-    promise(reason(send(include_reasoning=False)) == "length", "the call looked finished")
+    assert reason(send(include_reasoning=False)) == "length"
+
+
+def test_a_whole_call_is_finished_although_its_ids_are_withheld(nodes):
+    router, _ = nodes.router(), vllm(nodes, CALL)
+    nodes.ready()
+    send = partial(chat, router, response_format={"type": "json_object"}, include_reasoning=False)
+    assert send().body == json.dumps(response(CALL, has_ids=True, has_reasoning=False)).replace(
+        str([7] * 20), "null"
+    )
+    assert reason(send(max_tokens=len(CALL) + 2)) == "tool_calls"
+
+
+@known_bug("cut_call_without_ids")
+def test_an_aborted_call_is_noticed_although_its_ids_are_withheld(nodes):
+    router, _ = nodes.router(), vllm(nodes, CUT)
+    nodes.ready()
+    answer = chat(router, response_format={"type": "json_object"}, include_reasoning=False)
+    promise(answer.status == 503 or reason(answer) != "tool_calls", "the call looked finished")
+
+
+@pytest.mark.parametrize(("stop", "finish"), [(None, "length"), (END, "tool_calls")])
+def test_a_beam_that_has_not_met_the_end_token_has_run_out(nodes, stop, finish):
+    router, _ = nodes.router(), vllm(nodes, CUT, stop)
+    nodes.ready()
+    assert reason(chat(router, use_beam_search=True)) == finish
+
+
+def test_sglang_is_seen_to_have_cut_a_call_although_it_names_no_stop(nodes):
+    def on_request(handler, body):
+        choice = {"message": calling('{"path": "a"}'), "finish_reason": "tool_calls"}
+        if body.get("return_token_ids"):
+            choice["response_token_ids"] = list(handler.engine.text.encode())
+        return handler.reply({"choices": [choice | {"matched_stop": None}]})
+
+    def on_probe(handler, body):
+        if handler.path == "/detokenize":
+            return handler.reply({"text": bytes(body["tokens"]).decode()})
+
+    router = nodes.router()
+    engine = nodes.engine(owner="sglang", on_request=on_request, on_probe=on_probe)
+    nodes.bridge(engine)
+    nodes.ready()
+    for engine.text, ending in [(CUT + "END", RAN_OUT), (CALL + "END", FINISHED), (CALL, FINISHED)]:
+        assert endings(router, ["END"]) == ending, engine.text
+    engine.text = CUT + ";"
+    assert endings(router, stop_token_ids=[ord(";")]) == RAN_OUT
+    tools = [{"type": "function", "name": "delete"}]
+    answer = ask(router, path="/v1/responses", input="Go.", tools=tools, stop=";")
+    assert json.loads(answer.body)["status"] == "incomplete"
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_stop_string_cuts_only_an_open_call_in_pythons_syntax(nodes, stream):
+    router, engine = nodes.router(), vllm(nodes, "[delete(path='a', unless='END", "END")
+    nodes.ready()
+    assert endings(router, ["END"], stream=stream) == RAN_OUT
+    engine.text = "[delete(path='a')]\nEND"
+    assert endings(router, ["END"], stream=stream) == FINISHED
 
 
 @pytest.mark.parametrize("stream", [False, True])
@@ -168,3 +223,22 @@ def test_an_answer_does_not_wait_for_a_full_engine_to_show_its_end_token(nodes):
         engine.text = text
         assert reason(chat(router, timeout=20)) == finish
     has_room.set()
+
+
+def test_a_full_engines_token_is_not_taken_for_the_end_by_its_spelling_alone(nodes):
+    router, engine = nodes.router(), vllm(nodes, CUT)
+    reply, engine.is_full = engine.on_probe, True
+
+    def on_probe(handler, body):
+        if handler.path == "/detokenize":
+            return handler.reply({"prompt": "<|string|>"})
+        is_refused = engine.is_full and "allowed_token_ids" in body
+        return handler.reply({}, 503) if is_refused else reply(handler, body)
+
+    engine.on_probe = on_probe
+    nodes.ready()
+    assert reason(chat(router, max_tokens=len(CUT))) == "length"
+    # Before the limit it can only guess, and a guess must not outlast the crowd.
+    chat(router)
+    engine.is_full = False
+    assert chat(router).status == 503

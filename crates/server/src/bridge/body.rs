@@ -10,7 +10,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::relay::{CallWatch, Truncation};
+use super::relay::{CallWatch, Evidence, Truncation};
 use super::scrub::{passes, without_media_ids};
 
 /// Fields that would make a notice more than one unstreamed token.
@@ -83,6 +83,7 @@ pub struct Changes<'a> {
     /// As in the engine's [`Listing`](super::engine::Listing).
     pub cuts_prompts_at: Option<u32>,
     pub is_vllm: bool,
+    pub is_sglang: bool,
     pub is_converted: bool,
 }
 
@@ -92,18 +93,22 @@ fn watch_calls(fields: &mut Object, is_converted: bool) -> serde_json::Result<Op
     let is = |name: &str, json: &str| fields.get(name).is_some_and(|it| it.get() == json);
     let is_unset = |name: &str| !fields.contains_key(name) || is(name, "null");
     let is_off = |name: &str| is_unset(name) || is(name, "false");
-    let hides_reason = is_off("stream")
-        && (is_unset("tool_choice") || is("tool_choice", r#""auto""#))
-        // A beam's ids lack the token that ended it.
-        && is_off("use_beam_search");
-    if !has_any("tools")
-        || !(hides_reason || is_converted && ["stop", "stop_token_ids"].into_iter().any(has_any))
-    {
+    let hides_reason =
+        is_off("stream") && (is_unset("tool_choice") || is("tool_choice", r#""auto""#));
+    if !is_off("use_beam_search") {
+        let is_beam = hides_reason && has_any("tools") && is("use_beam_search", "true");
+        return Ok(is_beam.then(|| CallWatch { evidence: Evidence::Beam, ..CallWatch::default() }));
+    }
+    let has_stops = ["stop", "stop_token_ids"].into_iter().any(has_any)
+        || field::<String>(fields, "stop").is_some();
+    if !has_any("tools") || !(hides_reason || is_converted && has_stops) {
         return Ok(None);
     }
     // Without the reasoning, a grammar would hold from the first token, and give another answer.
     let hides_reasoning = is("include_reasoning", "false")
         && ["response_format", "structured_outputs"].into_iter().all(is_unset);
+    let lacks_ids = is("include_reasoning", "false") && !hides_reasoning;
+    let evidence = if lacks_ids { Evidence::Count } else { Evidence::Ids };
     let hides_ids = is_off("return_token_ids");
     let stop_tokens = field(fields, "stop_token_ids").unwrap_or_default();
     // vLLM also takes a count in quotes, or with a fraction of zero.
@@ -113,7 +118,21 @@ fn watch_calls(fields: &mut Object, is_converted: bool) -> serde_json::Result<Op
     {
         is_ours.then(|| set(fields, name, &true)).transpose()?;
     }
-    Ok(Some(CallWatch { hides_ids, hides_reasoning, max_tokens, stop_tokens, tokens: Vec::new() }))
+    let tokens = Vec::new();
+    Ok(Some(CallWatch { evidence, hides_ids, hides_reasoning, max_tokens, stop_tokens, tokens }))
+}
+
+/// The same for a converted request on SGLang, which gives no ids in a stream.
+fn watch_stops(fields: &mut Object) -> serde_json::Result<Option<CallWatch>> {
+    let stops = field(fields, "stop").or_else(|| field(fields, "stop").map(|it| vec![it]));
+    let stops: Vec<String> = stops.unwrap_or_default();
+    let stop_tokens: Vec<u32> = field(fields, "stop_token_ids").unwrap_or_default();
+    let is_whole_with_tools = fields.contains_key("tools") && field(fields, "stream") != Some(true);
+    if !is_whole_with_tools || stops.is_empty() && stop_tokens.is_empty() {
+        return Ok(None);
+    }
+    set(fields, "return_token_ids", &true)?;
+    Ok(Some(CallWatch { evidence: Evidence::Text(stops), stop_tokens, ..CallWatch::default() }))
 }
 
 impl Outgoing {
@@ -159,9 +178,11 @@ impl Outgoing {
         let answers = prompts.saturating_mul(field(&given, "n").unwrap_or(1));
         let kept_tokens = field(&given, "truncate_prompt_tokens");
         let truncation = cut_at.map(|at| Truncation::new(at, prompts > 1, !wants_counts));
-        let calls = match changes.is_vllm && !is_notice {
-            true => watch_calls(&mut fields, changes.is_converted)?,
-            false => None,
+        let calls = match changes {
+            _ if is_notice => None,
+            Changes { is_vllm: true, is_converted, .. } => watch_calls(&mut fields, is_converted)?,
+            Changes { is_sglang: true, is_converted: true, .. } => watch_stops(&mut fields)?,
+            _ => None,
         };
         let body = serde_json::to_vec(&fields)?.into();
         Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation, calls })

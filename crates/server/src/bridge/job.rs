@@ -217,13 +217,13 @@ impl RelayJob {
                 self.reject(403, &barred.to_string())
             });
         }
-        let (salt, model, cuts_prompts_at, is_vllm) = {
+        let (salt, model, cuts_prompts_at, kind) = {
             let mut state = self.bridge.state.lock();
             let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
             let model = state.listing.name_for(model, adapter.as_deref());
-            let is_vllm = state.listing.kind == EngineKind::Vllm;
-            (state.mirror.salt(namespace), model, state.listing.cuts_prompts_at, is_vllm)
+            (state.mirror.salt(namespace), model, state.listing.cuts_prompts_at, state.listing.kind)
         };
+        let (is_vllm, is_sglang) = (kind == EngineKind::Vllm, kind.is_sglang());
         let (own_salt, transfer_params, is_notice, is_converted) =
             (salt.clone(), self.transfer_params(), *is_notice, self.relay.is_converted);
         let rewriting = work_on(body.clone(), move |body| {
@@ -237,6 +237,7 @@ impl RelayJob {
                     is_notice,
                     cuts_prompts_at,
                     is_vllm,
+                    is_sglang,
                     is_converted,
                 },
             )

@@ -15,29 +15,33 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// End tokens are spelt like `<|im_end|>` or `[EOS]`, or have no text.
 fn looks_like_an_end(text: &str) -> bool {
-    let is_special =
-        text.len() > 3 && text.starts_with(['<', '[']) && text.ends_with(['>', ']', '[']);
-    let is_in_answer = ["call", "arg", "param", "function", "think"]
+    let is_special = text.len() > 3
+        && text.contains(char::is_alphabetic)
+        && text.starts_with(['<', '['])
+        && text.ends_with(['>', ']', '[']);
+    let is_in_answer = ["call", "arg", "param", "function", "think", "channel"]
         .iter()
         .any(|it| text.to_lowercase().contains(it));
     text.is_empty() || is_special && !is_in_answer
 }
 
 impl Engine {
-    /// Whether the model ends its answers with `token`, if the engine shows that.
-    pub async fn is_end_token(&self, model: &str, token: u32) -> anyhow::Result<Option<bool>> {
+    /// Whether the model ends its answers with `token`, if the engine shows that in time.
+    pub async fn is_end_token(&self, model: &str, token: u32) -> Option<bool> {
         if *self.end_token.lock() == Some(token) {
-            return Ok(Some(true));
+            return Some(true);
         }
         // There is only one such token, but the engine may have been given another model.
-        let verdict = match timeout(PATIENCE, self.stops_at(model, token)).await {
-            Ok(Ok(does)) => Some(does),
-            _ => self.detokenize(model, vec![token]).await?.map(|it| looks_like_an_end(&it)),
-        };
-        if verdict == Some(true) {
+        let is_end = timeout(PATIENCE, self.stops_at(model, token)).await.ok()?.ok()?;
+        if is_end {
             *self.end_token.lock() = Some(token);
         }
-        Ok(verdict)
+        Some(is_end)
+    }
+
+    /// A guess, which is not remembered.
+    pub async fn may_be_end_token(&self, model: &str, token: u32) -> anyhow::Result<bool> {
+        Ok(self.detokenize(model, vec![token]).await?.is_none_or(|it| looks_like_an_end(&it)))
     }
 
     /// Has the model write only that token.

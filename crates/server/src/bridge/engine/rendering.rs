@@ -122,6 +122,13 @@ impl Engine {
         Ok(reply["prompt"].as_str().or(reply["text"].as_str()).map(str::to_owned))
     }
 
+    /// The same on SGLang, which leaves special tokens out unless it is told not to.
+    pub async fn detokenize_all(&self, model: &str, tokens: Vec<u32>) -> Option<String> {
+        let request = json!({"model": model, "tokens": tokens, "skip_special_tokens": false});
+        let reply = self.ask_json("/detokenize", request.to_string().into()).await.ok()?;
+        reply["text"].as_str().map(str::to_owned)
+    }
+
     async fn ask_json(&self, path: &'static str, body: Bytes) -> anyhow::Result<Value> {
         let reply = self.ask(Method::POST, path, body).await?;
         work_on(reply, |it| serde_json::from_slice(&it).unwrap_or_default()).await

@@ -1,8 +1,8 @@
-//! Finding out what ended a vLLM's answer that has calls.
+//! Finding out what ended an engine's answer that has calls.
 //!
-//! Its parsers close a call that was cut, and its whole response then says `tool_calls` in place of
+//! vLLM's parsers close a call that was cut, and its whole response then says `tool_calls` in place of
 //! the true reason. Only the answer's token ids show more, so the bridge asks for those, and takes
-//! them out again.
+//! them out again. SGLang does the same to a call that a stop string has cut.
 
 use std::ops::Range;
 
@@ -11,13 +11,29 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::bridge::body::Usage;
 use crate::bridge::job::{RelayJob, work_on};
 
 const NULL: &str = "null";
+const LENGTH: &str = r#""length""#;
+
+/// What can show that a call was cut.
+#[derive(Clone, Default, PartialEq)]
+pub enum Evidence {
+    #[default]
+    Ids,
+    /// vLLM withholds the ids, so only an answer that has run out is noticed.
+    Count,
+    /// A beam that has met the end token has that as its `stop_reason`.
+    Beam,
+    /// SGLang does not say which of these stop strings it has met, but the model's text does.
+    Text(Vec<String>),
+}
 
 /// Watches the answers of one request.
 #[derive(Clone, Default)]
 pub struct CallWatch {
+    pub evidence: Evidence,
     /// Only the bridge has asked for the ids.
     pub hides_ids: bool,
     /// Only the bridge has asked for the reasoning, without which vLLM gives no ids.
@@ -45,7 +61,8 @@ struct Choice<'a> {
     finish_reason: Option<&'a RawValue>,
     #[serde(default)]
     stop_reason: Value,
-    #[serde(borrow)]
+    /// The second name is SGLang's.
+    #[serde(borrow, alias = "response_token_ids")]
     token_ids: Option<&'a RawValue>,
     #[serde(borrow)]
     logprobs: Option<&'a RawValue>,
@@ -134,14 +151,38 @@ impl RelayJob {
         let reading = work_on(json.clone(), move |it| Reading::of(&it, hides_ids, hides_reasoning));
         let Reading { prompt_tokens, answers, hidden } = reading.await?.unwrap_or_default();
         let mut edits = Vec::from_iter(hidden.into_iter().map(|it| (it, NULL.to_owned())));
+        let is_alone = answers.len() == 1;
         for Answer { tokens, stop_reason, reason, is_doubted } in answers {
             watch.tokens.extend(tokens);
             let Some(place) = reason else { continue };
             let tokens = std::mem::take(&mut watch.tokens);
             let is_clients_stop =
                 stop_reason.is_string() || watch.stop_tokens.iter().any(|&it| stop_reason == it);
+            let with_text = |written: String| {
+                let reason = String::from_utf8_lossy(&json[place.clone()]);
+                format!(r#"{reason},"written":{}"#, Value::from(written))
+            };
             let text = match stop_reason {
+                Value::Null if is_doubted && watch.evidence == Evidence::Beam => {
+                    Some(LENGTH.to_owned())
+                }
+                Value::Null
+                    if is_doubted
+                        && is_alone
+                        && tokens.is_empty()
+                        && watch.evidence == Evidence::Count =>
+                {
+                    self.has_run_out(json.clone(), watch.max_tokens)
+                        .await?
+                        .then(|| LENGTH.to_owned())
+                }
                 _ if tokens.is_empty() => None,
+                _ if let Evidence::Text(stops) = &watch.evidence => match is_doubted {
+                    true => {
+                        self.stopped_text(tokens, stops, &watch.stop_tokens).await.map(with_text)
+                    }
+                    false => None,
+                },
                 Value::Null if is_doubted => {
                     let cause = self.cause_of_cut(prompt_tokens, &tokens, watch.max_tokens).await?;
                     cause.map(|it| Value::from(it).to_string())
@@ -151,15 +192,41 @@ impl RelayJob {
                 }
                 _ if is_clients_stop && self.relay.is_converted => {
                     let (engine, model) = (&self.bridge.engine, self.bridge.name_at_engine());
-                    let written = engine.detokenize(&model, tokens).await.ok().flatten();
-                    let reason = String::from_utf8_lossy(&json[place.clone()]);
-                    written.map(|it| format!(r#"{reason},"written":{}"#, Value::from(it)))
+                    engine.detokenize(&model, tokens).await.ok().flatten().map(with_text)
                 }
                 _ => None,
             };
             edits.extend(text.map(|text| (place, text)));
         }
         work_on(json, |json| edited(json, edits)).await
+    }
+
+    /// What SGLang's model wrote, if the client's stop string or token ended that.
+    async fn stopped_text(
+        &self,
+        tokens: Vec<u32>,
+        stops: &[String],
+        stop_tokens: &[u32],
+    ) -> Option<String> {
+        let has_met_token = tokens.last().is_some_and(|it| stop_tokens.contains(it));
+        let text = self.bridge.engine.detokenize_all(&self.bridge.name_at_engine(), tokens).await?;
+        (has_met_token || stops.iter().any(|it| text.contains(it))).then_some(text)
+    }
+
+    /// Whether a response's only answer has all the tokens that it may have.
+    async fn has_run_out(&self, json: Bytes, max_tokens: Option<u32>) -> anyhow::Result<bool> {
+        let counts =
+            |it: Bytes| Usage::find(&it).map(|it| (it.counts.prompt, it.completion_tokens));
+        let Some((prompt, count)) = work_on(json, counts).await? else { return Ok(false) };
+        let (engine, model) = (&self.bridge.engine, self.bridge.name_at_engine());
+        Ok(self.is_at_limit(prompt as usize, count as usize, max_tokens)
+            || engine.most_tokens(&model, max_tokens).await.is_some_and(|it| count >= it))
+    }
+
+    fn is_at_limit(&self, prompt_tokens: usize, tokens: usize, max_tokens: Option<u32>) -> bool {
+        let window = self.bridge.state.lock().listing.window;
+        window.is_some_and(|it| prompt_tokens + tokens >= it as usize)
+            || max_tokens.is_some_and(|it| tokens >= it as usize)
     }
 
     /// The finish reason of an answer that met no stop string or stop token, if it was cut.
@@ -171,12 +238,16 @@ impl RelayJob {
     ) -> anyhow::Result<Option<&'static str>> {
         let (engine, model) = (&self.bridge.engine, self.bridge.name_at_engine());
         let Some(&last) = tokens.last() else { return Ok(None) };
-        if engine.is_end_token(&model, last).await? != Some(false) {
+        let is_at_limit = self.is_at_limit(prompt_tokens, tokens.len(), max_tokens);
+        let has_ended = match engine.is_end_token(&model, last).await {
+            Some(is_end) => is_end,
+            // Few answers end of themselves on their very last token.
+            None => !is_at_limit && engine.may_be_end_token(&model, last).await?,
+        };
+        if has_ended {
             return Ok(None);
         }
-        let window = self.bridge.state.lock().listing.window;
-        let has_run_out = window.is_some_and(|it| prompt_tokens + tokens.len() >= it as usize)
-            || max_tokens.is_some_and(|it| tokens.len() >= it as usize)
+        let has_run_out = is_at_limit
             // Another engine would be asked after an abort, and meet the same limit.
             || engine.most_tokens(&model, max_tokens).await.is_none_or(|it| tokens.len() >= it as usize);
         Ok(Some(if has_run_out { "length" } else { "abort" }))

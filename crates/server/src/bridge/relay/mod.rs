@@ -18,7 +18,7 @@ use quillpath_core::wire::{EngineResponse, EngineUsage, Update};
 use serde_json::json;
 use tokio::time::sleep;
 
-pub use self::calls::CallWatch;
+pub use self::calls::{CallWatch, Evidence};
 pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};
 use super::body::{Outgoing, Usage};

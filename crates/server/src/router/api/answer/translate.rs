@@ -193,8 +193,9 @@ impl<A: Answer> Translated<A> {
                 // An engine also stops at strings of its model's own.
                 let stop = self.asking.stop.iter().find(|stop| stop_reason == **stop).cloned();
                 if let Some(calls) = written.map(|it| self.blocks.judge(&it)) {
-                    // A stop token may be the model's own end, so it cuts a call only by proof.
-                    if stop_reason.is_number() && calls == Calls::Cut {
+                    // A stop token may be the model's own end, and SGLang may name no stop, so
+                    // those cut a call only by proof.
+                    if !stop_reason.is_string() && calls == Calls::Cut {
                         self.finish = Some(Finish::Length);
                     }
                     self.is_past_calls = calls == Calls::Whole;
