@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use regex_lite::Regex;
 
-use crate::chat::{Chat, Message, Part};
+use crate::chat::{Call, Chat, Message, Part};
+use crate::json::Record;
 use crate::text::Text;
 use crate::whole::{THOUGHT, quotes_thinking_tag};
 
@@ -32,27 +33,25 @@ impl Default for Tags {
 
 impl Tags {
     pub fn probe(source: &str, render: impl Fn(&Chat) -> Option<String>) -> Self {
-        let keeps_after = |thought: &str, reasoning: Option<&str>, tag: &str| {
-            let (question, text) = (Message::new("user", Text::from("?")), format!("a{tag}b"));
-            let mut answer = Message::new("assistant", Text::from(format!("{thought}{text}")));
-            answer.reasoning = reasoning.map(Text::from);
-            // Some templates spare the latest answer.
-            let latest = Message::new("assistant", Text::from("."));
-            render(&Chat::new(vec![question.clone(), answer, question.clone(), latest, question]))
-                .map(|it| it.contains(&text))
-        };
-        let keeps = |tag: &str| match tag == THOUGHT[1] {
-            // Some templates ignore blank reasoning, and cut only beside real reasoning.
-            true => keeps_after("", Some("."), tag)
-                .filter(|&keeps| !keeps)
-                .or_else(|| keeps_after("", Some("\n"), tag)),
-            false => keeps_after("", None, tag),
+        let cuts = |thought: &str, reasoning: Option<&str>, tag: &str| {
+            [false, true].into_iter().any(|has_call| {
+                let keeps = |tag: &str| {
+                    let text = format!("a{tag}b");
+                    let chat = with_answer(format!("{thought}{text}"), reasoning, has_call);
+                    render(&chat).map(|it| it.contains(&text))
+                };
+                keeps(tag) == Some(false) && keeps("<plain>") == Some(true)
+            })
         };
         let pattern = Regex::new(r#"<[^\s<>'"{}\\]{2,30}>"#).expect("the pattern is valid");
         let mut cutting: BTreeSet<_> =
             pattern.find_iter(source).map(|it| it.as_str().to_owned()).collect();
-        cutting.retain(|tag| keeps("<plain>") == Some(true) && keeps(tag) == Some(false));
-        let cuts_at_last = keeps_after("<think>.</think>", None, THOUGHT[1]) == Some(false);
+        cutting.retain(|tag| match tag == THOUGHT[1] {
+            // Some templates ignore blank reasoning, and cut only beside real reasoning.
+            true => ["\n", "."].into_iter().any(|it| cuts("", Some(it), tag)),
+            false => cuts("", None, tag),
+        });
+        let cuts_at_last = cuts("<think>.</think>", None, THOUGHT[1]);
         Self { reads_thoughts: source.contains(THOUGHT[1]), cuts_at_last, cutting }
     }
 
@@ -113,6 +112,21 @@ impl Tags {
         let thought = self.reads_thoughts.then_some(THOUGHT[1]);
         escaped(json, self.cutting.iter().map(|it| &**it).chain(thought), r"\u003c")
     }
+}
+
+/// A chat with this answer and a later one, since some templates spare the latest.
+fn with_answer(text: String, reasoning: Option<&str>, has_call: bool) -> Chat {
+    let question = Message::new("user", Text::from("?"));
+    let mut answer = Message::new("assistant", Text::from(text));
+    answer.reasoning = reasoning.map(Text::from);
+    let result = has_call.then(|| {
+        let (id, arguments) = (Text::from("call00000"), Record::default().into());
+        answer.calls.push(Call { id: id.clone(), name: "called".into(), arguments });
+        Message::tool_result(id, Text::from("."))
+    });
+    let latest = Message::new("assistant", Text::from("."));
+    let between = result.unwrap_or_else(|| question.clone());
+    Chat::new(vec![question.clone(), answer, between, latest, question])
 }
 
 /// The end of the first such tag that is not between quotes, or else of the very first.

@@ -204,6 +204,16 @@ fn a_template_that_cuts_only_beside_reasoning_ends_no_session() {
 }
 
 #[test]
+fn a_template_that_cuts_only_beside_a_call_loses_no_text() {
+    let template = "{% for m in messages %}{{ m.content.split('<think>')[0] if m.tool_calls \
+        else m.content }}{{ m.tool_calls }}{% endfor %}";
+    let mut input = turns(". . a A");
+    input[1] = said("assistant", "Find `<think>` first.");
+    let chat = on(template, &response(json!({"input": input})));
+    assert_eq!(chat["messages"][1]["content"], r"Find `<\think>` first.");
+}
+
+#[test]
 fn a_tag_in_a_call_that_is_written_as_text_cuts_nothing() {
     let template = "{% for m in messages %}{{ m.content.split('</think>')[-1] }}{% endfor %}";
     let mut input = turns(". a A");
