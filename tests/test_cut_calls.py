@@ -242,3 +242,21 @@ def test_a_full_engines_token_is_not_taken_for_the_end_by_its_spelling_alone(nod
     chat(router)
     engine.is_full = False
     assert chat(router).status == 503
+
+
+@pytest.mark.parametrize("obeys", [True, False])
+def test_a_whole_call_is_finished_whatever_the_trial_of_its_end_token_runs_into(nodes, obeys):
+    """vLLM 0.11 looks at the limit before the end token. Another engine may write any token."""
+    router, engine = nodes.router(), vllm(nodes, CALL)
+    reply = engine.on_probe
+
+    def on_probe(handler, body):
+        if "allowed_token_ids" not in body:
+            return reply(handler, body)
+        ending = "stop" if obeys and body["max_tokens"] > 1 else "length"
+        ids = [END if obeys else 7] if body.get("return_token_ids") else None
+        return handler.reply({"choices": [{"finish_reason": ending, "token_ids": ids}]})
+
+    engine.on_probe = on_probe
+    nodes.ready()
+    assert reason(chat(router)) == "tool_calls"

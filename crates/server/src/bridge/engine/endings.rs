@@ -44,13 +44,16 @@ impl Engine {
         Ok(self.detokenize(model, vec![token]).await?.is_none_or(|it| looks_like_an_end(&it)))
     }
 
-    /// Has the model write only that token.
+    /// Has the model write only that token. It gets room for two, since vLLM 0.11 says `length` of
+    /// any answer that is at its limit.
     async fn stops_at(&self, model: &str, token: u32) -> anyhow::Result<bool> {
-        let body = json!({"model": model, "prompt": [1], "max_tokens": 1,
+        let body = json!({"model": model, "prompt": [1], "max_tokens": 2, "return_token_ids": true,
             "allowed_token_ids": [token], "cache_salt": trial_salt(0)});
         let reply = self.ask(Method::POST, "/v1/completions", body.to_string().into()).await?;
         let reply: Value = serde_json::from_slice(&reply).unwrap_or_default();
-        match reply["choices"][0]["finish_reason"].as_str() {
+        let choice = &reply["choices"][0];
+        let is_other = choice["token_ids"][0].as_u64().is_some_and(|it| it != u64::from(token));
+        match choice["finish_reason"].as_str().filter(|_| !is_other) {
             Some("stop") => Ok(true),
             Some("length") => Ok(false),
             _ => bail!("the engine did not write the token"),
