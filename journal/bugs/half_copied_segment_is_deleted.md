@@ -12,4 +12,4 @@
 
 **Cost.** A segment that is emptied in the first ten minutes after a start keeps its disk until they end, within the allowance.
 
-**What is left.** If both copies stand still for ten minutes at the end of the same run, and every run before it is purged, the files are just those of a whole segment that has been purged. No store can tell the two apart, and it deletes them.
+**What is left.** If both copies stand still for ten minutes at the end of the same run, and every run before it is purged, the files are just those of a whole segment that has been purged. No store can tell the two apart, and it deletes them. `a_segment_outlasts_any_stall_of_its_copy` is expected to fail, under the name `abandoned_restore_is_erased`.

@@ -10,6 +10,8 @@
 
 **Why no fix is possible.** A converted block has only keyed hashes, so nothing ties it to a name. Upgrade one folder with a first file that lists its owners, and a copy with a file that lists strangers, and remove those names. The nodes see the same in both but for the names. The first needs an erasure, and in the second that loses the cache of clients who were never removed. The two tests in `tests/test_upgrade.py` are these histories. Purging the removed names erases the blocks.
 
+**A second look** for evidence that would tell the two apart found none. The database of 674b11b has only the tables `heads` and `records`, and no file that a node wrote contains a tenant's name. Counting a removal only once its heir has been seen to use a converted block was not built: it does nothing for heirs who never return, as in the test, and one who does says nothing of whose the other blocks are.
+
 **Cost.** None, since nothing has changed.
 
 **Test.** `test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed`, which is expected to fail.

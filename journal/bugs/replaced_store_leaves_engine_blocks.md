@@ -8,6 +8,8 @@
 
 **Why it stays.** Three chunks of eight files cannot be put into two rooms of twelve. Dropping the part that the first store took, as the finder suggested, frees only that useless end. Room beyond the size would [pass the disk allowance](copies_pass_disk_allowance.md), and evicting would cost a block on a mere restart. Only a layout in which a chunk may span stores would fix it.
 
+**Tried, and not landed.** A store that has taken a chunk's first file also took the rest, beyond its size. The test then passed, and so did the others of restarts and shortages. But it only puts the loss off. `make_room` drops such copies at the store's next write, after the leaver has logged that all arrived, and without writes their adoption evicts as many other blocks after ten minutes. Meanwhile the store passes its size by up to a chunk, for which the disk allowance has no room.
+
 **Tests.** `just_enough_room_lets_a_full_store_leave_without_loss` is expected to fail. The test before it shows that a chunk more is enough.
 
 **Cost.** None, since nothing has changed.

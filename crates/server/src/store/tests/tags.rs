@@ -312,6 +312,12 @@ fn a_segment_whose_copy_has_brought_only_purged_runs_so_far_is_not_deleted() {
 }
 
 #[test]
+#[should_panic(expected = "abandoned_restore_is_erased")]
+fn a_segment_outlasts_any_stall_of_its_copy() {
+    assert!(held_after_copy(DOUBT, |ends| ends[1]) == 64, "abandoned_restore_is_erased");
+}
+
+#[test]
 #[should_panic(expected = "corrupt_last_head_blocks_purges")]
 fn the_first_bytes_of_a_head_whose_records_are_missing_hold_up_no_purge() {
     let dir = tempdir().unwrap();
@@ -329,4 +335,30 @@ fn the_first_bytes_of_a_head_whose_records_are_missing_hold_up_no_purge() {
     let mut node = Stepped::open(dir.path(), 100_000);
     node.store.purge("acme");
     assert!(node.work(), "corrupt_last_head_blocks_purges");
+}
+
+#[test]
+#[should_panic(expected = "finished_restore_blocks_purges")]
+fn the_second_half_of_a_purged_last_head_holds_up_no_purge() {
+    let (dir, mut ledger) = (tempdir().unwrap(), Ledger::default());
+    let mut purge = |node: &mut Stepped| {
+        ledger.purge("acme", Duration::ZERO);
+        node.store.0.retire(&ledger.retired());
+        node.work()
+    };
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.store.write_for("globex", &chunk(0, 0, 64));
+    node.store.write_for("acme", &chunk(1, 0, 64));
+    node.drain();
+    let [_, path] = node.store.0.folder.segment_files(0);
+    drop(node);
+    let whole = fs::read(&path).unwrap();
+    let (first, second) = whole.split_at(whole.len() - 150);
+    let mut copy = fs::File::create(path).unwrap();
+    std::io::Write::write_all(&mut copy, first).unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    assert!(purge(&mut node));
+    std::io::Write::write_all(&mut copy, second).unwrap();
+    assert!(node.work() && node.store.held(&chunk(0, 0, 64)) == 64);
+    assert!(purge(&mut node), "finished_restore_blocks_purges");
 }
