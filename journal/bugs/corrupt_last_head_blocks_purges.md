@@ -19,5 +19,3 @@
 **Since then.** [Tags](abandoned_restore_is_erased.md) have ended the wait for all that this release writes. The rest of this page concerns earlier releases' blocks.
 
 **Cuts that tags do not cover.** An independent test (by a model) often saw a purge wait while several files were partly copied. In 9,917 random cuts of both files of a segment, 290 purges waited. In 243 of those the heads ended within an entry whose records had not come, mostly before its owner. Such a piece holds a block's key, and may be either tenant's: erasing it can lose another tenant's run, and confirming can leave the purged one's key. In 41 the heads ended between entries and ahead of the records; in the case that was read, too few were left to show that the segment has tags. An engine's file that lacks its end and its head waits likewise. The docs had promised more, and now list these. `the_first_bytes_of_a_head_whose_records_are_missing_hold_up_no_purge` is expected to fail.
-
-The reverse was seen once: if a segment has nothing but such a piece, or nothing else of the purged tenant's and no records beyond its last whole head, a purge does not look at it. The piece has short keys, and no block's bytes.

@@ -394,7 +394,7 @@ impl Segment {
             heads => heads?,
         };
         segment.heads_bytes = heads.bytes.len() as u64;
-        segment.has_strays = heads.named != segment.records_bytes;
+        segment.has_strays = heads.named != segment.records_bytes || heads.is_cut;
         // Without records, heads that are empty or begin with a purge's zeros would seem whole.
         segment.is_torn = !heads.is_whole || segment.records_bytes == 0;
         segment.owners.clone_from(&heads.lack_records);

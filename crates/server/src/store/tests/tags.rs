@@ -362,3 +362,19 @@ fn the_second_half_of_a_purged_last_head_holds_up_no_purge() {
     assert!(node.work() && node.store.held(&chunk(0, 0, 64)) == 64);
     assert!(purge(&mut node), "finished_restore_blocks_purges");
 }
+
+#[test]
+fn a_purge_erases_half_a_head_that_is_all_that_is_left_of_its_tenant() {
+    let dir = tempdir().unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.store.write_for("acme", &chunk(0, 0, 64));
+    node.drain();
+    let [records, heads] = node.store.0.folder.segment_files(0);
+    drop(node);
+    let half = fs::read(&heads).unwrap()[..150].to_vec();
+    fs::write(&heads, &half).and_then(|()| fs::write(records, "")).unwrap();
+    let mut node = Stepped::open(dir.path(), 100_000);
+    node.store.purge("acme");
+    assert!(node.work());
+    assert!(memchr::memmem::find(&fs::read(heads).unwrap(), &half[100..]).is_none());
+}
