@@ -347,6 +347,15 @@ def test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids(nodes):
     promise(endings(router, ["END"]) == finished, "the call was reported as cut")
 
 
+@known_bug("whole_call_before_stop_looks_cut")
+def test_so_is_the_last_call_in_a_stream_of_sglangs(nodes):
+    call = calling('{"path": "a"}')
+    router = answering(nodes, call, finish="tool_calls", owner="sglang", matched_stop="END")
+    finished = ("tool_use", "completed")
+    assert endings(router, ["OTHER"], stream=True) == finished
+    promise(endings(router, ["END"], stream=True) == finished, "the call was reported as cut")
+
+
 @pytest.mark.parametrize("reason", ["length", "tool_calls"])
 def test_a_streamed_call_ends_as_the_engine_says(nodes, reason):
     router = answering(nodes, calling('{"path": "a"}'), finish=reason)
@@ -387,6 +396,21 @@ def test_an_answer_that_quotes_the_end_of_thinking_is_kept_or_refused(nodes, alw
     said = {"role": "assistant", "content": "Wait. It splits on `</think>`, wrongly."}
     answer = send(messages=[QUESTION, said, QUESTION])
     assert answer.status == (400 if always_cuts else 200) and "Wait." in answer.body, answer.body
+
+
+@known_bug("bare_tag_cuts_answer")
+def test_an_answer_with_a_bare_end_of_thinking_is_kept_or_refused(nodes):
+    def shown(chat):
+        def text(content, reasoning_content=None, **_):
+            return content if reasoning_content else content.split("</think>")[-1]
+
+        return [text(**it) for it in chat["messages"]]
+
+    _, send = behind_template(nodes, shown)
+    said = {"role": "assistant", "content": "The tag is:\n</think>\nSplit there."}
+    answer = send(messages=[QUESTION, said, QUESTION])
+    assert answer.status == 400 or "Split there." in answer.body, answer.body
+    promise(answer.status == 400 or "The tag is" in answer.body, answer.body)
 
 
 def test_a_call_that_ends_on_its_last_token_is_doubted_only_if_it_is_unstreamed(nodes):

@@ -21,4 +21,4 @@ After a second without a reply, or an error, the token's spelling now decides. A
 
 **Cost.** The engine writes the prompt's ids, about 6 bytes each, for unstreamed chats with tools. One step of the model for a bridge's first call, and one for each cut call.
 
-**What stays**, as `cut_call_without_ids`. `include_reasoning: false` also makes a grammar hold from the first token, so beside `response_format` or `structured_outputs` it cannot be changed. Beam search returns no end token. Neither can be sent as Messages or Responses.
+**Two more that it caused** are [on a full engine and on vLLM 0.11](end_token_misjudged.md). What stays is [cut_call_without_ids](cut_call_without_ids.md).

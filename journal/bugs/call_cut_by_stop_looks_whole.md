@@ -10,4 +10,4 @@
 
 **Test.** `test_a_call_that_a_stop_string_may_have_cut_is_not_finished`.
 
-**Cost.** So is [one whose stop sequence came after a whole call](whole_call_before_stop_looks_cut.md), unless the model's own text shows that. An engine that does not name the sequence is not noticed.
+**Cost.** So is [one whose stop sequence came after a whole call](whole_call_before_stop_looks_cut.md), unless the model's own text shows that. An engine that does not name the sequence is not noticed, [except for SGLang](sglang_hides_stop_in_call.md).

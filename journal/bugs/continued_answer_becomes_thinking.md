@@ -10,4 +10,4 @@
 
 **Test.** `test_what_continues_a_text_is_not_reasoning`.
 
-**Cost.** None.
+**Cost.** It gave a stream's real reasoning as text, until [that was mended](continued_stream_gives_reasoning_as_text.md).

@@ -15,3 +15,4 @@ A quoted `</think>` on a template that always cuts there got a 400, which ended 
 **Cost.** On those templates the model sees a backslash that it did not write.
 
 **No fix is possible** for a bare `</think>` in prose, outside quotes and code. An engine with no parser of reasoning gives the same text for reasoning and an answer, of which the template must drop the first part.
+It is listed as `bare_tag_cuts_answer`, and `test_an_answer_with_a_bare_end_of_thinking_is_kept_or_refused` is expected to fail. [More shapes](text_around_inline_reasoning_is_dropped.md) were mended later.

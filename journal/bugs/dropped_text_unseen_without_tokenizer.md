@@ -19,6 +19,10 @@ If the text beside a call is missing, the chat is rendered again up to that call
 
 **What stays.** Any other engine that renders no chats, or fails to with 400 or 500, is not checked, since nothing says that it keeps such trials apart from clients' requests. The counts miss a loss that depends on a part's place or words. `test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats` is expected to fail. vLLM answers gpt-oss through Harmony's library but renders it with the template, so that rendering is ignored.
 
+**Tried.** A build made the trials of counts on every kind of engine. The test above still failed, since its engine counts 20 tokens for any chat. It was not kept: an unknown server that estimates its counts from the messages' text alone would have every request with tools refused.
+
+**No general fix is possible.** Take two engines that render no chats and whose counts do not follow the prompt, of which one prints a system message. They differ only in what the model writes, which proves nothing, and one must be served and the other refused. `--tokenizer` tells them apart.
+
 **Other ways.** Always passing the system message as the user's would change the prompt of every sound template.
 
 **Live.** Eleven kinds of chat ran through vLLM 0.32.0 with three templates, and llama.cpp with twelve. Qwen3's, GLM's and Gemma 4's refused none. SmolLM2's drops tools and calls, Llama 3.1's and Mistral Nemo's the text beside a call, and gpt-oss's on llama.cpp a second call.

@@ -9,5 +9,5 @@ Nothing confirmed from inside the engine that steps overlapped, and no GPU was t
 **Sleep.** Its routes exist only in development mode, which the plug-in declines. A request to the sleeping engine got 429 after 9.3 s. After the waking it was computed afresh, and equalled a cold compute.
 
 **`cached_tokens` of a batch.** vLLM gives only the last prompt's: 608 or 288 of 960, by their order, when both were cached. The router passes that on, so a batch's hits are understated and never overstated.
-The engine tells nothing from which to correct it, so the others are logged and charged as computed. Sending each prompt by itself would mend that, and has not been built.
+The engine tells nothing from which to correct it, so the others are logged and charged as computed. Sending each prompt by itself [was tried](batch_hits_are_understated.md).
 `test_every_cached_prompt_of_a_batch_is_logged_as_cached` is expected to fail, as `batch_hits_are_understated`.

@@ -22,4 +22,11 @@
 `tools_that_a_word_makes_a_template_drop_are_missed`, `test_tools_that_a_template_drops_at_a_word_are_missed` and `a_schema_that_a_template_prints_in_part_is_shown_whole` show them.
 The check now renders the system text, and such a tool's schema is in the prompt twice.
 
-**What stays.** Without `--tokenizer` no schema is fitted, and constraints such as `pattern` are left to the template. Refusing those would refuse nearly every agent on such models. `test_a_schema_that_the_engines_template_prints_in_part_is_missed` is expected to fail.
+**Constraints, and routers without `--tokenizer`.** The trials now cover 32 keywords, among them `pattern`, `minimum` and `default`. A bridge makes the same trials through its engine's rendering, for the keywords that a request uses, and changes the descriptions itself.
+Of 114 of `trl`'s templates, 12 had lost `pattern` and `minimum`, and none does now. On live vLLM with Gemma 4's template and no tokeniser, a prompt with a `pattern` grew from 91 tokens to 120.
+The tests are `so_is_one_whose_constraints_it_leaves_out`, `test_a_schema_that_the_engines_template_prints_in_part_is_missed` and `test_a_bridge_repeats_only_the_schemas_that_its_engine_prints_in_part`.
+On such templates more tools have their schema twice, and without a tokeniser the bridge parses each request's tools.
+
+**What stays.** A trial has one shape for each keyword, and templates also choose by type and depth. Gemma 4's and gpt-oss's leave out the `enum` of a number, gpt-oss's that of a list's items and nested descriptions, and one of Qwen 3 Coder's a union at the top.
+More shapes would only move the hole. Repeating every schema on any template that does not print JSON would close it, at twice the tokens for every tool, and was not built. An engine that renders no chats is not tried.
+`test_a_keyword_that_a_template_prints_only_for_some_types_is_missed` is expected to fail.

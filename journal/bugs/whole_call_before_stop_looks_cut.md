@@ -18,4 +18,9 @@ and `#include <functional>` left a whole call open (`whole_call_with_tag_like_te
 
 **Cost.** Ids for converted requests that have both tools and stop sequences, and one `/detokenize` when such a sequence is met.
 
-**What stays.** Without proof the call is still doubted: on SGLang, whose parsers could not be read or run here, and in formats with neither tags nor JSON, such as Python's syntax. `test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids` is expected to fail.
+**Python's syntax.** Calls are also whole if the text has each in a list such as `[f(a='b')]`, every bracket and string is closed, and the last call's name does not come again. Live vLLM with `pythonic` then ended a whole call with `tool_use`, whole and streamed, and a cut one as before.
+`test_a_stop_string_cuts_only_an_open_call_in_pythons_syntax` and `every_call_in_pythons_syntax_must_be_closed` show it.
+
+**What stays.** Without proof the call is still doubted. SGLang 0.5.23 and 1.0.1 refuse `return_token_ids` in a stream, and their [unstreamed answers](sglang_hides_stop_in_call.md) never had this fault.
+From an engine that gives no ids, a whole call before the sequence and a call that its parser has closed at the sequence can be the same bytes, so no rule reports both rightly. The doubt is the safe side, since a cut call would be run.
+`test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids` and `test_so_is_the_last_call_in_a_stream_of_sglangs` are expected to fail.
