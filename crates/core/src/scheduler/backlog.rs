@@ -55,8 +55,12 @@ impl Flow {
         }
     }
 
+    pub fn kind(&self) -> (TenantTag, u8, bool) {
+        (self.tenant, self.priority as u8, self.is_long)
+    }
+
     pub fn is_like(&self, other: &Self) -> bool {
-        (self.tenant, self.priority, self.is_long) == (other.tenant, other.priority, other.is_long)
+        self.kind() == other.kind()
     }
 
     pub fn add(&mut self, newer: &Self) {

@@ -5,17 +5,29 @@
 //! tenants that have had much more service than its own. So a busy tenant delays a quiet one by no
 //! more than that, whether its jobs are few and long or many and tiny.
 
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::Work;
 use super::backlog::Flow;
 
+/// Flows beyond so many are found by a table. A search for each job would make a worker with a long
+/// queue too slow ever to shorten it.
+const FEW_FLOWS: usize = 16;
+
 /// Each flow with the job of it that goes first. `jobs` are in the order of their arrival.
 pub(super) fn flows<T>(jobs: impl Iterator<Item = (T, Work)>) -> SmallVec<[(Flow, T); 4]> {
     let mut flows = SmallVec::<[(Flow, T); 4]>::new();
+    let mut later = HashMap::default();
     for (job, work) in jobs {
         let new = Flow::of(&work);
-        match flows.iter_mut().find(|(flow, _)| flow.is_like(&new)) {
+        let early = flows.iter().take(FEW_FLOWS).position(|(flow, _)| flow.is_like(&new));
+        let at = match early {
+            Some(at) => at,
+            None if flows.len() < FEW_FLOWS => flows.len(),
+            None => *later.entry(new.kind()).or_insert(flows.len()),
+        };
+        match flows.get_mut(at) {
             Some((flow, first)) => {
                 if new.lengths[0] < flow.lengths[0] {
                     *first = job;

@@ -262,3 +262,19 @@ fn any_number_of_tenants_can_pin_nine_tenths_and_leave_room_for_a_long_context()
         assert!(ask(1, blocks, Priority::Accepted).is_some());
     }
 }
+
+/// It takes a fraction of a second, and minutes if each job is compared with every flow.
+#[test]
+fn the_next_job_of_very_many_tenants_is_soon_found() {
+    const TENANTS: u64 = 300_000;
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let seconds = |job| if job == 2 * TENANTS - 7 { 0.01 } else { 0.02 };
+        let jobs = || {
+            (0..2 * TENANTS).map(|it| (it, work(it % TENANTS, Standing::default(), seconds(it))))
+        };
+        let flows = Backlog::new(jobs().map(|it| it.1), 0.0).by_tenant().count();
+        done.send((next(jobs()), flows as u64))
+    });
+    assert_eq!(outcome.recv_timeout(Duration::from_secs(20)), Ok((Some(2 * TENANTS - 7), TENANTS)));
+}
