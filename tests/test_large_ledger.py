@@ -6,6 +6,7 @@ import time
 import zlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from clients import prompt_of
@@ -55,6 +56,22 @@ def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
     assert [cached(router, "a", prompt_of(2, 65)) for _ in range(2)] == [0, 64]
     path = nodes.folder / "empty/ledger.json"
     eventually(lambda: path.exists() and path.stat().st_size > length * 0.9, "the whole ledger")
+
+
+def test_a_router_reads_its_ledger_once_at_its_start(nodes):
+    list_keys(nodes, acme=["a"])
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready()
+    cached(router, "a", prompt_of(1, 64))
+    folder = nodes.folder / router.name
+    eventually(lambda: "holders" in (folder / "ledger.json").read_text(), "the tenant's entry")
+    router.kill(), worker.kill()
+    length = fill_ledger(folder, 20_000)
+    router.start().answers("/live")
+    # It looks at the file every second.
+    time.sleep(3)
+    counts = Path(f"/proc/{router.process.pid}/io").read_text().split()
+    assert length <= int(counts[counts.index("rchar:") + 1]) < 1.5 * length
 
 
 def test_many_tenants_first_requests_get_nobody_refused(nodes):

@@ -143,6 +143,8 @@ impl SharedLedger {
 
     fn keep(&self, folder: &Path, believed: fn(Ledger) -> Ledger) -> Result<()> {
         let file = StateFile::new(folder, FILE);
+        // First, so that a file which is replaced meanwhile is read again, and no other is.
+        let stamp = file.stamp();
         let mut found: Saved = file.load()?;
         // Their `up` replaces the ledger before its router refuses the folder.
         if is_upgraded(folder) {
@@ -152,7 +154,7 @@ impl SharedLedger {
         self.merge(&found);
         let (saved, watcher) = watch::channel(Arc::new(found));
         self.saved.set(watcher).expect("a ledger has one file");
-        tokio::spawn(keep_saved(self.subscribe(), file, saved));
+        tokio::spawn(keep_saved(self.subscribe(), file, stamp, saved));
         Ok(())
     }
 
@@ -167,9 +169,10 @@ impl SharedLedger {
 async fn keep_saved(
     mut current: watch::Receiver<Arc<Ledger>>,
     file: StateFile,
+    mut stamp: Option<Stamp>,
     saved: watch::Sender<Arc<Ledger>>,
 ) {
-    let (mut is_failing, mut stamp) = (false, None);
+    let mut is_failing = false;
     loop {
         let unsaved = current.wait_for(|ledger| !ledger.news_for(&saved.borrow()).is_empty());
         let ledger = match timeout(FILE_CHECK, unsaved.map_ok(|ledger| ledger.clone())).await {
