@@ -759,3 +759,19 @@ fn a_hand_over_that_a_restored_router_reads_first_is_erased_at_once() {
     assert!(restored.erases(&first));
     assert!(is_erased, "restored_router_delays_erasure");
 }
+
+#[test]
+#[should_panic(expected = "late_store_keeps_replaced_holder")]
+fn a_late_stores_holder_is_erased_at_once_though_it_got_a_key_before_the_hand_over() {
+    let is_erased_after = |files: &[&str]| {
+        let ((mut earlier, first), mut router) = (single(), Node::listing("a1"));
+        earlier.roster.move_to(None, &mut earlier.ledger);
+        files.iter().for_each(|file| _ = router.read(file));
+        router.hear(&earlier.ledger);
+        assert_ne!(router.serve("a"), first);
+        router.wait(TIME_TO_REMOVE);
+        router.erases(&first)
+    };
+    assert!(is_erased_after(&["a3"]));
+    assert!(is_erased_after(&["a12", "a3"]), "late_store_keeps_replaced_holder");
+}

@@ -207,3 +207,13 @@ fn sign_ups_cost_other_tenants_no_old_cache() {
 fn nor_do_very_many() {
     assert!(keeps_old_caches_beside(30_000), "signups_cost_old_caches");
 }
+
+/// The ledger is the same if the router is replaced and the name is not handed over.
+#[test]
+#[should_panic(expected = "unseen_hand_over_gets_old_stores_cache")]
+fn a_hand_over_while_the_router_is_replaced_gives_no_cache_in_an_old_store_that_comes_later() {
+    let (stopped, mut router) = (Node::listing("n6"), Node::listing("n7"));
+    router.hear(&stopped.ledger);
+    router.hear(&old_store());
+    assert!(router.serve("n") != old("n", 0), "unseen_hand_over_gets_old_stores_cache");
+}
