@@ -50,6 +50,10 @@ For kind 5, a purge no longer makes a new witness of a router that has seen a ha
 - 4503 is a plain step from AB to B, at a router that has not heard that another read A. A purge had given the holder a new root, and the search began at that root's first request, of which the router knew nothing.
   It now begins at the holder's last cache that the router has heard of. Without the purge it had always found the proof.
 
+To check that the search is as strict, four rules of the ledger were taken out in turn. On 2,000 histories the old search and the new one failed the same seeds: 5, 0, 3 and 1.
+
+**Further seeds.** 20,000 `Rough`, 5,000 `Late`, 1,500 `Calm` and 1,500 `Brisk` histories all hold. Of 24,000 `Wild` ones, 18298 needs a fourth round of news before its nodes agree, where the test allows three. Given that, it holds. The limit was left as it is.
+
 **What is left** is 8 of 24,000 histories on a shared file, of two kinds. Each needs a hand-over that no router reads both sides of, and then the old key's return.
 
 | Seeds | The file | What routers read | The same readings come from |
