@@ -73,6 +73,9 @@ def test_a_size_in_a_variable_does_not_reach_a_store_that_was_not_asked_for(
     with up("--workers", 1, "--stores", 1, "--profile", "light", unpack=archive) as cluster:
         flags = [{word.split("=")[0] for word in store.argv} for store in cluster.stores]
         assert [size[0] in it for it in flags] == [True, False]
+        # The second is empty, so it has its default: half of the size.
+        asked, extra = (metric(store, "store_capacity_blocks") for store in cluster.stores)
+        assert extra == (asked + 1) // 2
 
 
 def test_up_measures_the_disk_that_a_stores_link_leads_to(tmp_path):

@@ -6,7 +6,7 @@
 
 **Cause.** `up` spells its variables out in each node's command line. The extra store has only `--default-blocks`, so it was given the size that was meant for all stores together.
 
-**Fix.** `up` passes neither variable for the size on to a node.
+**Fix.** `up` passes neither variable for the size on to a node, in its command line or its environment. A first fix saw only to the command line, as did its test, and the finder's script still failed.
 
 **Test.** `test_a_size_in_a_variable_does_not_reach_a_store_that_was_not_asked_for`.
 

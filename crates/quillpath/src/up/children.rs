@@ -32,6 +32,9 @@ impl Children {
         let child = Command::new(&node.argv[0])
             .args(&node.argv[1..])
             .env(LAUNCHER_VARIABLE, std::process::id().to_string())
+            // These give the size of all stores together. Each has its own in its command line.
+            .env_remove("QUILLPATH_STORE_BLOCKS")
+            .env_remove("QUILLPATH_STORE_BYTES")
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
