@@ -206,8 +206,15 @@ impl State {
     fn blames(&mut self, tenant: TenantTag) -> bool {
         self.overloads.iter_mut().any(|it| it.blames(self.now, tenant))
             && (!self.line.is_empty()
-                || self.shares.standing(self.now, tenant, false).is_heavy
-                    && !self.shares.is_sparing(self.now, tenant))
+                || self.stands_out(tenant) && !self.shares.is_sparing(self.now, tenant))
+    }
+
+    /// Beside many old streams nobody else is heavy. If their tenant has no part in the queue, shedding
+    /// it would end no overload, so the work that the others ask for decides.
+    fn stands_out(&mut self, tenant: TenantTag) -> bool {
+        let rivals = self.overloads.iter().flat_map(Overload::queueing);
+        self.shares.standing(self.now, tenant, false).is_heavy
+            || self.shares.asks_most(self.now, tenant, rivals)
     }
 
     /// A cut takes longer to notice than a request to shed, and the fleet is not called busy on old news.

@@ -102,6 +102,11 @@ impl Overload {
             || is_news && has_lasted && self.held_share > HELD_SHARE && is_reported()
     }
 
+    /// The tenants whose parts of this router's queue have lately grown.
+    pub fn queueing(&self) -> impl Iterator<Item = TenantTag> {
+        self.own.parts.iter().filter(|it| *it.1 > 0.0).map(|it| *it.0)
+    }
+
     /// Whether this router's own queue showed that, when it was last asked.
     pub fn has_found(&self, tenant: TenantTag) -> bool {
         self.own.is_overload() && self.own.blamed.contains(&tenant)

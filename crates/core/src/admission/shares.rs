@@ -157,6 +157,27 @@ impl Shares {
         }
     }
 
+    /// Whether the tenant has lately asked for an equal share of the work or more, while none of its
+    /// `rivals` is heavy or has asked for twice as much.
+    pub fn asks_most(
+        &self,
+        now: Time,
+        tenant: TenantTag,
+        rivals: impl Iterator<Item = TenantTag>,
+    ) -> bool {
+        let own = self.accounts.get(&tenant).map_or(0.0, |it| it.asked.at(now));
+        let half_mean = self.half_mean(now, Since::Arrival);
+        let outdoes =
+            |it: &Account| it.ages[0].at(now) >= half_mean || it.asked.at(now) > 2.0 * own;
+        self.ages[0].count as f32 * own > self.asked.at(now)
+            && !rivals.filter_map(|it| self.accounts.get(&it)).any(outdoes)
+    }
+
+    fn half_mean(&self, now: Time, since: Since) -> f64 {
+        let all = self.ages[since as usize];
+        all.at(now) / f64::from(2 * all.count.max(1)) - 1e-6
+    }
+
     /// Counts a request's work once, whether or not it is ever served.
     pub fn ask(&mut self, now: Time, tenant: TenantTag, tokens: u32) {
         let account = self.account(now, tenant);
@@ -222,7 +243,7 @@ impl Shares {
     /// heavy, as are fifty that are alike, and one whose requests soon end is not. Answers last by the
     /// same measure, taken from their first tokens, if that comes to a second.
     pub fn standing(&mut self, now: Time, tenant: TenantTag, is_long: bool) -> Standing {
-        let half_mean = self.ages.map(|it| it.at(now) / f64::from(2 * it.count.max(1)) - 1e-6);
+        let half_mean = [Since::Arrival, Since::FirstToken].map(|it| self.half_mean(now, it));
         let is_sparing = self.is_sparing(now, tenant);
         let account = self.account(now, tenant);
         let classes = account.classes[..=usize::from(is_long)].iter();

@@ -304,3 +304,29 @@ fn a_lone_requests_wait_counts_only_against_its_tenants_next() {
     drop(first);
     assert!(usage(&door.enter(later, TenantTag(0), 1.0), later) > 13.0);
 }
+
+/// Three tenants have each so many requests held in 2.5 s, of so many tokens. The first also has a
+/// hundred old streams. Which of them are shed?
+fn blamed_beside_streams(asks: [(u32, u32); 3]) -> [bool; 3] {
+    let (door, mut now) = (Door::default(), Time::ZERO + 60_000 * STEP);
+    let mut open = Vec::from_iter((0..100).map(|_| door.enter(Time::ZERO, TenantTag(0), 1.0)));
+    for step in 0..50 {
+        for (tenant, (count, tokens)) in (0..).zip(asks) {
+            if (step + 1) * count / 50 > step * count / 50 {
+                open.push(door.enter(now, TenantTag(tenant), 1.0));
+                open.last().unwrap().hold(now, tokens);
+            }
+        }
+        now += 50 * STEP;
+    }
+    [0, 1, 2].map(|tenant| door.enter(now, TenantTag(tenant), 1.0).is_blamed(now))
+}
+
+#[test]
+fn old_streams_shield_other_tenants_only_while_their_own_adds_to_the_queue() {
+    let (none, flood) = ((0, 0), (50, 1_500));
+    assert_eq!(blamed_beside_streams([none, flood, none]), [false, true, false]);
+    assert_eq!(blamed_beside_streams([none, flood, flood]), [false, true, true]);
+    assert_eq!(blamed_beside_streams([none, flood, (3, 10_000)]), [false, true, false]);
+    assert_eq!(blamed_beside_streams([(50, 50), (10, 5_000), none]), [true, false, false]);
+}
