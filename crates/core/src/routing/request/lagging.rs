@@ -13,7 +13,7 @@ use crate::Time;
 use crate::index::Slot;
 use crate::routing::{Candidate, DEADLINE};
 use crate::scheduler::{Priority, SMALL_PROMPT_TOKENS};
-use crate::wire::Shortage;
+use crate::wire::{PROGRESS_INTERVAL, Shortage};
 
 /// A job leaves a worker that has fallen behind only for one that is this much faster, so a fleet
 /// that is slow all over does not multiply its own work.
@@ -142,11 +142,14 @@ impl Request {
         let owed = if self.demands.is_streamed { 0 } else { self.demands.output.len() };
         let mut trail = std::mem::take(&mut self.trail);
         trail.forget(now);
+        let owns_compute = is_accepted || tokens > SMALL_PROMPT_TOKENS || !attempt.own.is_zero();
+        // Its own compute puts the deadline off only once it is reported, so the last of it does not.
+        let unreported = PROGRESS_INTERVAL * u32::from(owns_compute && !has_tokens);
         let prospects = Prospects {
             trail: &trail,
             share,
-            time_s: (self.deadline() - now).as_secs_f32(),
-            owns_compute: is_accepted || tokens > SMALL_PROMPT_TOKENS || !attempt.own.is_zero(),
+            time_s: (self.deadline() - (now + unreported)).as_secs_f32(),
+            owns_compute,
             decoding_s: owed as f32 * token_s,
         };
         let in_decoding_s =

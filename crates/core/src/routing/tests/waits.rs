@@ -411,6 +411,13 @@ fn a_prompt_that_has_moved_in_vain_moves_on_if_it_would_be_only_just_late() {
     assert_eq!(rig.start(Input::Update(Update::Lagging(22 * SECOND))).slot, third);
 }
 
+/// It expects to lose 7.0 s.
+#[test]
+fn a_prompt_does_not_stay_for_less_time_to_spare_than_passes_between_reports() {
+    let (mut rig, [.., third]) = moved_in_vain([0.65; 2], 1);
+    assert_eq!(rig.start(Input::Update(Update::Lagging(20 * SECOND))).slot, third);
+}
+
 #[test]
 fn a_long_unstreamed_answer_that_has_the_time_does_not_move_a_second_time() {
     let (mut rig, _) = moved_in_vain([0.79; 2], 100);
