@@ -7,7 +7,7 @@ import time
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, metric, promise
+from fleet import ask, metric, promise
 
 
 def batch_job_beside_a_context(nodes, pool):
@@ -75,10 +75,8 @@ def test_a_prompt_that_is_nearly_done_leaves_a_worker_that_stutters(nodes, pool)
     assert answer.result().status == 200
 
 
-@pytest.mark.xfail(reason="nearly_late_prompt_stays_on_slow_worker", raises=Broken, strict=False)
 def test_a_stream_that_would_be_just_late_leaves_a_second_slow_worker(nodes, pool):
-    """Both get 40% of the time, and a third is sound. Whether it seems late is chance, so this may
-    pass."""
+    """Both get 40% of the time, and a third is sound."""
     router, first = nodes.router(), nodes.worker()
     nodes.ready()
     answer = pool.submit(ask, router, prompt_of(1, 100_000), max_tokens=20, stream=True)
@@ -353,3 +351,23 @@ def test_a_stream_outlasts_a_cut_after_which_only_new_connections_pass(nodes, po
     link.flowing = threading.Event()
     link.flowing.set()
     promise(answer.result().is_whole, answer.result())
+
+
+def test_a_stream_outlasts_three_workers_that_are_starved_in_turn(nodes, pool):
+    """They get 44%, 8% and 10% of the time once they have it. Only the first holds its prompt."""
+    router, seen = nodes.router(), []
+    untried = [nodes.worker("--decode-tokens-per-s", 20) for _ in range(4)]
+    nodes.ready()
+    note = {"stream": True, "on_event": seen.append}
+    answer = pool.submit(ask, router, prompt_of(1, 100_000), max_tokens=120, **note)
+    eventually(lambda: seen, "its tokens", 30)
+
+    def newly_busy():
+        return [it for it in untried if metric(it, "worker_open_jobs")]
+
+    for times in [(1, 0.8), (0.92, 0.08), (1.62, 0.18)]:
+        eventually(lambda: answer.done() or newly_busy(), "a move", 60)
+        for worker in newly_busy():
+            untried.remove(worker)
+            pool.submit(starve, worker, answer, *times)
+    assert answer.result().is_whole

@@ -1,6 +1,7 @@
 """Known bugs that refuse a request while the fleet has room."""
 
 import contextlib
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, in_background, metric, promise
+from fleet import Broken, ask, in_background, known_bug, metric, promise
 from stepping import Stepping
 from test_stalls import bridged, has_answered, ids
 
@@ -75,7 +76,6 @@ def test_a_tenant_that_asks_less_than_its_share_is_answered_beside_a_flood(nodes
     promise(set(statuses) == {200}, statuses)
 
 
-@unsteady("open_streams_shield_a_flood")
 def test_a_flood_is_shed_although_another_tenant_has_many_streams_open(nodes):
     def hold(turn):
         ask(router, [turn], "third", max_tokens=60, stream=True)
@@ -89,3 +89,52 @@ def test_a_flood_is_shed_although_another_tenant_has_many_streams_open(nodes):
             time.sleep(4)
             statuses.append(long_prompt(router, turn, 40_000))
     promise(set(statuses) == {200}, statuses)
+
+
+@known_bug("moved_stream_finds_no_memory")
+def test_streams_outlast_their_worker_when_the_only_other_is_full(nodes, pool):
+    """Each prompt takes over half of a worker's memory, and the other's stream lasts for 15 s."""
+    router, seen = nodes.router(), {}
+
+    def worker(blocks):
+        return nodes.worker(
+            "--blocks-per-worker", blocks, "--speed", 10, "--decode-tokens-per-s", 2
+        )
+
+    def begin(name, tokens):
+        note = {"stream": True, "on_event": lambda it: seen.update({name: it.worker})}
+        stream = pool.submit(ask, router, prompt_of(name, 25_600), max_tokens=tokens, **note)
+        eventually(lambda: name in seen, "a token")
+        return stream
+
+    doomed = worker(4_000)
+    nodes.ready()
+    streams = [begin(name, 400) for name in ("first", "second")]
+    other = worker(3_000)
+    nodes.ready()
+    begin("other", 300)
+    assert seen == {"first": doomed.name, "second": doomed.name, "other": other.name}
+    doomed.kill()
+    whole = [it.result().is_whole for it in streams]
+    assert any(whole)
+    promise(all(whole), whole)
+
+
+@unsteady("weighted_tenant_refused_below_its_share")
+def test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_one(nodes, pool):
+    """Four of eight clients are of a tenant with half of all the weight."""
+    nodes.list_tenants(*"abcd", large="weight = 4")
+    router, _ = nodes.router(), [nodes.worker() for _ in range(2)]
+    nodes.ready()
+    end = time.monotonic() + 25
+
+    def answered(client, tenant):
+        lengths, statuses = random.Random(client), []
+        while time.monotonic() < end:
+            prompt = prompt_of(f"{client} {len(statuses)}", lengths.randrange(24_000, 33_000))
+            statuses.append(ask(router, prompt, tenant, max_tokens=1, stream=True).status)
+        assert set(statuses) <= {200, 429}, statuses
+        return statuses.count(200)
+
+    counts = list(pool.map(answered, range(8), [*"abcd", *["large"] * 4]))
+    promise(sum(counts[4:]) >= 0.4 * sum(counts), counts)
