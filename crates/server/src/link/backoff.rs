@@ -2,25 +2,79 @@
 //!
 //! It doubles its pause before each resending, so after a cut of 7 s it would be silent until 13 s.
 
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use quillpath_core::Time;
 use socket2::{Domain, Socket, Type};
+use tokio_util::either::Either;
+
+use super::handshake::Stream;
+use crate::clock;
 
 /// Linux has this from 6.15 on.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// The least that it takes.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// The most that it takes, and its default.
+const UNLIMITED_PAUSE: Duration = Duration::from_secs(120);
 
 /// Returns whether the kernel can.
-#[expect(unsafe_code, reason = "TCP_RTO_MAX_MS has no safe interface")]
 pub(super) fn limit(socket: &Socket) -> bool {
-    let millis = LONGEST_PAUSE.as_millis() as libc::c_int;
+    limit_to(socket.as_raw_fd(), LONGEST_PAUSE)
+}
+
+#[expect(unsafe_code, reason = "TCP_RTO_MAX_MS has no safe interface")]
+fn limit_to(socket: RawFd, pause: Duration) -> bool {
+    let millis = pause.as_millis() as libc::c_int;
     let (value, length) = ((&raw const millis).cast(), size_of_val(&millis) as libc::socklen_t);
     // SAFETY: the kernel reads `length` bytes of a live integer.
-    unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) == 0
+    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) == 0 }
+}
+
+/// The smoothed round trip and four times its deviation, which is TCP's first pause with no limit.
+#[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
+fn longest_round_trip(socket: RawFd) -> Duration {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes to it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
+        info
+    };
+    Duration::from_micros(u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar))
+}
+
+/// Keeps a link's limit above its round trip. The limit holds for the first pause too, so TCP would
+/// otherwise resend everything, and after ten seconds of that give the link up.
+pub(super) struct Limit {
+    socket: RawFd,
+    pause: Duration,
+    renewed: Time,
+}
+
+impl Limit {
+    /// It must not outlive `stream`.
+    pub fn of(stream: &Stream) -> Self {
+        let socket = match stream {
+            Either::Left(tcp) => tcp.as_raw_fd(),
+            Either::Right(tls) => tls.get_ref().0.as_raw_fd(),
+        };
+        Self { socket, pause: LONGEST_PAUSE, renewed: Time::ZERO }
+    }
+
+    /// Call before each write.
+    pub fn renew(&mut self) {
+        let now = clock::now();
+        if now - self.renewed >= LONGEST_PAUSE {
+            self.renewed = now;
+            let pause = (2 * longest_round_trip(self.socket)).clamp(LONGEST_PAUSE, UNLIMITED_PAUSE);
+            if std::mem::replace(&mut self.pause, pause) != pause {
+                limit_to(self.socket, pause);
+            }
+        }
     }
 }
 

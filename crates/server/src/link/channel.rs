@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use super::Urgency;
+use super::backoff::Limit;
 use super::handshake::{Peer, Proved, Stream};
 use super::line::{Encode, Leaving, Line, Place, Progress, Waiting};
 use crate::clock;
@@ -123,6 +124,7 @@ impl Shared {
 pub fn open<Out, In>(
     Proved { stream, urgency, runtime, peer }: Proved,
 ) -> (Sender<Out>, Receiver<In>) {
+    let limit = Limit::of(&stream);
     let (read, mut write) = tokio::io::split(stream);
     let shared = Arc::new(Shared::default());
     let writer = shared.clone();
@@ -131,7 +133,7 @@ pub fn open<Out, In>(
             biased;
             () = writer.wait(|outbox| outbox.closed.then_some(())) => {}
             // After a reset the other end's last words may still wait to be read.
-            Err(error) = write_until_finished(&writer, &mut write) => {
+            Err(error) = write_until_finished(&writer, &mut write, limit) => {
                 writer.close(error.kind() != io::ErrorKind::TimedOut);
             }
         }
@@ -143,7 +145,11 @@ pub fn open<Out, In>(
     (sender, Receiver { shared, urgency, peer, read, frames, buffer, consumed, messages })
 }
 
-async fn write_until_finished(shared: &Shared, write: &mut WriteHalf<Stream>) -> io::Result<()> {
+async fn write_until_finished(
+    shared: &Shared,
+    write: &mut WriteHalf<Stream>,
+    mut limit: Limit,
+) -> io::Result<()> {
     let mut leaving: Option<Leaving> = None;
     loop {
         let next = shared.wait(|outbox| {
@@ -174,6 +180,7 @@ async fn write_until_finished(shared: &Shared, write: &mut WriteHalf<Stream>) ->
         let begun = heavy.map(Leaving::new).transpose().map_err(unfit)?;
         leaving = leaving.or(begun).and_then(|it| it.write_piece(&mut bytes));
         for piece in bytes.chunks(256 << 10) {
+            limit.renew();
             timeout(STALL_LIMIT, write.write_all(piece)).await??;
             if has_line {
                 shared.outbox.lock().line_moved = clock::now();
