@@ -4,13 +4,14 @@ import contextlib
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import Broken, ask, in_background, known_bug, metric, promise
 from stepping import Stepping
+from test_moves import starve
 from test_stalls import bridged, has_answered, ids
 
 # What two stand-ins of the light profile compute in a second.
@@ -138,3 +139,33 @@ def test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_o
 
     counts = list(pool.map(answered, range(8), [*"abcd", *["large"] * 4]))
     promise(sum(counts[4:]) >= 0.4 * sum(counts), counts)
+
+
+@unsteady("move_is_a_guess")
+def test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn(nodes, pool):
+    """Two freeze for 5.9 s and 4 s, one after the other, and the third is starved more and more."""
+    router, _ = nodes.router(), nodes.store()
+    workers = [nodes.worker("--decode-tokens-per-s", 30) for _ in range(3)]
+    nodes.ready()
+    prompts = [prompt_of(turn, 65_000) for turn in range(4)]
+
+    def send(turn):
+        time.sleep(0.3 * turn)
+        return ask(router, prompts[turn], max_tokens=100, stream=True)
+
+    def freeze(worker, after, seconds):
+        time.sleep(after)
+        with worker.paused():
+            time.sleep(seconds)
+
+    answers = [pool.submit(send, turn) for turn in range(4)]
+    first = eventually(lambda: [it for it in workers if metric(it, "worker_open_jobs")], "a job")[0]
+    second, third = (it for it in workers if it is not first)
+    pool.submit(freeze, first, 0.7, 5.9)
+    pool.submit(freeze, second, 8.9, 4)
+    time.sleep(3.85)
+    starve(third, pool.submit(time.sleep, 3.9), 0.59, 0.41)
+    starve(third, pool.submit(wait, answers), 0.79, 0.21)
+    statuses = [it.result().status for it in answers]
+    assert all(it.result().is_whole or it.result().status == 429 for it in answers), statuses
+    promise(set(statuses) == {200}, statuses)

@@ -1,4 +1,4 @@
-"""Links whose packets are slow. TCP itself must see the delay, so the test has a network of its own."""
+"""Links whose packets are slow. TCP must see the delay, so the test has a network of its own."""
 
 import os
 import subprocess

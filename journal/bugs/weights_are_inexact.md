@@ -23,5 +23,4 @@ up to 95% of the ceiling. But in a minute at 105%, on eight simulated workers, i
 
 Letting any job pass the long jobs of a tenant with more usage changed neither ratio. With the rule for aged jobs out as well, they were 2.9 and 2.3 again, and two tests of starvation failed.
 
-**On real nodes.** An independent test of waits (by a model) ran eight closed loops of 30,000-token prompts on two workers. Four were of a tenant with weight 4, and four of tenants with weight 1. The first got 25% and not half,
-against 29% at 6be979a, in five noisy runs each. By reading, `Shares::standing` adds a waiting request's time to usage without dividing by the weight. No fix was tried, and that case has no test of its own.
+On real nodes there is [a second case](weighted_tenant_refused_below_its_share.md), with a cause of its own.

@@ -1,0 +1,13 @@
+# A long prompt is refused when all workers have trouble in turn (open)
+
+**Found by** an independent test of waits (by a model), as a lead. It repeats, and 9bb35fe showed it in its one run.
+
+**How it shows.** Four streams of 65,000 tokens go to three workers. One freezes for 5.9 s, the next for 4 s soon after, and the third gets 41% of the time and then 21%. One request got 429 in 7 of the tester's 9 runs, and in 2 of 3 later ones.
+No stream that had begun was cut, and the refusal is safe to send again.
+
+**Cause** (from reading). No worker is sound throughout. A job moves by what workers have done so far, and each move costs time. Whether some other sequence of moves would have been in time was not shown.
+
+**Fix.** None was tried. A worker that is about to freeze, and an idle one that is short of CPU, look like sound ones. So the same reports can call for a move in one history and for staying in another.
+Only running a job on several workers at once would need no guess, and that [was rejected](lost_bet_shuns_sound_worker.md).
+
+**Test.** `test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn` in `tests/test_open_waits.py` is expected to fail, but may pass.
