@@ -11,5 +11,8 @@ is that `TCP_USER_TIMEOUT` runs from the first of those resendings.
 
 **Test.** `test_streams_outlast_a_round_trip_of_over_a_second` in `tests/test_round_trips.py`.
 
+**Under congestion.** A trial of 48 workers with a dip of 2 s ran with debug builds on three cores that it nearly filled. It had refusals in all three runs with this fix, while the machine was busy, and none in three runs without it, two of them on a quieter machine.
+Side by side, builds with and without it both held with 12 workers, and both had refusals with 24. So want of CPU is the likely cause, but no release build was tried.
+
 **Cost.** A look at the clock for each write, and a system call a second for each busy link. After a cut, a link whose round trip is long or uneven comes back later than within a second.
 Links that carry engines' blocks keep the fixed limit, so on such a path a transfer of over ten seconds may fail, and its blocks are then computed.
