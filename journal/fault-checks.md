@@ -242,6 +242,7 @@ The rule is that a wrong check is replaced by one as strict, which someone who d
 | f62e426, ac01457, 3ee314e and d9d4f40 | All had one, a model, who found each looser in one respect. 57e562d took out ac01457's excuse, and [the others have been undone](bugs/checks_loosened_after_failing.md) |
 | 28e2031, d6386c1 and de3ac63 | All had one, a model. The fault checks are as strict as before those changes, or stricter. The first token's benchmark still only asks that a load in a shared step be close |
 | 427d9c1, e18d7e9, 5559b8f and 7e7d1f8 | All had one, a model. It found 5559b8f looser, since it excused hits in the bridged overload, and 7e7d1f8 undid that. The others are as strict |
+| All changes to existing tests from 7e7d1f8 to 656a442 | All had one, a model. It found b426c52's shorter pause looser, which is undone, and [a blind spot](bugs/further_seeds_find_leaks.md) in 222fb43's oracle, which is closed as it asked |
 
 ### Six later changes, read again
 

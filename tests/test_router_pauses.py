@@ -164,14 +164,14 @@ def test_another_routers_welcome_ends_no_link_to_a_paused_one(nodes, pool):
 
 
 @pytest.mark.parametrize(
-    "seconds", [10.6, pytest.param(14, marks=known_bug("long_pause_cuts_engine_streams"))]
+    "seconds", [11, pytest.param(14, marks=known_bug("long_pause_cuts_engine_streams"))]
 )
 def test_an_engines_running_stream_outlasts_a_long_pause_of_its_router(nodes, pool, seconds):
     router, seen = nodes.router(), []
     nodes.bridge(nodes.engine(token_time=0.2))
     nodes.ready()
     note = {"stream": True, "on_event": seen.append}
-    answer = pool.submit(ask, router, prompt_of(1, 40), max_tokens=int(5 * seconds) + 10, **note)
+    answer = pool.submit(ask, router, prompt_of(1, 40), max_tokens=5 * seconds + 10, **note)
     eventually(lambda: seen, "its tokens")
     with router.paused():
         time.sleep(seconds)

@@ -49,6 +49,7 @@ For kind 5, a purge no longer makes a new witness of a router that has seen a ha
   It had always excused this if the router had read B itself. The leak is [one that no ledger can close](hand_over_looks_like_rotation.md).
 - 4503 is a plain step from AB to B, at a router that has not heard that another read A. A purge had given the holder a new root, and the search began at that root's first request, of which the router knew nothing.
   It now begins at the holder's last cache that the router has heard of. Without the purge it had always found the proof.
+  A second reader (a model) saw that this took the ledger's word for who the holder is. So the later cache's first request must now have a proof from that earlier cache too.
 
 To check that the search is as strict, four rules of the ledger were taken out in turn. On 2,000 histories the old search and the new one failed the same seeds: 5, 0, 3 and 1.
 

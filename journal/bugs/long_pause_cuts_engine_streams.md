@@ -10,6 +10,8 @@ A second test (by a model) had them cut by pauses of 9.5 to 9.9 s too, in 6 of 7
 
 **Fix.** The limit is 12 s, so the link ends after a pause of 11.25 to 12.5 s, which is no later than it could in 9bb35fe. A cut is still found sooner, by TCP's own limit of 10 s or by a new connection.
 
+The test's pause was shortened to 10.6 s for margin. A second reader (a model) called that looser, and it is 11 s again.
+
 **Cost.** A node keeps a frozen router's jobs for 2 s longer.
 
 **Left.** Any limit cuts the streams of a longer pause, and without one a router that never wakes would hold its jobs' memory for good. Taking a job over to a new link needs a new message, and was not tried.

@@ -11,3 +11,5 @@
 **Test.** `a_purge_erases_half_a_head_that_is_all_that_is_left_of_its_tenant`.
 
 **Cost.** If the piece ends before its owner, the purge waits, as it does in any other segment.
+
+**A further cost**, which an independent test of this fix (by a model) found. Every purge now reads a segment whose last head is cut. So 24 bytes of a head with no records [hold up](corrupt_last_head_blocks_purges.md) any tenant's purge, and not only that of a tenant in the segment.

@@ -11,6 +11,6 @@
 **Tried first.** Leaving them out only once a store has linked. A cluster without stores then still stalled.
 
 **Cost.** `clean_up_misses_late_store`, which is open: if every router has lost its folder and the store is late, a name that goes in such an edit, and is listed again with an old key before the store returns, keeps its cache.
-Only a key that the holder had reaches it. If the name stays away, its blocks are erased as any unlisted name's are.
+Only a key that the holder had reaches it. If the name stays away, its blocks are erased as any unlisted name's are, unless they are in [an earlier release's store that joins later](clean_up_spares_old_store.md).
 
 **Tests.** `a_clean_up_leaves_no_entry_for_names_that_were_idle` and `routers_that_see_one_removal_leave_one_word_of_it` in `crates/core/src/ledger/tests/edits.rs`. The one between them is expected to fail.

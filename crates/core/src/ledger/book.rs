@@ -140,8 +140,13 @@ impl Book {
         tenure: &'a Tenure,
         keys: &Keys,
     ) -> impl Iterator<Item = &'a Holder> {
-        let is_void =
-            move |it: &Holder| it.inherited.is_some() && self.newcomers.get(tag).is_some();
+        // A name that has merely appeared may have done so in a file that lagged.
+        let has_changed_hands = move || {
+            self.newcomers.get(replaced(tag)).is_some()
+                || self.newcomers.get(tag).is_some()
+                    && tenure.holders.iter().any(|it| it.is_tombstone)
+        };
+        let is_void = move |it: &Holder| it.inherited.is_some() && has_changed_hands();
         tenure.living().filter(move |it| it.is_reached_by(keys) && !is_void(it))
     }
 
@@ -152,6 +157,12 @@ impl Book {
     pub fn note_newcomer(&mut self, tag: TenantTag) {
         let is_exact = self.newcomers.len() < EXACT_NEWCOMERS || self.newcomers.get(tag).is_some();
         self.newcomers.update(if is_exact { tag } else { lot_of(tag) }, |it| *it = true);
+    }
+
+    pub fn note_replaced(&mut self, tag: TenantTag) {
+        if self.heritage != Heritage::Claimed && self.newcomers.len() < EXACT_NEWCOMERS {
+            self.newcomers.update(replaced(tag), |it| *it = true);
+        }
     }
 
     pub fn may_be_newcomer(&self, tag: TenantTag) -> bool {
@@ -208,6 +219,11 @@ impl Book {
 /// Names share 16,384 lots, so that a cluster which never has a heritage keeps little for one.
 fn lot_of(tag: TenantTag) -> TenantTag {
     TenantTag(tag.0 & 0x3fff)
+}
+
+/// Stands among the newcomers for a name whose earlier keys a router has seen go.
+fn replaced(tag: TenantTag) -> TenantTag {
+    TenantTag(!tag.0)
 }
 
 fn absorb(ours: &mut Tenure, theirs: &Tenure, horizon: u64) {

@@ -240,6 +240,9 @@ impl Roster {
                     let is_new = || last.is_none_or(|last| widened(last, keys).is_disjoint(keys));
                     if !is_first && !keys.is_empty() && is_new() {
                         ledger.note_newcomer(name);
+                        if last.is_some() {
+                            ledger.book_mut().note_replaced(TenantTag::of(name));
+                        }
                     }
                     self.list(name, keys)?
                 }
@@ -311,6 +314,8 @@ impl Roster {
                 });
                 if !is_clean_up || ledger.book().tenures.get(tag).is_some() {
                     ledger.note_removal(tag, &sighting.recent_keys(), unix_time);
+                } else {
+                    ledger.note_newcomer(&sighting.name);
                 }
                 self.names.update(tag, |it| *it = Sighting::default());
                 self.disowned.insert(tag);

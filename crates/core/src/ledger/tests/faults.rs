@@ -271,10 +271,15 @@ impl World {
             let is_known = |it: &&Cache| told.past.includes(&it.past);
             let own = self.caches.values().filter(|it| it.tenant.has_holder_of(&tenant));
             let known = own.filter(|it| it.first <= cache.first).filter(is_known);
-            let cache = known.max_by_key(|it| it.first).unwrap_or(cache);
-            let begun = (&truth.versions[cache.version].keys, &cache.past);
-            let earlier = (0..cache.version).filter_map(keys).collect();
-            self.readings.may_be_one_holder(begun, &told.past, keys, &earlier)
+            let may_follow = |cache: &Cache, past| {
+                let begun = (&truth.versions[cache.version].keys, &cache.past);
+                let earlier = (0..cache.version).filter_map(keys).collect();
+                self.readings.may_be_one_holder(begun, past, keys, &earlier)
+            };
+            // That they have one holder is the ledger's word, and needs a proof too.
+            let last = known.max_by_key(|it| it.first);
+            let start = last.filter(|it| it.first == cache.first || may_follow(it, &cache.past));
+            may_follow(start.unwrap_or(cache), &told.past)
         };
         // A router that saw the hand-over is not outvoted by a file that lags.
         let is_seen = |at| told.caches[&root(&tenant)].as_hand_over >> at & 1 == 1;

@@ -217,3 +217,54 @@ fn a_hand_over_while_the_router_is_replaced_gives_no_cache_in_an_old_store_that_
     router.hear(&old_store());
     assert!(router.serve("n") != old("n", 0), "unseen_hand_over_gets_old_stores_cache");
 }
+
+#[test]
+fn a_key_that_is_put_back_before_a_new_router_has_linked_keeps_its_inherited_cache() {
+    let mut router = Node::listing("x8 n6");
+    router.hear(&old_store());
+    assert_eq!(router.serve("n"), old("n", 0));
+    for first in ["x8 n", "x8"] {
+        let (mut router, mut new) = (router.clone(), Node::listing(first));
+        new.read("x8 n6");
+        new.meet(&mut router);
+        assert!(router.serve("n") == old("n", 0), "new_router_voids_upgraded_caches");
+    }
+}
+
+/// A new router's view after `n6` has gone with so many others, and an old store has come.
+fn after_removal_with(others: u32, file: &str) -> Node {
+    let mut router = Node::listing("x8 n6");
+    router.file.extend((0..others).map(|it| (format!("t{it}").into(), [key(1000 + it)].into())));
+    router.wait(READING);
+    router.read("x8");
+    router.wait(TIME_TO_REMOVE);
+    let mut new = Node::listing(file);
+    new.hear(&router.ledger);
+    new.hear(&old_store());
+    new
+}
+
+#[test]
+fn a_clean_up_gives_the_next_holder_nothing_from_a_late_old_store() {
+    let inherits = |others| after_removal_with(others, "x8 n7").serve("n") == old("n", 0);
+    assert!(!inherits(100));
+    assert!(!inherits(1100), "clean_up_spares_old_store");
+}
+
+#[test]
+#[should_panic(expected = "clean_up_spares_old_store")]
+fn a_clean_up_erases_what_a_late_old_store_brings() {
+    assert!(after_removal_with(100, "x8").erases(&old("n", 0)));
+    assert!(after_removal_with(1100, "x8").erases(&old("n", 0)), "clean_up_spares_old_store");
+}
+
+#[test]
+#[should_panic(expected = "old_store_first_gives_cache_to_new_holder")]
+fn an_old_store_that_links_first_gives_no_cache_to_a_name_that_was_added_later() {
+    let mut stopped = Node::listing("x8");
+    stopped.read("x8 n7");
+    let mut router = Node::listing("x8 n7");
+    router.hear(&old_store());
+    router.hear(&stopped.ledger);
+    assert!(router.serve("n") != old("n", 0), "old_store_first_gives_cache_to_new_holder");
+}

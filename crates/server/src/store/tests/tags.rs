@@ -164,6 +164,28 @@ fn files_without_heads_make_way_during_a_restore_too_but_only_for_new_blocks() {
 }
 
 #[test]
+#[should_panic(expected = "restore_under_traffic_drops_newest")]
+fn the_oldest_files_without_heads_make_way_first() {
+    let dir = tempdir().unwrap();
+    let mut node = Stepped::open(dir.path(), SIXTEEN_LARGE);
+    (0..2).for_each(|family| save_large(&node.store, family, 8).unwrap());
+    node.work();
+    let [_, path] = node.store.0.folder.segment_files(0);
+    drop(node);
+    let heads = fs::read(&path).unwrap();
+    fs::write(&path, "").unwrap();
+    let mut node = Stepped::open(dir.path(), SIXTEEN_LARGE);
+    node.work();
+    save_large(&node.store, 2, 4).unwrap();
+    node.work();
+    fs::write(&path, heads).unwrap();
+    node.work();
+    let [older, newer] = [0, 1].map(|family| node.store.held(&chunk(family, 0, 8)));
+    assert!(older + newer >= 8, "{older} and {newer}");
+    assert!(newer == 8, "restore_under_traffic_drops_newest");
+}
+
+#[test]
 fn a_save_that_comes_after_the_last_sync_takes_no_held_blocks_file() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path(), SIXTEEN_LARGE);
