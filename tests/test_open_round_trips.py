@@ -1,4 +1,4 @@
-"""Known bugs of links whose packets are first slow and then lost. Each test has a network of its own."""
+"""Known bugs of links whose packets are first slow and then lost, each in a network of its own."""
 
 import os
 import subprocess
