@@ -169,3 +169,21 @@ def test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn(nodes, po
     statuses = [it.result().status for it in answers]
     assert all(it.result().is_whole or it.result().status == 429 for it in answers), statuses
     promise(set(statuses) == {200}, statuses)
+
+
+@unsteady("slow_prompt_leaves_for_slower_worker")
+def test_a_prompt_that_would_just_make_it_outlasts_a_move_to_a_slower_worker(nodes, pool):
+    """The first worker gets 42% of the time, and the second 15% once it has the job."""
+    router, untried = nodes.router(), [nodes.worker() for _ in range(2)]
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 100_000), max_tokens=1, stream=True)
+
+    def newly_busy():
+        return [it for it in untried if metric(it, "worker_open_jobs")]
+
+    for times in [(0.116, 0.084), (0.17, 0.03)]:
+        eventually(lambda: answer.done() or newly_busy(), "the job", 30)
+        for worker in newly_busy():
+            untried.remove(worker)
+            pool.submit(starve, worker, answer, *times)
+    promise(answer.result().status == 200, answer.result())

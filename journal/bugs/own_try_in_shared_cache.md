@@ -9,3 +9,5 @@
 **Why it is open.** The order would have to carry a limit, which changes the wire, or routers would have to rewrite engines' responses. Neither was built.
 
 **Test.** `test_a_request_that_moves_between_engines_with_one_cache_saves_nothing_by_that` is expected to fail.
+
+**On stand-ins** an independent check of a record (by a model) saw the same: 3 of 5 new prompts of a batch tenant moved with no fault, and reported 16,384 cached tokens. The charge included the first try, as documented. That case has no test of its own.
