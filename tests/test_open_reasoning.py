@@ -4,9 +4,17 @@ import pytest
 from fleet import known_bug, promise
 from test_translation import MODEL, QUESTION, answering, behind_template, messages_of
 
+LEAKS = known_bug("inline_reasoning_leaks_into_answer")
 
-@known_bug("inline_reasoning_leaks_into_answer")
-@pytest.mark.parametrize("thought", ["Strip `<think>a</think>`.", "</think>\n<think>"])
+
+@pytest.mark.parametrize(
+    "thought",
+    [
+        "Strip `<think>a</think>`.",
+        pytest.param("Strip r'<think>.*?</think>'.", marks=LEAKS),
+        pytest.param("</think>\n<think>", marks=LEAKS),
+    ],
+)
 def test_inline_reasoning_that_has_its_own_tags_stays_reasoning(nodes, thought):
     def shown(chat):
         return [it["content"].split("</think>")[-1] for it in chat["messages"]]

@@ -129,11 +129,19 @@ fn with_answer(text: String, reasoning: Option<&str>, has_call: bool) -> Chat {
     Chat::new(vec![question.clone(), answer, between, latest, question])
 }
 
-/// The end of the first such tag that is not between quotes, or else of the very first.
+/// The end of the first such tag that is neither between quotes nor the end of a code span, or else
+/// of the very first.
 fn end_of_reasoning(text: &str, tag: &str) -> Option<usize> {
-    let is_quoted = |at: usize| {
+    let (mut read, mut is_in_code) = (0, false);
+    let mut is_quoted = |at: usize| {
         let (before, after) = (&text[..at], &text[at + tag.len()..]);
-        ['`', '"', '\''].into_iter().any(|it| before.ends_with(it) && after.starts_with(it))
+        for byte in before[std::mem::replace(&mut read, at)..].bytes() {
+            is_in_code = byte != b'\n' && is_in_code != (byte == b'`');
+        }
+        // A backtick that anything else follows may open the answer.
+        let closes = |rest: &str| rest.starts_with([' ', '\n', '.', ',', ';', ':', '?', ')']);
+        (is_in_code && after.strip_prefix('`').is_some_and(closes))
+            || ['`', '"', '\''].into_iter().any(|it| before.ends_with(it) && after.starts_with(it))
     };
     let bare = text.match_indices(tag).map(|(at, _)| at).find(|&at| !is_quoted(at));
     Some(bare.or_else(|| text.find(tag))? + tag.len())

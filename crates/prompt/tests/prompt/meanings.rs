@@ -185,6 +185,24 @@ fn only_the_first_end_of_inline_reasoning_ends_it() {
 }
 
 #[test]
+fn a_tag_that_ends_a_code_span_ends_no_reasoning() {
+    let template = "{% for m in messages %}{{ m.content.split('</think>')[-1] }}{% endfor %}";
+    for (thought, answer) in [
+        ("<think>\nStrip `<think>a</think>` and `b</think>`.\n</think>", "Done."),
+        ("<think>A lone `.</think>", "`.a` it is."),
+        ("<think>A lone `.</think>", "`a` is like <think>b</think>."),
+        ("<think>A lone `.</think>", "Use `a`, like <think>b</think>."),
+        ("<think>A lone `.\n</think>", "`.a` is like <think>b</think>."),
+        ("<think>Is it `a`?</think>", "`.a` is like <think>b</think>."),
+    ] {
+        let text = format!("{thought}{answer}");
+        let request = response(json!({"input": [said("assistant", &*text), said("user", "a")]}));
+        let expected = thought.to_owned() + &answer.replace("</", r"<\/");
+        assert_eq!(on(template, &request)["messages"][0]["content"], expected);
+    }
+}
+
+#[test]
 fn a_template_that_spares_the_latest_answer_cuts_no_earlier_one() {
     let template = "{% for m in messages %}{{ m.content if loop.revindex < 3 \
         else m.content.split('</think>')[-1] }}{% endfor %}";
