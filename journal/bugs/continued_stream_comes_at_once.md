@@ -10,5 +10,5 @@
 
 **Test.** `test_a_continuation_that_a_parser_takes_for_reasoning_is_streamed`, which is expected to fail.
 
-**Cost.** This is a regression, and the price of that commit. With such a parser the client gets only pings until the model has finished, as in 11 of 11 answers, though the text is right.
+**Cost.** This is a regression from 7e7d1f8 (9bb35fe gave no text at all), and the price of that commit. With such a parser the client gets only pings until the model has finished, as in 11 of 11 answers, though the text is right.
 A continuation that quotes `</think>` has its first part given as reasoning. Qwen 3, Nemotron and Gemma 4 still streamed on vLLM 0.32.0.
