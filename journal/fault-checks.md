@@ -384,3 +384,11 @@ These are 26 reports from the trackers of other routers and caches. A name with 
 | 26 | The salt stops at the fast tier | The harness's twin prompts and forged `tenant` fields, `test_after_a_spill_the_store_serves_the_owner_and_no_stranger` |
 
 The large fleet of reports 3, 7 and 12 is 64 workers in CI. With `LARGE_FLEET=1000` and a release build, the three tests passed shortly before 674b11b.
+
+## Earlier long runs
+
+At 3a6002e, `--bridged --only fleet,light` had 8 breaches: four streams began after 10.5 s in starved engines, only 82% were answered after the overload, and 65 requests were shed when round trips grew from 160 to 400 ms.
+After their fixes, at e31c1be, it failed on three [hits of a request's own first try](bugs/own_first_try_counts_as_hit.md). It first passed at 656a442.
+
+The congested runs had 1 breach at 1.5 times and 7 at 1.25 times at 3a6002e, and 4 and 6 at 656a442. At 1.5 times, recovery from the long dip at the workers went from 1 s to 10 s, and from a burst from 4 s to 3 s.
+These are single runs, so it is not known whether the fixes made that worse.
