@@ -120,6 +120,20 @@ The method is the same. This build has the new way to follow holders, and looks 
 | 200 tool calls as Messages, ms | 2.85, 2.87, 3.20 | 3.04, 3.19, 3.18 | +11% |
 | A token of 1,000 paced streams, µs | 23.0, 19.0, 25.1 | 20.5, 23.7, 22.3 | -3% |
 
+## 0662a57 against 9bb35fe
+
+The method is the same. This is the last build that was timed.
+
+| CPU | 9bb35fe | 0662a57 | Medians |
+|---|---|---|--:|
+| Router, a chat of 100 tokens, ms | 0.181, 0.178, 0.173 | 0.199, 0.195, 0.197 | **+11%** |
+| Router, a chat of 36,000 tokens, ms | 0.431, 0.397, 0.391 | 0.537, 0.560, 0.578 | **+41%** |
+| Router, 36,000 token ids, ms | 0.385, 0.386, 0.398 | 0.513, 0.532, 0.564 | **+38%** |
+| Router, the same never seen, ms | 1.91, 1.83, 1.97 | 2.00, 1.88, 2.01 | +5% |
+| Router, 200 tool calls as Messages, ms | 3.24, 2.78, 3.02 | 3.16, 3.30, 4.60 | +9% |
+| Worker, 36,000 token ids, ms | 0.557, 0.548, 0.540 | 0.590, 0.611, 0.620 | **+11%** |
+| Worker, the same never seen, ms | 10.9, 10.5, 10.9 | 9.7, 10.1, 9.7 | **-11%** |
+
 ## The store: 7e7d1f8 against 9bb35fe
 
 The method is the same, with `bench/run store --quick`. This build writes an owner's tag with each run.

@@ -392,3 +392,8 @@ After their fixes, at e31c1be, it failed on three [hits of a request's own first
 
 The congested runs had 1 breach at 1.5 times and 7 at 1.25 times at 3a6002e, and 4 and 6 at 656a442. At 1.5 times, recovery from the long dip at the workers went from 1 s to 10 s, and from a burst from 4 s to 3 s.
 These are single runs, so it is not known whether the fixes made that worse.
+
+`--only fleet` had no breach at 3a6002e, and two at 656a442. One is [a missed hit](bugs/hit_lost_as_store_exits.md). The other was a prompt of 36,193 tokens that was refused after 9.3 s beside a flood of long answers, while there was room.
+That did not show in two more rounds of `hog-long-answers`, and was not traced.
+
+An outside script that compares a bridged engine's first token with a direct one's allows 1.25 times. For 900 tokens it measured 0.25 s against 0.2 s at 7e7d1f8, and 0.26 s at 656a442, which fails it. Both ran on a busy machine, and no request failed.

@@ -99,6 +99,19 @@ def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_pat
 
 
 @pytest.mark.long
+@pytest.mark.xfail(reason="hit_lost_as_store_exits", raises=Broken, strict=False)
+def test_a_prompt_that_comes_just_as_a_store_exits_is_read_from_the_others(tmp_path):
+    """It shows in about one round of three, so it may pass."""
+    rounds = ",".join(["resize-stores"] * 3)
+    flags = ["--load", "0.2", "--record", tmp_path / "record"]
+    harness(*flags, "--only", rounds, may_breach=["service", "harness"])
+    rows = "".join(it.read_text() for it in (tmp_path / "record").glob("*.jsonl")).splitlines()
+    audits = [json.loads(it) for it in rows if "no hit is lost when a store leaves" in it]
+    assert len(audits) == 12
+    promise(all(it["ok"] for it in audits), audits)
+
+
+@pytest.mark.long
 def test_a_fleet_on_tight_links_recovers_from_a_dip():
     figures = harness("--quick", "--congested", "1.5", "--load", "0.76", "--only", "dip-workers-2")
     assert figures["recovery_2_s_dip_of_workers_s"] <= 3
