@@ -5,9 +5,9 @@
 #![no_main]
 
 use quillpath_core::Time;
-use quillpath_core::engine::{Batch, Evidence, Mirror};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Event;
+use quillpath_engine::{Batch, Evidence, Mirror};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut mirror = Mirror::new(ModelSpec::engine("model"), None, Evidence::Events, 1);

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quillpath_core::Time;
-use quillpath_core::index::{Index, Slot};
-use quillpath_core::stream::Intake;
+use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Incarnation, Report};
+use quillpath_index::Index;
+use quillpath_index::stream::Intake;
 
 const LIMIT: usize = 64 << 20;
 

@@ -3,7 +3,7 @@
 //! Its own blocks pass that only while it has another store's copies, and then come back down.
 #![no_main]
 
-use quillpath_core::store::{Catalog, Head, InMemory, Place, Restore};
+use quillpath_catalog::{Catalog, Head, InMemory, Place, Restore};
 use quillpath_core::wire::ToStore;
 
 const CAPACITY: u64 = 100;

@@ -7,8 +7,8 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{
     FromPeer, FromStore, Job, JobId, Member, Order, Outline, Plan, Terms, ToPeer, Update,
 };
-use quillpath_core::worker::{Caller, Config, Output, StandIn, Tactics, Worker};
 use quillpath_core::{Namespace, Span, Time};
+use quillpath_stand_in::{Caller, Config, Output, StandIn, Tactics, Worker};
 
 type Step = (Option<Plan>, Option<ToPeer>, Option<FromPeer>, Option<FromStore>, u8);
 

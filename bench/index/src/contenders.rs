@@ -6,9 +6,10 @@ use dynamo_kv_router::indexer::KvIndexerInterface;
 use dynamo_kv_router::protocols as dynamo;
 use dynamo_kv_router::{ConcurrentRadixTreeCompressed, SyncIndexer, ThreadPoolIndexer};
 use kv_index::{ChainBlockMap, ContentHash, SequenceHash, ShardedChainIndex, StoredBlock};
-use quillpath_core::index::{Index, Slot};
+use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Event, ExtentId};
 use quillpath_core::{BlockKey, ShortHash};
+use quillpath_index::Index;
 
 use crate::history::{Change, Kind};
 

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use quillpath_core::store::{Chain, Layout};
+use quillpath_bridge::transfer::{Holder, Transfer};
+use quillpath_core::chain::{Chain, Layout};
 use quillpath_core::wire::{Label, Member};
 use quillpath_core::{BlockKey, Tenant};
-use quillpath_server::link::{LinkArgs, Network};
-use quillpath_server::transfer::{Holder, Transfer};
+use quillpath_node::link::{LinkArgs, Network};
 
 const STAMP_BYTES: usize = 8;
 

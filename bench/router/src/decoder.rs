@@ -5,9 +5,9 @@ use std::sync::OnceLock;
 use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{Job, JobId, Update};
-use quillpath_core::worker::Timing;
-use quillpath_server::clock;
-use quillpath_server::uplink::RouterLink;
+use quillpath_node::clock;
+use quillpath_node::uplink::RouterLink;
+use quillpath_stand_in::Timing;
 
 use crate::Fleet;
 

@@ -14,8 +14,8 @@ use quillpath_core::wire::{
     Event, ExtentId, Job, JobId, Load, Member, Order, Paces, Role, TokenSources, Update,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, ShortHash};
-use quillpath_server::link::{LinkArgs, Network};
-use quillpath_server::uplink::{Holder, RouterLink, Uplink};
+use quillpath_node::link::{LinkArgs, Network};
+use quillpath_node::uplink::{Holder, RouterLink, Uplink};
 
 use crate::decoder::Decoder;
 use crate::{Fleet, MODEL, answers};

@@ -13,12 +13,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_core::wire::{self, JobId, Member, Order, Outline, Rank, Terms, Update};
-use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace, Span};
-use quillpath_server::admin::{self, Failure, Holding};
-use quillpath_server::args::{ModelArgs, positive};
-use quillpath_server::link::{LinkArgs, Network};
-use quillpath_server::worker::{Host, Reply};
+use quillpath_node::admin::{self, Failure, Holding};
+use quillpath_node::args::{ModelArgs, positive};
+use quillpath_node::link::{LinkArgs, Network};
+use quillpath_stand_in::{Caller, Config, News, StandIn, Tactics, Worker};
+use quillpath_worker::{Host, Reply};
 use serde_json::Value;
 use tokio::sync::{Notify, mpsc};
 

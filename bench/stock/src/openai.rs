@@ -13,9 +13,9 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use quillpath_core::MAX_PROMPT_TOKENS;
 use quillpath_core::model::OutputToken;
+use quillpath_node::admin::Failure;
+use quillpath_node::args::ModelArgs;
 use quillpath_prompt::{Body, Kind, Tokenizer};
-use quillpath_server::admin::Failure;
-use quillpath_server::args::ModelArgs;
 use serde_json::{Value, json};
 
 use crate::events::Publisher;

@@ -13,8 +13,8 @@ use quillpath_core::BlockKey;
 use quillpath_core::wire::{
     ChunkName, ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Label, ShortKey, ToStore,
 };
-use quillpath_server::args::Profile;
-use quillpath_server::link::{LinkArgs, Network, Receiver, Sender};
+use quillpath_node::args::Profile;
+use quillpath_node::link::{LinkArgs, Network, Receiver, Sender};
 use serde_json::{Map, Value};
 use tokio::time::{interval, sleep};
 

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quillpath_core::index::Slot;
+use quillpath_core::DEADLINE;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{DEADLINE, Pool, Query, Search};
+use quillpath_core::wire::Slot;
 use quillpath_core::wire::{JobId, Load, Member, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, ShortHash, Tenant};
-use quillpath_server::clock;
-use quillpath_server::link::{LinkArgs, Network};
-use quillpath_server::router::directory::{Directory, DirectoryArgs, Watcher, WorkerLink};
+use quillpath_directory::{Directory, DirectoryArgs, Watcher, WorkerLink};
+use quillpath_node::clock;
+use quillpath_node::link::{LinkArgs, Network};
+use quillpath_routing::{Pool, Query, Search};
 use serde_json::json;
 
 use crate::{FleetArgs, feeder, key};

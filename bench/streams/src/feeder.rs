@@ -14,8 +14,8 @@ use quillpath_core::wire::{
     Event, ExtentId, InFlightPrefix, Load, Member, Paces, Rank, Role, TokenSources,
 };
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Namespace, ShortHash};
-use quillpath_server::link::{LinkArgs, Network};
-use quillpath_server::uplink::{Holder, Uplink};
+use quillpath_node::link::{LinkArgs, Network};
+use quillpath_node::uplink::{Holder, Uplink};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::{Instant, MissedTickBehavior};
 

@@ -4,22 +4,17 @@
 //! arguments, so the servers and the simulator drive the same code.
 
 pub mod address;
-pub mod admission;
-pub mod engine;
-pub mod index;
 mod key;
 pub mod ledger;
 pub mod model;
 pub mod names;
 pub mod quota;
-pub mod routing;
 pub mod scheduler;
-mod sha;
-pub mod store;
-pub mod stream;
+pub mod sha;
 mod time;
 pub mod wire;
-pub mod worker;
+
+use std::time::Duration;
 
 pub use key::{
     BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Namespace, Owner, ShortHash, Span, Tenant,
@@ -32,3 +27,23 @@ pub use time::Time;
 pub const MAX_PROMPT_TOKENS: usize = 262_144;
 /// The longest answer that is served, in tokens.
 pub const MAX_OUTPUT_TOKENS: u32 = 131_072;
+
+pub mod catalog;
+pub mod chain;
+pub mod offer;
+pub mod placement;
+
+/// The longest wait for a token, its own compute aside.
+pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
+
+/// The rest is slack for a busy router and the way back to the client.
+pub const DEADLINE: Duration = PROMISED_WAIT.saturating_sub(Duration::from_millis(700));
+
+/// How long a probe vouches for the cache, from when it was sent. With a router's own lease on
+/// top, that stays under five seconds even if the bridge dies just after its engine.
+pub const PROOF_LIFE: Duration = Duration::from_secs(2);
+
+/// A record is a block followed by a digest of this size.
+pub const DIGEST_BYTES: usize = 16;
+pub mod finish;
+pub mod stop;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use quillpath_load::AdminClient;
-use quillpath_server::router::admin::Status;
+use quillpath_router::admin::Status;
 
 use crate::up;
 

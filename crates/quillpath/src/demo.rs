@@ -8,7 +8,7 @@ use clap::Parser;
 use quillpath_load::measure::Ledger;
 use quillpath_load::workload::{Kind, Workload};
 use quillpath_load::{Fleet, Report, Request};
-use quillpath_server::shutdown;
+use quillpath_node::shutdown;
 
 use crate::up::{self, Cluster};
 

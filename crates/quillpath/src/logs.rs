@@ -17,7 +17,7 @@ const LAST_LINES: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logs")]
 pub struct LogArgs {
-    /// What to log to standard error: a level, or a list such as warn,quillpath_server=debug
+    /// What to log to standard error: a level, or a list such as warn,quillpath_router=debug
     #[arg(long, global = true, value_name = "FILTER", default_value = "warn,quillpath=info")]
     #[arg(value_parser = log_filter)]
     log: Targets,

@@ -1,8 +1,8 @@
 //! `quillpath purge` and `quillpath redefine`, which change what a name stands for on every node.
 
 use anyhow::{Context, ensure};
-use quillpath_server::router::admin::{Purge, Purged, Redefine, Redefined};
-use quillpath_server::router::directory::{PurgeReceipt, Receipt};
+use quillpath_directory::{PurgeReceipt, Receipt};
+use quillpath_router::admin::{Purge, Purged, Redefine, Redefined};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use quillpath_core::Time;
-use quillpath_core::index::Slot;
-use quillpath_core::stream::PROBE_INTERVAL;
-use quillpath_core::worker::{Config, Tactics, Worker};
+use quillpath_core::wire::Slot;
+use quillpath_index::stream::PROBE_INTERVAL;
 use quillpath_load::measure::Outcome;
 use quillpath_load::{Fleet, Request};
+use quillpath_stand_in::{Config, Tactics, Worker};
 
 use crate::message::{Message, NodeId};
 use crate::model::Free;

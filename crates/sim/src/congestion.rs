@@ -7,10 +7,10 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use quillpath_core::worker::Tactics;
 use quillpath_load::measure::{Ledger, Outcome, Record, Summary, recovery_s};
 use quillpath_load::workload::{Kind, Workload};
 use quillpath_load::{Fleet, Request};
+use quillpath_stand_in::Tactics;
 
 use crate::hosts::{Hosts, Resource};
 use crate::{Cluster, Setup};

@@ -4,9 +4,9 @@
 use std::ops::Range;
 
 use quillpath_core::model::Seed;
-use quillpath_core::worker::{After, Kernel};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use quillpath_load::{Request, mix, tenant_number};
+use quillpath_stand_in::{After, Kernel};
 
 pub const RECORD_BYTES: usize = 2;
 

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use quillpath_core::PROMISED_WAIT;
 use quillpath_core::Tenant;
-use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::scheduler::SHORT_TOKENS;
-use quillpath_core::worker::Tactics;
 use quillpath_load::measure::{Outcome, Quantiles};
 use quillpath_load::workload::{Kind, Workload};
 use quillpath_load::{Fleet, Request, Segment};
+use quillpath_stand_in::Tactics;
 
 use crate::nodes::Exchange;
 use crate::{Cluster, Setup};

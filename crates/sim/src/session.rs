@@ -3,11 +3,11 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use quillpath_core::worker::{Discipline, Tactics};
 use quillpath_load::measure::{Ledger, Offer, Outcome, Record, Search, Summary, recovery_s};
 use quillpath_load::workload::{Kind, Workload};
 use quillpath_load::{Fleet, Request, Trace, mix, tenant_number, with_notice};
 use quillpath_sim::{Cluster, Setup};
+use quillpath_stand_in::{Discipline, Tactics};
 
 use crate::Args;
 

@@ -17,8 +17,8 @@ use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
 use quillpath_core::model::{ModelSpec, OutputToken};
-use quillpath_server::admin::Failure;
-use quillpath_server::args::ModelArgs;
+use quillpath_node::admin::Failure;
+use quillpath_node::args::ModelArgs;
 use serde_json::Value;
 use tokio::sync::mpsc;
 

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use super::Ledger;
 use crate::Time;
-use crate::index::Slot;
 use crate::model::ModelSpec;
 use crate::wire::SecretId;
+use crate::wire::Slot;
 
 /// Nodes redial twice a second or more, so by then all that are alive have had their say.
 const HEARING: Duration = Duration::from_secs(1);

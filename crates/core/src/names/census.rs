@@ -9,11 +9,11 @@ use foldhash::{HashMap, HashSet};
 
 use super::lots::{self, Lots};
 use super::{Names, Reach, Served, Standing};
-use crate::engine::Offer;
-use crate::index::Slot;
 use crate::ledger::{Ledger, Listing, Presence, Sense, Sighting, Traits};
 use crate::model::{KeySeed, ModelSpec};
+use crate::offer::Offer;
 use crate::wire::Load;
+use crate::wire::Slot;
 use crate::{TenantTag, Time};
 
 /// How long workers are waited for that were stopped on purpose, and others that are missing. Until

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Names, Reach, Served, lots};
-use crate::engine::{Manner, Offer};
 use crate::ledger::{Sense, Traits};
+use crate::offer::{Manner, Offer};
 use crate::{Namespace, Tenant, TenantTag};
 
 /// The room that an answer without a limit makes do with while the engines that have more are full.

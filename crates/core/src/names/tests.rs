@@ -2,10 +2,10 @@ use std::time::Duration;
 
 use super::*;
 use crate::Time;
-use crate::engine::Offer;
-use crate::index::Slot;
 use crate::ledger::Ledger;
+use crate::offer::Offer;
 use crate::wire::Load;
+use crate::wire::Slot;
 
 const HOUR: Duration = Duration::from_secs(3600);
 

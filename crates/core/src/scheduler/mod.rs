@@ -15,8 +15,6 @@ mod estimate;
 mod meter;
 mod occupancy;
 mod queue;
-#[cfg(test)]
-mod tests;
 
 use std::time::Duration;
 

@@ -200,7 +200,7 @@ pub enum FromStore {
 }
 
 /// Eight plain bytes, where a variable-length integer would take nine or ten.
-pub(crate) mod short_hash {
+pub mod short_hash {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::ShortHash;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ChunkOffer, ChunkRead, ChunkWrite, ShortKey, short_hash};
 use crate::ShortHash;
-use crate::store::Chain;
+use crate::chain::Chain;
 
 /// One block in a store, as engines of one layout and secret know it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
-use crate::engine::Offer;
+use crate::offer::Offer;
 use crate::scheduler::{Backlog, Claim, Occupancy, SHORT_TOKENS};
 use crate::{BLOCK_TOKENS, BlockKey, ShortHash};
 

@@ -9,17 +9,16 @@
 
 mod blocks;
 mod bulk;
+mod fleet;
 pub mod frame;
 mod job;
 mod load;
 pub mod packed;
 mod stream;
 
-#[cfg(test)]
-mod tests;
-
 pub use blocks::*;
 pub use bulk::*;
+pub use fleet::*;
 pub use job::*;
 pub use load::*;
 pub use stream::*;

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{JobId, Load, Order, Update, packed};
-use crate::index::Holdings;
-use crate::index::partition::{Coverage, Partitions};
 use crate::ledger::{Ledger, Outline};
 use crate::model::ModelSpec;
-use crate::stream::FleetSize;
+use crate::wire::FleetSize;
+use crate::wire::Holdings;
+use crate::wire::{Coverage, Partitions};
 use crate::{ShortHash, Time, quota};
 
 /// A node's name, and the `host:port` at which other nodes reach it.

@@ -45,7 +45,7 @@ Example:
   quillpath bridge --name gpu-0 --engine http://127.0.0.1:8000 \\
       --engine-events tcp://127.0.0.1:5557 --engine-replay tcp://127.0.0.1:5657 \\
       --routers 127.0.0.1:9002")]
-    Bridge(Box<quillpath_server::bridge::Args>),
+    Bridge(Box<quillpath_bridge::Args>),
     /// Send traffic at a set rate, check every answer, and report the waits
     #[command(after_help = quillpath_load::EXAMPLES)]
     Load(Box<quillpath_load::Args>),
@@ -62,18 +62,18 @@ Example:
     #[command(after_help = "\
 Example:
   quillpath router --name router-0 --admin 127.0.0.1:8001 --listen 127.0.0.1:8002")]
-    Router(Box<quillpath_server::router::Args>),
+    Router(Box<quillpath_router::Args>),
     /// Run a stand-in worker
     #[command(after_help = "\
 Example:
   openssl rand -hex 32 > block.secret
   quillpath worker --name worker-0 --routers 127.0.0.1:8002 --block-secret-file block.secret")]
-    Worker(Box<quillpath_server::worker::Args>),
+    Worker(Box<quillpath_worker::Args>),
     /// Run one node of the shared store, which keeps blocks on disk
     #[command(after_help = "\
 Example:
   quillpath store --name store-0 --routers 127.0.0.1:8002 --data blocks --store-blocks 1000000")]
-    Store(Box<quillpath_server::store::Args>),
+    Store(Box<quillpath_store::Args>),
     /// Print the part of the cluster secret that stores need, which admits no worker or router
     #[command(after_help = "\
 Example:
@@ -92,7 +92,7 @@ impl Command {
     /// Workers and bridges run `on_one_thread`, because a thousand may share a machine.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Bridge(args) => process::on_one_thread(quillpath_server::bridge::run(*args)),
+            Self::Bridge(args) => process::on_one_thread(quillpath_bridge::run(*args)),
             Self::Up(args) => process::on_one_thread(up::run(*args)),
             Self::Demo => {
                 variables::shed_variables().and_then(|()| process::on_every_core(demo::run()))
@@ -100,18 +100,18 @@ impl Command {
             Self::Load(args) => process::on_every_core(async {
                 let mut folders = args.target.cluster.iter().filter(|it| it.is_dir());
                 folders.try_for_each(|dir| up::lock_of_up(dir).map(drop))?;
-                quillpath_load::run(*args, quillpath_server::shutdown::requested).await
+                quillpath_load::run(*args, quillpath_node::shutdown::requested).await
             }),
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
-            Self::Router(args) => process::as_router(quillpath_server::router::run(*args)),
-            Self::Worker(args) => process::on_one_thread(quillpath_server::worker::run(*args)),
+            Self::Router(args) => process::as_router(quillpath_router::run(*args)),
+            Self::Worker(args) => process::on_one_thread(quillpath_worker::run(*args)),
             Self::StoreSecret { cluster_secret_file } => {
-                let secret = quillpath_server::link::store_secret(&cluster_secret_file)?;
+                let secret = quillpath_node::link::store_secret(&cluster_secret_file)?;
                 Ok(stdout().write_all(secret.as_bytes())?)
             }
-            Self::Store(args) => process::without_huge_pages(quillpath_server::store::run(*args)),
+            Self::Store(args) => process::without_huge_pages(quillpath_store::run(*args)),
             Self::WatchUp => up::watch(),
         }
     }

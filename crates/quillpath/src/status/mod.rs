@@ -6,7 +6,7 @@ use std::io::{ErrorKind, Write};
 
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
-use quillpath_server::router::monitor::Level;
+use quillpath_router::monitor::Level;
 
 use self::report::Report;
 use crate::client::{RouterArgs, router_status};

@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::fmt::{self, Display, Formatter};
 
 use quillpath_load::printable;
-use quillpath_server::router::admin::Status;
-use quillpath_server::router::metrics::{Interval, Shares, Tokens};
-use quillpath_server::router::monitor::{Cluster, Level, ModelStatus, NodeStatus, State};
+use quillpath_router::admin::Status;
+use quillpath_router::metrics::{Interval, Shares, Tokens};
+use quillpath_router::monitor::{Cluster, Level, ModelStatus, NodeStatus, State};
 
 /// Rows in the tables of nodes and of tenants. `--json` lists every node.
 const NODE_ROWS: usize = 20;

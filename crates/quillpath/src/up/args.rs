@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use clap::value_parser;
-use quillpath_server::args::{ModelArgs, host_and_port, node_name, positive, store_size};
+use quillpath_node::args::{ModelArgs, host_and_port, node_name, positive, store_size};
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -49,7 +49,7 @@ pub struct Args {
     /// Another name for a model, in which * stands for any text, as in 'claude-*=coder'. May be
     /// repeated, and the first that matches counts
     #[arg(long, value_name = "NAME=MODEL")]
-    pub model_alias: Vec<quillpath_server::router::api::Alias>,
+    pub model_alias: Vec<quillpath_api::Alias>,
 
     /// Multiplies every pace of the workers
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]

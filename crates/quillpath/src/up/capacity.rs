@@ -1,7 +1,8 @@
 //! Whether this host has room for a cluster.
 
 use anyhow::ensure;
-use quillpath_server::{host, store};
+use quillpath_node::host;
+use quillpath_store as store;
 use rustix::process::{Resource, getrlimit};
 
 use super::Args;

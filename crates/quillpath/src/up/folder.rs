@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use quillpath_server::state::create_folder;
+use quillpath_node::state::create_folder;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -186,7 +186,7 @@ impl Folder {
     /// The file with the stores' part of `cluster_secret`, which may have changed since the last run.
     pub fn store_secret(&self, cluster_secret: &Path) -> anyhow::Result<PathBuf> {
         let path = self.path.join("store.secret");
-        self.write(&path, quillpath_server::link::store_secret(cluster_secret)?.as_bytes())?;
+        self.write(&path, quillpath_node::link::store_secret(cluster_secret)?.as_bytes())?;
         Ok(path)
     }
 

@@ -13,11 +13,11 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
+use quillpath_api::tenants::Tenants;
 use quillpath_load::AdminClient;
+use quillpath_node::args::ModelArgs;
+use quillpath_node::{admin, shutdown};
 use quillpath_prompt::Tokenizer;
-use quillpath_server::args::ModelArgs;
-use quillpath_server::tenants::Tenants;
-use quillpath_server::{admin, shutdown};
 
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, lock_of_up, routers_in};

@@ -109,7 +109,7 @@ fn store_sizes(
 ) -> anyhow::Result<[(&'static str, u64); 2]> {
     let data = |number| folder.stores().join(format!("{}store-{number}", args.prefix()));
     let folders: Vec<_> = (0..args.stores).map(data).collect();
-    let each = quillpath_server::store::disk_for_each(&folder.stores(), &folders)?;
+    let each = quillpath_store::disk_for_each(&folder.stores(), &folders)?;
     let disk = each.saturating_mul(args.stores.into());
     let default = ("default-blocks", capacity::blocks_per_store(args, disk)?);
     let asked = u64::from(asked.max(1));

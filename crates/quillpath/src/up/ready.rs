@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use quillpath_load::AdminClient;
-use quillpath_server::router::admin::Redefine;
+use quillpath_router::admin::Redefine;
 use tokio::time::{Instant, sleep};
 
 use super::children::log_excerpt;

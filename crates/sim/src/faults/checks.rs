@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::index::Slot;
-use quillpath_core::worker::Worker;
+use quillpath_core::wire::Slot;
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Tenant, Time};
 use quillpath_load::measure::Outcome;
 use quillpath_load::{Request, Segment};
+use quillpath_stand_in::Worker;
 
 use super::Schedule;
 use crate::Cluster;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use quillpath_core::Tenant;
-use quillpath_core::worker::Tactics;
 use quillpath_load::{Fleet, Request, Segment};
+use quillpath_stand_in::Tactics;
 
 use super::STEP;
 use crate::Setup;

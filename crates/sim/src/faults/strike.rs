@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quillpath_core::Time;
-use quillpath_core::worker::Worker;
+use quillpath_stand_in::Worker;
 
 use super::STEP;
 use super::schedule::{Fault, Schedule, Strike};

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quillpath_core::wire::{Event, Load, Member};
-use quillpath_core::worker::{Caller, News, Output, Worker};
 use quillpath_core::{BlockKey, Time};
+use quillpath_stand_in::{Caller, News, Output, Worker};
 
 use super::{Mood, Store, Uplink};
 use crate::message::{Message, NodeId};

@@ -7,11 +7,12 @@ use std::task::{Wake, Waker};
 use fastrand::Rng;
 use foldhash::HashMap;
 use quillpath_core::Time;
-use quillpath_core::index::{Lookup, Slot};
-use quillpath_core::routing::{
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
+use quillpath_index::Lookup;
+use quillpath_routing::{
     Action, Demands, Errand, Input, Pool, Query, Request, Spare, Stalls, Step, Surroundings,
 };
-use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
 
 use super::View;
 use crate::message::{AskId, Message, NodeId};

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quillpath_core::index::{Index, Slot};
-use quillpath_core::routing::Pool;
-use quillpath_core::stream::{FleetSize, Intake, Leases, PROBE_INTERVAL, Prober, Turn};
+use quillpath_core::wire::FleetSize;
+use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Fleet, Incarnation, Member, ReportBody, ToRouter};
+use quillpath_index::Index;
+use quillpath_index::stream::{Intake, Leases, PROBE_INTERVAL, Prober, Turn};
+use quillpath_routing::Pool;
 
 use super::requests::Requests;
 use crate::message::{Message, NodeId};

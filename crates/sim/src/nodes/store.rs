@@ -4,8 +4,8 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use bytes::Bytes;
+use quillpath_catalog::InMemory;
 use quillpath_core::CHUNK_BLOCKS;
-use quillpath_core::store::InMemory;
 use quillpath_core::wire::{FromStore, ToStore};
 
 use crate::model::RECORD_BYTES;

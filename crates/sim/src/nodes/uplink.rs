@@ -8,9 +8,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::stream::{self, Reporter, Roster};
 use quillpath_core::wire::{Incarnation, ToRouter};
-use quillpath_core::worker::News;
+use quillpath_index::stream::{self, Reporter, Roster};
+use quillpath_stand_in::News;
 
 use super::{Body, Holder};
 use crate::message::{Message, NodeId};

@@ -10,11 +10,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use quillpath_bridge::transfer::Transfer;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Member;
-use quillpath_server::link::{LinkArgs, Network};
-use quillpath_server::transfer::Transfer;
+use quillpath_node::link::{LinkArgs, Network};
 
 use super::pool::Pool;
 use super::scheduler::Request;

@@ -5,11 +5,11 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
+use quillpath_bridge::transfer::{Holder, Transfer};
 use quillpath_core::Namespace;
+use quillpath_core::chain::{Chain, Layout};
 use quillpath_core::model::ModelSpec;
-use quillpath_core::store::{Chain, Layout};
 use quillpath_core::wire::Label;
-use quillpath_server::transfer::{Holder, Transfer};
 
 use super::{Connector, PAGE_BLOCKS, PAGE_TOKENS, Pool, Request};
 

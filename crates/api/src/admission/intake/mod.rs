@@ -1,0 +1,224 @@
+//! Reads request bodies, plain or compressed, within bounds on their size, time and memory.
+
+mod decoder;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::StatusCode;
+use hyper::body::{Body, Incoming};
+use hyper::header::CONTENT_ENCODING;
+use hyper::http::request::Parts;
+use tokio::time::Instant;
+
+use self::decoder::{Decoder, Encoding};
+use super::account::Reservation;
+use crate::error::ApiError;
+use quillpath_node::http::{Lingering, MAX_BODY_BYTES};
+
+/// Other tenants get a turn after this much copying,
+const TURN_BYTES: usize = 256 * 1024;
+/// or this much decompressing, whose cost for a byte varies a thousandfold.
+const TURN_TIME: Duration = Duration::from_micros(200);
+/// A body of unknown length is gathered in segments of one size, which the allocator can always
+/// use again. Growing one buffer left it holding as much again as was counted.
+const SEGMENT_BYTES: usize = 64 * 1024;
+/// Larger blocks fit none of the allocator's size classes.
+const POOLED_BYTES: usize = 512 * 1024;
+
+/// A request's body, yet to be read.
+pub struct Upload {
+    body: Lingering,
+    encoding: Result<Option<Encoding>, Unsupported>,
+    is_read: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Unsupported;
+
+impl Upload {
+    pub fn new(request: &Parts, body: Incoming) -> Self {
+        let is_read = body.is_end_stream();
+        let (headers, body) = (&request.headers, Lingering::new(body, request.version));
+        let name = headers.get(CONTENT_ENCODING).map(|name| name.as_bytes().to_ascii_lowercase());
+        let encoding = match name.as_deref() {
+            None | Some(b"" | b"identity") => Ok(None),
+            Some(b"gzip" | b"x-gzip") => Ok(Some(Encoding::Gzip)),
+            Some(b"deflate") => Ok(Some(Encoding::Deflate)),
+            Some(b"zstd") => Ok(Some(Encoding::Zstd)),
+            Some(_) => Err(Unsupported),
+        };
+        Self { body, encoding, is_read }
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.is_read
+    }
+
+    /// Whether it is known to come to no more than so many bytes.
+    pub fn is_within(&self, bytes: usize) -> bool {
+        let sent = self.body.size_hint().upper();
+        matches!(self.encoding, Ok(None)) && sent.is_some_and(|sent| sent <= bytes as u64)
+    }
+
+    /// Reads a refused body and keeps none of it, which costs less than a new connection.
+    pub async fn discard(&mut self, room: &Reservation, limit: Duration) {
+        let discard = async {
+            let mut length = 0;
+            while let Some(frame) = self.body.frame().await {
+                let Some(frame) = frame.ok().filter(|_| length <= MAX_BODY_BYTES) else { return };
+                let turns = length / TURN_BYTES;
+                length += frame.data_ref().map_or(0, Bytes::len);
+                if length / TURN_BYTES > turns {
+                    room.account.turns.reading.give_way().await;
+                }
+            }
+            self.is_read = true;
+        };
+        _ = tokio::time::timeout(limit, discard).await;
+    }
+
+    pub async fn read(
+        &mut self,
+        room: &mut Reservation,
+        limit: Duration,
+    ) -> Result<Bytes, ApiError> {
+        let read = async {
+            let encoding = self.encoding.map_err(|Unsupported| unsupported())?;
+            let sent = self.collect(room).await?;
+            match encoding {
+                // Boxed, so that other requests carry no room for it.
+                Some(encoding) => Box::pin(decompress(encoding, sent, room)).await,
+                None => Ok(sent),
+            }
+        };
+        tokio::time::timeout(limit, read).await.unwrap_or_else(|_| {
+            let message = format!("the request body could not be read within {limit:?}");
+            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message))
+        })
+    }
+
+    async fn collect(&mut self, room: &mut Reservation) -> Result<Bytes, ApiError> {
+        let declared = self.body.size_hint().exact().map(|bytes| bytes as usize);
+        if declared.is_some_and(|bytes| bytes > MAX_BODY_BYTES) {
+            return Err(too_large());
+        }
+        let mut gathered = Gathered::default();
+        gathered.open(declared.unwrap_or(SEGMENT_BYTES), room)?;
+        while let Some(frame) = self.body.frame().await {
+            let broken = |_| ApiError::bad_request("the request body is cut short or malformed");
+            let turns = gathered.length / TURN_BYTES;
+            if let Ok(piece) = frame.map_err(broken)?.into_data() {
+                gathered.push(&piece, room)?;
+            }
+            if gathered.length / TURN_BYTES > turns {
+                room.account.turns.reading.give_way().await;
+            }
+        }
+        self.is_read = true;
+        gathered.join(room).await
+    }
+}
+
+/// It begins once all of the body has come, so that a slow client holds no decoder.
+async fn decompress(
+    encoding: Encoding,
+    sent: Bytes,
+    room: &mut Reservation,
+) -> Result<Bytes, ApiError> {
+    let fault = |error| {
+        ApiError::bad_request(format!(
+            "the body cannot be decompressed as its Content-Encoding says: {error}"
+        ))
+    };
+    let (mut decoder, mut gathered) = (Decoder::new(encoding, &sent), Gathered::default());
+    let mut turn_began = Instant::now();
+    while let Some(piece) = decoder.step().map_err(fault)? {
+        gathered.push(piece, room)?;
+        gathered.count_beside(footprint(sent.len()) + footprint(decoder.held_bytes()), room)?;
+        if turn_began.elapsed() >= TURN_TIME {
+            room.account.turns.reading.give_way().await;
+            turn_began = Instant::now();
+        }
+    }
+    drop(decoder);
+    drop(sent);
+    gathered.join(room).await
+}
+
+/// The bytes of a body so far, all of whose memory is counted before it is taken.
+#[derive(Default)]
+struct Gathered {
+    full: Vec<Vec<u8>>,
+    last: Vec<u8>,
+    length: usize,
+    capacity: usize,
+    /// What else the request holds meanwhile.
+    beside: usize,
+}
+
+impl Gathered {
+    fn open(&mut self, bytes: usize, room: &mut Reservation) -> Result<(), ApiError> {
+        self.capacity += bytes;
+        room.hold(self.beside + self.capacity - bytes + footprint(bytes))?;
+        let full = std::mem::replace(&mut self.last, Vec::with_capacity(bytes));
+        self.full.extend(Some(full).filter(|full| !full.is_empty()));
+        Ok(())
+    }
+
+    fn count_beside(&mut self, bytes: usize, room: &mut Reservation) -> Result<(), ApiError> {
+        match std::mem::replace(&mut self.beside, bytes) == bytes {
+            true => Ok(()),
+            false => room.hold(bytes + self.capacity),
+        }
+    }
+
+    fn push(&mut self, mut piece: &[u8], room: &mut Reservation) -> Result<(), ApiError> {
+        if self.length + piece.len() > MAX_BODY_BYTES {
+            return Err(too_large());
+        }
+        while !piece.is_empty() {
+            if self.length == self.capacity {
+                self.open(SEGMENT_BYTES, room)?;
+            }
+            let fitting;
+            (fitting, piece) = piece.split_at(piece.len().min(self.capacity - self.length));
+            self.last.extend_from_slice(fitting);
+            self.length += fitting.len();
+        }
+        Ok(())
+    }
+
+    async fn join(self, room: &mut Reservation) -> Result<Bytes, ApiError> {
+        if self.full.is_empty() && self.length == self.capacity {
+            return Ok(self.last.into());
+        }
+        room.hold(self.capacity + footprint(self.length))?;
+        let mut whole = Vec::with_capacity(self.length);
+        for segment in self.full.into_iter().chain([self.last]) {
+            whole.extend_from_slice(&segment);
+            if whole.len() % TURN_BYTES == 0 {
+                room.account.turns.reading.give_way().await;
+            }
+        }
+        room.hold(footprint(whole.len()))?;
+        Ok(whole.into())
+    }
+}
+
+/// Large blocks of many sizes leave holes, which the allocator takes seconds to give back.
+fn footprint(bytes: usize) -> usize {
+    if bytes > POOLED_BYTES { 2 * bytes } else { bytes }
+}
+
+fn unsupported() -> ApiError {
+    let message = "this Content-Encoding is not supported; use gzip, deflate or zstd";
+    ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_encoding", message)
+}
+
+fn too_large() -> ApiError {
+    ApiError::too_large(format!(
+        "the request body is over the limit of 16 MiB ({MAX_BODY_BYTES} bytes)"
+    ))
+}

@@ -1,0 +1,237 @@
+//! Shares a router's CPU between tenants, and keeps long computations off the sockets' threads.
+//!
+//! The runtime serves tasks in order, so a tenant with a thousand busy connections would get a
+//! thousand turns to another's one. Its work therefore waits in lines of its own, and only a few
+//! pieces at a time go on to compete with other tenants'.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use quillpath_core::DEADLINE;
+use quillpath_core::{TenantTag, Time};
+use quillpath_prompt::BadRequest;
+use quillpath_routing::admission::Overload;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::yield_now;
+use tokio::time::Instant;
+
+use crate::RefusalKind;
+use crate::error::ApiError;
+
+/// Work that waits for its turn. Each kind has a line of its own, so that new text never delays a hit.
+#[derive(Clone, Copy)]
+pub enum Line {
+    /// Beginning to read a body.
+    Entry,
+    /// Parsing and hashing a long body, which even a prompt that is remembered needs.
+    Parse,
+    /// Tokenising new text in steps.
+    Steps,
+    /// Tokenising new text that cannot be taken in steps.
+    Tokenise,
+}
+
+/// How long a request may stand in lines.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub since: Instant,
+    /// What its tenant allows beyond the usual deadline. With any, an overload does not refuse it.
+    pub extra: Duration,
+}
+
+/// The turns of all tenants together: twice what one may have, so that one never takes the last.
+pub struct Lines {
+    cores: usize,
+    opened: Instant,
+    all: [Arc<Semaphore>; 4],
+    overloads: [Mutex<Overload>; 4],
+}
+
+/// One tenant's turns.
+pub struct Turns {
+    lines: Arc<Lines>,
+    tenant: TenantTag,
+    own: [Arc<Semaphore>; 4],
+    pub reading: Throttle,
+    pub writing: Throttle,
+}
+
+/// For short pieces of work on the sockets' threads.
+pub struct Throttle(Semaphore);
+
+impl Throttle {
+    /// Lets other tenants' tasks run first, however many of this tenant's are ready.
+    pub async fn give_way(&self) {
+        let _turn = self.0.acquire().await;
+        yield_now().await;
+    }
+}
+
+/// In the order of [`Line`]. Threads get half the cores, so that cold prompts cannot starve the
+/// streams in flight.
+fn one_tenants_turns(cores: usize) -> [usize; 4] {
+    [8 * cores, cores.div_ceil(2), 2 * cores, cores.div_ceil(2)]
+}
+
+impl Lines {
+    pub fn new(cores: usize) -> Arc<Self> {
+        let all = one_tenants_turns(cores).map(|turns| Semaphore::new(2 * turns).into());
+        Arc::new(Self { cores, opened: Instant::now(), all, overloads: Default::default() })
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.opened.elapsed()
+    }
+
+    pub fn turns(self: &Arc<Self>, tenant: TenantTag) -> Turns {
+        Turns {
+            lines: self.clone(),
+            tenant,
+            own: one_tenants_turns(self.cores).map(|turns| Semaphore::new(turns).into()),
+            reading: Throttle(Semaphore::new(2 * self.cores)),
+            writing: Throttle(Semaphore::new(2 * self.cores)),
+        }
+    }
+}
+
+impl Turns {
+    async fn take(
+        &self,
+        line: Line,
+        patience: Patience,
+    ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
+        let mut turn = std::pin::pin!(async {
+            let own = self.own[line as usize].clone().acquire_owned().await;
+            let any = self.lines.all[line as usize].clone().acquire_owned().await;
+            [own, any].map(|turn| turn.expect("no line is ever closed"))
+        });
+        let overload = &self.lines.overloads[line as usize];
+        if let Some(turn) = turn.as_mut().now_or_never() {
+            overload.lock().passed(self.lines.now(), self.tenant, 1, false);
+            return Ok(turn);
+        }
+        // It waits on the same terms as at the router's door.
+        overload.lock().held(self.lines.now(), self.tenant, 1);
+        loop {
+            if let Ok(turn) = tokio::time::timeout(Overload::PATIENCE, &mut turn).await {
+                overload.lock().passed(self.lines.now(), self.tenant, 1, true);
+                return Ok(turn);
+            }
+            let Patience { since, extra } = patience;
+            let is_late = since.elapsed() + Overload::PATIENCE >= DEADLINE + extra;
+            if is_late || extra.is_zero() && overload.lock().blames(self.lines.now(), self.tenant) {
+                return Err(RefusalKind::Tokenising.into());
+            }
+        }
+    }
+
+    /// Lets only so many requests begin in each round of the run queue. A router that is short of
+    /// CPU then has its backlog in a line, unread and ready to be refused, and not in front of every
+    /// answer.
+    pub async fn enter(&self, patience: Patience) -> Result<(), ApiError> {
+        let _turn = self.take(Line::Entry, patience).await?;
+        self.reading.give_way().await;
+        Ok(())
+    }
+
+    /// Runs `work` on another thread.
+    pub async fn on_thread<T: Send + 'static>(
+        &self,
+        line: Line,
+        patience: Patience,
+        work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let turn = self.take(line, patience).await?;
+        let done = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            work()
+        });
+        done.await.map_err(|_| ApiError::unavailable("the router is stopping"))?
+    }
+
+    /// Repeats `step` in place until it returns false, and serves the sockets in between.
+    ///
+    /// Another thread would have to share a core with an I/O thread, and the kernel would then let
+    /// it run for milliseconds at a time.
+    pub async fn in_steps(
+        &self,
+        patience: Patience,
+        mut step: impl FnMut() -> Result<bool, BadRequest>,
+    ) -> Result<(), ApiError> {
+        let _turn = self.take(Line::Steps, patience).await?;
+        while step()? {
+            yield_now().await;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn usual() -> Patience {
+        Patience { since: Instant::now(), extra: Duration::ZERO }
+    }
+
+    /// The refusals of 60 requests a second for 4 s, in a line that passes 40.
+    async fn refusals(extra: Duration) -> usize {
+        let turns = &Lines::new(1).turns(TenantTag(1));
+        let request = |number| async move {
+            tokio::time::sleep(Duration::from_secs(number) / 60).await;
+            let _turn = turns.take(Line::Entry, Patience { extra, ..usual() }).await?;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            Ok::<_, ApiError>(())
+        };
+        let outcomes = futures_util::future::join_all((0..240).map(request)).await;
+        outcomes.iter().filter(|it| it.is_err()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_keeps_growing_refuses_all_but_a_tenant_that_may_wait_longer() {
+        assert!((40..=80).contains(&refusals(Duration::ZERO).await));
+        assert_eq!(refusals(Duration::from_secs(1)).await, 0);
+    }
+
+    #[tokio::test]
+    async fn a_tenant_whose_work_never_ends_takes_no_turn_from_another() {
+        let lines = Lines::new(2);
+        let (noisy, quiet) = (lines.turns(TenantTag(1)), lines.turns(TenantTag(2)));
+        for line in [Line::Entry, Line::Parse, Line::Steps, Line::Tokenise] {
+            let take = |turns: &Turns| turns.take(line, usual()).now_or_never();
+            let taken: Vec<_> = std::iter::from_fn(|| take(&noisy)).collect();
+            assert!(!taken.is_empty() && take(&quiet).is_some());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_waits_for_its_turns_until_its_deadline() {
+        let (turns, patience) = (Lines::new(1).turns(TenantTag(1)), usual());
+        let work = |_| async {
+            let _turn = turns.take(Line::Tokenise, patience).await?;
+            tokio::time::sleep(DEADLINE / 10).await;
+            Ok::<_, ApiError>(())
+        };
+        let outcomes = futures_util::future::join_all((0..12).map(work)).await;
+        assert_eq!(outcomes.iter().filter(|it| it.is_ok()).count(), 10);
+    }
+
+    #[tokio::test]
+    async fn a_tenant_passes_another_tenants_backlog_on_the_sockets_threads() {
+        let (lines, order) = (Lines::new(1), Arc::new(Mutex::new(Vec::new())));
+        let mut tasks = tokio::task::JoinSet::new();
+        for (name, count) in [("noisy", 40), ("quiet", 1)] {
+            for turns in std::iter::repeat_n(Arc::new(lines.turns(TenantTag::of(name))), count) {
+                let order = order.clone();
+                tasks.spawn(async move {
+                    turns.reading.give_way().await;
+                    order.lock().push(name);
+                });
+            }
+        }
+        tasks.join_all().await;
+        assert!(order.lock()[..5].contains(&"quiet"), "{order:?}");
+    }
+}

@@ -1,0 +1,248 @@
+//! Sorts the pieces of an engine's answer into blocks.
+//!
+//! Chunks may mix the pieces of several calls, and text, but a block must be written in one run.
+//! So the first call is passed on as it comes, and whatever follows it waits for the end.
+
+use std::collections::HashSet;
+
+use hyper::StatusCode;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use super::reply::Writer;
+use super::written::{self, Calls};
+use crate::error::ApiError;
+use crate::format::{Block, is_cut};
+
+#[derive(Deserialize)]
+pub struct CallDelta {
+    index: Option<i64>,
+    id: Option<String>,
+    function: Option<Function>,
+}
+
+#[derive(Default, Deserialize)]
+struct Function {
+    name: Option<String>,
+    arguments: Option<String>,
+}
+
+#[derive(Default)]
+struct Call {
+    index: i64,
+    /// Empty if the engine gave none.
+    id: String,
+    name: String,
+    arguments: String,
+    nesting: Nesting,
+    /// What a stream has added after the end of their object.
+    rest: String,
+    /// Whether it began with the name and id of the call before it. Unless arguments follow, the
+    /// engine was only repeating those.
+    is_echo: bool,
+}
+
+/// Finds the end of a JSON object that comes in pieces.
+#[derive(Default)]
+struct Nesting {
+    depth: usize,
+    is_in_string: bool,
+    is_escaped: bool,
+    has_ended: bool,
+}
+
+impl Nesting {
+    /// How many of the piece's bytes are not past that end.
+    fn read(&mut self, piece: &str) -> usize {
+        let is_past = |byte| {
+            let had_ended = self.has_ended;
+            match byte {
+                _ if std::mem::take(&mut self.is_escaped) => {}
+                b'\\' => self.is_escaped = true,
+                b'"' => self.is_in_string ^= true,
+                b'{' if !self.is_in_string => self.depth += 1,
+                b'}' if !self.is_in_string && self.depth > 0 => {
+                    self.depth -= 1;
+                    self.has_ended |= self.depth == 0;
+                }
+                _ => {}
+            }
+            had_ended
+        };
+        piece.bytes().position(is_past).unwrap_or(piece.len())
+    }
+}
+
+#[derive(Default)]
+pub struct Blocks {
+    open: Option<Block>,
+    calls: Vec<Call>,
+    /// How much of the first call's arguments has been written.
+    written: usize,
+    /// They began as what the client cannot read, so that call waits for the end too.
+    is_held: bool,
+    late_reasoning: String,
+    late_text: String,
+    /// The ids of the calls that have been written.
+    ids: HashSet<String>,
+}
+
+impl Blocks {
+    pub fn text(&mut self, block: Block, text: &str, writer: &mut Writer) {
+        match block {
+            _ if text.is_empty() => {}
+            _ if self.calls.is_empty() => {
+                if self.open.as_ref() != Some(&block) {
+                    writer.block(self.open.insert(block).clone());
+                }
+                writer.delta(text);
+            }
+            Block::Reasoning => self.late_reasoning.push_str(text),
+            _ => self.late_text.push_str(text),
+        }
+    }
+
+    /// `position` is the delta's place in its chunk. A whole message's indices are not believed.
+    pub fn call(&mut self, delta: CallDelta, position: usize, is_chunk: bool, writer: &mut Writer) {
+        let index = delta.index.filter(|_| is_chunk).unwrap_or(position as i64);
+        let Function { name, arguments } = delta.function.unwrap_or_default();
+        let call = self.call_for(index, delta.id.unwrap_or_default(), name.unwrap_or_default());
+        // White space alone is no sign of arguments, and Anthropic's SDK cannot parse it.
+        let piece = arguments.unwrap_or_default();
+        let piece = if call.arguments.is_empty() { piece.trim_start() } else { &piece };
+        let (own, rest) =
+            piece.split_at(if is_chunk { call.nesting.read(piece) } else { piece.len() });
+        call.arguments += own;
+        call.rest += rest;
+        // Only its arguments show that a call's name is complete.
+        let first = &self.calls[0];
+        if first.arguments.len() > self.written && !self.is_held {
+            if self.written == 0 {
+                self.is_held = first.is_unfit(writer);
+                if self.is_held {
+                    return;
+                }
+                writer.block(first.block(&mut self.ids));
+            }
+            writer.delta(&first.arguments[self.written..]);
+            self.written = first.arguments.len();
+        }
+    }
+
+    /// Some parsers give several calls one index. A name then begins another call if it comes with
+    /// another id, or after whole arguments.
+    fn call_for(&mut self, index: i64, id: String, name: String) -> &mut Call {
+        let by_id =
+            self.calls.iter().rposition(|it| it.index == index && !id.is_empty() && it.id == id);
+        let Some(place) = by_id.or_else(|| self.calls.iter().rposition(|it| it.index == index))
+        else {
+            return self.calls.push_mut(Call { index, id, name, ..Call::default() });
+        };
+        let known = &self.calls[place];
+        let has_other_id = !id.is_empty() && !known.id.is_empty() && id != known.id;
+        if !name.is_empty() && !known.name.is_empty() && (has_other_id || known.is_whole()) {
+            let is_echo = !has_other_id && name == known.name;
+            return self.calls.push_mut(Call { index, id, name, is_echo, ..Call::default() });
+        }
+        let known = &mut self.calls[place];
+        if known.id.is_empty() {
+            known.id = id;
+        }
+        if known.name != name {
+            known.name.push_str(&name);
+        }
+        known
+    }
+
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    /// What the model's own text shows of its calls.
+    pub fn judge(&self, text: &str) -> Calls {
+        let calls = self.calls.iter().filter(|it| !(it.is_echo && it.arguments.is_empty()));
+        written::judge(text, &Vec::from_iter(calls.map(|it| (&*it.name, &*it.arguments))))
+    }
+
+    /// `is_at_limit` says that the answer has all the tokens that it may have. A last call with no
+    /// arguments was then about to get them. Unstreamed, even one that looks whole may lack some,
+    /// since parsers of tags leave out the one that was cut.
+    pub fn has_cut_call(&self, is_at_limit: bool, is_streamed: bool) -> bool {
+        let may_be_cut = |it: &Call| !is_streamed || !it.is_echo && it.arguments.is_empty();
+        self.calls.iter().any(|call| is_cut(&call.arguments))
+            || is_at_limit && self.calls.last().is_some_and(may_be_cut)
+    }
+
+    /// Fails if the call that has been passed on turned out to be no JSON. That cannot be taken back,
+    /// and some clients would run it with the part that they can read.
+    pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) -> Result<(), ApiError> {
+        self.calls.iter_mut().for_each(Call::settle_rest);
+        if self.written > 0 && !has_run_out && self.calls[0].is_unfit(writer) {
+            let message = "the model wrote a call whose arguments are not valid JSON";
+            return Err(ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message));
+        }
+        if self.written > 0 && self.calls[0].arguments.len() > self.written {
+            writer.delta(&self.calls[0].arguments[self.written..]);
+        }
+        let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
+        for (at, call) in self.calls.drain(..).enumerate().skip(usize::from(self.written > 0)) {
+            if !(call.is_echo && call.arguments.is_empty()) {
+                writer.block(call.block(&mut self.ids));
+                if call.is_unfit(writer) {
+                    writer.delta(&json!({"INVALID_JSON": call.arguments}).to_string());
+                } else {
+                    let takes_none = call.arguments.is_empty() && Some(at) != cut;
+                    writer.delta(if takes_none { "{}" } else { &call.arguments });
+                }
+            }
+        }
+        for (block, text) in
+            [(Block::Reasoning, &self.late_reasoning), (Block::Text, &self.late_text)]
+        {
+            // Parsers pass on the line breaks between calls.
+            if !text.trim().is_empty() {
+                writer.block(block);
+                writer.delta(text);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Call {
+    /// vLLM's parser for Hermes streams all that follows `"arguments":`, and so also the later
+    /// members of the call's own object. Anything else belongs to the arguments.
+    fn settle_rest(&mut self) {
+        let rest = std::mem::take(&mut self.rest);
+        let ends_call =
+            |end| serde_json::from_str::<IgnoredAny>(&format!(r#"{{"a":{{}}{rest}{end}"#)).is_ok();
+        if !["", "}"].into_iter().any(ends_call) {
+            self.arguments += &rest;
+        }
+    }
+
+    /// Whether its arguments are to be streamed as an object, and are not even the start of one.
+    fn is_unfit(&self, writer: &Writer) -> bool {
+        let is_invalid =
+            || serde_json::from_str::<IgnoredAny>(&self.arguments).is_err_and(|it| !it.is_eof());
+        writer.is_streamed()
+            && writer.format.needs_objects()
+            && !self.arguments.is_empty()
+            && (!self.arguments.starts_with('{') || is_invalid())
+    }
+
+    fn is_whole(&self) -> bool {
+        self.arguments.trim_end().ends_with('}')
+            && serde_json::from_str::<IgnoredAny>(&self.arguments).is_ok()
+    }
+
+    /// Clients match results to calls by id, so each call gets one of its own.
+    fn block(&self, taken: &mut HashSet<String>) -> Block {
+        let id = match !self.id.is_empty() && taken.insert(self.id.clone()) {
+            true => self.id.clone(),
+            false => format!("call_{:016x}", fastrand::u64(..)),
+        };
+        Block::Call { id, name: self.name.clone() }
+    }
+}

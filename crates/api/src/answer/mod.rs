@@ -1,0 +1,12 @@
+//! Turns what a worker sends into what its client gets.
+
+pub mod batch;
+mod blocks;
+pub mod output;
+pub mod relay;
+pub mod reply;
+pub mod resume;
+pub mod stand_in;
+pub use quillpath_core::stop;
+pub mod translate;
+mod written;

@@ -1,0 +1,129 @@
+//! Passes on an engine's response as it is.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::stream;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::{Response, StatusCode};
+
+use super::batch::Batching;
+use super::reply::{broken_off, next_piece};
+use super::translate::engine_error;
+use crate::body::{EVENT_STREAM, Reply, event_stream};
+use crate::error::{ApiError, Dialect, hint_retry};
+use crate::metering::tally::Tally;
+use crate::{Answer, Outcome, Piece};
+
+/// The longest unstreamed response that is taken from an engine.
+const MAX_RELAYED_BYTES: usize = 64 << 20;
+const ERROR_EVENT: &[u8] = b"event: error";
+
+pub fn head(answer: &impl Answer) -> Result<(StatusCode, HeaderValue), ApiError> {
+    let head = answer.relay_head().and_then(|(status, content_type)| {
+        Some((StatusCode::from_u16(status).ok()?, HeaderValue::from_str(content_type).ok()?))
+    });
+    head.ok_or_else(broken_off)
+}
+
+pub async fn next_relayed(
+    answer: &mut impl Answer,
+    tally: &mut Tally,
+) -> Result<Option<Bytes>, ApiError> {
+    match next_piece(answer, tally).await? {
+        Some(Piece::Relayed(bytes)) => {
+            match answer.engine_usage() {
+                Some(usage) => tally.correct(usage),
+                None => events(&bytes).for_each(|json| tally.count_event(json)),
+            }
+            Ok(Some(bytes))
+        }
+        Some(Piece::Tokens(_)) => Err(broken_off()),
+        None => Ok(None),
+    }
+}
+
+/// The data of those that come before any error.
+fn events(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let lines = bytes.split(|&byte| byte == b'\n').take_while(|&line| line != ERROR_EVENT);
+    lines.filter_map(|line| line.strip_prefix(b"data: ")).filter(|data| data.starts_with(b"{"))
+}
+
+pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<u8>, ApiError> {
+    let mut body = Vec::new();
+    while let Some(bytes) = next_relayed(answer, tally).await? {
+        if body.len() + bytes.len() > MAX_RELAYED_BYTES {
+            let message = "the engine's response is over the limit of 64 MiB; ask for a stream";
+            return Err(ApiError::bad_request(message));
+        }
+        tally.hold_more(bytes.len())?;
+        body.extend_from_slice(&bytes);
+    }
+    tally.batch.iter().try_for_each(|batch| batch.check(&body))?;
+    Ok(body)
+}
+
+pub async fn respond(
+    mut answer: impl Answer,
+    mut tally: Tally,
+    batching: &Batching,
+) -> Response<Reply> {
+    let (status, content_type) = match head(&answer) {
+        Ok(head) => head,
+        Err(error) => return tally.refuse(error).await,
+    };
+    let is_stream = content_type.as_bytes().starts_with(EVENT_STREAM.as_bytes());
+    let mut response = if status.is_success() && is_stream {
+        streamed(answer, tally, batching)
+    } else {
+        match collect(&mut answer, &mut tally).await {
+            Ok(body) => {
+                if Outcome::of(status) != Outcome::Answered {
+                    tally.note_cause(engine_error(status, &body).cause());
+                }
+                tally.answer(Outcome::of(status), body).await
+            }
+            Err(error) => return tally.refuse(error).await,
+        }
+    };
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, content_type);
+    if matches!(Outcome::of(status), Outcome::Busy | Outcome::NoWorker) {
+        hint_retry(response.headers_mut(), Duration::from_secs(1));
+    }
+    response
+}
+
+fn streamed(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<Reply> {
+    let body = stream::unfold(Some((answer, tally, true, false)), |state| async {
+        // Nothing may follow the last piece, not even news that its tenant has been removed.
+        let (mut answer, mut tally, between_events, _) =
+            state.filter(|(.., has_ended)| !has_ended)?;
+        match next_relayed(&mut answer, &mut tally).await {
+            Ok(Some(bytes)) => {
+                if bytes.starts_with(ERROR_EVENT) {
+                    tally.record_failure("engine_error").await;
+                    return Some((bytes, None));
+                }
+                let has_ended = answer.is_finished();
+                if has_ended {
+                    tally.record(Outcome::Answered).await;
+                }
+                let between_events = bytes.ends_with(b"\n\n");
+                Some((bytes, Some((answer, tally, between_events, has_ended))))
+            }
+            Ok(None) => {
+                tally.record(Outcome::Answered).await;
+                None
+            }
+            Err(error) => {
+                drop(answer);
+                tally.record_failure(error.cause()).await;
+                // The error must not be read as the rest of a half-sent event.
+                let separator = if between_events { "" } else { "\n\n" };
+                Some(((separator.to_owned() + &error.event(Dialect::OpenAi)).into(), None))
+            }
+        }
+    });
+    event_stream(batching.apply(body))
+}

@@ -1,0 +1,304 @@
+//! The events of an engine's answer, read from its chat completion or that completion's chunks.
+
+use std::borrow::Cow;
+use std::mem::take;
+
+use hyper::StatusCode;
+use memchr::memmem;
+use quillpath_core::wire::EngineUsage;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::Value;
+
+use super::blocks::{Blocks, CallDelta};
+use super::relay::{collect, next_relayed};
+use super::reply::{Source, Writer, broken_off};
+use super::written::Calls;
+use crate::body::EVENT_STREAM;
+use crate::error::ApiError;
+use crate::format::{Block, Ending, Finish, Usage};
+use crate::metering::tally::Tally;
+use crate::{Answer, Exchange, Wording};
+use quillpath_core::stop::StopScanner;
+
+#[derive(Deserialize)]
+struct Chunk<'a> {
+    #[serde(default, borrow)]
+    choices: Vec<Choice<'a>>,
+    usage: Option<Counts>,
+    error: Option<IgnoredAny>,
+    timings: Option<Value>,
+}
+
+#[derive(Deserialize)]
+struct Choice<'a> {
+    #[serde(default, borrow, alias = "message")]
+    delta: Delta<'a>,
+    finish_reason: Option<String>,
+    /// The stop string, or the id of a stop token. The second name is SGLang's.
+    #[serde(default, alias = "matched_stop")]
+    stop_reason: Value,
+    /// The model's own text, which the bridge adds if a stop string or token may have cut a call.
+    written: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+struct Delta<'a> {
+    #[serde(borrow)]
+    content: Option<Cow<'a, str>>,
+    /// Engines use either name, or both.
+    reasoning: Option<String>,
+    reasoning_content: Option<String>,
+    tool_calls: Option<Vec<CallDelta>>,
+}
+
+#[derive(Deserialize)]
+struct Counts {
+    prompt_tokens: u32,
+    completion_tokens: Option<u32>,
+    prompt_tokens_details: Option<Details>,
+    completion_tokens_details: Option<Details>,
+}
+
+#[derive(Deserialize)]
+struct Details {
+    cached_tokens: Option<u32>,
+    reasoning_tokens: Option<u32>,
+}
+
+/// What an engine's answer has to be read against.
+pub struct Asking {
+    pub max_tokens: Option<u32>,
+    pub stop: Vec<String>,
+}
+
+pub struct Translated<A> {
+    /// None once the router has cut it, so that its engine stops.
+    answer: Option<A>,
+    asking: Asking,
+    /// The opening that the client gave the answer, if the engine repeats it.
+    repeated: String,
+    /// The client's opening is text, and the engine has given no text since.
+    continues_text: bool,
+    /// What it has given as reasoning meanwhile. That is the answer, unless text follows.
+    doubted: String,
+    /// The most tokens of the prompt and the answer together, if the engine says.
+    window: Option<u32>,
+    /// The opening of an event that has not all arrived.
+    buffer: Vec<u8>,
+    blocks: Blocks,
+    /// Only if the engine was asked for a stream with no stop strings.
+    scanner: Option<StopScanner>,
+    /// Whether the engine has sent a stream, which it may be asked for although the client did not.
+    is_stream: bool,
+    finish: Option<Finish>,
+    /// The model is known to have gone on after its last call, or to have closed it.
+    is_past_calls: bool,
+    usage: Usage,
+}
+
+impl<A: Answer> Translated<A> {
+    /// `usage` is the router's, which stands until the engine gives its own.
+    pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
+        let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
+        let Wording { repeated, continues_text, cut_at, .. } = wording;
+        let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
+        let is_stream = answer.relay_head().is_some_and(|(_, it)| it.starts_with(EVENT_STREAM));
+        let (doubted, buffer, blocks, finish) = Default::default();
+        Self {
+            answer: Some(answer),
+            asking,
+            repeated,
+            continues_text,
+            doubted,
+            window,
+            buffer,
+            blocks,
+            scanner,
+            is_stream,
+            finish,
+            is_past_calls: false,
+            usage,
+        }
+    }
+
+    fn reads_chunks(&self, writer: &Writer) -> bool {
+        writer.is_streamed() || self.is_stream
+    }
+
+    /// The stop string at which the router has cut the answer.
+    fn cut_at(&self) -> Option<&str> {
+        self.scanner.as_ref()?.stopped_by()
+    }
+
+    /// Takes llama.cpp's counts so far.
+    fn count(&mut self, timings: &Value) -> Option<()> {
+        let count = |name: &str| u32::try_from(timings[name].as_u64()?).ok();
+        let (cached_tokens, output_tokens) = (count("cache_n")?, count("predicted_n")?);
+        let prompt_tokens = count("prompt_n")?.checked_add(cached_tokens)?;
+        self.usage = Usage { prompt_tokens, cached_tokens, output_tokens, reasoning_tokens: 0 };
+        Some(())
+    }
+
+    fn read(&mut self, json: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
+        let chunk: Chunk = serde_json::from_slice(json).map_err(|_| {
+            let message = "the engine's response is not a chat completion";
+            ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message)
+        })?;
+        if chunk.error.is_some() {
+            return Err(engine_error(StatusCode::BAD_GATEWAY, json));
+        }
+        for Choice { delta, finish_reason, stop_reason, written } in
+            chunk.choices.into_iter().take(1)
+        {
+            self.usage.output_tokens += 1;
+            let mut reasoning =
+                delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
+            let (mut text, repeated) = (delta.content.unwrap_or_default(), &*self.repeated);
+            let calls = delta.tool_calls.unwrap_or_default();
+            let finish_reason = finish_reason.filter(|reason| !reason.is_empty());
+            let is_last = finish_reason.is_some() || !calls.is_empty();
+            // Parsers take all that comes before `</think>` for reasoning, even if none was opened.
+            if self.continues_text {
+                self.doubted += &reasoning.take().unwrap_or_default();
+                if !text.is_empty() {
+                    (reasoning, self.continues_text) = (Some(take(&mut self.doubted)), false);
+                } else if is_last {
+                    text = take(&mut self.doubted).into();
+                }
+            }
+            // Its template may have trimmed the opening.
+            let new = [repeated, repeated.trim_start(), repeated.trim()]
+                .into_iter()
+                .find_map(|it| text.strip_prefix(it));
+            // What comes before a repeated opening is repeated too.
+            if new.is_none() || repeated.trim().is_empty() {
+                self.blocks.text(Block::Reasoning, &reasoning.unwrap_or_default(), writer);
+            }
+            let new = new.unwrap_or(&text);
+            let settled = self.scanner.as_mut().map(|it| it.push_text(new, is_last));
+            self.blocks.text(Block::Text, settled.as_deref().unwrap_or(new), writer);
+            if let Some(stop) = self.cut_at() {
+                self.finish = Some(Finish::Stop(Some(stop.to_owned())));
+                chunk.timings.and_then(|it| self.count(&it));
+                return Ok(());
+            }
+            // What a parser gives with the last event may be the remains of a call.
+            let goes_on = !is_last && self.blocks.has_calls() && !new.trim().is_empty();
+            self.is_past_calls = calls.is_empty() && (self.is_past_calls || goes_on);
+            for (position, call) in calls.into_iter().enumerate() {
+                self.blocks.call(call, position, self.reads_chunks(writer), writer);
+            }
+            if let Some(reason) = finish_reason {
+                // An engine also stops at strings of its model's own.
+                let stop = self.asking.stop.iter().find(|stop| stop_reason == **stop).cloned();
+                if let Some(calls) = written.map(|it| self.blocks.judge(&it)) {
+                    // A stop token may be the model's own end, and SGLang may name no stop, so
+                    // those cut a call only by proof.
+                    if !stop_reason.is_string() && calls == Calls::Cut {
+                        self.finish = Some(Finish::Length);
+                    }
+                    self.is_past_calls = calls == Calls::Whole;
+                }
+                self.finish.get_or_insert(Finish::of(&reason, stop).ok_or_else(broken_off)?);
+            }
+        }
+        if let Some(counts) = chunk.usage {
+            let cached = counts.prompt_tokens_details.and_then(|it| it.cached_tokens);
+            let reasoning = counts.completion_tokens_details.and_then(|it| it.reasoning_tokens);
+            self.usage = Usage {
+                prompt_tokens: counts.prompt_tokens,
+                cached_tokens: cached.unwrap_or(self.usage.cached_tokens).min(counts.prompt_tokens),
+                output_tokens: counts.completion_tokens.unwrap_or(self.usage.output_tokens),
+                reasoning_tokens: reasoning.unwrap_or(0),
+            };
+        }
+        Ok(())
+    }
+
+    fn read_events(&mut self, bytes: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
+        let mut buffer = take(&mut self.buffer);
+        buffer.extend_from_slice(bytes);
+        let complete = memmem::rfind(&buffer, b"\n").map_or(0, |at| at + 1);
+        for line in buffer[..complete].split(|&byte| byte == b'\n') {
+            match line.strip_prefix(b"data:").map(<[u8]>::trim_ascii) {
+                _ if self.cut_at().is_some() => break,
+                Some(b"[DONE]") | None => {}
+                Some(json) => self.read(json, writer)?,
+            }
+        }
+        buffer.drain(..complete);
+        self.buffer = buffer;
+        Ok(())
+    }
+}
+
+impl<A: Answer> Source for Translated<A> {
+    async fn step(
+        &mut self,
+        writer: &mut Writer,
+        tally: &mut Tally,
+    ) -> Result<Option<Ending>, ApiError> {
+        let reads_chunks = self.reads_chunks(writer);
+        let answer = self.answer.as_mut().ok_or_else(broken_off)?;
+        if !reads_chunks {
+            let body = collect(answer, tally).await?;
+            self.read(&body, writer)?;
+        } else if let Some(bytes) = next_relayed(answer, tally).await? {
+            if !writer.is_streamed() {
+                tally.hold_more(bytes.len())?;
+            }
+            self.read_events(&bytes, writer)?;
+            if self.cut_at().is_none() {
+                if writer.out.is_empty() && self.finish.is_none() {
+                    writer.ping();
+                }
+                return Ok(None);
+            }
+            self.answer = None;
+            let Usage { prompt_tokens: prompt, output_tokens: completion, .. } = self.usage;
+            let cached = Some(self.usage.cached_tokens);
+            tally.correct(EngineUsage { prompt, cached, completion });
+        }
+        tally.count_output(self.usage.output_tokens);
+        let Usage { prompt_tokens, output_tokens, .. } = self.usage;
+        let room = self.window.map(|window| window.saturating_sub(prompt_tokens));
+        let is_at_limit =
+            self.asking.max_tokens.into_iter().chain(room).any(|it| output_tokens == it);
+        let shows_cuts = writer.is_streamed() || self.scanner.is_some();
+        let finish = match self.finish.take().ok_or_else(broken_off)? {
+            // Some of vLLM's parsers report a call as made even if the answer ran out in it.
+            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, shows_cuts) => Finish::Length,
+            // The engine may have met it in a call, which its parser has then closed.
+            Finish::Stop(Some(_))
+                if self.blocks.has_calls() && self.cut_at().is_none() && !self.is_past_calls =>
+            {
+                Finish::Length
+            }
+            finish => finish,
+        };
+        self.blocks.end(writer, finish == Finish::Length)?;
+        Ok(Some(Ending { finish, usage: self.usage }))
+    }
+}
+
+/// An engine's error, for a client that expects another format.
+pub fn engine_error(status: StatusCode, body: &[u8]) -> ApiError {
+    let json: Value = serde_json::from_slice(body).unwrap_or_default();
+    let message = [&json["error"]["message"], &json["message"], &json["error"], &json["detail"]];
+    let message = message.into_iter().find_map(Value::as_str);
+    let message = message.map_or_else(|| String::from_utf8_lossy(body), Cow::from);
+    // Coding agents shorten their history when they see this error, and engines give it no code.
+    let is_too_long = ["context length", "context size"].iter().any(|it| message.contains(it));
+    let code = match status.is_client_error() {
+        true if is_too_long => "context_length_exceeded",
+        true => "invalid_request",
+        false => "engine_error",
+    };
+    // On these words Claude Code takes images out of its history. It would otherwise send them again
+    // on every turn.
+    let lacks_images = ["not a multimodal model", "only supports text input", "At most 0 image"];
+    let is_image = lacks_images.iter().any(|it| message.contains(it));
+    let opening = if is_image { "Could not process image: " } else { "" };
+    ApiError::new(status, code, format!("{opening}{message:.2000}"))
+}

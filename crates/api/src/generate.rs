@@ -1,0 +1,421 @@
+//! The endpoints that reach a worker: an answer in any format, or notice that one will be asked for.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, try_join};
+use hyper::header::{HeaderName, HeaderValue};
+use hyper::{Response, StatusCode};
+use quillpath_core::Time;
+use quillpath_core::model::OutputToken;
+use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update};
+use quillpath_prompt::Prompt;
+use serde_json::json;
+
+use super::admission::account::Account;
+use super::admission::intake::Upload;
+use super::answer::output::Output;
+use super::answer::relay;
+use super::answer::reply::{self, Writer};
+use super::answer::resume::Digest;
+use super::answer::stand_in::{EarlierText, StandIn};
+use super::answer::translate::{Asking, Translated, engine_error};
+use super::body::{self, Reply};
+use super::error::ApiError;
+use super::format::{Shape, Sink, Usage};
+use super::head::{Head, header_value};
+use super::metering::batches::DoubtfulBatch;
+use super::metering::limits;
+use super::metering::streamed::StreamedText;
+use super::metering::tally::Tally;
+use super::naming::NOT_JOINED;
+use super::prepare::Asked;
+use super::service::{PREFETCH, Service};
+use super::{Answer, Backend, Outcome, Request, Unread};
+use quillpath_core::stop::TOKEN_BYTES;
+use quillpath_node::http::Connection;
+
+const DEFAULT_MAX_TOKENS: u32 = 16;
+/// What an engine's answer is expected to have at most, if the request sets no limit.
+const LONG_ANSWER_TOKENS: u32 = 8192;
+/// A stand-in's job whose client lets this many updates go unread is cancelled, and begun again if
+/// the client reads on. An engine's stream sets as much memory aside, and takes more if it must.
+pub const UNREAD_UPDATES: usize = 4096;
+/// An engine's events are longer than a stand-in's updates, and even a short answer has some.
+const FEW_EVENTS_BYTES: usize = 16 << 10;
+const WORKER: HeaderName = HeaderName::from_static("x-quillpath-worker");
+const TOKENS: HeaderName = HeaderName::from_static("x-quillpath-tokens");
+
+/// A request that has been read and tokenised.
+struct Admitted {
+    shape: Shape,
+    asked: Asked,
+    prompt: Arc<Prompt>,
+    arrived: Time,
+    in_socket: Option<Duration>,
+    account: Arc<Account>,
+}
+
+/// How the pieces of an answer become a response.
+enum Plan {
+    /// `replay` is there if the text that the client already has is needed again.
+    StandIn {
+        output: Box<Output>,
+        sink: Sink,
+        replay: Option<Box<Output>>,
+    },
+    Translate,
+    Relay,
+}
+
+impl<B: Backend> Service<B> {
+    pub async fn generate(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
+        let mut tally = Tally::open(self, shape, "", head);
+        let mut standing = Vec::new();
+        let begun = async {
+            let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
+            let mut plan = admitted.plan(head).await?;
+            tally.hold_more(admitted.answer_bytes())?;
+            tally.most_output = admitted.most_engine_tokens();
+            let (wanted, output_tokens) = match &plan {
+                Plan::StandIn { output, replay, .. } => {
+                    let left_out = if replay.is_some() { 0 } else { output.resumed_at() };
+                    (output.wanted(), admitted.max_tokens() - left_out)
+                }
+                _ => (0..admitted.max_tokens(), admitted.likely_engine_tokens()),
+            };
+            let mut request = self.request(&mut admitted, head, wanted);
+            self.check_countable(&admitted.asked, &mut tally)?;
+            standing = self.ask_limits(&mut request, output_tokens, head, &mut tally).await?;
+            if request.meter.is_some() && request.model.is_engine() {
+                let tokenizer = self.api.encoder(&request.model.name).tokenizer().clone();
+                let text = StreamedText::new(tokenizer, admitted.asked.echoes_prompt);
+                tally.streamed = Some(text.into());
+            }
+            let earlier = self.replay(&mut plan, &request, &admitted.account);
+            let ((answer, usage), earlier) =
+                try_join(self.start(request, output_tokens, &mut tally), earlier).await?;
+            Ok((admitted.asked, plan, answer, usage, earlier))
+        };
+        let (
+            Asked { envelope, is_streamed, max_tokens, stop, .. },
+            plan,
+            mut answer,
+            usage,
+            earlier,
+        ) = match begun.await {
+            Ok(begun) => begun,
+            Err(error) => return tally.refuse(error).await,
+        };
+        let headers = source_headers(&answer);
+        let writer = |sink| match is_streamed {
+            true => Writer::stream(shape.format(envelope), sink, usage),
+            false => Writer::whole(shape.format(envelope)),
+        };
+        let batching = &self.api.batching;
+        let mut response = match plan {
+            Plan::Relay => relay::respond(answer, tally, batching).await,
+            Plan::StandIn { output, sink, .. } => {
+                let mut writer = writer(sink);
+                let mut source = StandIn::new(answer, *output, earlier, usage, &mut writer);
+                match source.begin(&mut writer, &mut tally).await {
+                    Ok(()) => reply::respond(source, writer, tally, &batching.count_only()).await,
+                    Err(error) => tally.refuse(error).await,
+                }
+            }
+            Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
+                Ok(()) => {
+                    let asking = Asking { max_tokens, stop };
+                    let source = Translated::new(answer, usage, asking);
+                    reply::respond(source, writer(Sink::default()), tally, batching).await
+                }
+                Err(error) => tally.refuse(error).await,
+            },
+        };
+        response.headers_mut().extend(headers.into_iter().chain(standing));
+        response
+    }
+
+    /// Has a worker bring a prompt into fast memory.
+    pub async fn prefetch(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
+        let mut tally = Tally::open(self, shape, PREFETCH, head);
+        let mut request = match self.admit(shape, head, body, connection, &mut tally).await {
+            Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
+            Err(error) => return tally.refuse(error).await,
+        };
+        if let Err(error) = self.ask_limits(&mut request, 0, head, &mut tally).await {
+            return tally.refuse(error).await;
+        }
+        let prompt_tokens = request.prompt.token_count();
+        let counts = |cached: u32| {
+            body::json(json!({"prompt_tokens": prompt_tokens, "cached_tokens": cached}).to_string())
+        };
+        if request.model.is_engine() {
+            // Without a plug-in, an engine has no slower tier that a bridge could fetch from.
+            if !self.backend.catalog(&request.model).is_some_and(|it| it.moves_blocks) {
+                tally.record(Outcome::Answered).await;
+                return counts(0);
+            }
+            // The head of the engine's response is all that is wanted.
+            request.is_streamed = true;
+        }
+        match self.start(request, 0, &mut tally).await {
+            Ok((answer, _)) if let Some((status @ 400.., _)) = answer.relay_head() => {
+                let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY);
+                tally.refuse(engine_error(status, b"the engine refused this prompt")).await
+            }
+            Ok((answer, usage)) => {
+                tally.record(Outcome::Answered).await;
+                let mut response = counts(usage.cached_tokens);
+                response.headers_mut().extend(source_headers(&answer));
+                response
+            }
+            Err(error) => tally.refuse(error).await,
+        }
+    }
+
+    async fn admit(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+        tally: &mut Tally,
+    ) -> Result<Admitted, ApiError> {
+        let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
+        let received = self.receive(head.tenant()?, body, room).await?;
+        // A cache that was begun before any worker had joined would rival the cluster's own.
+        let has_workers = self.backend.names().are_keyed;
+        // Again, since the key may have been revoked, or the tenant purged, while the body came.
+        let (tenant, arrived) =
+            (head.tenant_now(&self.api.tenants, has_workers).await?, received.arrived);
+        tally.watch = Some(self.api.tenants.watch(&tenant));
+        let rivals = head.rivals(&self.api.tenants, &tenant);
+        let (mut asked, prompt) = if rivals.is_empty() {
+            self.prepare(shape, head, tenant, received, room).await?
+        } else {
+            // Boxed, so that other requests carry no room for it.
+            let best = self.prepare_for_best(shape, head, tenant, rivals, received, room);
+            let best = Box::pin(best).await?;
+            tally.watch = Some(self.api.tenants.watch(&best.0.namespace.tenant));
+            best
+        };
+        if !has_workers {
+            return Err(ApiError::unavailable(NOT_JOINED));
+        }
+        let weight = Relay::weight(asked.wordings.longest_bytes(), prompt.keys().len());
+        if weight > MAX_ORDER_WEIGHT {
+            return Err(ApiError::too_large(format!(
+                "written out for the engine, the request comes to {weight} bytes, which is over the \
+                 limit of {} MiB",
+                MAX_ORDER_WEIGHT >> 20
+            )));
+        }
+        let account = room.account.clone();
+        tally.prepared(arrived, &asked.model, asked.session.take());
+        let in_socket = connection.take_unread();
+        Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, in_socket, account })
+    }
+
+    fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
+        let reserved = admitted.unread_bytes();
+        let Admitted { shape, asked, prompt, arrived, in_socket, account } = admitted;
+        Request {
+            model: asked.model.clone(),
+            namespace: asked.namespace.clone(),
+            pass: head.pass(&self.api),
+            share: self.api.tenants.share(&asked.namespace.tenant),
+            max_wait: self.api.tenants.max_wait(&asked.namespace.tenant),
+            needs: std::mem::take(&mut asked.needs),
+            prompt: prompt.clone(),
+            output,
+            max_tokens: asked.max_tokens,
+            is_streamed: asked.is_streamed,
+            batch: self.api.batching.interval().unwrap_or_default(),
+            arrived: *arrived,
+            in_socket: *in_socket,
+            path: shape.at_engine().path(),
+            headers: if asked.model.is_engine() { head.engine_headers() } else { Vec::new() },
+            wordings: std::mem::take(&mut asked.wordings),
+            unread: Unread { share: account.memory.clone(), reserved },
+            meter: None,
+        }
+    }
+
+    fn check_countable(&self, asked: &Asked, tally: &mut Tally) -> Result<(), ApiError> {
+        let has_limits = || self.api.tenants.limits(&asked.namespace.tenant).is_some();
+        if asked.answers > 1
+            && tally.meter(has_limits()).is_some()
+            && let Some(catalog) = self.backend.catalog(&asked.model)
+        {
+            tally.batch = DoubtfulBatch::at(catalog.worst_counter, asked.max_tokens)?;
+        }
+        Ok(())
+    }
+
+    /// Charges the request's estimates to its tenant, and gives the headers that say what is left.
+    async fn ask_limits(
+        &self,
+        request: &mut Request,
+        output_tokens: u32,
+        head: &Head,
+        tally: &mut Tally,
+    ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
+        let tenant = &request.namespace.tenant;
+        let limits = self.api.tenants.limits(tenant);
+        request.meter = tally.meter(limits.is_some());
+        let Some(limits) = limits else { return Ok(Vec::new()) };
+        let Request { model, namespace, prompt, arrived, .. } = &*request;
+        let uncached = self.backend.uncached_tokens(model, namespace, prompt, *arrived).await;
+        let estimate = [1, uncached, output_tokens].map(i64::from);
+        let verdict;
+        let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
+        (verdict, tally.permit) =
+            self.api.quotas.ask(tenant, limits, estimate).await.ok_or_else(unknown)?;
+        let headers = limits::headers(limits, verdict, head.dialect);
+        match verdict.refusal {
+            Some(refusal) => Err(limits::refusal(limits, refusal).with_headers(headers)),
+            None => Ok(headers),
+        }
+    }
+
+    /// Starts the plan's second job, if it has one. Both are accepted before the response begins.
+    fn replay(
+        &self,
+        plan: &mut Plan,
+        request: &Request,
+        account: &Arc<Account>,
+    ) -> impl Future<Output = Result<Option<EarlierText>, ApiError>> + use<'_, B> {
+        let job = match plan {
+            Plan::StandIn { output, replay, .. } => replay.take().map(|whole| {
+                let request = Request { output: whole.wanted(), ..request.clone() };
+                let (tokens, account) = (output.resumed_at(), account.clone());
+                // Boxed, so that other requests carry no room for it.
+                Box::pin(async move {
+                    let answer = self.backend.start(request).await?;
+                    Ok(EarlierText::collect(answer, *whole, tokens, account))
+                })
+            }),
+            Plan::Translate | Plan::Relay => None,
+        };
+        OptionFuture::from(job).map(Option::transpose)
+    }
+
+    async fn start(
+        &self,
+        request: Request,
+        likely_tokens: u32,
+        tally: &mut Tally,
+    ) -> Result<(B::Answer, Usage), ApiError> {
+        let prompt_tokens = request.prompt.token_count() as u32;
+        tally.sent(&request, likely_tokens);
+        let answer = tally.unless_removed(self.backend.start(request)).await??;
+        tally.began(&answer);
+        let cached_tokens = answer.sources().cached();
+        Ok((answer, Usage { prompt_tokens, cached_tokens, ..Usage::default() }))
+    }
+}
+
+impl Admitted {
+    fn max_tokens(&self) -> u32 {
+        self.asked.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)
+    }
+
+    fn most_engine_tokens(&self) -> u32 {
+        self.asked.max_tokens.unwrap_or(u32::MAX).saturating_mul(self.asked.answers)
+    }
+
+    fn likely_engine_tokens(&self) -> u32 {
+        self.account.usual_answer_tokens().min(self.most_engine_tokens())
+    }
+
+    async fn plan(&mut self, head: &Head) -> Result<Plan, ApiError> {
+        let max_tokens = self.max_tokens();
+        let Self { shape, asked, prompt, account, .. } = self;
+        if head.last_event_id.is_some() && (asked.model.is_engine() || !asked.is_streamed) {
+            return Err(ApiError::bad_request(match asked.is_streamed {
+                true => "Last-Event-ID cannot resume a real engine's answer, which does not repeat",
+                false => "Last-Event-ID resumes a stream, so it needs `stream` to be true",
+            }));
+        }
+        if asked.model.is_engine() {
+            return Ok(if shape.at_engine() == *shape { Plan::Relay } else { Plan::Translate });
+        }
+        let (mut sink, mut resumed_at, stop) =
+            (Sink::default(), 0, std::mem::take(&mut asked.stop));
+        if asked.is_streamed {
+            let resumed = head.last_event_id.as_deref();
+            let digest =
+                Digest::new(*shape, asked, prompt, max_tokens, &stop, resumed, &account.turns)
+                    .await?;
+            sink = Sink::resumable(digest.as_str());
+            if let Some(id) = &head.last_event_id {
+                resumed_at = digest.position(id, max_tokens)?;
+            }
+            if shape.repeats_text() {
+                // Its later events name the response that its first ones opened.
+                asked.envelope.id = digest.as_str().to_owned();
+            }
+        }
+        let replay = (shape.repeats_text() && resumed_at > 0)
+            .then(|| Output::new(max_tokens, stop.clone(), 0).into());
+        Ok(Plan::StandIn { output: Output::new(max_tokens, stop, resumed_at).into(), sink, replay })
+    }
+
+    /// The most that the answer takes while its client does not read it. An engine's whole response
+    /// is counted when it comes.
+    fn answer_bytes(&self) -> usize {
+        let Asked { model, max_tokens, is_streamed, .. } = &self.asked;
+        let (tokens, token_bytes) = match model.is_engine() {
+            true => (max_tokens.unwrap_or(LONG_ANSWER_TOKENS) as usize, 0),
+            false => (self.max_tokens() as usize, size_of::<OutputToken>()),
+        };
+        let texts = match is_streamed {
+            // The text, and the four last events that repeat it.
+            true if self.shape.repeats_text() => 5,
+            true => 0,
+            // The text, and the response that it is copied into.
+            false => 2,
+        };
+        self.unread_bytes() + tokens * (token_bytes + texts * TOKEN_BYTES)
+    }
+
+    /// The part of that which is for a stream's unread updates.
+    fn unread_bytes(&self) -> usize {
+        let Asked { model, max_tokens, is_streamed, answers, .. } = &self.asked;
+        let updates = match model.is_engine() {
+            _ if !is_streamed => 0,
+            true => max_tokens.unwrap_or(LONG_ANSWER_TOKENS).saturating_mul(*answers),
+            false => self.max_tokens(),
+        };
+        let events = if *is_streamed && model.is_engine() { FEW_EVENTS_BYTES } else { 0 };
+        UNREAD_UPDATES.min(updates as usize) * size_of::<Update>() + events
+    }
+}
+
+async fn engine_failure(answer: &mut impl Answer, tally: &mut Tally) -> Result<(), ApiError> {
+    match relay::head(answer)?.0 {
+        status if status.is_success() => Ok(()),
+        status => Err(engine_error(status, &relay::collect(answer, tally).await?)),
+    }
+}
+
+fn source_headers(answer: &impl Answer) -> [(HeaderName, HeaderValue); 2] {
+    let TokenSources { fast, peer, store, computed } = answer.sources();
+    let sources = format!("fast={fast},peer={peer},store={store},computed={computed}");
+    [(WORKER, header_value(answer.worker().to_owned())), (TOKENS, header_value(sources))]
+}

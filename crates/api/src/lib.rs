@@ -1,0 +1,269 @@
+//! The API that a router serves to clients.
+//!
+//! [`admission`] shares the router's memory and CPU between tenants, [`prepare`] turns a body of any
+//! format into one request, and a [`Backend`] gets its answer from a worker. [`answer`] reads that
+//! answer's events, a [`format`] spells them, and [`metering`] accounts for the work.
+//! Nothing is kept between requests, so any router can resume any stream.
+
+mod admission;
+mod alias;
+mod answer;
+mod backend;
+mod body;
+mod error;
+mod format;
+mod generate;
+mod head;
+mod metering;
+mod naming;
+mod prepare;
+mod service;
+#[cfg(test)]
+mod tests;
+mod wording;
+
+pub mod tenants;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use quillpath_core::ledger::Retired;
+use quillpath_prompt::{Encoder, Tokenizer};
+use tokio::net::TcpListener;
+use tokio::time::Instant;
+use tokio_rustls::TlsAcceptor;
+
+pub use admission::refusal::{Refusal, RefusalKind};
+pub use alias::Alias;
+pub use answer::stop::StopScanner;
+pub use backend::{Answer, Backend, Credit, Exchange, Piece, Request};
+pub use format::Finish;
+pub use generate::UNREAD_UPDATES;
+pub use metering::meter::{JobMeter, Meter};
+pub use metering::observer::{Dispatched, NodeTag, Observer, Outcome, Served, Start};
+pub use prepare::suit_engines;
+pub use quillpath_node::share::{Backlog, Unread};
+pub use wording::{Wording, Wordings};
+
+use self::admission::account::Accounts;
+use self::answer::batch::Batching;
+use self::body::Reply;
+use self::metering::Metering;
+use self::service::Service;
+use crate::tenants::Tenants;
+use quillpath_directory::quota::Quotas;
+use quillpath_node::host::{self, OpenFiles};
+use quillpath_node::http::{self, Limits};
+
+/// Longer than the 60 s for which load balancers usually keep an idle connection, so that they
+/// close it first and never send on one that the router is closing.
+const HEAD_TIME: Duration = Duration::from_secs(75);
+const BODY_TIME: Duration = Duration::from_secs(60);
+const WRITE_TIME: Duration = Duration::from_secs(30);
+/// Long enough to catch up with 2,400 workers. One node that never does must not stop service.
+const WARM_UP_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ApiArgs {
+    /// Where to serve clients. Beyond loopback this needs --tenants
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8000")]
+    pub http: SocketAddr,
+
+    /// TOML file of tenants and their keys, reloaded when it changes [default: every key is a tenant]
+    #[arg(long, value_name = "FILE")]
+    pub tenants: Option<PathBuf>,
+
+    /// Folder with Hugging Face's tokenizer.json and chat template [default: embedded vocabulary]
+    #[arg(long, value_name = "DIR")]
+    pub tokenizer: Option<PathBuf>,
+
+    /// One model's tokenizer folder, in place of --tokenizer. May be repeated
+    #[arg(long, value_name = "MODEL=DIR", value_parser = model_tokenizer)]
+    pub model_tokenizer: Vec<(String, PathBuf)>,
+
+    /// Another name for a model, in which * stands for any text, as in 'claude-*=coder'. May be
+    /// repeated, and the first that matches counts
+    #[arg(long, value_name = "NAME=MODEL")]
+    pub model_alias: Vec<Alias>,
+
+    /// PEM certificate chain, to serve clients over HTTPS
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// PEM private key of --tls-cert
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
+    /// File to which a line of JSON is added for each request, with its tenant, tokens and waits
+    #[arg(long, value_name = "FILE")]
+    pub request_log: Option<PathBuf>,
+
+    /// Memory for remembering what prompts' openings tokenised to [default: an eighth of the
+    /// host's or cgroup's memory, up to 1280]
+    #[arg(long, value_name = "MIB")]
+    pub memo_mib: Option<u32>,
+
+    /// Memory for the requests in flight and their answers. More get a 429 [default: a third of
+    /// the host's or cgroup's memory, up to 24576]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
+    pub request_mib: Option<u32>,
+
+    /// With over 256 streams open, write to each at most this often, which saves CPU. A first
+    /// token is never delayed. 0 writes every token at once
+    #[arg(long, value_name = "MS", default_value_t = 50, value_parser = clap::value_parser!(u32).range(..=1000))]
+    pub token_batch_ms: u32,
+
+    /// Client connections open at once. Idle ones are closed to make room, and requests past it
+    /// get a 429 [default: 100000, or what memory allows; never over 3/4 of `ulimit -n`]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_connections: Option<u32>,
+
+    /// How long open answers may take to finish once the router is asked to stop
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    pub drain_s: u32,
+}
+
+fn model_tokenizer(text: &str) -> Result<(String, PathBuf), &'static str> {
+    let (model, folder) = text.split_once('=').ok_or("expected MODEL=DIR")?;
+    Ok((model.to_owned(), folder.into()))
+}
+
+/// What the flags come to on one machine. The defaults leave two fifths of its memory to the index
+/// and the allocator.
+#[derive(Debug, PartialEq, Eq)]
+struct Sizes {
+    memo_bytes: usize,
+    request_bytes: usize,
+    connections: usize,
+}
+
+impl Sizes {
+    fn new(args: &ApiArgs, memory: usize, open_files: usize) -> Self {
+        let bytes = |mib: Option<u32>, default| mib.map_or(default, |mib| (mib as usize) << 20);
+        let affordable = (memory / 8 / http::BUFFER_BYTES).min(100_000);
+        let connections = args.max_connections.map_or(affordable, |count| count as usize);
+        Self {
+            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1280 << 20)),
+            // The most holds 50,000 streams with prompts of 140 KB.
+            request_bytes: bytes(args.request_mib, (memory / 3).min(24 << 30)),
+            // Fewer could not be divided between tenants.
+            connections: connections.min(open_files).max(16),
+        }
+    }
+}
+
+pub struct Api {
+    address: SocketAddr,
+    /// Until `serve` takes it.
+    listener: Mutex<Option<TcpListener>>,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    tenants: Tenants,
+    quotas: Arc<Quotas>,
+    /// From then on the router answers even if it is not ready.
+    warm_by: Instant,
+    body_time: Duration,
+    accounts: Accounts,
+    metering: Arc<Metering>,
+    /// Without a tenants file any key is served, so only its address protects the port.
+    takes_any_key: bool,
+    batching: Batching,
+    default_encoder: Encoder,
+    model_encoders: Vec<(String, Encoder)>,
+    aliases: Vec<Alias>,
+}
+
+impl Api {
+    /// Reads the files that `args` name and binds the port, so that mistakes show at once.
+    pub fn new(args: &ApiArgs, tenants: Tenants, quotas: Arc<Quotas>) -> anyhow::Result<Arc<Self>> {
+        ensure!(
+            args.tenants.is_some() || args.http.ip().is_loopback(),
+            "--http {} is beyond loopback, so it needs --tenants: without that file any key is served",
+            args.http
+        );
+        let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
+        let tls = tls.map(|(certificate, key)| http::tls_acceptor(certificate, key)).transpose()?;
+        let sizes = Sizes::new(args, host::memory_bytes(), OpenFiles::of_process().clients);
+        tracing::info!(?sizes, "sized the client port");
+        let memo_bytes = sizes.memo_bytes / (1 + args.model_tokenizer.len());
+        let encoder =
+            |folder| anyhow::Ok(Encoder::new(Arc::new(Tokenizer::load(folder)?), memo_bytes));
+        let default_encoder = encoder(args.tokenizer.as_deref())?;
+        let model_encoders = (args.model_tokenizer.iter())
+            .map(|(model, folder)| Ok((model.clone(), encoder(Some(folder))?)))
+            .collect::<anyhow::Result<_>>()?;
+        let listener = http::bind(args.http)
+            .with_context(|| format!("cannot listen for clients on {}", args.http))?;
+        let cores = tokio::runtime::Handle::current().metrics().num_workers();
+        Ok(Arc::new(Self {
+            address: listener.local_addr()?,
+            listener: Mutex::new(Some(listener)),
+            tls,
+            limits: Limits {
+                connections: sizes.connections,
+                head_time: HEAD_TIME,
+                write_time: WRITE_TIME,
+                drain_time: Duration::from_secs(args.drain_s.into()),
+            },
+            tenants,
+            quotas,
+            warm_by: Instant::now() + WARM_UP_TIME,
+            body_time: BODY_TIME,
+            accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),
+            metering: Metering::new(args.request_log.as_deref())?,
+            takes_any_key: args.tenants.is_none(),
+            batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
+            default_encoder,
+            model_encoders,
+            aliases: args.model_alias.clone(),
+        }))
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn encoder(&self, model: &str) -> &Encoder {
+        let own = self.model_encoders.iter().find(|(name, _)| name == model);
+        own.map_or(&self.default_encoder, |(_, encoder)| encoder)
+    }
+
+    pub fn tenants(&self) -> &Tenants {
+        &self.tenants
+    }
+
+    pub fn memo_bytes(&self) -> usize {
+        self.encoders().map(Encoder::memo_bytes).sum()
+    }
+
+    /// Drops these tenants from the memos. It may take a while.
+    pub fn retire(&self, retired: &Retired) {
+        self.encoders().for_each(|encoder| encoder.retire(retired));
+    }
+
+    fn encoders(&self) -> impl Iterator<Item = &Encoder> {
+        let own = self.model_encoders.iter().map(|(_, encoder)| encoder);
+        own.chain([&self.default_encoder])
+    }
+
+    /// Serves until `stop`, and returns once the requests in flight have ended. Call it once.
+    pub async fn serve(
+        self: &Arc<Self>,
+        backend: Arc<impl Backend>,
+        observer: Arc<dyn Observer>,
+        stop: impl Future,
+    ) {
+        let listener = self.listener.lock().take().expect("an API is served once");
+        let service = Service { api: self.clone(), backend, observer };
+        let connections = tokio::select! {
+            left = http::serve(listener, self.tls.clone(), self.limits, service, stop) => left,
+            never = self.tenants.follow() => never,
+            never = self.metering.watch_log() => never,
+        };
+        self.metering.close(|| drop(connections)).await;
+    }
+}

@@ -1,0 +1,144 @@
+//! What the API tells metrics about each request for an answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::StatusCode;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::TokenSources;
+use quillpath_core::{Tenant, Time};
+use quillpath_prompt::Prompt;
+
+use crate::{Answer, Credit, RefusalKind, Request};
+use quillpath_node::clock;
+
+/// Hears of requests for answers. It is called on the I/O threads, so it must be quick.
+///
+/// Every request is `received` once and `ended` once. Between them it may be `sent` to the backend,
+/// then have `began`, and then have been `served`.
+pub trait Observer: Send + Sync + 'static {
+    fn received(&self) {}
+
+    fn sent(&self, _job: &Dispatched) {}
+
+    fn began(&self, _job: &Dispatched, _start: &Start) {}
+
+    /// It is known where the prompt came from: at once from a stand-in, at the end from an engine.
+    fn served(&self, _served: &Served<'_>) {}
+
+    /// The router itself turned the request away. It is `ended` next.
+    fn refused(&self, _kind: RefusalKind) {}
+
+    /// `tenant` is `None` if the key was wrong, and `job` if it was never sent.
+    fn ended(
+        &self,
+        _tenant: Option<&Tenant>,
+        _job: Option<&Dispatched>,
+        _: Outcome,
+        _output_tokens: u32,
+    ) {
+    }
+}
+
+/// Observes nothing.
+impl Observer for () {}
+
+/// A request that has been handed to the backend.
+pub struct Dispatched {
+    pub tenant: Tenant,
+    pub model: Arc<ModelSpec>,
+    pub prompt: Arc<Prompt>,
+    /// When its last byte was read.
+    pub arrived: Time,
+    /// Its tenant's limit on the wait for a token.
+    pub max_wait: Duration,
+    /// False for a prefetch, and for an engine's unstreamed answer, which begins only as it ends.
+    pub shows_first_token: bool,
+    /// The tokens that are likely to be made before the client sees any. `None` for a prefetch.
+    pub unseen_tokens: Option<u32>,
+    /// How long its client had waited, if it left before the answer began.
+    pub left_after: Option<Duration>,
+}
+
+impl Dispatched {
+    pub(crate) fn of(request: &Request, likely_tokens: u32) -> Self {
+        let Request { namespace, model, prompt, output, is_streamed, arrived, .. } = request;
+        let is_seen = *is_streamed || !model.is_engine();
+        Self {
+            tenant: namespace.tenant.clone(),
+            model: model.clone(),
+            prompt: prompt.clone(),
+            arrived: *arrived,
+            max_wait: request.max_wait,
+            left_after: None,
+            shows_first_token: !output.is_empty() && is_seen,
+            unseen_tokens: (!output.is_empty()).then_some(if is_seen { 0 } else { likely_tokens }),
+        }
+    }
+}
+
+/// The beginning of an answer.
+#[derive(Clone, Copy)]
+pub struct Start {
+    pub at: Time,
+    pub worker: NodeTag,
+    /// For an engine, these may be a prediction.
+    pub sources: TokenSources,
+    pub credit: Credit,
+}
+
+impl Start {
+    pub(crate) fn of(answer: &impl Answer) -> Self {
+        Self {
+            at: clock::now(),
+            worker: NodeTag::of(answer.worker()),
+            sources: answer.sources(),
+            credit: answer.credit(),
+        }
+    }
+}
+
+pub struct Served<'a> {
+    pub job: &'a Dispatched,
+    pub start: Start,
+    pub sources: TokenSources,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Answered,
+    /// Refused with 429.
+    Busy,
+    /// Refused with 503.
+    NoWorker,
+    /// The client's fault: any other 4xx.
+    Invalid,
+    /// A stream ended with `event: error`, an engine answered with a 5xx, or the router stopped.
+    Failed,
+    /// The client left first.
+    #[default]
+    Cancelled,
+}
+
+impl Outcome {
+    pub(crate) fn of(status: StatusCode) -> Self {
+        match status.as_u16() {
+            ..400 => Self::Answered,
+            429 => Self::Busy,
+            503 => Self::NoWorker,
+            400..500 => Self::Invalid,
+            _ => Self::Failed,
+        }
+    }
+}
+
+/// A hash of a node's name, which is the same on every router.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct NodeTag(u32);
+
+impl NodeTag {
+    pub fn of(name: &str) -> Self {
+        Self(crc32fast::hash(name.as_bytes()))
+    }
+}

@@ -1,0 +1,398 @@
+//! One request's account, from its head to its last byte.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Response;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::quota::Measure;
+use quillpath_core::wire::{EngineUsage, TokenSources};
+use quillpath_core::{Tenant, Time};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+use tokio::time::timeout;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use super::Metering;
+use super::batches::DoubtfulBatch;
+use super::meter::Meter;
+use super::streamed::{StreamedText, has_token};
+use crate::admission::account::Reservation;
+use crate::body::long_json;
+use crate::error::{ApiError, Dialect};
+use crate::format::Shape;
+use crate::head::Head;
+use crate::service::Service;
+use crate::tenants::Watch;
+use crate::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
+use quillpath_directory::quota::Permit;
+use quillpath_node::clock;
+
+/// How far an answer may outrun its estimate before the arbiter is told.
+const UNCHARGED_TOKENS: i64 = 256;
+/// How long an answer's end waits for the last count of a worker that the request has left.
+const REPORT_TIME: Duration = Duration::from_millis(100);
+
+/// Reports a request's end when dropped, so that one whose client leaves is counted too.
+pub struct Tally {
+    observer: Arc<dyn Observer>,
+    metering: Arc<Metering>,
+    dialect: Dialect,
+    tenant: Option<Tenant>,
+    job: Option<Dispatched>,
+    has_begun: bool,
+    /// Kept until an engine has given its own counts.
+    unserved: Option<Start>,
+    pub outcome: Outcome,
+    sources: TokenSources,
+    /// The sources are only a prediction, until an engine gives its own counts.
+    is_predicted: bool,
+    /// A router that stops waits for the token.
+    meter: Option<(Meter, TaskTrackerToken)>,
+    /// The part of the meter's total that came with the answer, and so is among the sources.
+    announced: u32,
+    output_tokens: u32,
+    /// Those of an engine's stream.
+    events: u32,
+    /// Only for a request that has a meter, and until its engine has given its own count.
+    pub streamed: Option<Box<StreamedText>>,
+    /// The tokens at which an engine would cut its answers short.
+    pub most_output: u32,
+    /// When the body's last byte was read.
+    arrived: Time,
+    /// Only if there is a log.
+    entry: Option<Box<Entry>>,
+    /// These are held here because a tally lasts exactly as long as its request.
+    pub room: Option<Reservation>,
+    pub watch: Option<Watch>,
+    pub permit: Option<Permit>,
+    pub batch: Option<DoubtfulBatch>,
+}
+
+/// A line of the log.
+#[derive(Default, Serialize)]
+struct Entry {
+    time: String,
+    id: String,
+    tenant: String,
+    session: Option<String>,
+    endpoint: String,
+    model: Option<String>,
+    worker: Option<String>,
+    outcome: Outcome,
+    cause: Option<&'static str>,
+    prompt_tokens: TokenSources,
+    output_tokens: u32,
+    router_ms: Option<f64>,
+    first_token_ms: Option<f64>,
+    total_ms: f64,
+}
+
+fn millis_since(time: Time) -> f64 {
+    (clock::now() - time).as_micros() as f64 / 1000.0
+}
+
+impl Tally {
+    pub fn open<B>(service: &Service<B>, shape: Shape, suffix: &str, head: &Head) -> Self {
+        service.observer.received();
+        let metering = service.api.metering.clone();
+        // Without a valid key there is nobody to bill, and anybody could fill the disk.
+        let entry = head.tenant.as_ref().filter(|_| metering.log.is_some()).map(|tenant| Entry {
+            id: head.request_id().to_owned(),
+            tenant: tenant.to_string(),
+            endpoint: [shape.path(), suffix].concat(),
+            session: head.session.clone(),
+            ..Entry::default()
+        });
+        Self {
+            observer: service.observer.clone(),
+            meter: entry.is_some().then(|| (Meter::default(), metering.unsettled.token())),
+            metering,
+            dialect: head.dialect,
+            tenant: head.tenant.clone(),
+            job: None,
+            has_begun: false,
+            unserved: None,
+            outcome: Outcome::Cancelled,
+            sources: TokenSources::default(),
+            is_predicted: false,
+            announced: 0,
+            output_tokens: 0,
+            events: 0,
+            streamed: None,
+            most_output: u32::MAX,
+            arrived: clock::now(),
+            entry: entry.map(Box::new),
+            room: None,
+            watch: None,
+            permit: None,
+            batch: None,
+        }
+    }
+
+    /// The request's meter, if its tenant `has_limits` or there is a log.
+    pub fn meter(&mut self, has_limits: bool) -> Option<Meter> {
+        if has_limits {
+            self.meter.get_or_insert_with(|| (Meter::default(), self.metering.unsettled.token()));
+        }
+        self.meter.as_ref().map(|(meter, _)| meter.clone())
+    }
+
+    pub async fn unless_removed<T>(&self, work: impl Future<Output = T>) -> Result<T, ApiError> {
+        let Some(watch) = &self.watch else { return Ok(work.await) };
+        // A client that sends it again is told if its key is gone.
+        let removed = || ApiError::unavailable("the request's tenant was removed or purged");
+        watch.run_until_cancelled(work).await.ok_or_else(removed)
+    }
+
+    /// To be called between pieces of a long answer.
+    pub async fn give_way(&self) -> Result<(), ApiError> {
+        let Some(room) = &self.room else { return Ok(()) };
+        self.unless_removed(room.account.turns.writing.give_way()).await
+    }
+
+    pub fn hold_more(&mut self, bytes: usize) -> Result<(), ApiError> {
+        self.room.as_mut().map_or(Ok(()), |room| room.hold_more(bytes))
+    }
+
+    /// Its key may have moved to another tenant while its body came.
+    fn serve_as(&mut self, tenant: &Tenant) {
+        if self.tenant.as_ref().is_some_and(|it| it.as_str() != tenant.as_str()) {
+            self.entry.iter_mut().for_each(|entry| entry.tenant = tenant.to_string());
+            self.tenant = Some(tenant.clone());
+        }
+    }
+
+    /// The request is ready for a worker.
+    pub fn prepared(&mut self, arrived: Time, model: &Arc<ModelSpec>, session: Option<String>) {
+        self.arrived = arrived;
+        if let Some(entry) = &mut self.entry {
+            entry.session = entry.session.take().or(session);
+            (entry.model, entry.router_ms) =
+                (Some(model.name.clone()), Some(millis_since(arrived)));
+        }
+    }
+
+    pub fn sent(&mut self, request: &Request, likely_tokens: u32) {
+        self.serve_as(&request.namespace.tenant);
+        self.observer.sent(self.job.insert(Dispatched::of(request, likely_tokens)));
+    }
+
+    pub fn began(&mut self, answer: &impl Answer) {
+        self.count_prompt(answer.sources());
+        (self.has_begun, self.announced) = (true, self.sources.computed);
+        if let Some(job) = &self.job {
+            self.is_predicted = job.model.is_engine();
+            self.observer.began(job, self.unserved.insert(Start::of(answer)));
+            if !self.is_predicted {
+                self.served();
+            }
+        }
+        if let Some(entry) = &mut self.entry {
+            entry.worker = Some(answer.worker().to_owned());
+            entry.first_token_ms = Some(millis_since(self.arrived));
+        }
+    }
+
+    fn served(&mut self) {
+        if let (Some(job), Some(start)) = (&self.job, self.unserved.take()) {
+            self.observer.served(&Served { job, start, sources: self.sources });
+        }
+    }
+
+    fn count_prompt(&mut self, sources: TokenSources) {
+        self.sources = sources;
+        if let Some(permit) = &mut self.permit {
+            permit.charge(Measure::ComputedTokens, sources.computed.into());
+        }
+    }
+
+    /// Counts an event of an engine's stream, in case the client leaves before the end.
+    pub fn count_event(&mut self, json: &[u8]) {
+        self.events += u32::from(has_token(json));
+        let tokens = self.streamed.as_mut().map_or(0, |text| text.read(json));
+        self.count_output(self.events.max(tokens.min(self.most_output)));
+    }
+
+    fn count_last_text(&mut self) {
+        if let Some(text) = self.streamed.take() {
+            self.count_output(self.output_tokens.max(text.total().min(self.most_output)));
+        }
+    }
+
+    /// `tokens` is how many this response has had in all.
+    pub fn count_output(&mut self, tokens: u32) {
+        self.output_tokens = tokens;
+        if let Some(permit) = &mut self.permit
+            && i64::from(tokens) >= permit.charged(Measure::OutputTokens) + UNCHARGED_TOKENS
+        {
+            permit.charge(Measure::OutputTokens, tokens.into());
+        }
+    }
+
+    /// An engine's own counts replace the router's estimates.
+    pub fn correct(&mut self, usage: EngineUsage) {
+        let cached = usage.cached.unwrap_or(self.sources.cached());
+        self.count_prompt(self.sources.with_counts(usage.prompt, cached));
+        (self.is_predicted, self.streamed) = (false, None);
+        if let Some(room) = &self.room {
+            room.account.note_answer(usage.completion, self.most_output);
+        }
+        self.count_output(usage.completion);
+    }
+
+    /// Ends the request. The response's last bytes are sent after this.
+    pub async fn record(&mut self, outcome: Outcome) {
+        self.write_line(outcome).await;
+        self.make_room().await;
+    }
+
+    /// Like [`Self::record`], for a request that stays open until its client takes the end of `body`.
+    pub async fn answer(mut self, outcome: Outcome, body: impl Into<Bytes>) -> Response<Reply> {
+        self.write_line(outcome).await;
+        long_json(body, async move { self.make_room().await })
+    }
+
+    /// So that a client which has had its answer is not refused because of it.
+    async fn make_room(&mut self) {
+        self.close_permit();
+        if let Some(permit) = &mut self.permit {
+            permit.announce_room(self.arrived).await;
+        }
+    }
+
+    fn close_permit(&mut self) {
+        let was_refused = self.forget_if_refused();
+        let (Some(permit), Some((meter, _))) = (&mut self.permit, &self.meter) else { return };
+        permit.close();
+        permit.charge(Measure::Requests, (!was_refused).into());
+        // Nobody knows how far an engine had got with a whole answer, so its estimate stands.
+        let is_unseen =
+            self.job.as_ref().is_some_and(|job| job.model.is_engine() && !job.shows_first_token);
+        if !(is_unseen && self.outcome == Outcome::Cancelled && self.output_tokens == 0) {
+            permit.charge(Measure::OutputTokens, self.output_tokens.into());
+        }
+        if meter.is_settled() {
+            let sources = all_sources(self.sources, self.announced, meter);
+            permit.charge(Measure::ComputedTokens, sources.computed.into());
+        }
+    }
+
+    /// So that no client has an answer which the log of a killed router lacks.
+    async fn write_line(&mut self, outcome: Outcome) {
+        self.outcome = outcome;
+        self.count_last_text();
+        let meter = self.meter(false).filter(|_| self.entry.is_some());
+        let Some((meter, log)) = meter.zip(self.metering.log.clone()) else { return };
+        if !meter.is_settled() {
+            _ = timeout(REPORT_TIME, meter.settled()).await;
+        }
+        self.forget_if_refused();
+        let prompt_tokens = all_sources(self.sources, self.announced, &meter);
+        if let Some(entry) = self.finished_entry() {
+            log.add(&Entry { prompt_tokens, ..entry });
+        }
+        log.flush().await;
+    }
+
+    /// Like [`Self::record`], for a stream that ends with an error event.
+    pub async fn record_failure(&mut self, cause: &'static str) {
+        self.note_cause(cause);
+        self.record(Outcome::Failed).await;
+    }
+
+    pub fn note_cause(&mut self, cause: &'static str) {
+        self.entry.iter_mut().for_each(|entry| entry.cause = Some(cause));
+    }
+
+    /// Says whether it was. It is then not charged for output, or for a mere prediction.
+    fn forget_if_refused(&mut self) -> bool {
+        let was_refused =
+            matches!(self.outcome, Outcome::Busy | Outcome::NoWorker | Outcome::Invalid);
+        if was_refused {
+            self.output_tokens = 0;
+        }
+        if was_refused && self.is_predicted {
+            self.sources = TokenSources::default();
+        }
+        was_refused
+    }
+
+    pub async fn refuse(mut self, error: ApiError) -> Response<Reply> {
+        self.outcome = error.outcome();
+        error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
+        self.note_cause(error.cause());
+        // A refusal must not be late, and tells its client to wait anyway.
+        if error.refusal.is_none() {
+            self.make_room().await;
+        }
+        error.response(self.dialect)
+    }
+
+    /// All of the request's line but its prompt tokens.
+    fn finished_entry(&mut self) -> Option<Entry> {
+        let entry = *self.entry.take()?;
+        // Clients put their users' ids in a session's name.
+        let digest = |session: &str| {
+            let hash = Sha256::new().chain_update(&entry.tenant).chain_update([0xff]);
+            hex::encode(&hash.chain_update(session).finalize()[..8])
+        };
+        Some(Entry {
+            time: format!("{:.3}", jiff::Timestamp::now()),
+            session: entry.session.as_deref().map(digest),
+            outcome: self.outcome,
+            output_tokens: self.output_tokens,
+            total_ms: millis_since(self.arrived),
+            ..entry
+        })
+    }
+}
+
+/// The answer's `sources`, and what other workers than its own have computed.
+fn all_sources(sources: TokenSources, announced: u32, meter: &Meter) -> TokenSources {
+    let elsewhere = meter.computed().saturating_sub(announced);
+    TokenSources { computed: sources.computed + elsewhere, ..sources }
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        if self.outcome == Outcome::Cancelled && self.metering.closing.is_cancelled() {
+            self.outcome = Outcome::Failed;
+            self.note_cause("router_stopped");
+        }
+        self.count_last_text();
+        let was_refused = self.forget_if_refused();
+        if !was_refused {
+            self.served();
+        }
+        if self.outcome == Outcome::Cancelled && !self.has_begun {
+            self.job.iter_mut().for_each(|job| job.left_after = Some(clock::now() - job.arrived));
+        }
+        let (tenant, job) = (self.tenant.as_ref(), self.job.as_ref());
+        self.observer.ended(tenant, job, self.outcome, self.output_tokens);
+
+        self.close_permit();
+        let Some((meter, _unsettled)) = self.meter.take() else { return };
+        let mut permit = self.permit.take();
+        let line = self.finished_entry().zip(self.metering.log.clone());
+        let (sources, announced) = (self.sources, self.announced);
+        let settle = move |meter: &Meter| {
+            let prompt_tokens = all_sources(sources, announced, meter);
+            if let Some(permit) = &mut permit {
+                permit.charge(Measure::ComputedTokens, prompt_tokens.computed.into());
+            }
+            if let Some((entry, log)) = line {
+                log.add(&Entry { prompt_tokens, ..entry });
+            }
+        };
+        if meter.is_settled() {
+            return settle(&meter);
+        }
+        let closed = self.metering.closed.clone();
+        self.metering.unsettled.spawn(async move {
+            closed.run_until_cancelled(meter.settled()).await;
+            settle(&meter);
+        });
+    }
+}

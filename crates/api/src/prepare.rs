@@ -1,0 +1,318 @@
+//! From a request's body, in any format, to what a backend is asked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::StatusCode;
+use quillpath_core::PROMISED_WAIT;
+use quillpath_core::catalog::{Barred, Catalog};
+use quillpath_core::model::ModelSpec;
+use quillpath_core::names::{Needs, Served, Wish};
+use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
+use quillpath_prompt::{
+    Body, Counting, Day, Dialect, Kind, Pending, Prompt, Tokens, rendering_bytes,
+};
+use tokio::time::Instant;
+
+use super::admission::account::Reservation;
+use super::admission::intake::Upload;
+use super::admission::offload::{Line, Patience};
+use super::answer::resume::day_of;
+use super::error::ApiError;
+use super::format::{Envelope, Shape};
+use super::head::Head;
+use super::service::Service;
+use super::wording::{self, Misfits, Wordings};
+use super::{Backend, RefusalKind};
+use quillpath_node::clock;
+
+/// A body this short costs no more to parse than it did to read.
+const TINY_BYTES: usize = 2048;
+/// A body that takes longer than this to come needs another turn.
+const ENTRY_TURN: Duration = Duration::from_millis(1);
+
+/// How long a request waits for a router that is starting. Its client may know of another.
+const READY_WAIT: Duration = Duration::from_secs(3);
+/// A prompt that is not a chat is told from other sessions' by so many blocks.
+const OPENING_BLOCKS: usize = 512;
+/// What engines give a completion that sets no limit. A chat may fill the window.
+const COMPLETION_TOKENS: u32 = 16;
+
+/// What is kept of a request's body, besides its prompt.
+pub struct Asked {
+    pub model: Arc<ModelSpec>,
+    pub namespace: Namespace,
+    pub needs: Needs,
+    served: Arc<Served>,
+    /// A hash of what its conversation's requests have in common, if it is for an engine.
+    conversation: Option<u64>,
+    images: u32,
+    pub max_tokens: Option<u32>,
+    pub stop: Vec<String>,
+    pub is_streamed: bool,
+    pub echoes_prompt: bool,
+    /// `n` for each prompt of a batch.
+    pub answers: u32,
+    pub session: Option<String>,
+    pub envelope: Envelope,
+    /// Empty unless an engine needs it.
+    pub wordings: Wordings,
+    misfits: Misfits,
+}
+
+impl Asked {
+    pub fn held_bytes(&self) -> usize {
+        let stop_bytes: usize = self.stop.iter().map(String::len).sum();
+        // A stream writes the echo twice at its start.
+        3 * self.envelope.echo.len() + stop_bytes + self.wordings.held_bytes()
+    }
+}
+
+/// A body that has arrived.
+#[derive(Clone)]
+pub struct Received {
+    bytes: Bytes,
+    pub arrived: Time,
+    patience: Patience,
+}
+
+impl<B: Backend> Service<B> {
+    pub async fn receive(
+        &self,
+        tenant: &Tenant,
+        body: &mut Upload,
+        room: &mut Reservation,
+    ) -> Result<Received, ApiError> {
+        let extra = self.api.tenants.max_wait(tenant).saturating_sub(PROMISED_WAIT);
+        let patience = Patience { since: Instant::now(), extra };
+        if !body.is_within(TINY_BYTES)
+            && let Err(refusal) = room.account.turns.enter(patience).await
+        {
+            body.discard(room, self.api.body_time).await;
+            return Err(refusal);
+        }
+        let (entered, in_line) = (Instant::now(), patience.since.elapsed());
+        let bytes = body.read(room, self.api.body_time).await?;
+        // The client may have sent its last byte before the wait in line.
+        let (arrived, since) = (clock::now() - in_line, Instant::now() - in_line);
+        if bytes.len() > TINY_BYTES && entered.elapsed() > ENTRY_TURN {
+            room.account.turns.reading.give_way().await;
+        }
+        // With part of the workers, it would misjudge names, windows and versions. With part of the
+        // index, it would have workers compute again what others hold.
+        hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
+        Ok(Received { bytes, arrived, patience: Patience { since, extra } })
+    }
+
+    pub async fn prepare(
+        &self,
+        shape: Shape,
+        head: &Head,
+        tenant: Tenant,
+        Received { bytes, patience, .. }: Received,
+        room: &mut Reservation,
+    ) -> Result<(Asked, Prompt), ApiError> {
+        if patience.extra.is_zero() && self.backend.turns_away(&tenant) {
+            return Err(RefusalKind::Congestion.into());
+        }
+        let (account, id, is_codex) = (room.account.clone(), head.answer_id, head.is_codex);
+        let day = head.last_event_id.as_deref().and_then(day_of);
+        let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
+            Some(body) => self.begin(tenant, id, day, is_codex, body)?,
+            None => {
+                room.hold(bytes.len() + rendering_bytes(&bytes))?;
+                let (service, bytes) = (self.clone(), bytes.clone());
+                // What is parsed is dropped on the same thread, where freeing it is cheapest.
+                let work = move || {
+                    service.begin(tenant, id, day, is_codex, Body::parse(shape.kind(), bytes)?)
+                };
+                account.turns.on_thread(Line::Parse, patience, work).await?
+            }
+        };
+        let held = bytes.len() + asked.held_bytes();
+        if pending.is_heavy() {
+            room.hold(held + pending.held_bytes())?;
+            account.turns.in_steps(patience, || pending.step()).await?;
+        }
+        let prompt = match pending.is_heavy() {
+            true => {
+                room.hold(held + rendering_bytes(&bytes))?;
+                let body = bytes.clone();
+                let measure = move || Ok(pending.measure(&body)?);
+                let (pending, peak) =
+                    account.turns.on_thread(Line::Parse, patience, measure).await?;
+                room.hold(held + peak)?;
+                account.turns.on_thread(Line::Tokenise, patience, || Ok(pending.finish()?)).await?
+            }
+            false => pending.finish()?,
+        };
+        drop(bytes);
+        if asked.model.is_engine() {
+            let opening = || prompt.keys().iter().take(OPENING_BLOCKS).next_back();
+            let named = head.session.as_deref().map(|name| TenantTag::of(name).0);
+            let known = named.or(asked.conversation);
+            let usual_tokens = (shape.kind() == Kind::Completion).then_some(COMPLETION_TOKENS);
+            let wish = Wish {
+                prompt_tokens: prompt.token_count() as u32,
+                images: asked.images,
+                answer_tokens: asked.max_tokens.or(usual_tokens),
+                session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
+            };
+            asked.needs = asked.served.needs(wish, &asked.namespace);
+            let (misfits, tenant) = (std::mem::take(&mut asked.misfits), &asked.namespace.tenant);
+            asked.wordings.narrow(misfits, &asked.served, tenant, &mut asked.needs)?;
+        }
+        room.keep(kept_bytes(&asked, &prompt))?;
+        Ok((asked, prompt))
+    }
+
+    /// Prepares a request for whichever of its tenant's caches has most of its prompt.
+    pub async fn prepare_for_best(
+        &self,
+        shape: Shape,
+        head: &Head,
+        preferred: Tenant,
+        rivals: Vec<Tenant>,
+        received: Received,
+        room: &mut Reservation,
+    ) -> Result<(Asked, Prompt), ApiError> {
+        let (backend, arrived) = (&self.backend, received.arrived);
+        let mut best = self.prepare(shape, head, preferred, received.clone(), room).await?;
+        let mut least =
+            backend.uncached_tokens(&best.0.model, &best.0.namespace, &best.1, arrived).await;
+        for rival in rivals {
+            let Ok((asked, prompt)) =
+                self.prepare(shape, head, rival, received.clone(), room).await
+            else {
+                continue;
+            };
+            let uncached =
+                backend.uncached_tokens(&asked.model, &asked.namespace, &prompt, arrived).await;
+            if uncached < least {
+                (best, least) = ((asked, prompt), uncached);
+            }
+        }
+        room.keep(kept_bytes(&best.0, &best.1))?;
+        Ok(best)
+    }
+
+    fn begin(
+        &self,
+        tenant: Tenant,
+        id: u64,
+        day: Option<Day>,
+        is_codex: bool,
+        mut body: Body,
+    ) -> Result<(Asked, Pending), ApiError> {
+        if is_codex {
+            body.take_as_codex();
+        }
+        let served = self.resolve_for(&body)?;
+        if served.bars(&tenant) {
+            let message = Barred::Tenant(tenant).to_string();
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
+        }
+        let model = served.model.clone();
+        let name =
+            body.model.replace(served.name.to_string()).unwrap_or_else(|| model.name.clone());
+        let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
+        suit_engines(&served, self.backend.catalog(&model), &mut body, &mut namespace);
+        let conversation = model.is_engine().then(|| body.conversation()).flatten();
+        let images = if model.is_engine() { body.opaque_parts() as u32 } else { 0 };
+        let encoder = self.api.encoder(&model.name).on(day);
+        let (wordings, misfits) = match model.is_engine() {
+            true => Wordings::of(&mut body, &served, &namespace.tenant, &encoder),
+            false => Default::default(),
+        };
+        let pending = encoder.begin(&body, &model, &namespace)?;
+        let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
+        let id = format!("{id:016x}");
+        let envelope = Envelope { id, model: name, stream_options, aliases, echo };
+        let (is_streamed, echoes_prompt) = (body.stream, body.echoes_prompt);
+        let asked = Asked {
+            answers,
+            model,
+            namespace,
+            needs: Needs::default(),
+            served,
+            conversation,
+            images,
+            max_tokens,
+            stop,
+            is_streamed,
+            echoes_prompt,
+            session,
+            envelope,
+            wordings,
+            misfits,
+        };
+        Ok((asked, pending))
+    }
+
+    /// A body's tokens, by way of no memo, and its model's window.
+    pub async fn tokens(
+        &self,
+        kind: Kind,
+        tenant: &Tenant,
+        body: &mut Upload,
+        room: &mut Reservation,
+    ) -> Result<(Tokens, Option<u32>), ApiError> {
+        let Received { bytes, patience, .. } = self.receive(tenant, body, room).await?;
+        let held = bytes.len();
+        room.hold(held + rendering_bytes(&bytes))?;
+        let service = self.clone();
+        let work = move || {
+            let mut body = Body::parse(kind, bytes.clone())?;
+            let served = service.resolve_for(&body)?;
+            let model = &served.model;
+            body.dialect = dialect(service.backend.catalog(model));
+            let counting =
+                Counting::new(service.api.encoder(&model.name).tokenizer(), &body, model)?;
+            Ok((counting.peak_bytes(&bytes), counting, window(&served)))
+        };
+        // A template may take long over the shortest body.
+        let (peak, counting, window) =
+            room.account.turns.on_thread(Line::Parse, patience, work).await?;
+        room.hold(held + peak)?;
+        let finish = move || Ok((counting.finish()?, window));
+        room.account.turns.on_thread(Line::Tokenise, patience, finish).await
+    }
+}
+
+/// Buffers that grew while the prompt was tokenised leave holes that nothing else fits.
+fn kept_bytes(asked: &Asked, prompt: &Prompt) -> usize {
+    asked.held_bytes() + prompt.held_bytes() * 3 / 2
+}
+
+/// It is unknown for engines that do not say.
+pub fn window(served: &Served) -> Option<u32> {
+    if served.model.is_engine() { served.window() } else { Some(MAX_PROMPT_TOKENS as u32) }
+}
+
+/// Has a request rendered and keyed as its model's engines would, if it has any.
+pub fn suit_engines(
+    served: &Served,
+    catalog: Option<Arc<Catalog>>,
+    body: &mut Body,
+    namespace: &mut Namespace,
+) {
+    body.dialect = dialect(catalog);
+    served.divide(namespace);
+}
+
+fn dialect(catalog: Option<Arc<Catalog>>) -> Dialect {
+    wording::dialect(catalog.map(|it| it.kind).unwrap_or_default())
+}
+
+/// Holds a request at a router that has just started, until `is_over`.
+async fn hold(since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
+    while !is_over() {
+        if since.elapsed() >= READY_WAIT {
+            return Err(RefusalKind::NotReady.into());
+        }
+        // At random, so that the requests do not all go on at once.
+        tokio::time::sleep(Duration::from_millis(fastrand::u64(20..100))).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,227 @@
+//! Finds a request's endpoint, and serves those that need no worker.
+
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use hyper::body::Incoming;
+use hyper::header::{ALLOW, CONNECTION, HeaderValue};
+use hyper::{Method, Response, StatusCode, Version};
+use percent_encoding::percent_decode_str;
+use quillpath_core::ledger::Sense;
+use quillpath_prompt::{Kind, write_ids};
+use serde_json::json;
+
+use super::admission::intake::Upload;
+use super::body::{self, Reply};
+use super::error::{ApiError, Dialect};
+use super::format::Shape;
+use super::head::{Head, header_value};
+use super::prepare::window;
+use super::{Alias, Api, Backend, Observer, RefusalKind};
+use quillpath_node::http::{self, Connection};
+
+/// A model's name follows it.
+const MODEL_PATH: &str = "/v1/models/";
+/// It follows the path of an endpoint that answers.
+pub const PREFETCH: &str = "/prefetch";
+
+pub struct Service<B> {
+    pub api: Arc<Api>,
+    pub backend: Arc<B>,
+    pub observer: Arc<dyn Observer>,
+}
+
+impl<B> Clone for Service<B> {
+    fn clone(&self) -> Self {
+        Self {
+            api: self.api.clone(),
+            backend: self.backend.clone(),
+            observer: self.observer.clone(),
+        }
+    }
+}
+
+enum Endpoint {
+    Generate(Shape),
+    Prefetch(Shape),
+    Tokenize,
+    CountTokens,
+    Models(Option<String>),
+    Health,
+}
+
+impl Endpoint {
+    fn at(path: &str, method: &Method) -> Result<Self, ApiError> {
+        let shape = |path| Shape::ALL.into_iter().find(|shape| Some(shape.path()) == path);
+        let (endpoint, allowed) = match path {
+            _ if let Some(shape) = shape(Some(path)) => (Self::Generate(shape), Method::POST),
+            _ if let Some(shape) = shape(path.strip_suffix(PREFETCH)) => {
+                (Self::Prefetch(shape), Method::POST)
+            }
+            "/tokenize" => (Self::Tokenize, Method::POST),
+            "/v1/messages/count_tokens" => (Self::CountTokens, Method::POST),
+            "/health" => (Self::Health, Method::GET),
+            "/v1/models" => (Self::Models(None), Method::GET),
+            _ if let Some(name) = path.strip_prefix(MODEL_PATH) => {
+                let name = percent_decode_str(name).decode_utf8_lossy().into_owned();
+                (Self::Models(Some(name)), Method::GET)
+            }
+            _ => return Err(not_found(path)),
+        };
+        match *method == allowed || (*method == Method::HEAD && allowed == Method::GET) {
+            true => Ok(endpoint),
+            false => Err(wrong_method(&allowed)),
+        }
+    }
+}
+
+impl<B: Backend> http::Handler for Service<B> {
+    type Body = Reply;
+
+    // Boxed, because a connection keeps room for this future for as long as it is open.
+    fn handle(
+        self: Arc<Self>,
+        request: hyper::Request<Incoming>,
+        connection: Arc<Connection>,
+    ) -> impl Future<Output = Response<Reply>> + 'static {
+        let endpoint = match self.api.takes_any_key && http::is_from_another_site(&request) {
+            true => Err(forbidden()),
+            false if request.extensions().get::<http::TooLate>().is_some() => Err(stopping()),
+            false => Endpoint::at(request.uri().path(), request.method()),
+        };
+        let (parts, body) = request.into_parts();
+        let mut head = Head::read(&parts);
+        let is_http1 = parts.version != Version::HTTP_2;
+        let mut body = Upload::new(&parts, body);
+        let (is_notice, dialect) = (matches!(endpoint, Ok(Endpoint::Prefetch(_))), head.dialect);
+        connection.set_outlives_client(is_notice);
+        let closing = is_notice.then(|| self.api.metering.closing.child_token());
+        let responding = Box::pin(connection.clone().dating(async move {
+            head.identify(&self.api.tenants).await;
+            let response = self.serve(endpoint, &head, &mut body, &connection).await;
+            let mut response = response.unwrap_or_else(|error| error.response(head.dialect));
+            // A body that is left unread ends the connection. Say so, or the client might send its
+            // next request on it.
+            if is_http1 && !body.is_read() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            if !is_http1 && let Some(tenant) = head.tenant.take() {
+                response.extensions_mut().insert(tenant);
+            }
+            tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
+            head.sign(response.headers_mut());
+            response
+        }));
+        let Some(closing) = closing else { return responding.left_future() };
+        // A notice has a task of its own from the start, because its client need not stay.
+        tokio::spawn(closing.run_until_cancelled_owned(responding))
+            .map(move |response| {
+                response.ok().flatten().unwrap_or_else(|| stopping().response(dialect))
+            })
+            .right_future()
+    }
+}
+
+fn stopping() -> ApiError {
+    ApiError::unavailable("the router is stopping")
+}
+
+fn forbidden() -> ApiError {
+    let message = "without --tenants, a router answers only at localhost or an IP address, and \
+                   not to pages of other sites";
+    ApiError::new(StatusCode::FORBIDDEN, "forbidden_origin", message)
+}
+
+fn not_found(path: &str) -> ApiError {
+    let needs_state = path.starts_with("/v1/responses/") || path.starts_with("/v1/conversations");
+    let message = match needs_state {
+        true => "a router keeps no stored state; send the whole conversation to /v1/responses",
+        false => {
+            "no such path; a router serves /v1/completions, /v1/chat/completions, /v1/messages, \
+             /v1/responses, /v1/models, /tokenize and /health"
+        }
+    };
+    ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
+}
+
+fn wrong_method(allowed: &Method) -> ApiError {
+    let message = format!("this path takes {allowed} requests");
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+        .with_headers([(ALLOW, header_value(allowed.to_string()))])
+}
+
+impl<B: Backend> Service<B> {
+    async fn serve(
+        &self,
+        endpoint: Result<Endpoint, ApiError>,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+    ) -> Result<Response<Reply>, ApiError> {
+        let reserve = || self.api.accounts.reserve(head.tenant()?, connection);
+        match endpoint? {
+            Endpoint::Generate(shape) => Ok(self.generate(shape, head, body, connection).await),
+            Endpoint::Prefetch(shape) => Ok(self.prefetch(shape, head, body, connection).await),
+            Endpoint::Tokenize => {
+                let mut room = reserve()?;
+                let (tokens, window) =
+                    self.tokens(Kind::Tokenize, head.tenant()?, body, &mut room).await?;
+                if !tokens.is_rendered || !tokens.knows_vocabulary {
+                    let message = "only this model's engine can tell how it tokenises this request";
+                    return Err(ApiError::bad_request(message));
+                }
+                let list = token_list(&tokens.ids, window);
+                room.hold(list.capacity())?;
+                Ok(body::long_json(list, async move { drop(room) }))
+            }
+            Endpoint::CountTokens => {
+                let (tokens, _) =
+                    self.tokens(Kind::CountTokens, head.tenant()?, body, &mut reserve()?).await?;
+                if tokens.has_media {
+                    let message = "only this model's engine can count the tokens of an image";
+                    return Err(ApiError::bad_request(message));
+                }
+                Ok(body::json(json!({"input_tokens": tokens.ids.len()}).to_string()))
+            }
+            Endpoint::Models(name) => self.models(head, name.as_deref()),
+            Endpoint::Health if self.backend.is_ready() && self.backend.names().has_workers() => {
+                Ok(body::json(r#"{"status":"ok"}"#))
+            }
+            Endpoint::Health => Err(RefusalKind::NotReady.into()),
+        }
+    }
+
+    fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
+        head.tenant()?;
+        let describe = |name: &str| {
+            let served = self.resolve(Some(name))?;
+            let parent = (served.sense == Sense::Adapter).then_some(&served.model.name);
+            let window = window(&served);
+            Ok::<_, ApiError>(match head.dialect {
+                Dialect::OpenAi => json!({"id": name, "object": "model", "created": 0,
+                    "owned_by": "quillpath", "max_model_len": window, "parent": parent}),
+                Dialect::Anthropic => json!({"id": name, "type": "model", "display_name": name,
+                    "created_at": "1970-01-01T00:00:00Z", "lifecycle": "active",
+                    "max_input_tokens": window}),
+            })
+        };
+        if let Some(name) = only {
+            return Ok(body::json(describe(name)?.to_string()));
+        }
+        let served = self.backend.names();
+        let mut names = Vec::from_iter(served.listed().iter().map(|it| it.name.to_string()));
+        for name in self.api.aliases.iter().filter_map(Alias::name).map(str::to_owned) {
+            names.extend((!names.contains(&name)).then_some(name));
+        }
+        let data: Vec<_> = names.iter().flat_map(|name| describe(name)).collect();
+        Ok(body::json(json!({"object": "list", "data": data, "has_more": false}).to_string()))
+    }
+}
+
+fn token_list(tokens: &[u32], window: Option<u32>) -> Vec<u8> {
+    let (count, window) = (tokens.len(), json!(window));
+    let mut out = format!(r#"{{"count":{count},"max_model_len":{window},"tokens":"#).into_bytes();
+    write_ids(tokens, &mut out);
+    out.push(b'}');
+    out
+}

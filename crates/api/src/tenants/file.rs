@@ -1,0 +1,229 @@
+//! The tenants file.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use quillpath_core::TenantTag;
+use quillpath_core::ledger::{Entries, KeyId, Keys, shard_of};
+use quillpath_core::quota::{Limits, Measure};
+use quillpath_core::scheduler::Priority;
+use quillpath_routing::admission::Share;
+use sha2::{Digest, Sha256};
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
+
+use quillpath_node::args::positive;
+
+/// Keys are held by their hash, so that the time a lookup takes says nothing about them.
+type KeyHash = [u8; 32];
+
+/// The wait that every tenant is promised, unless it is given a longer one.
+pub const DEFAULT_MAX_WAIT: Duration = Duration::from_secs(10);
+/// OpenAI's and Anthropic's SDKs give up on a request after ten minutes.
+const LONGEST_MAX_WAIT: Duration = Duration::from_secs(600);
+
+#[derive(Default, PartialEq)]
+pub struct Listing {
+    pub keys: HashMap<KeyHash, Arc<str>>,
+    pub tenants: HashMap<Arc<str>, Settings>,
+}
+
+impl Listing {
+    pub fn entries(&self) -> Entries<'_> {
+        self.tenants.iter().map(|(name, settings)| (name, &settings.keys)).collect()
+    }
+
+    pub fn entry(&self, key: &KeyHash) -> Option<(&Arc<str>, &Settings)> {
+        // While an edit is being taken in, `keys` still has those that it revokes.
+        (self.tenants.get_key_value(self.keys.get(key)?))
+            .filter(|(_, settings)| settings.keys.contains(&KeyId::from_hash(key)))
+    }
+
+    /// The names that come, go or have other keys in `new`.
+    pub fn changes_to(&self, new: &Self) -> Vec<Arc<str>> {
+        let has_changed = |(name, now): &(&Arc<str>, &Settings)| {
+            self.tenants.get(*name).is_none_or(|old| old.keys != now.keys)
+        };
+        let listed = new.tenants.iter().filter(has_changed).map(|it| it.0);
+        let gone = self.tenants.keys().filter(|&name| !new.tenants.contains_key(name));
+        let mut names = Vec::from_iter(listed.chain(gone).cloned());
+        names.sort_by_cached_key(|name| shard_of(TenantTag::of(name)));
+        names
+    }
+}
+
+/// A hash of the text from one heading to the next. A valid file that has that text gives the keys
+/// in it to the same tenant, whatever else it has, and finding that out takes no parser.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Section(u64);
+
+pub fn sections(bytes: &[u8]) -> impl Iterator<Item = (Range<usize>, Section)> {
+    let lines = memchr::memchr_iter(b'\n', bytes).map(|newline| newline + 1);
+    let is_heading =
+        |&line: &usize| bytes[line..].iter().find(|it| !b" \t".contains(it)) == Some(&b'[');
+    lines.filter(is_heading).chain([bytes.len()]).scan(0, |start, end| {
+        let range = std::mem::replace(start, end)..end;
+        let text = bytes[range.clone()].trim_ascii_end();
+        Some((range, Section(foldhash::quality::FixedState::default().hash_one(text))))
+    })
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Settings {
+    pub keys: Keys,
+    /// The one that has its keys.
+    pub section: Option<Section>,
+    pub share: Share,
+    pub limits: Limits,
+    pub max_wait: Option<Duration>,
+}
+
+pub fn hash(key: &[u8]) -> KeyHash {
+    Sha256::digest(key).into()
+}
+
+pub fn parse(path: &Path, read: Result<Vec<u8>, String>) -> anyhow::Result<Listing> {
+    read.map_err(|error| anyhow!(error))
+        .and_then(|bytes| {
+            listing(&bytes).map_err(|Fault { offset, problem }| {
+                let line = 1 + bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count();
+                anyhow!("line {line}: {problem}")
+            })
+        })
+        .with_context(|| format!("cannot use the tenants file {}", path.display()))
+}
+
+/// A mistake in the file. It quotes nothing from the file, since a misplaced key could be anywhere.
+struct Fault {
+    offset: usize,
+    problem: String,
+}
+
+fn fault<T>(at: &Spanned<T>, problem: &str) -> Fault {
+    Fault { offset: at.span().start, problem: problem.to_owned() }
+}
+
+fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
+    let text = str::from_utf8(bytes).map_err(|error| Fault {
+        offset: error.valid_up_to(),
+        problem: "TOML must be saved as UTF-8, and this is not".to_owned(),
+    })?;
+    let file = DeTable::parse(text).map_err(|error| Fault {
+        offset: error.span().map_or(0, |span| span.start),
+        problem: error.message().to_owned(),
+    })?;
+    let (mut listing, sections) = (Listing::default(), Vec::from_iter(sections(bytes)));
+    for (heading, tenants) in file.get_ref() {
+        let ("tenants", DeValue::Table(tenants)) = (&**heading.get_ref(), tenants.get_ref()) else {
+            return Err(fault(heading, "expected a heading of the form [tenants.NAME]"));
+        };
+        for (name, settings) in tenants {
+            let tenant = Arc::<str>::from(&**name.get_ref());
+            let (listed, mut settings) = entry(name, settings.get_ref())?;
+            settings.section = listed.first().zip(listed.last()).and_then(|(first, last)| {
+                let at = sections.partition_point(|it| it.0.end <= first.span().start);
+                sections.get(at).filter(|it| last.span().end <= it.0.end).map(|it| it.1)
+            });
+            for key in listed {
+                let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
+                let secret = secret.ok_or_else(|| {
+                    fault(key, "a key must be a quoted string of ASCII characters, without spaces")
+                })?;
+                let hash = hash(secret.as_bytes());
+                settings.keys.insert(KeyId::from_hash(&hash));
+                if listing.keys.insert(hash, tenant.clone()).is_some() {
+                    return Err(fault(key, "this key is listed twice; a key names one tenant"));
+                }
+            }
+            listing.tenants.insert(tenant, settings);
+        }
+    }
+    if !listing.tenants.is_empty() {
+        scale_weights(&mut listing);
+    }
+    Ok(listing)
+}
+
+/// Only the ratios of weights have a meaning, but the scheduler's thresholds suit a weight of 1. So
+/// that becomes the median.
+fn scale_weights(listing: &mut Listing) {
+    let mut weights: Vec<_> = listing.tenants.values().map(|it| it.share.weight).collect();
+    weights.sort_by(f32::total_cmp);
+    let median = 1.0_f32.clamp(weights[(weights.len() - 1) / 2], weights[weights.len() / 2]);
+    listing.tenants.values_mut().for_each(|it| it.share.weight /= median);
+}
+
+/// One tenant's keys, which are yet to be checked, and its other settings.
+fn entry<'a, T>(
+    name: &Spanned<T>,
+    settings: &'a DeValue<'a>,
+) -> Result<(&'a [Spanned<DeValue<'a>>], Settings), Fault> {
+    let missing = || fault(name, "expected [tenants.NAME] with keys = [\"KEY\"] below it");
+    let (mut keys, mut found) = (None, Settings::default());
+    for (setting, value) in settings.as_table().ok_or_else(missing)? {
+        let wrong = |problem| fault(value, problem);
+        match &**setting.get_ref() {
+            "keys" => {
+                let list = value.get_ref().as_array();
+                keys = Some(list.ok_or_else(|| wrong("`keys` must be a list, as in [\"KEY\"]"))?);
+            }
+            "weight" => {
+                found.share.weight = number(value.get_ref())
+                    .ok_or_else(|| wrong("`weight` must be a number from 0.0001 to 1000000000"))?;
+            }
+            "priority" => {
+                found.share.priority = match value.get_ref().as_str() {
+                    Some("interactive") => Priority::Interactive,
+                    Some("batch") => Priority::Batch,
+                    _ => return Err(wrong("`priority` must be \"interactive\" or \"batch\"")),
+                };
+            }
+            "max_wait_s" => {
+                let wait = number(value.get_ref())
+                    .map(Duration::from_secs_f32)
+                    .filter(|wait| (DEFAULT_MAX_WAIT..=LONGEST_MAX_WAIT).contains(wait))
+                    .ok_or_else(|| wrong("`max_wait_s` must be a number from 10 to 600"))?;
+                found.max_wait = Some(wait);
+            }
+            name if let Some(measure) = Measure::ALL.iter().find(|it| it.setting() == name) => {
+                let limit = limit(value.get_ref())
+                    .ok_or_else(|| wrong("a limit must be a whole number from 1 to 4294967295"))?;
+                found.limits.0[*measure as usize] = Some(limit);
+            }
+            _ => {
+                let limits = Measure::ALL.map(Measure::setting).join(", ");
+                let problem = format!(
+                    "unknown setting; a tenant has keys, weight, priority, max_wait_s, {limits}"
+                );
+                return Err(fault(setting, &problem));
+            }
+        }
+    }
+    Ok((&keys.ok_or_else(missing)?[..], found))
+}
+
+fn limit(value: &DeValue<'_>) -> Option<u32> {
+    let whole = value.as_integer()?;
+    u32::from_str_radix(whole.as_str(), whole.radix()).ok().filter(|&limit| limit > 0)
+}
+
+fn number(value: &DeValue<'_>) -> Option<f32> {
+    let text = match value {
+        DeValue::Integer(whole) => {
+            i64::from_str_radix(whole.as_str(), whole.radix()).ok()?.to_string()
+        }
+        DeValue::Float(number) => number.as_str().to_owned(),
+        _ => return None,
+    };
+    positive(&text).ok()
+}
+
+/// Whether a client could put `key` in an `Authorization` header.
+fn is_sendable(key: &str) -> bool {
+    !key.is_empty() && key.bytes().all(|byte| byte.is_ascii_graphic())
+}

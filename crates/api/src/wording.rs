@@ -1,0 +1,118 @@
+//! What engines are sent, if a model has several kinds of them.
+//!
+//! A converted request is written for each kind, and each attempt takes the wording for its engine.
+//! Whether some engine can serve it is known only once its tokens are counted.
+
+use bytes::Bytes;
+use quillpath_core::Tenant;
+use quillpath_core::names::{Needs, Served};
+use quillpath_core::offer::{EngineKind, Manner};
+use quillpath_prompt::{BadRequest, Body, Dialect, Encoder};
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Wording {
+    pub body: Bytes,
+    pub is_converted: bool,
+    /// The opening that the client gave the answer, if the engine will repeat it.
+    pub repeated: String,
+    pub continues_text: bool,
+    /// The stop strings, if the engine is asked for a stream without them, which is then cut.
+    pub cut_at: Vec<String>,
+}
+
+/// Each with the engines that it is for, unless it is for all.
+#[derive(Clone, Default)]
+pub struct Wordings(Vec<(Option<Vec<Manner>>, Wording)>);
+
+/// The engines for which a request cannot be written, and why.
+pub type Misfits = Vec<(Manner, BadRequest)>;
+
+pub fn dialect(kind: EngineKind) -> Dialect {
+    match kind {
+        EngineKind::Sglang => Dialect::Sglang,
+        EngineKind::OldSglang => Dialect::OldSglang,
+        EngineKind::LlamaCpp => Dialect::LlamaCpp,
+        EngineKind::Vllm | EngineKind::Other => Dialect::Vllm,
+    }
+}
+
+impl Wordings {
+    /// Leaves the body with its dialect, unless only another can serve it.
+    pub fn of(
+        body: &mut Body,
+        served: &Served,
+        tenant: &Tenant,
+        encoder: &Encoder,
+    ) -> (Self, Misfits) {
+        let write = |body: &Body| Wording {
+            body: encoder.engine_json(body, &served.model),
+            is_converted: body.is_converted(),
+            continues_text: body.continues_text(),
+            repeated: body.repeated_prefill().unwrap_or_default(),
+            cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
+        };
+        if !body.is_converted() {
+            return (Self(vec![(None, write(body))]), Misfits::new());
+        }
+        let (usual, mut able) = (body.dialect, None);
+        let (mut all, mut misfits) = (Self::default(), Misfits::new());
+        let mut manners = Vec::from_iter(served.manners(tenant));
+        manners.sort_by_key(|it| dialect(it.kind) != usual);
+        for manner in manners {
+            body.dialect = dialect(manner.kind);
+            let calls = manner.cannot_force_calls.then(|| body.check_no_call_is_forced());
+            if let Err(refusal) = calls.unwrap_or(Ok(())).and_then(|()| body.check_dialect()) {
+                misfits.push((manner, refusal));
+                continue;
+            }
+            let wording = write(body);
+            able.get_or_insert(body.dialect);
+            match all.0.iter_mut().find(|(_, it)| *it == wording) {
+                Some((manners, _)) => manners.get_or_insert_default().push(manner),
+                None => all.0.push((Some(vec![manner]), wording)),
+            }
+        }
+        body.dialect = able.unwrap_or(body.dialect);
+        (all, misfits)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Wording> {
+        self.0.iter().map(|(_, it)| it)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let stops = |it: &Wording| it.cut_at.iter().map(String::len).sum::<usize>();
+        self.iter().map(|it| it.body.len() + it.repeated.len() + stops(it)).sum()
+    }
+
+    pub fn longest_bytes(&self) -> usize {
+        self.iter().map(|it| it.body.len()).max().unwrap_or(0)
+    }
+
+    pub fn for_engine(&self, manner: Option<Manner>) -> Option<&Wording> {
+        let suits = |all: &Vec<Manner>| manner.is_some_and(|it| all.contains(&it));
+        self.0.iter().find(|(all, _)| all.as_ref().is_none_or(suits)).map(|(_, it)| it)
+    }
+
+    /// Keeps the `needs` to the engines that have a wording, unless only others could meet them.
+    pub fn narrow(
+        &self,
+        mut misfits: Misfits,
+        served: &Served,
+        tenant: &Tenant,
+        needs: &mut Needs,
+    ) -> Result<(), BadRequest> {
+        let manners: Option<Vec<_>> = self.0.iter().map(|(it, _)| it.as_deref()).collect();
+        let Some(manners) = manners.map(|it| it.concat()) else { return Ok(()) };
+        let can_meet = |manner| served.can_meet(needs, tenant, manner);
+        misfits.sort_by_key(|&(manner, _)| !can_meet(manner));
+        if let Some((manner, refusal)) = misfits.into_iter().next()
+            && !manners.iter().copied().any(can_meet)
+            && (manners.is_empty() || can_meet(manner))
+        {
+            return Err(refusal);
+        }
+        needs.manners = Some(manners);
+        Ok(())
+    }
+}

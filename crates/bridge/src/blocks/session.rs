@@ -1,0 +1,337 @@
+//! One connection of the plug-in, from its greeting until the shared memory is out of use.
+
+use std::fs::File;
+use std::io::IoSliceMut;
+use std::mem::MaybeUninit;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use foldhash::HashMap;
+use futures_util::StreamExt;
+use quillpath_core::chain::Chain;
+use quillpath_core::wire::Label;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::net::UnixStream;
+use tokio::net::unix::{ReadHalf, WriteHalf};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tokio_util::codec::{FramedRead, LinesCodec};
+
+use super::plugin::Plugin;
+use super::protocol::{EngineHash, FromEngine, Hello, ToEngine, VERSION};
+use super::staging::Staging;
+use super::{Mover, Permit, SAVERS};
+use crate::Bridge;
+use crate::health::{CALL_TIMEOUT, TICK};
+use quillpath_node::clock::now;
+
+/// Enough for a prompt of four million tokens.
+const MAX_LINE_BYTES: usize = 64 << 20;
+/// A load gets the time that computing its blocks would take, within these bounds. The upper one
+/// leaves time to compute them after all, and is below the plug-in's own patience.
+const LOAD_TIME: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(6)];
+
+/// A plug-in reads the model's files before it connects.
+const USUAL_START: Duration = Duration::from_secs(120);
+
+type Lines<'a> = FramedRead<ReadHalf<'a>, LinesCodec>;
+
+/// Why a plug-in's blocks are left alone.
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+struct Declined {
+    reason: String,
+    is_old: bool,
+}
+
+struct Session<'a> {
+    bridge: &'a Bridge,
+    mover: &'a Arc<Mover>,
+    plugin: &'a Arc<Plugin>,
+    requests: HashMap<String, Request>,
+}
+
+/// One of the engine's requests. A job has several if it is sliced, or asks for several answers.
+struct Request {
+    permit: Arc<Permit>,
+    chain: Chain,
+    /// The engine's name for each block of the chain.
+    hashes: Vec<EngineHash>,
+    /// Where the peer's blocks end in the latest offer.
+    copied_to: Arc<AtomicUsize>,
+}
+
+impl Bridge {
+    /// One at a time, since a plug-in that connects again brings the same memory. The latest is
+    /// served, because an engine that is killed may leave its scheduler running.
+    pub(super) async fn serve_plugins(&self, mover: &Arc<Mover>) -> Result<()> {
+        let mut newcomer = None;
+        loop {
+            let (mut stream, memory) = match newcomer.take() {
+                Some(newcomer) => newcomer,
+                None => match timeout(USUAL_START, next_plugin(mover)).await {
+                    Ok(newcomer) => newcomer,
+                    Err(_) => {
+                        tracing::warn!(
+                            "no plug-in has connected; check --kv-transfer-config's socket"
+                        );
+                        continue;
+                    }
+                },
+            };
+            let error = tokio::select! {
+                Err(error) = self.serve_plugin(mover, &mut stream, memory) => error,
+                next = next_plugin(mover) => {
+                    newcomer = Some(next);
+                    anyhow!("another has connected")
+                }
+            };
+            let plugin = mover.plugin.lock().take();
+            self.refresh();
+            plugin.iter().for_each(|plugin| plugin.close());
+            while plugin.as_ref().is_some_and(|plugin| plugin.staging.in_use() > 0) {
+                sleep(TICK).await;
+            }
+            if let Some(&Declined { is_old, .. }) = error.downcast_ref() {
+                tracing::warn!("the engine's blocks stay in it; declined: {error}");
+                mover.metrics.declined.set(1);
+                mover.has_old_plugin.store(is_old, Relaxed);
+                // If this were closed, it would only connect again.
+                let kept =
+                    async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await };
+                tokio::select! {
+                    _ = tokio::spawn(kept) => {}
+                    next = next_plugin(mover) => newcomer = Some(next),
+                }
+                mover.metrics.declined.set(0);
+                mover.has_old_plugin.store(false, Relaxed);
+            } else if plugin.is_some() {
+                tracing::warn!("the engine's plug-in has gone: {error:#}");
+                // An engine without events may be back before any health check has missed it.
+                self.change(|state| state.mirror.doubt(now()));
+            } else if newcomer.is_none() {
+                tracing::warn!("a connection to --engine-socket failed: {error:#}");
+                sleep(Duration::from_secs(1)).await;
+            }
+        }
+    }
+
+    async fn serve_plugin(
+        &self,
+        mover: &Arc<Mover>,
+        stream: &mut UnixStream,
+        memory: File,
+    ) -> Result<std::convert::Infallible> {
+        let (reader, writer) = stream.split();
+        let mut lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_LINE_BYTES));
+        let FromEngine::Hello(hello) = next(&mut lines).await? else { bail!("it did not greet") };
+        let (outbox, messages) = mpsc::unbounded_channel();
+        let is_old = hello.protocol < VERSION;
+        let plugin = self.attach(hello, memory, outbox).await;
+        let plugin =
+            Arc::new(plugin.map_err(|error| Declined { reason: format!("{error:#}"), is_old })?);
+        let Hello { block_tokens, block_bytes, slots, .. } = plugin.hello;
+        tracing::info!(block_tokens, block_bytes, slots, "moving the engine's blocks");
+        *mover.plugin.lock() = Some(plugin.clone());
+        self.refresh();
+        let mut session =
+            Session { bridge: self, mover, plugin: &plugin, requests: <_>::default() };
+        tokio::select! {
+            result = session.listen(lines) => result,
+            result = speak(writer, messages) => result,
+            never = self.wake_for_exports(&plugin) => never,
+        }
+    }
+
+    async fn attach(
+        &self,
+        hello: Hello,
+        memory: File,
+        outbox: mpsc::UnboundedSender<ToEngine>,
+    ) -> Result<Plugin> {
+        ensure!(hello.protocol == VERSION, "a plug-in of another release");
+        let Hello { slots, block_bytes, .. } = hello;
+        let staging = spawn_blocking(move || Staging::map(&memory, slots, block_bytes)).await??;
+        Ok(Plugin::new(hello, self.args.weights_version.as_deref(), staging, outbox)?)
+    }
+
+    /// The plug-in runs only in the engine's steps, and an idle engine takes none.
+    async fn wake_for_exports(&self, plugin: &Plugin) -> Result<std::convert::Infallible> {
+        loop {
+            plugin.needs_step.notified().await;
+            if plugin.requests.load(Relaxed) == 0 && plugin.owes_export() {
+                let model = self.name_at_engine();
+                let step = self.engine.prefill(&model, None, &[1], None);
+                _ = timeout(CALL_TIMEOUT, step).await;
+            }
+        }
+    }
+}
+
+/// The next connection that brings its memory.
+async fn next_plugin(mover: &Mover) -> (UnixStream, File) {
+    loop {
+        let accept = async {
+            let (stream, _) = mover.listener.accept().await?;
+            let is_ours = stream.peer_cred()?.uid() == rustix::process::geteuid().as_raw();
+            ensure!(is_ours, "the engine must run as the same user as its bridge");
+            let memory = timeout(CALL_TIMEOUT, receive_file(&stream)).await??;
+            Ok((stream, memory))
+        };
+        match accept.await {
+            Ok(plugin) => return plugin,
+            Err(error) => tracing::warn!("a connection to --engine-socket failed: {error:#}"),
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// The file that comes with the connection's first byte.
+async fn receive_file(stream: &UnixStream) -> Result<File> {
+    let receive = || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(stream, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        Ok(control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            _ => None,
+        }))
+    };
+    Ok(stream.async_io(Interest::READABLE, receive).await?.context("it sent no memory")?.into())
+}
+
+async fn next(lines: &mut Lines<'_>) -> Result<FromEngine> {
+    let line = lines.next().await.context("it closed the socket")??;
+    match serde_json::from_str(&line) {
+        Ok(FromEngine::Declined { reason, protocol }) => {
+            bail!(Declined { reason, is_old: protocol < Some(VERSION) })
+        }
+        Ok(message) => Ok(message),
+        Err(error) => {
+            let reason = format!("a plug-in of another release ({error})");
+            let message: serde_json::Value = serde_json::from_str(&line).unwrap_or_default();
+            let is_old =
+                message["hello"]["protocol"].as_u64().is_some_and(|it| it < VERSION.into());
+            bail!(Declined { reason, is_old })
+        }
+    }
+}
+
+async fn speak(
+    mut writer: WriteHalf<'_>,
+    mut messages: mpsc::UnboundedReceiver<ToEngine>,
+) -> Result<std::convert::Infallible> {
+    loop {
+        let message = messages.recv().await.context("the plug-in was dropped")?;
+        writer.write_all((serde_json::to_string(&message)? + "\n").as_bytes()).await?;
+    }
+}
+
+impl Session<'_> {
+    async fn listen(&mut self, mut lines: Lines<'_>) -> Result<std::convert::Infallible> {
+        loop {
+            match next(&mut lines).await? {
+                FromEngine::Open { request, permit } => {
+                    self.open(request, &permit);
+                }
+                FromEngine::Blocks { request, tokens, hashes } => {
+                    self.extend(&request, &tokens, hashes)?;
+                }
+                FromEngine::Ask { request, first, end } => self.load(request, first, end),
+                FromEngine::Began { request, held, loaded } => self.count(&request, held, loaded),
+                FromEngine::Computed { request } => self.save(request),
+                FromEngine::Close { request } => self.close(&request),
+                FromEngine::Done { lease, blocks } => self.plugin.end_lease(lease, blocks),
+                FromEngine::Hello(_) | FromEngine::Declined { .. } => bail!("it greeted twice"),
+            }
+            self.plugin.requests.store(self.requests.len(), Relaxed);
+        }
+    }
+
+    /// A request whose job has ended, or that no job sent, gets no blocks and gives none.
+    fn open(&mut self, name: String, permit: &str) -> Option<()> {
+        let permit = self.mover.permits.lock().get(&permit.parse().ok()?)?.upgrade()?;
+        let label = Label { owner: Some(permit.owner), reused: false };
+        let chain = Chain { layout: self.plugin.layout, label, keys: Vec::new() };
+        let (hashes, copied_to) = Default::default();
+        self.requests.insert(name, Request { permit, chain, hashes, copied_to }).map(drop)
+    }
+
+    fn extend(&mut self, name: &str, tokens: &[u32], more: Vec<EngineHash>) -> Result<()> {
+        let Some(Request { permit, chain, hashes, .. }) = self.requests.get_mut(name) else {
+            return Ok(());
+        };
+        let size = chain.layout.block_tokens();
+        ensure!(tokens.len() == more.len() * size, "its tokens and hashes do not match");
+        let mut key = chain.keys.last().copied().unwrap_or(permit.root);
+        for tokens in tokens.chunks(size) {
+            key = key.chain(tokens).last().expect("a block has 16 tokens or more");
+            chain.keys.push(key);
+        }
+        hashes.extend(more);
+        Ok(())
+    }
+
+    fn close(&mut self, name: &str) {
+        if let Some(Request { chain, hashes, .. }) = self.requests.remove(name) {
+            self.plugin.remember(&chain, &hashes);
+        }
+    }
+
+    fn load(&self, name: String, first: usize, end: usize) {
+        let Some(request) = self.requests.get(&name) else {
+            return self.plugin.offer(name, first, Vec::new());
+        };
+        let wanted = first..end.min(request.chain.keys.len()).max(first);
+        let computing = {
+            let mut state = self.bridge.state.lock();
+            state.pulse.stepped(now());
+            state.queue.time_for((wanted.len() * request.chain.layout.block_tokens()) as u32)
+        };
+        let deadline = Instant::now() + computing.clamp(LOAD_TIME[0], LOAD_TIME[1]);
+        let (mover, plugin, chain) =
+            (self.mover.clone(), self.plugin.clone(), request.chain.clone());
+        let (permit, copied_to) = (request.permit.clone(), request.copied_to.clone());
+        // Each of the queue's jobs has one load at a time, which bounds these threads.
+        std::thread::spawn(move || {
+            let (slots, copied) = mover.load(&plugin, (&chain, wanted), &permit.plan, deadline);
+            copied_to.store(first + copied, Relaxed);
+            plugin.offer(name, first, slots);
+        });
+    }
+
+    fn count(&self, name: &str, held: usize, loaded: usize) {
+        let Some(request) = self.requests.get(name) else { return };
+        self.plugin.remember(&request.chain, &request.hashes);
+        let tokens = |blocks: usize| (blocks * request.chain.layout.block_tokens()) as u32;
+        let copied = request.copied_to.load(Relaxed).saturating_sub(held).min(loaded);
+        let cached = tokens(held + loaded);
+        self.bridge.change(|state| state.queue.starts_from(now(), request.permit.ticket, cached));
+        // The engine may now be silent for longer than was expected.
+        self.bridge.refresh();
+        let mut found = request.permit.found.lock();
+        found.loaded.peer += tokens(copied);
+        found.loaded.store += tokens(loaded - copied);
+        found.cached = Some(cached);
+        self.mover.metrics.loaded(copied, loaded - copied);
+    }
+
+    fn save(&self, name: String) {
+        let Some(Request { permit, chain, hashes, .. }) = self.requests.get(&name) else {
+            return self.plugin.saved(name);
+        };
+        // One job's saves go in order, so that none exports what an earlier one is writing.
+        let saver = &self.mover.savers[permit.id as usize % SAVERS];
+        let save = (Arc::downgrade(self.plugin), name.clone(), chain.clone(), hashes.clone());
+        self.mover.metrics.open_saves.inc();
+        if saver.try_send(save).is_err() {
+            self.mover.metrics.open_saves.dec();
+            self.mover.metrics.unsaved.inc();
+            self.plugin.saved(name);
+        }
+    }
+}

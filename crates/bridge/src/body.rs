@@ -1,0 +1,378 @@
+//! The few changes that a bridge makes to requests and responses.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quillpath_engine::Counts;
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+
+use super::relay::{CallWatch, Evidence, Truncation};
+use super::scrub::{passes, without_media_ids};
+
+/// Fields that would make a notice more than one unstreamed token.
+const OF_THE_ANSWER: [&str; 6] =
+    ["max_completion_tokens", "min_tokens", "n", "stream", "stream_options", "use_beam_search"];
+
+const EFFORT: &str = "reasoning_effort";
+
+/// A JSON object whose values stay as they were written. Names are decoded and kept once, so no
+/// spelling or repeat of one can slip past.
+type Object<'a> = BTreeMap<String, Cow<'a, RawValue>>;
+
+fn object(json: &[u8]) -> serde_json::Result<Object<'_>> {
+    let fields: Option<BTreeMap<String, &RawValue>> = serde_json::from_slice(json)?;
+    Ok(fields.into_iter().flatten().map(|(name, value)| (name, Cow::Borrowed(value))).collect())
+}
+
+fn allowed_fields(json: &[u8]) -> anyhow::Result<Object<'_>> {
+    let judge = |(name, value): (String, _)| {
+        passes(&name, Cow::as_ref(&value)).map(|does| does.then_some((name, value))).transpose()
+    };
+    object(json)?.into_iter().filter_map(judge).collect()
+}
+
+fn field<T: DeserializeOwned>(object: &Object, name: &str) -> Option<T> {
+    serde_json::from_str(object.get(name)?.get()).ok()
+}
+
+fn set(object: &mut Object, name: &str, value: &impl Serialize) -> serde_json::Result<()> {
+    object.insert(name.to_owned(), Cow::Owned(to_raw_value(value)?));
+    Ok(())
+}
+
+/// A client's request, as the engine is to get it.
+pub struct Outgoing {
+    pub body: Bytes,
+    pub stream: bool,
+    /// Whether the client itself asked for the stream's usage event.
+    pub wants_usage: bool,
+    /// How many answers the engine is to decode: `n` for each prompt of a batch.
+    pub answers: u32,
+    /// The most tokens of its prompt that vLLM is to keep. A negative number leaves that to vLLM.
+    kept_tokens: Option<i64>,
+    /// Only if the engine may cut one of its prompts unasked.
+    pub truncation: Option<Truncation>,
+    /// Only if the engine may not say that it has cut a call.
+    pub calls: Option<CallWatch>,
+}
+
+/// The prompts of a batch, without reading a lone prompt's ids.
+fn batch(prompt: &RawValue) -> Option<Vec<&RawValue>> {
+    prompt.get().strip_prefix('[')?.trim_start().strip_prefix(['[', '"'])?;
+    serde_json::from_str(prompt.get()).ok()
+}
+
+/// A text has no more tokens than bytes, and its quotes stand for those that frame it.
+fn most_tokens(prompt: &RawValue) -> usize {
+    let json = prompt.get();
+    if json.starts_with('[') { json.split(',').count() } else { json.len() }
+}
+
+/// What a bridge puts in a request.
+#[derive(Default)]
+pub struct Changes<'a> {
+    pub salt: Option<&'a str>,
+    pub model: Option<&'a str>,
+    pub transfer_params: Option<Value>,
+    /// Only the prompt matters, so the answer is cut to the least that engines allow.
+    pub is_notice: bool,
+    /// As in the engine's [`Listing`](super::engine::Listing).
+    pub cuts_prompts_at: Option<u32>,
+    pub is_vllm: bool,
+    pub is_sglang: bool,
+    pub is_converted: bool,
+}
+
+/// Asks for the answer's token ids, if they are needed to tell a cut call from a whole one.
+fn watch_calls(fields: &mut Object, is_converted: bool) -> serde_json::Result<Option<CallWatch>> {
+    let has_any = |name| field::<Vec<IgnoredAny>>(fields, name).is_some_and(|it| !it.is_empty());
+    let is = |name: &str, json: &str| fields.get(name).is_some_and(|it| it.get() == json);
+    let is_unset = |name: &str| !fields.contains_key(name) || is(name, "null");
+    let is_off = |name: &str| is_unset(name) || is(name, "false");
+    let hides_reason =
+        is_off("stream") && (is_unset("tool_choice") || is("tool_choice", r#""auto""#));
+    if !is_off("use_beam_search") {
+        let is_beam = hides_reason && has_any("tools") && is("use_beam_search", "true");
+        return Ok(is_beam.then(|| CallWatch { evidence: Evidence::Beam, ..CallWatch::default() }));
+    }
+    let has_stops = ["stop", "stop_token_ids"].into_iter().any(has_any)
+        || field::<String>(fields, "stop").is_some();
+    if !has_any("tools") || !(hides_reason || is_converted && has_stops) {
+        return Ok(None);
+    }
+    // Without the reasoning, a grammar would hold from the first token, and give another answer.
+    let hides_reasoning = is("include_reasoning", "false")
+        && ["response_format", "structured_outputs"].into_iter().all(is_unset);
+    let lacks_ids = is("include_reasoning", "false") && !hides_reasoning;
+    let evidence = if lacks_ids { Evidence::Count } else { Evidence::Ids };
+    let hides_ids = is_off("return_token_ids");
+    let stop_tokens = field(fields, "stop_token_ids").unwrap_or_default();
+    // vLLM also takes a count in quotes, or with a fraction of zero.
+    let count = |name: &str| fields.get(name)?.get().trim_matches(['"', ' ']).parse::<f64>().ok();
+    let max_tokens = count("max_completion_tokens").or(count("max_tokens")).map(|it| it as u32);
+    for (name, is_ours) in [("return_token_ids", hides_ids), ("include_reasoning", hides_reasoning)]
+    {
+        is_ours.then(|| set(fields, name, &true)).transpose()?;
+    }
+    let tokens = Vec::new();
+    Ok(Some(CallWatch { evidence, hides_ids, hides_reasoning, max_tokens, stop_tokens, tokens }))
+}
+
+/// The same for a converted request on SGLang, which gives no ids in a stream.
+fn watch_stops(fields: &mut Object) -> serde_json::Result<Option<CallWatch>> {
+    let stops = field(fields, "stop").or_else(|| field(fields, "stop").map(|it| vec![it]));
+    let stops: Vec<String> = stops.unwrap_or_default();
+    let stop_tokens: Vec<u32> = field(fields, "stop_token_ids").unwrap_or_default();
+    let is_whole_with_tools = fields.contains_key("tools") && field(fields, "stream") != Some(true);
+    if !is_whole_with_tools || stops.is_empty() && stop_tokens.is_empty() {
+        return Ok(None);
+    }
+    set(fields, "return_token_ids", &true)?;
+    Ok(Some(CallWatch { evidence: Evidence::Text(stops), stop_tokens, ..CallWatch::default() }))
+}
+
+impl Outgoing {
+    /// Keeps every field, known or not, but those that decide how the engine caches and reports.
+    pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
+        let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at, .. } = changes;
+        let mut given = allowed_fields(body)?;
+        if is_notice {
+            given.retain(|name, _| !OF_THE_ANSWER.contains(&name.as_str()));
+            set(&mut given, "max_tokens", &1)?;
+        }
+        let inner = |name| given.get(name).map(|value| allowed_fields(value.get().as_bytes()));
+        let mut fields = given.clone();
+        for (name, value) in [("cache_salt", salt), ("model", model)] {
+            value.map(|value| set(&mut fields, name, &value)).transpose()?;
+        }
+        transfer_params.map(|it| set(&mut fields, "kv_transfer_params", &it)).transpose()?;
+        if let Some(extras) = inner("vllm_xargs") {
+            set(&mut fields, "vllm_xargs", &extras?)?;
+        }
+        if let Some(messages) = given.get("messages") {
+            fields.insert("messages".into(), Cow::Owned(without_media_ids(messages)?));
+        }
+        let stream = field(&given, "stream") == Some(true);
+        let mut options = inner("stream_options").transpose()?.unwrap_or_default();
+        let wants_usage = field(&options, "include_usage") == Some(true);
+        // It has no effect without `include_usage`, and must not gain one.
+        let wants_counts = wants_usage && field(&options, "continuous_usage_stats") == Some(true);
+        let batch = given.get("prompt").and_then(|it| batch(it));
+        let prompts = batch.as_ref().map_or(1, |it| it.len().try_into().unwrap_or(u32::MAX));
+        // A batch's count is a sum, which can pass the limit although no prompt does.
+        let longest = batch.and_then(|it| it.into_iter().map(most_tokens).max());
+        let cut_at = cuts_prompts_at.filter(|&at| longest.is_none_or(|it| it >= at as usize));
+        if stream && (!wants_usage || cut_at.is_some()) {
+            options.remove("continuous_usage_stats");
+            if cut_at.is_some() {
+                // A cut then shows with the first token, before the client has any.
+                set(&mut options, "continuous_usage_stats", &true)?;
+            }
+            set(&mut options, "include_usage", &true)?;
+            set(&mut fields, "stream_options", &options)?;
+        }
+        let answers = prompts.saturating_mul(field(&given, "n").unwrap_or(1));
+        let kept_tokens = field(&given, "truncate_prompt_tokens");
+        let truncation = cut_at.map(|at| Truncation::new(at, prompts > 1, !wants_counts));
+        let calls = match changes {
+            _ if is_notice => None,
+            Changes { is_vllm: true, is_converted, .. } => watch_calls(&mut fields, is_converted)?,
+            Changes { is_sglang: true, is_converted: true, .. } => watch_stops(&mut fields)?,
+            _ => None,
+        };
+        let body = serde_json::to_vec(&fields)?.into();
+        Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation, calls })
+    }
+
+    /// Whether the engine computes only part of a prompt of so many tokens.
+    pub fn truncates(&self, tokens: u32, window: Option<u32>) -> bool {
+        let most = self.kept_tokens.and_then(|it| u32::try_from(it).ok().or(window));
+        most.is_some_and(|most| most < tokens)
+    }
+}
+
+/// Takes out the variables by which a converted request switches thinking, and says what they said.
+fn take_switches(fields: &mut Object) -> Option<bool> {
+    const VARIABLES: &str = "chat_template_kwargs";
+    let given = fields.get(VARIABLES)?.clone();
+    let mut variables = object(given.get().as_bytes()).ok()?;
+    let thinks = field(&variables, "enable_thinking")
+        .filter(|it| field(&variables, "thinking") == Some(*it))?;
+    variables.retain(|name, _| !matches!(&**name, "enable_thinking" | "thinking"));
+    fields.remove(VARIABLES);
+    (!variables.is_empty()).then(|| set(fields, VARIABLES, &variables)).transpose().ok()?;
+    Some(thinks)
+}
+
+/// A request that no longer turns thinking off, if it did.
+pub fn without_no_thinking(body: Bytes) -> Option<Bytes> {
+    let mut fields = object(&body).ok()?;
+    let is_effort_none = fields.get(EFFORT).is_some_and(|it| it.get() == r#""none""#);
+    is_effort_none.then(|| fields.remove(EFFORT));
+    take_switches(&mut fields).map_or(is_effort_none, |thinks| !thinks).then_some(())?;
+    Some(serde_json::to_vec(&fields).ok()?.into())
+}
+
+/// A request that switches thinking by its effort, as Mistral's own tokeniser needs, if it did not.
+pub fn with_effort_for_switches(body: Bytes) -> Option<Bytes> {
+    let mut fields = object(&body).ok()?;
+    let needs_effort = take_switches(&mut fields)? && !fields.contains_key(EFFORT);
+    needs_effort.then(|| set(&mut fields, EFFORT, &"high")).transpose().ok()?;
+    Some(serde_json::to_vec(&fields).ok()?.into())
+}
+
+/// A response, or an event of one, that reports usage.
+pub struct Usage {
+    message: Value,
+    pub counts: Counts,
+    pub completion_tokens: u32,
+}
+
+impl Usage {
+    pub fn find(json: &[u8]) -> Option<Self> {
+        // Most events have none, and need no parsing.
+        str::from_utf8(json).ok()?.find("\"prompt_tokens\"")?;
+        let message: Value = serde_json::from_slice(json).ok()?;
+        let number = |path| message.pointer(path)?.as_u64()?.try_into().ok();
+        // The second is llama.cpp's.
+        let cached = number(CACHED).or_else(|| number("/timings/cache_n"));
+        let counts = Counts { prompt: number("/usage/prompt_tokens")?, cached };
+        let completion_tokens = number("/usage/completion_tokens").unwrap_or(0);
+        Some(Self { message, counts, completion_tokens })
+    }
+
+    /// Whether this is the event that a stream has only for its usage.
+    pub fn stands_alone(&self) -> bool {
+        self.message["choices"].as_array().is_none_or(Vec::is_empty)
+    }
+
+    /// The message, with its count of cached tokens changed to what they have `saved`.
+    pub fn with_saving(&self, saved: impl FnOnce(u32) -> u32) -> Vec<u8> {
+        let mut message = self.message.clone();
+        if let (Some(field), Some(cached)) = (message.pointer_mut(CACHED), self.counts.cached) {
+            *field = saved(cached).into();
+        }
+        message.to_string().into_bytes()
+    }
+}
+
+const CACHED: &str = "/usage/prompt_tokens_details/cached_tokens";
+
+/// A stream's last chunk, with what the engine has moved from there to a usage event that only the
+/// bridge asked for: vLLM's `system_fingerprint` and llama.cpp's `timings`. None if it moved nothing.
+pub fn with_trailing_fields(chunk: &[u8], usage: &[u8]) -> Option<Bytes> {
+    let mut fields = object(chunk.strip_prefix(b"data:")?).ok()?;
+    let mut moved = object(usage).ok()?;
+    let is_set = |value: &RawValue| value.get() != "null";
+    moved.retain(|name, value| {
+        !matches!(&**name, "usage" | "choices")
+            && is_set(value)
+            && !fields.get(name).is_some_and(|own| is_set(own))
+    });
+    moved.first_key_value()?;
+    fields.append(&mut moved);
+    Some([b"data: ", &serde_json::to_vec(&fields).ok()?[..], b"\n\n"].concat().into())
+}
+
+/// An event's data as it would be if nobody had asked for counts in each event.
+pub fn without_usage(data: &[u8]) -> Option<Bytes> {
+    let mut fields = object(data).ok()?;
+    set(&mut fields, "usage", &Value::Null).ok()?;
+    Some(serde_json::to_vec(&fields).ok()?.into())
+}
+
+/// The status of an error that the engine has put in a stream.
+pub fn streamed_error(json: &[u8]) -> Option<u16> {
+    json.strip_prefix(b"{")?.trim_ascii_start().strip_prefix(b"\"error\"")?;
+    let message: Value = serde_json::from_slice(json).unwrap_or_default();
+    Some(message["error"]["code"].as_u64().and_then(|code| code.try_into().ok()).unwrap_or(500))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn sent(body: &str, salt: Option<&str>) -> Value {
+        let changes = Changes { salt, ..Changes::default() };
+        serde_json::from_slice(&Outgoing::new(body.as_bytes(), changes).unwrap().body).unwrap()
+    }
+
+    #[test]
+    fn each_prompt_of_a_batch_has_n_answers() {
+        let answers =
+            |body: &str| Outgoing::new(body.as_bytes(), Changes::default()).unwrap().answers;
+        let bodies =
+            [r#"{"prompt":[1,2,3]}"#, r#"{"prompt":[ [1],[2]],"n":3}"#, r#"{"prompt":["a","b"]}"#];
+        assert_eq!(bodies.map(answers), [1, 6, 2]);
+    }
+
+    #[test]
+    fn no_spelling_of_a_clients_salt_reaches_the_engine() {
+        let body = r#"{"cache_salt":"a","cache_s\u0061lt":"b","extra_key":"c","novel":[1.5]}"#;
+        assert_eq!(sent(body, Some("ours")), json!({"cache_salt": "ours", "novel": [1.5]}));
+        assert_eq!(sent(body, None), json!({"novel": [1.5]}));
+    }
+
+    #[test]
+    fn no_client_can_name_other_requests_or_their_blocks() {
+        let body = r#"{"rid":"a","kv_transfer_params":{"remote_block_ids":[1]},"bootstrap_room":7,
+            "vllm_xargs":{"kv_transfer_params":"x"},"top_k":3}"#;
+        assert_eq!(sent(body, None), json!({"top_k": 3, "vllm_xargs": {}}));
+    }
+
+    #[test]
+    fn no_client_can_jump_the_queue_or_swap_the_prompt_or_the_weights() {
+        let refused = "input_ids prompt_embeds lora_path lora custom_logit_processor mm_payload \
+            session_params";
+        for name in refused.split_whitespace() {
+            for body in [json!({name: 1}), json!({"vllm_xargs": {name: 1}})] {
+                let error = Outgoing::new(body.to_string().as_bytes(), Changes::default()).err();
+                assert!(error.is_some_and(|it| it.to_string().contains(name)), "{body}");
+            }
+            assert_eq!(sent(&json!({name: null}).to_string(), None), json!({}));
+        }
+        let withheld = "priority routed_dp_rank id_slot data_parallel_rank session_id request_id \
+            mm_content_hashes";
+        for name in withheld.split_whitespace() {
+            let body = json!({name: 1, "vllm_xargs": {name: 1}}).to_string();
+            assert_eq!(sent(&body, None), json!({"vllm_xargs": {}}), "{name}");
+        }
+        let kept = json!({"return_prompt_token_ids": true, "stop_token_ids": [1], "hybrid": 1});
+        assert_eq!(sent(&kept.to_string(), None), kept);
+    }
+
+    #[test]
+    fn no_client_can_name_the_media_of_another() {
+        for name in ["uuid", r"\u0075uid"] {
+            let part = format!(r#"{{"type":"image_url","image_url":null,"{name}":"theirs"}}"#);
+            let body = format!(r#"{{"messages":[{{"content":"a"}},{{"content":["b",{part}]}}]}}"#);
+            let content = json!(["b", {"type": "image_url", "image_url": null}]);
+            let expected = json!({"messages": [{"content": "a"}, {"content": content}]});
+            assert_eq!(sent(&body, None), expected);
+        }
+    }
+
+    #[test]
+    fn a_value_that_only_the_engine_can_read_hides_nothing() {
+        let body = br#"{"vllm_xargs":{"big":1e999,"kv_cache_report_mode":"full"}}"#;
+        assert_eq!(
+            Outgoing::new(body, Changes::default()).unwrap().body,
+            r#"{"vllm_xargs":{"big":1e999}}"#
+        );
+    }
+
+    #[test]
+    fn hits_are_not_announced_again_and_streams_report_usage() {
+        let body = r#"{"stream":true,"vllm_xargs":{"kv_cache_report_mode":"full","other":1}}"#;
+        let expected = json!({
+            "stream": true, "stream_options": {"include_usage": true}, "vllm_xargs": {"other": 1}
+        });
+        assert_eq!(sent(body, None), expected);
+    }
+}

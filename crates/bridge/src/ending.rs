@@ -1,0 +1,144 @@
+//! Whether an engine has really finished an answer.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+
+use quillpath_core::finish::Finish;
+
+/// SGLang gives this as the stop string of an answer whose model produced no valid token.
+const BROKEN_MODEL: &str = "NaN happened";
+
+#[derive(Deserialize)]
+struct Message<'a> {
+    #[serde(borrow)]
+    choices: Vec<Choice<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Choice<'a> {
+    index: Option<i64>,
+    /// Empty for an answer that goes on, and none if the engine does not say.
+    #[serde(default, borrow, deserialize_with = "present")]
+    finish_reason: Option<Cow<'a, str>>,
+    #[serde(default)]
+    matched_stop: Value,
+}
+
+fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Cow<'de, str>>, D::Error> {
+    Option::deserialize(field).map(|reason| Some(reason.unwrap_or_default()))
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the engine aborted the answer")]
+pub enum Aborted {
+    /// As when it is paused or shuts down. It did not fail.
+    OnPurpose,
+    Otherwise,
+}
+
+#[derive(Default)]
+pub struct Choices {
+    has_finished: BTreeMap<i64, bool>,
+    /// Of several, those that have shown a token. vLLM gives all their roles as the first begins.
+    begun: BTreeSet<i64>,
+    gives_reasons: bool,
+}
+
+impl Choices {
+    /// Reads a response, or the next event's data. It fails if the engine cut an answer short for
+    /// reasons of its own, as when it shuts down.
+    pub fn read(&mut self, json: &[u8]) -> Result<(), Aborted> {
+        if json == b"[DONE]" && self.gives_reasons && !self.have_finished() {
+            return Err(Aborted::Otherwise);
+        }
+        let Ok(Message { choices }) = serde_json::from_slice(json) else { return Ok(()) };
+        let is_alone = choices.len() == 1;
+        for Choice { index, finish_reason, matched_stop } in choices {
+            self.gives_reasons |= finish_reason.is_some();
+            let reason = finish_reason.unwrap_or_default();
+            // vLLM's `repetition` is a stop that the request asked for.
+            let is_known =
+                matches!(&*reason, "" | "repetition") || Finish::of(&reason, None).is_some();
+            if reason == "abort" {
+                return Err(Aborted::OnPurpose);
+            } else if !is_known || matched_stop == BROKEN_MODEL {
+                return Err(Aborted::Otherwise);
+            }
+            let index = index.unwrap_or(0);
+            *self.has_finished.entry(index).or_default() |= !reason.is_empty();
+            let is_doubted = self.has_finished.len() > 1 && !self.begun.contains(&index);
+            if !reason.is_empty() || is_doubted && is_alone && !says_nothing(json) {
+                self.begun.insert(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// At least so many have had a seat, once any message has come.
+    pub fn seated(&self) -> u32 {
+        self.begun.len().max(1) as u32
+    }
+
+    pub fn have_finished(&self) -> bool {
+        !self.has_finished.is_empty() && self.has_finished.values().all(|&has| has)
+    }
+}
+
+/// Whether a stream's message has nothing of an answer, like the one that only gives the role.
+pub fn says_nothing(json: &[u8]) -> bool {
+    fn is_blank(value: &Value) -> bool {
+        match value {
+            Value::String(text) => text.is_empty(),
+            Value::Array(items) => items.iter().all(is_blank),
+            Value::Object(fields) => {
+                fields.iter().all(|(name, it)| matches!(&**name, "index" | "role") || is_blank(it))
+            }
+            other => other.is_null(),
+        }
+    }
+    let message: Value = serde_json::from_slice(json).unwrap_or_default();
+    message.get("choices").is_some_and(is_blank)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn outcome(choices: &[&str]) -> Result<(), Aborted> {
+        let mut read = Choices::default();
+        choices
+            .iter()
+            .try_for_each(|it| read.read(format!(r#"{{"choices":[{it}]}}"#).as_bytes()))?;
+        read.read(b"[DONE]")
+    }
+
+    #[test]
+    fn every_choice_must_finish_for_a_known_reason() {
+        let (going, done) = (r#"{"index":1,"finish_reason":null}"#, r#"{"finish_reason":"stop"}"#);
+        assert_eq!(outcome(&[going, done]), Err(Aborted::Otherwise));
+        assert_eq!(outcome(&[going, done, r#"{"index":1,"finish_reason":"length"}"#, ""]), Ok(()));
+        assert_eq!(outcome(&[r#"{"finish_reason":"abort"}"#]), Err(Aborted::OnPurpose));
+        assert_eq!(outcome(&[r#"{"text":"an engine that gives no reasons"}"#]), Ok(()));
+    }
+
+    #[test]
+    fn a_choice_has_had_a_seat_once_it_says_more_than_its_role() {
+        let mut choices = Choices::default();
+        let mut seated = |index: u8, field: &str| {
+            let json = format!(r#"{{"choices":[{{"index":{index},"delta":{{"{field}":"a"}}}}]}}"#);
+            choices.read(json.as_bytes()).map(|()| choices.seated()).unwrap()
+        };
+        assert_eq!([0, 1, 2].map(|index| seated(index, "role")), [1, 1, 1]);
+        assert_eq!([0, 1, 1, 2].map(|index| seated(index, "content")), [1, 2, 2, 3]);
+    }
+
+    #[test]
+    fn a_model_that_broke_down_has_not_met_a_stop_string() {
+        let ending = |stop| format!(r#"{{"finish_reason":"stop","matched_stop":{stop}}}"#);
+        assert_eq!(outcome(&[&ending(r#""NaN happened""#)]), Err(Aborted::Otherwise));
+        assert_eq!(outcome(&[&ending(r#""END""#), &ending("2")]), Ok(()));
+    }
+}

@@ -1,0 +1,221 @@
+//! What an engine says that it serves.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, ensure};
+use quillpath_core::offer::EngineKind;
+use serde::Deserialize;
+use serde_json::Value;
+
+/// Where servers put a model's window in `/v1/models`.
+const WINDOW_FIELDS: [&str; 5] =
+    ["/max_model_len", "/meta/n_ctx", "/context_length", "/context_window", "/max_context_length"];
+/// SGLang's longest prompt is at least so much shorter than its window.
+const SGLANG_RESERVE: u32 = 6;
+/// For some models SGLang leaves a few tokens of a prompt out of its count: three for Kimi K3.
+const SGLANG_UNCOUNTED: u32 = 8;
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Listing {
+    pub name: String,
+    /// The model that this one is an adapter of.
+    base: Option<String>,
+    pub kind: EngineKind,
+    pub window: Option<u32>,
+    /// If the engine may cut a long prompt and not say so, the fewest tokens that it then counts.
+    pub cuts_prompts_at: Option<u32>,
+    pub aliases: BTreeSet<String>,
+    pub adapters: BTreeSet<String>,
+    /// How many requests llama.cpp runs at once.
+    pub slots: Option<u32>,
+    pub cannot_force_calls: bool,
+    /// SGLang has refused an adapter because it takes none.
+    pub(super) has_no_lora: bool,
+}
+
+#[derive(Deserialize)]
+struct List {
+    data: Vec<Card>,
+}
+
+#[derive(Deserialize)]
+struct Card {
+    id: String,
+    owned_by: Option<String>,
+    /// An adapter's model.
+    parent: Option<String>,
+    /// llama.cpp lists its other names here.
+    aliases: Option<Vec<String>>,
+    #[serde(flatten)]
+    rest: Value,
+}
+
+impl Card {
+    fn kind(&self) -> EngineKind {
+        match self.owned_by.as_deref() {
+            Some("vllm") => EngineKind::Vllm,
+            Some("sglang") => EngineKind::Sglang,
+            Some("llamacpp") => EngineKind::LlamaCpp,
+            _ => EngineKind::Other,
+        }
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        [&self.id].into_iter().chain(self.aliases.iter().flatten())
+    }
+
+    fn window(&self) -> Option<u32> {
+        WINDOW_FIELDS.iter().find_map(|it| self.rest.pointer(it)?.as_u64()?.try_into().ok())
+    }
+
+    /// vLLM and SGLang run one model, and `root` is its path. Servers that give another owner may
+    /// list several.
+    fn has_weights_of(&self, model: &Self) -> bool {
+        let runs_one = matches!(model.owned_by.as_deref(), None | Some("vllm" | "sglang"));
+        let (root, its_root) = (&self.rest["root"], &model.rest["root"]);
+        self.id == model.id || root == its_root && (runs_one || root.is_string())
+    }
+}
+
+impl Listing {
+    /// From the body of `/v1/models`: the model of that name if it is listed, or else the first.
+    pub fn parse(reply: &[u8], name: Option<&str>) -> anyhow::Result<Self> {
+        let cards = serde_json::from_slice::<List>(reply)?.data;
+        let (models, adapters): (Vec<_>, Vec<_>) = cards.iter().partition(|it| it.parent.is_none());
+        let first =
+            models.first().copied().or(cards.first()).context("/v1/models lists no model")?;
+        let named = cards.iter().find(|card| card.names().any(|it| Some(&**it) == name));
+        ensure!(
+            name.is_none() || named.is_some() || models.iter().all(|it| it.has_weights_of(first)),
+            "/v1/models lists several models, and --model is none of them"
+        );
+        let model = named.unwrap_or(first);
+        let own_name = name.filter(|_| named.is_some()).unwrap_or(&model.id).to_owned();
+        let listing = Self { name: own_name, kind: model.kind(), ..Self::default() };
+        // vLLM may give a name that it does not list as an adapter's parent.
+        let base_of = |adapter: &Card| {
+            let base = models.iter().find(|it| Some(&it.id) == adapter.parent.as_ref());
+            base.copied().unwrap_or(first)
+        };
+        if model.parent.is_some() {
+            // The engine's other names stand for other weights.
+            let (base, window) = (base_of(model), model.window());
+            let window = window.or(base.window());
+            return Ok(Self { base: model.parent.clone(), kind: base.kind(), window, ..listing });
+        }
+        let aliases = models.iter().filter(|it| it.has_weights_of(model)).flat_map(|it| it.names());
+        let adapters = adapters.iter().filter(|it| base_of(it).has_weights_of(model));
+        Ok(Self {
+            window: model.window(),
+            aliases: aliases.filter(|it| **it != listing.name).cloned().collect(),
+            adapters: adapters.map(|it| it.id.clone()).collect(),
+            ..listing
+        })
+    }
+
+    /// What to ask the engine for. The client's own word may be an alias that only routers know.
+    pub fn name_for(&self, model: &str, adapter: Option<&str>) -> String {
+        match (adapter, &self.base) {
+            // SGLang answers with the base model unless an adapter is spelt in this way.
+            (Some(adapter), _) if self.kind.is_sglang() => format!("{}:{adapter}", self.name),
+            (None, Some(base)) if self.kind.is_sglang() => format!("{base}:{}", self.name),
+            _ => adapter.unwrap_or(model).to_owned(),
+        }
+    }
+
+    /// Adds what the engine's [settings](super::Engine::settings) say. `model` is the bridge's.
+    pub fn refined(mut self, model: &str, settings: &Value) -> Self {
+        // SGLang answers to any name. One that it does not list may be an adapter that it has yet
+        // to load, unless it can load none.
+        let has_no_lora = self.has_no_lora
+            || matches!(settings.get("enable_lora"), Some(Value::Null | Value::Bool(false)));
+        if self.kind.is_sglang() && self.name != model && !has_no_lora {
+            let (name, base) = (model.to_owned(), Some(self.name));
+            self = Self { name, base, kind: self.kind, window: self.window, ..Self::default() };
+        }
+        let number = |path| settings.pointer(path)?.as_u64()?.try_into().ok();
+        // llama.cpp divides its context between its slots, and SGLang's memory may hold less than
+        // the model's context.
+        let limits = ["/default_generation_settings/n_ctx", "/max_total_num_tokens"].map(number);
+        self.window = limits.into_iter().chain([self.window]).flatten().filter(|&it| it > 0).min();
+        if self.kind.is_sglang() && (settings.is_null() || settings["allow_auto_truncate"] == true)
+        {
+            let by_window = self.window.map(|it| it.saturating_sub(SGLANG_RESERVE));
+            let longest = number("/max_req_input_len").or(by_window);
+            self.cuts_prompts_at = longest.map(|it| it.saturating_sub(SGLANG_UNCOUNTED));
+        }
+        self.slots = number("/total_slots");
+        self.cannot_force_calls = settings["chat_template_caps"]["supports_tool_calls"] == false;
+        if self.kind.is_sglang()
+            && settings["version"].as_str().is_some_and(|it| it.starts_with("0."))
+        {
+            self.kind = EngineKind::OldSglang;
+        }
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn parse(cards: &Value, name: Option<&str>) -> anyhow::Result<Listing> {
+        Listing::parse(json!({"data": cards}).to_string().as_bytes(), name)
+    }
+
+    #[test]
+    fn only_names_of_the_same_weights_are_aliases() {
+        for (owner, roots, aliases) in [
+            ("vllm", [Some("/w"), Some("/w")], &["b"][..]),
+            ("vllm", [Some("/w"), Some("/other")], &[]),
+            ("llamacpp", [None, None], &[]),
+            ("library", [None, None], &[]),
+        ] {
+            let card = |id, root| json!({"id": id, "owned_by": owner, "root": root});
+            let cards =
+                json!([card("a", roots[0]), card("b", roots[1]), {"id": "x", "parent": "b"}]);
+            let listing = parse(&cards, None).unwrap();
+            assert_eq!(Vec::from_iter(&listing.aliases), aliases, "{owner}");
+            assert_eq!(listing.adapters.len(), aliases.len());
+            assert_eq!(parse(&cards, Some("c")).is_ok(), !aliases.is_empty());
+        }
+    }
+
+    #[test]
+    fn llama_cpps_model_is_found_by_any_of_its_own_names() {
+        let card = |id, aliases| json!({"id": id, "owned_by": "llamacpp", "aliases": aliases});
+        let cards = json!([card("a", vec!["a", "a2"]), card("b", vec!["b2"])]);
+        for (asked, name, alias) in [(None, "a", "a2"), (Some("b2"), "b2", "b")] {
+            let listing = parse(&cards, asked).unwrap();
+            assert_eq!((&*listing.name, listing.aliases), (name, [alias.to_owned()].into()));
+        }
+    }
+
+    #[test]
+    fn a_name_that_sglang_does_not_list_renames_its_model_only_if_it_takes_no_adapters() {
+        let cards = json!([{"id": "base", "owned_by": "sglang"}, {"id": "x", "parent": "base"}]);
+        for (settings, spelt) in [
+            (json!({"enable_lora": null}), "sql"),
+            (json!({"enable_lora": false}), "sql"),
+            (json!({"enable_lora": true}), "base:sql"),
+            (Value::Null, "base:sql"),
+        ] {
+            let listing = parse(&cards, Some("sql")).unwrap().refined("sql", &settings);
+            assert_eq!(listing.name_for("sql", None), spelt);
+            assert_eq!(listing.adapters.is_empty(), spelt != "sql");
+        }
+    }
+
+    #[test]
+    fn an_adapter_that_is_offered_as_the_model_is_spelt_as_its_engine_needs() {
+        for (owner, spelt) in [("sglang", "base:sql"), ("vllm", "sql")] {
+            let base = json!({"id": "base", "owned_by": owner, "max_model_len": 99});
+            let listing =
+                parse(&json!([base, {"id": "sql", "parent": "base"}]), Some("sql")).unwrap();
+            assert_eq!((&*listing.name_for("sql", None), listing.window), (spelt, Some(99)));
+            assert!(listing.aliases.is_empty() && listing.adapters.is_empty());
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! An engine's HTTP API.
+
+mod counting;
+mod endings;
+mod listing;
+mod rendering;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request, Response, StatusCode, Uri};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use memchr::memmem;
+use parking_lot::Mutex;
+use quillpath_core::offer::EngineKind;
+use quillpath_engine::{Gauges, trial_salt};
+use serde_json::Value;
+use tokio::sync::OnceCell;
+
+pub use self::counting::Part;
+pub use self::listing::Listing;
+use super::body::Usage;
+use super::gauges;
+
+/// The longest unstreamed response, or event of a stream, that is relayed.
+pub const MAX_REPLY_BYTES: usize = 16 << 20;
+/// How SGLang refuses an adapter if it takes none.
+const NO_LORA: &[u8] = b"LoRA is not enabled";
+
+#[derive(Debug, thiserror::Error)]
+#[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
+pub struct TooLong;
+
+/// The engine has answered a request of the bridge's own with an error.
+#[derive(Debug, thiserror::Error)]
+#[error("{path} answered {status}")]
+pub struct Unsuccessful {
+    path: &'static str,
+    status: StatusCode,
+}
+
+impl Unsuccessful {
+    /// The status with which the engine has refused a request for good, if it has.
+    pub fn refusal(error: &anyhow::Error) -> Option<u16> {
+        Self::status(error).filter(|it| !matches!(it, 408 | 429 | 500 | 502..))
+    }
+
+    pub fn status(error: &anyhow::Error) -> Option<u16> {
+        Some(error.downcast_ref::<Self>()?.status.as_u16())
+    }
+}
+
+#[derive(Clone)]
+pub struct Engine {
+    base: String,
+    authorization: Option<HeaderValue>,
+    /// Which of its data-parallel ranks requests go to, counting from 0, if it has several.
+    pub rank: Option<u16>,
+    /// It last reported several ranks, though it may have had only one when the bridge started.
+    has_ranks: Arc<AtomicBool>,
+    /// It has said in a refusal that it takes no adapters, and has not been away since.
+    has_no_lora: Arc<AtomicBool>,
+    /// It has shown that it renders chats without answering them.
+    renders: Arc<AtomicBool>,
+    /// The token with which its model ends an answer, once it has shown that.
+    end_token: Arc<Mutex<Option<u32>>>,
+    /// For each part of a chat that has been tried, whether its counts ignore that.
+    ignored: Arc<Mutex<BTreeMap<Part, Arc<OnceCell<bool>>>>>,
+    /// For each keyword of a tool's schema that has been tried, whether its template leaves that out.
+    unprinted: Arc<Mutex<BTreeMap<&'static str, bool>>>,
+    client: Client<HttpConnector, Full<Bytes>>,
+}
+
+impl Engine {
+    pub fn new(url: &Uri, key_file: Option<&Path>) -> anyhow::Result<Self> {
+        ensure!(
+            url.scheme_str() == Some("http"),
+            "--engine must be an http:// address, such as http://127.0.0.1:8000"
+        );
+        let authorization = key_file.map(|path| {
+            let key = std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read --engine-key-file {}", path.display()))?;
+            HeaderValue::try_from(format!("Bearer {}", key.trim()))
+                .context("--engine-key-file must hold one line of text")
+        });
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let client = Client::builder(TokioExecutor::new())
+            // vLLM closes a connection that is idle for 5 s, and a request could cross with that.
+            .pool_idle_timeout(std::time::Duration::from_secs(3))
+            .pool_timer(TokioTimer::new())
+            .build(connector);
+        let url = url.to_string();
+        let base = url.trim_end_matches('/').trim_end_matches("/v1").to_owned();
+        Ok(Self {
+            base,
+            authorization: authorization.transpose()?,
+            rank: None,
+            has_ranks: Arc::default(),
+            has_no_lora: Arc::default(),
+            renders: Arc::default(),
+            end_token: Arc::default(),
+            ignored: Arc::default(),
+            unprinted: Arc::default(),
+            client,
+        })
+    }
+
+    /// Dropping the future or the response closes the connection, which stops the engine's work.
+    pub async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        headers: &[(String, String)],
+        body: Bytes,
+    ) -> anyhow::Result<Response<Incoming>> {
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.base));
+        for (name, value) in headers {
+            request = request.header(name, value);
+        }
+        let mut request = request.body(Full::new(body))?;
+        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(rank) = self.rank.or(self.has_ranks.load(Relaxed).then_some(0)) {
+            request.headers_mut().insert("x-data-parallel-rank", rank.into());
+        }
+        if let Some(authorization) = &self.authorization {
+            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        }
+        Ok(self.client.request(request).await?)
+    }
+
+    /// Makes a request of the bridge's own, which must succeed.
+    async fn call(&self, method: Method, path: &'static str, body: Bytes) -> anyhow::Result<Bytes> {
+        let response = self.send(method, path, &[], body).await?;
+        let status = response.status();
+        let body = read_whole(response.into_body()).await?;
+        if status == StatusCode::BAD_REQUEST && memmem::find(&body, NO_LORA).is_some() {
+            self.has_no_lora.store(true, Relaxed);
+        }
+        ensure!(status.is_success(), Unsuccessful { path, status });
+        Ok(body)
+    }
+
+    /// Asks what not every engine knows. A refusal is an empty answer, and any other error is none.
+    pub async fn ask(
+        &self,
+        method: Method,
+        path: &'static str,
+        body: Bytes,
+    ) -> anyhow::Result<Bytes> {
+        match self.call(method, path, body).await {
+            Err(error) if Unsuccessful::refusal(&error).is_some() => Ok(Bytes::new()),
+            reply => reply,
+        }
+    }
+
+    pub async fn check_health(&self) -> anyhow::Result<()> {
+        self.show_life("/health").await.map(drop)
+    }
+
+    /// Reads a page of the health checks. After a failure the next process may have other flags.
+    async fn show_life(&self, path: &'static str) -> anyhow::Result<Bytes> {
+        let page = self.call(Method::GET, path, Bytes::new()).await;
+        page.inspect_err(|_| {
+            self.has_no_lora.store(false, Relaxed);
+            self.ignored.lock().clear();
+            self.unprinted.lock().clear();
+        })
+    }
+
+    /// The model of that name if the engine lists it, or else its first, and their other names.
+    pub async fn listing(&self, name: Option<&str>) -> anyhow::Result<Listing> {
+        let mut listing = Listing::parse(&self.show_life("/v1/models").await?, name)?;
+        listing.has_no_lora = self.has_no_lora.load(Relaxed);
+        Ok(listing)
+    }
+
+    /// How the engine was started, or null if it does not say. SGLang asks its scheduler for this,
+    /// so it is read once for each run of the engine.
+    pub async fn settings(&self, kind: EngineKind) -> anyhow::Result<Value> {
+        let path = match kind {
+            EngineKind::Sglang | EngineKind::OldSglang => "/server_info",
+            EngineKind::LlamaCpp => "/props",
+            EngineKind::Vllm | EngineKind::Other => return Ok(Value::Null),
+        };
+        let reply = self.ask(Method::GET, path, Bytes::new()).await?;
+        Ok(serde_json::from_slice(&reply).unwrap_or_default())
+    }
+
+    /// Each rank's load. There is none if the engine does not report it.
+    pub async fn gauges(&self, kind: EngineKind) -> anyhow::Result<BTreeMap<u16, Gauges>> {
+        let (path, parse): (_, fn(&[u8]) -> _) = match kind.is_sglang() {
+            true => ("/v1/loads", gauges::from_loads),
+            false => ("/metrics", gauges::from_metrics),
+        };
+        let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
+        let ranks: BTreeMap<_, _> = parse(&read_whole(response.into_body()).await?);
+        self.has_ranks.store(ranks.len() > 1, Relaxed);
+        Ok(ranks)
+    }
+
+    /// Its data-parallel ranks. SGLang leaves those that have yet to report out of its loads.
+    pub async fn ranks(&self, kind: EngineKind) -> anyhow::Result<Vec<u16>> {
+        let reporting = Vec::from_iter(self.gauges(kind).await?.into_keys());
+        let settings = if kind.is_sglang() { self.settings(kind).await.ok() } else { None };
+        Ok(match settings.and_then(|it| u16::try_from(it["dp_size"].as_u64()?).ok()) {
+            Some(count) if usize::from(count) > reporting.len() => Vec::from_iter(0..count),
+            _ if reporting.is_empty() => vec![0],
+            _ => reporting,
+        })
+    }
+
+    /// Fails if the engine has no completions at all. One that is merely busy passes.
+    pub async fn check_completions(&self, model: &str) -> anyhow::Result<()> {
+        let body = serde_json::json!({"model": model, "prompt": [1], "max_tokens": 1,
+            "cache_salt": trial_salt(0)});
+        let request = self.send(Method::POST, "/v1/completions", &[], body.to_string().into());
+        if let Ok(response) = tokio::time::timeout(std::time::Duration::from_secs(1), request).await
+        {
+            let status = response?.status();
+            ensure!(
+                !matches!(status.as_u16(), 404 | 405 | 501),
+                "/v1/completions answered {status}. Engines that only embed or score are not served"
+            );
+        }
+        Ok(())
+    }
+
+    /// Has the engine compute and cache a prompt. Returns the tokens that hit, if it says.
+    pub async fn prefill(
+        &self,
+        model: &str,
+        salt: Option<&str>,
+        prompt: &[u32],
+        kv_transfer_params: Option<Value>,
+    ) -> anyhow::Result<Option<u32>> {
+        #[derive(serde::Serialize)]
+        struct Prefill<'a> {
+            model: &'a str,
+            prompt: &'a [u32],
+            max_tokens: u32,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            cache_salt: Option<&'a str>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            kv_transfer_params: Option<Value>,
+        }
+        let body = Prefill { model, prompt, max_tokens: 1, cache_salt: salt, kv_transfer_params };
+        let body = serde_json::to_vec(&body)?;
+        let reply = self.call(Method::POST, "/v1/completions", body.into()).await?;
+        Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached))
+    }
+}
+
+pub async fn read_whole(body: Incoming) -> anyhow::Result<Bytes> {
+    read_up_to(body, MAX_REPLY_BYTES).await
+}
+
+pub async fn read_up_to(body: Incoming, most_bytes: usize) -> anyhow::Result<Bytes> {
+    match Limited::new(body, most_bytes).collect().await {
+        Ok(body) => Ok(body.to_bytes()),
+        Err(error) if error.is::<LengthLimitError>() => Err(TooLong.into()),
+        Err(error) => bail!("cannot read the engine's response: {error}"),
+    }
+}

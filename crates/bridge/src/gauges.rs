@@ -1,0 +1,107 @@
+//! Engines' own accounts of their load, by data-parallel rank. Ranks are numbered across all the
+//! nodes of a deployment, so one node's need not begin at 0.
+
+use std::collections::BTreeMap;
+
+use quillpath_engine::Gauges;
+use serde::Deserialize;
+
+/// Reads SGLang's `/v1/loads`.
+pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
+    #[derive(Default, Deserialize)]
+    struct Reply {
+        loads: Vec<Rank>,
+    }
+    #[derive(Deserialize)]
+    struct Rank {
+        dp_rank: Option<u16>,
+        num_running_reqs: u32,
+        num_waiting_reqs: u32,
+        max_running_requests: Option<u32>,
+        max_total_num_tokens: Option<u64>,
+        token_usage: f32,
+    }
+    let ranks = serde_json::from_slice::<Reply>(json).unwrap_or_default().loads;
+    let gauges = |rank: &Rank| Gauges {
+        running: rank.num_running_reqs,
+        waiting: rank.num_waiting_reqs,
+        excused: 0,
+        max_running: rank.max_running_requests,
+        memory_tokens: rank.max_total_num_tokens,
+        memory_share: rank.token_usage,
+        progress: None,
+    };
+    ranks.iter().map(|rank| (rank.dp_rank.unwrap_or(0), gauges(rank))).collect()
+}
+
+/// Reads the `/metrics` of vLLM or llama.cpp.
+pub fn from_metrics(text: &[u8]) -> BTreeMap<u16, Gauges> {
+    let mut ranks = BTreeMap::new();
+    for line in str::from_utf8(text).unwrap_or_default().lines() {
+        let Some((series, value)) = line.rsplit_once(' ') else { continue };
+        let Ok(value) = value.parse::<f64>() else { continue };
+        let (name, labels) = series.split_once('{').unwrap_or((series, ""));
+        let label = |name| {
+            let mut pairs = labels.split(['}', ',']).filter_map(|pair| pair.split_once('='));
+            pairs.find(|pair| pair.0 == name)?.1.trim_matches('"').parse::<u64>().ok()
+        };
+        let set: &dyn Fn(&mut Gauges) = match name {
+            "vllm:num_requests_running" | "llamacpp:requests_processing" => {
+                &|it| it.running = value as u32
+            }
+            "vllm:num_requests_waiting" | "llamacpp:requests_deferred" => {
+                &|it| it.waiting = value as u32
+            }
+            "vllm:kv_cache_usage_perc" | "vllm:gpu_cache_usage_perc" => {
+                &|it| it.memory_share = value as f32
+            }
+            "vllm:generation_tokens_total" | "llamacpp:n_decode_total" => {
+                &|it| it.progress = Some(value as u64)
+            }
+            "vllm:cache_config_info" => &|it| {
+                let sizes = label("num_gpu_blocks").zip(label("block_size"));
+                it.memory_tokens = sizes.map(|(blocks, tokens)| blocks.saturating_mul(tokens));
+            },
+            _ => continue,
+        };
+        set(ranks.entry(label("engine").unwrap_or(0) as u16).or_default());
+    }
+    ranks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_rank_of_a_vllm_has_its_own_gauges() {
+        let text = r#"# TYPE vllm:num_requests_running gauge
+vllm:num_requests_running{engine="0",model_name="a b"} 1.0
+vllm:num_requests_running{engine="1",model_name="a b"} 8.0
+vllm:num_requests_waiting{engine="1",model_name="a b"} 3.0
+vllm:num_requests_waiting_by_reason{engine="1",model_name="a b",reason="capacity"} 99.0
+vllm:kv_cache_usage_perc{engine="1",model_name="a b"} 0.5
+vllm:generation_tokens_total{engine="1",model_name="a b"} 1.2e+06
+vllm:cache_config_info{hash_block_size="None",block_size="128",engine="1",num_gpu_blocks="364"} 1.0"#;
+        let second = Gauges {
+            running: 8,
+            waiting: 3,
+            excused: 0,
+            max_running: None,
+            memory_tokens: Some(46_592),
+            memory_share: 0.5,
+            progress: Some(1_200_000),
+        };
+        let first = Gauges { running: 1, ..Gauges::default() };
+        assert_eq!(from_metrics(text.as_bytes()), [(0, first), (1, second)].into());
+        assert!(from_metrics(b"{}").is_empty());
+    }
+
+    #[test]
+    fn sglang_tells_its_seats() {
+        let json = br#"{"loads":[{"dp_rank":0,"num_running_reqs":8,"num_waiting_reqs":2,
+            "max_total_num_tokens":40000,"max_running_requests":8,"token_usage":0.25}]}"#;
+        let gauges = from_loads(json)[&0];
+        assert_eq!((gauges.running, gauges.waiting, gauges.max_running), (8, 2, Some(8)));
+    }
+}

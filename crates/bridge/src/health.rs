@@ -1,0 +1,295 @@
+//! The tasks that keep watch on the engine's health, its models and its load.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hyper::Method;
+use quillpath_core::Time;
+use quillpath_core::offer::EngineKind;
+use quillpath_engine::Gauges;
+use serde_json::Value;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::Bridge;
+use super::engine::{Listing, Unsuccessful};
+use super::salt_check::{Planted, is_hit};
+use super::state::State;
+use quillpath_node::clock::now;
+
+/// The time between two health checks, and between two readings of the gauges.
+pub const INTERVAL: Duration = Duration::from_millis(400);
+/// How often credit and the engine's pulse are looked at.
+pub const TICK: Duration = Duration::from_millis(100);
+/// How long a health check may take before another is sent.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// An idle request may have to wait for a seat. One that is withdrawn could never get to the front.
+const STIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// SGLang takes the prompt `[0]` for an empty one.
+const PROBE: &[u32] = &[1];
+/// Adapters come and go while an engine runs.
+const LISTING_INTERVAL: Duration = Duration::from_secs(2);
+
+impl State {
+    /// What an idle engine is asked for, if nothing else would show that its credit is still good.
+    fn keepsake_to_ask(&self) -> Option<Planted> {
+        let is_unwatched = !self.mirror.has_events() && self.mirror.credited_blocks() > 0;
+        self.keepsake.as_ref().filter(|_| is_unwatched && self.jobs.is_empty()).cloned()
+    }
+
+    /// llama.cpp has gauges only with `--metrics`, and none that counts its slots.
+    fn with_slots(&self, gauges: Option<Gauges>) -> Option<Gauges> {
+        let Some(slots) = self.listing.slots else { return gauges };
+        let sent = self.jobs_in_engine() as u32;
+        let (running, waiting) = (sent.min(slots), sent.saturating_sub(slots));
+        let gauges = gauges.unwrap_or(Gauges { running, waiting, ..Gauges::default() });
+        Some(Gauges { max_running: Some(slots), ..gauges })
+    }
+}
+
+impl Bridge {
+    pub(super) async fn check_health(&self) {
+        let (mut was_failing, mut listed_at) = (false, None::<Instant>);
+        // The engine's own name for the model. SGLang answers to any, so --model may differ.
+        let (mut first_name, mut settings) = (None, None);
+        loop {
+            // SGLang takes a second over each check, so the pause counts from its start.
+            let next = Instant::now() + INTERVAL;
+            let check = async {
+                if was_failing || listed_at.is_none_or(|at| at.elapsed() > LISTING_INTERVAL) {
+                    let listing = self.engine.listing(Some(&self.model.name)).await?;
+                    let first = first_name.get_or_insert_with(|| listing.name.clone());
+                    // Once the engine has listed the name, as an adapter's, nothing else may take it.
+                    if listing.name == self.model.name {
+                        first.clone_from(&listing.name);
+                    }
+                    ensure!(listing.name == *first, "it now serves {}, not {first}", listing.name);
+                    if was_failing || settings.is_none() {
+                        settings = match self.engine.settings(listing.kind).await {
+                            // An engine can serve without that page, so it is only asked again.
+                            Err(it) if Unsuccessful::status(&it).is_some_and(|it| it != 503) => {
+                                None
+                            }
+                            settings => Some(settings?),
+                        };
+                    }
+                    if was_failing
+                        && self.engine.rank.is_none()
+                        && self.engine.gauges(listing.kind).await?.len() > 1
+                    {
+                        tracing::warn!(
+                            "the engine has gained ranks; restart its bridge to use them"
+                        );
+                    }
+                    self.offer(
+                        listing
+                            .refined(&self.model.name, settings.as_ref().unwrap_or(&Value::Null)),
+                    );
+                    listed_at = Some(Instant::now());
+                }
+                self.engine.check_health().await
+            };
+            if let Ok(result) = timeout(CALL_TIMEOUT, check).await {
+                match (&result, std::mem::replace(&mut was_failing, result.is_err())) {
+                    (Err(error), false) => {
+                        tracing::warn!("the engine takes no requests: {error:#}")
+                    }
+                    (_, true) => self.engine_replaced(),
+                    (Ok(()), false) => {}
+                }
+                let mut state = self.state.lock();
+                state.pulse.checked(now(), result.is_ok());
+                if result.is_err() {
+                    state.mirror.doubt(now());
+                    state.isolation.went_out();
+                }
+                drop(state);
+                self.refresh();
+            }
+            sleep_until(next).await;
+        }
+    }
+
+    /// The model, as the engine must be asked for it.
+    pub(super) fn name_at_engine(&self) -> String {
+        self.state.lock().listing.name_for(&self.model.name, None)
+    }
+
+    fn offer(&self, listing: Listing) {
+        if self.state.lock().listing != listing {
+            self.change(|state| state.listing = listing);
+        }
+    }
+
+    pub(super) async fn read_gauges(&self) {
+        let mut asked = now();
+        loop {
+            let asked_before = std::mem::replace(&mut asked, now());
+            let kind = self.state.lock().listing.kind;
+            // llama.cpp loads its model again for any page but those of the health checks.
+            let may_sleep = self.args.let_engine_idle && kind == EngineKind::LlamaCpp;
+            if may_sleep && self.state.lock().jobs.is_empty() {
+                self.change(|state| state.queue.observe(now(), state.with_slots(None)));
+            } else if let Ok(Ok(ranks)) = timeout(CALL_TIMEOUT, self.engine.gauges(kind)).await {
+                let gauges = ranks.into_values().nth(self.engine.rank.unwrap_or(0).into());
+                // An engine counts a request whose blocks are on their way as waiting, but it
+                // lacks no seat.
+                let loading = self.mover.as_ref().map_or(0, |it| it.transfer.reads() as u32);
+                self.change(|state| {
+                    let mut gauges = state.with_slots(gauges);
+                    if let Some(gauges) = &mut gauges {
+                        gauges.max_running = gauges.max_running.or(self.args.engine_seats);
+                        gauges.excused = gauges.waiting.min(loading + state.queue.probes());
+                        gauges.waiting -= gauges.excused;
+                    }
+                    // Only the scheduler moves these. SGLang's health check may be answered for
+                    // another rank's, or for none.
+                    if let Some((before, after)) = state.queue.gauges().zip(gauges)
+                        && (after.progress > before.progress
+                            || after.memory_share != before.memory_share)
+                    {
+                        state.pulse.stepped_since(asked_before, now());
+                    }
+                    state.pulse.responded(now());
+                    state.queue.observe(now(), gauges);
+                    state.mirror.set_capacity(gauges.and_then(|it| it.memory_tokens));
+                });
+            } else if !*self.is_up.borrow() {
+                // The last reading counts requests that have gone with the engine.
+                self.change(|state| state.queue.observe(now(), None));
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// Sends turns when they are due, and ends credit on time even when every probe hangs.
+    pub(super) async fn keep_time(&self) {
+        let mut woke = now();
+        loop {
+            let wake_at = self.state.lock().queue.wake_at(now());
+            let pause = wake_at.map_or(TICK, |at| TICK.min(at - now()));
+            let _ = timeout(pause, self.signals.rescheduled.notified()).await;
+            let late = (now() - std::mem::replace(&mut woke, now())).saturating_sub(pause);
+            if late > TICK {
+                self.state.lock().queue.woke_late(now(), late);
+            }
+            if !self.state.lock().turns.is_empty() {
+                self.change(|_| {});
+            }
+            self.refresh();
+        }
+    }
+
+    /// Has an idle scheduler take a step. That proves it alive, and makes it publish a reset of its
+    /// cache.
+    pub(super) async fn stir(&self) {
+        loop {
+            sleep(TICK).await;
+            if !self.state.lock().pulse.is_idle(now()) {
+                continue;
+            }
+            if !matches!(timeout(STIR_TIMEOUT, self.cause_step()).await, Ok(Ok(()))) {
+                sleep(INTERVAL).await;
+            }
+        }
+    }
+
+    /// Sends the probes that show who waits in a busy engine.
+    pub(super) async fn sound(&self) {
+        let mut probes = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(_) = probes.next() => continue,
+                () = sleep(TICK) => {}
+            }
+            let state = self.state.lock();
+            let is_left_alone = self.args.let_engine_idle && state.jobs.is_empty();
+            if state.mirror.shares_blocks() && !is_left_alone && state.queue.wants_probe(now()) {
+                probes.push(timeout(STIR_TIMEOUT, self.own_prefill(None, PROBE)));
+            }
+        }
+    }
+
+    async fn cause_step(&self) -> anyhow::Result<()> {
+        if self.state.lock().mirror.shares_blocks() {
+            let keepsake = self.state.lock().keepsake_to_ask();
+            if let Some(keepsake) = keepsake {
+                return self.check_memory(keepsake).await;
+            }
+            return self.time_prefill(None, PROBE).await.map(drop);
+        }
+        // Any prompt would take a session's slot. The list of slots comes from the scheduler too.
+        self.engine.send(Method::GET, "/slots", &[], Bytes::new()).await?;
+        self.state.lock().pulse.stepped(now());
+        Ok(())
+    }
+
+    /// Engines evict in order of use. One that has lost the keepsake has lost what came before it.
+    /// If too little has come since to push that out, the engine has been emptied.
+    async fn check_memory(&self, Planted { salt, prompt, .. }: Planted) -> anyhow::Result<()> {
+        let stamp = self.state.lock().mirror.stamp();
+        let hit = self.time_prefill(Some(&salt), &prompt).await.inspect_err(|error| {
+            // The engine has come back with a smaller window.
+            self.state.lock().keepsake.take_if(|_| Unsuccessful::refusal(error).is_some());
+        })?;
+        self.change(|state| {
+            let (asked, tokens) = std::mem::replace(&mut state.keepsake_age, (stamp, 0));
+            // Its memory holds at least one window.
+            let told = state.queue.gauges().and_then(|it| it.memory_tokens);
+            let memory = told.or(state.listing.window.map(u64::from)).unwrap_or(0);
+            if !is_hit(hit.unwrap_or(0)) {
+                state.mirror.missed(if tokens < memory / 2 { stamp } else { asked });
+            }
+        });
+        Ok(())
+    }
+
+    /// Has the engine compute a prompt of the bridge's own, and returns the tokens that hit. Routers
+    /// avoid an engine that seems slow, so only these requests can correct that.
+    pub(super) async fn time_prefill(
+        &self,
+        salt: Option<&str>,
+        prompt: &[u32],
+    ) -> anyhow::Result<Option<u32>> {
+        let (sent, tokens) = (now(), prompt.len() as u32);
+        let admitted = self.change(|state| state.jobs.is_empty().then_some(state.admitted));
+        let hit = self.own_prefill(salt, prompt).await?;
+        self.change(|state| {
+            if admitted == Some(state.admitted) {
+                state.queue.timed(now(), tokens.saturating_sub(hit.unwrap_or(0)), now() - sent);
+            }
+        });
+        Ok(hit)
+    }
+
+    /// Has the engine's counts of waiting requests allow for one of the bridge's own.
+    pub(super) fn count_own(&self, tokens: usize) -> Probe<'_> {
+        let probe = Probe { bridge: self, sent: now() };
+        self.state.lock().queue.begin_probe(probe.sent, tokens);
+        probe
+    }
+
+    async fn own_prefill(&self, salt: Option<&str>, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+        let probe = self.count_own(prompt.len());
+        let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
+        self.change(|state| {
+            state.pulse.stepped(now());
+            state.queue.probed(probe.sent);
+        });
+        Ok(hit)
+    }
+}
+
+/// One of the bridge's own requests, while it is in the engine.
+pub(super) struct Probe<'a> {
+    bridge: &'a Bridge,
+    sent: Time,
+}
+
+impl Drop for Probe<'_> {
+    fn drop(&mut self) {
+        self.bridge.state.lock().queue.end_probe(now(), self.sent);
+    }
+}

@@ -1,0 +1,381 @@
+//! One request's way through the queue to the engine.
+
+use std::mem::take;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use hyper::{Method, StatusCode};
+use hyper_util::client;
+use memchr::memmem;
+use quillpath_core::Time;
+use quillpath_core::catalog::Barred;
+use quillpath_core::offer::EngineKind;
+use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
+use quillpath_engine::{Advice, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::Bridge;
+use super::blocks::Permit;
+use super::body::{Changes, Outgoing, with_effort_for_switches};
+use super::engine::read_whole;
+use super::health::TICK;
+use super::relay::{Forecast, JSON, is_event_stream};
+use super::state::State;
+use quillpath_node::clock::now;
+use quillpath_node::uplink::RouterLink;
+
+/// How long a router may take to send a prompt's tokens before the prompt goes whole.
+const TOKENS_WAIT: Duration = Duration::from_millis(500);
+/// How long a stream waits for an engine that shows no life. No other engine can finish it.
+const STREAM_PATIENCE: Duration = Duration::from_secs(9);
+const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
+/// Work on more bytes than this would hold up the bridge's one thread, and every answer with it.
+const LIGHT_BYTES: usize = 32 << 10;
+/// How vLLM refuses a template's variables if it uses Mistral's own tokeniser.
+const NO_VARIABLES: &[u8] = b"chat_template is not supported for Mistral";
+
+pub async fn work_on<T: Send + 'static>(
+    bytes: Bytes,
+    work: impl FnOnce(Bytes) -> T + Send + 'static,
+) -> anyhow::Result<T> {
+    match bytes.len() {
+        ..=LIGHT_BYTES => Ok(work(bytes)),
+        _ => Ok(spawn_blocking(|| work(bytes)).await?),
+    }
+}
+
+/// vLLM may know a request by this header alone, and any client can choose any value.
+fn with_own_id((name, mut value): (String, String)) -> (String, String) {
+    if name == "x-request-id" {
+        value += &format!("-{:016x}", fastrand::u64(..));
+    }
+    (name, value)
+}
+
+/// An admitted request. Dropping it frees its place in the queue.
+pub struct RelayJob {
+    pub bridge: Arc<Bridge>,
+    pub router: RouterLink,
+    pub id: JobId,
+    pub came: Time,
+    pub ticket: Ticket,
+    pub stamp: Stamp,
+    /// When its prefix was last served, if its credit rests on that.
+    pub relied_on: Option<Stamp>,
+    pub permit: Option<Arc<Permit>>,
+    pub relay: Box<Relay>,
+}
+
+/// What a job is sent while it waits.
+pub struct Inbox {
+    pub turns: mpsc::Receiver<Turn>,
+    pub tokens: oneshot::Receiver<Vec<u32>>,
+}
+
+impl Drop for RelayJob {
+    fn drop(&mut self) {
+        let loaded = self.found().loaded.cached();
+        self.bridge.change(|state| {
+            state.tries.add_loaded(&self.relay, loaded);
+            state.queue.leave(now(), self.ticket);
+            state.mirror.release(self.stamp);
+            state.turns.remove(&self.ticket);
+            state.streaming.remove(&self.ticket);
+            state.jobs.remove(&(self.router.id(), self.id));
+        });
+    }
+}
+
+impl Bridge {
+    /// Finds out whether the engine lets a hit pass a cold prompt. Traffic seldom shows that once
+    /// prompts are being sliced, and they would then be slowed for nothing.
+    pub(super) async fn try_passing(&self, salt: &str) {
+        let Some(tokens) = self.change(|state| {
+            let longest = state.listing.window.map_or(u32::MAX, |window| window / 2);
+            Some(state.queue.trial_tokens()?.min(longest))
+        }) else {
+            return;
+        };
+        let cold = Vec::from_iter((0..tokens).map(|_| fastrand::u32(32..256)));
+        let model = self.name_at_engine();
+        let time = async |prompt: &[u32], delay| {
+            sleep(delay).await;
+            let sent = now();
+            let reply = self.engine.prefill(&model, Some(salt), prompt, None);
+            timeout(TRIAL_PATIENCE, reply).await.ok()?.ok().map(|_| now() - sent)
+        };
+        if let (Some(cold), Some(tiny)) =
+            tokio::join!(time(&cold, Duration::ZERO), time(&[1], TICK))
+        {
+            self.change(|state| {
+                state.pulse.stepped(now());
+                state.queue.tried(cold, tiny);
+            });
+        }
+    }
+}
+
+impl RelayJob {
+    /// The router keeps the deadline, and cancels the job when that passes.
+    pub async fn run(self, inbox: Inbox) {
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.serve(inbox) => outcome,
+            lost = self.show_progress() => lost,
+        };
+        let last = outcome.unwrap_or_else(|error| {
+            tracing::debug!("a request failed: {error:#}");
+            // Routers hold a failure against the request, so one that cannot have caused it is
+            // handed back instead: it never reached the engine, or came when that had stopped.
+            let mut state = self.bridge.state.lock();
+            let was_dying = state.pulse.fails_again(now(), self.came);
+            let unanswered = error.downcast_ref::<client::legacy::Error>();
+            let is_blameless = state.turns.contains_key(&self.ticket)
+                || state.pulse.had_hung_by(self.came)
+                || unanswered.is_some_and(|it| it.is_connect() || was_dying);
+            drop(state);
+            if is_blameless { self.hand_back() } else { Update::Failed }
+        });
+        if !matches!(last, Update::RelayEnd(_)) {
+            // An engine that fails with a prompt, or turns it down, earns nothing for it.
+            self.note_computed(0);
+        }
+        self.bridge.metrics.ended(&last);
+        // The wait for the link is no silence.
+        let tenant = self.relay.namespace.tenant.tag();
+        let own = self.bridge.state.lock().queue.own_time(now(), self.ticket);
+        let mut sending = pin!(self.router.send_in_turn(tenant, self.id, last));
+        while timeout(PROGRESS_INTERVAL, &mut sending).await.is_err() {
+            self.router.send(self.id, Update::Progress(own));
+        }
+    }
+
+    /// Returns only if the engine is lost, or the job has to make way.
+    async fn show_progress(&self) -> anyhow::Result<Update> {
+        let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
+        let (mut report_at, mut awaited) = (now() + PROGRESS_INTERVAL, None::<Time>);
+        let mut was_advised = false;
+        loop {
+            if *is_up.borrow() {
+                let _ = timeout(TICK.max(report_at - now()), is_up.wait_for(|is_up| !is_up)).await;
+            } else {
+                sleep(awaited.map_or(TICK, |until| TICK.min(until - now()))).await;
+            }
+            let (mut state, now) = (self.bridge.state.lock(), now());
+            let is_streaming = state.streaming.contains(&self.ticket);
+            let patience = if is_streaming { STREAM_PATIENCE } else { own.min(WHOLE_PATIENCE) };
+            state.pulse.tick(now, true);
+            ensure!(!state.pulse.is_lost(now, patience), "the engine stopped answering");
+            if is_streaming || state.pulse.is_answering(now) {
+                // The last review may be from before a pause of the bridge.
+                let State { queue, pulse, .. } = &mut *state;
+                queue.review(now, pulse);
+                own = queue.own_time(now, self.ticket);
+            }
+            if !is_streaming && state.queue.is_in_the_way(now, self.ticket) {
+                drop(state);
+                return Ok(self.hand_back());
+            }
+            // Its router may have put the second ask off, and the next step may be slow too.
+            let is_held_up = was_advised && state.queue.is_quiet()
+                || state.queue.is_starved(self.ticket)
+                    && state.awaits_witness((self.router.id(), self.id), &self.relay);
+            let advice = state.queue.advice(now, self.ticket, &state.pulse);
+            let advice = advice.or(is_held_up.then_some(Advice::AskAnother));
+            was_advised |= advice == Some(Advice::AskAnother);
+            let news = match advice.filter(|_| !is_streaming) {
+                Some(Advice::AskAnother) => Some(Update::Stalled { may_be_cause: true }),
+                Some(Advice::AskOthers) => Some(Update::Stalled { may_be_cause: false }),
+                Some(Advice::Move(lag)) => Some(Update::Lagging(lag)),
+                None => state.queue.lag(now, self.ticket).map(Update::Lagging),
+            };
+            // Routers take a report that adds little time to mean that the answer has stopped.
+            awaited = state.pulse.awaited_until(now).filter(|_| !is_streaming);
+            drop(state);
+            if awaited.is_none() && now >= report_at {
+                report_at = now + PROGRESS_INTERVAL;
+                self.router.send(self.id, Update::Progress(own));
+            }
+            news.into_iter().for_each(|news| self.router.send(self.id, news));
+        }
+    }
+
+    /// Returns the job's last update.
+    async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
+        let Relay { namespace, path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
+        let waits = self.bridge.state.lock().isolation.check() == SaltCheck::Pending;
+        if let Err(barred) = self.admit().await {
+            // Its router could not know this verdict, and may have another engine.
+            return Ok(if waits {
+                self.hand_back()
+            } else {
+                self.reject(403, &barred.to_string())
+            });
+        }
+        let (salt, model, cuts_prompts_at, kind) = {
+            let mut state = self.bridge.state.lock();
+            let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
+            let model = state.listing.name_for(model, adapter.as_deref());
+            (state.mirror.salt(namespace), model, state.listing.cuts_prompts_at, state.listing.kind)
+        };
+        let (is_vllm, is_sglang) = (kind == EngineKind::Vllm, kind.is_sglang());
+        let (own_salt, transfer_params, is_notice, is_converted) =
+            (salt.clone(), self.transfer_params(), *is_notice, self.relay.is_converted);
+        let rewriting = work_on(body.clone(), move |body| {
+            let (salt, model) = (own_salt.as_deref(), Some(&*model));
+            Outgoing::new(
+                &body,
+                Changes {
+                    salt,
+                    model,
+                    transfer_params,
+                    is_notice,
+                    cuts_prompts_at,
+                    is_vllm,
+                    is_sglang,
+                    is_converted,
+                },
+            )
+        });
+        let mut request = match rewriting.await? {
+            Ok(request) => request,
+            Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
+        };
+        if let Some(refusal) = self.check_template(&mut request.body).await? {
+            return Ok(refusal);
+        }
+        {
+            let mut state = self.bridge.state.lock();
+            let block_tokens = state.mirror.block_tokens().filter(|_| self.relay.is_rendered);
+            state.queue.set_block_tokens(self.ticket, block_tokens);
+            state.queue.set_seats(self.ticket, request.answers);
+        }
+        let forecast = self.take_turns(inbox, salt.as_deref(), &request).await?;
+        let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
+        let send = |body| self.bridge.engine.send(Method::POST, path, &headers, body);
+        let body = take(&mut request.body);
+        let converted = (is_vllm && is_converted).then(|| body.clone());
+        let mut response = send(body).await?;
+        if let Some(body) = converted.filter(|_| response.status() == StatusCode::BAD_REQUEST) {
+            let (content_type, error) = (JSON.into(), read_whole(response.into_body()).await?);
+            let other = match memmem::find(&error, NO_VARIABLES) {
+                Some(_) => work_on(body, with_effort_for_switches).await?,
+                None => None,
+            };
+            let Some(other) = other else { return Ok(self.judge_error(400, content_type, error)) };
+            response = send(other).await?;
+        }
+        if !response.status().is_success() {
+            self.relay_error(response).await
+        } else if request.stream && !self.relay.client_streams && is_event_stream(&response) {
+            self.relay_gathered(response, forecast).await
+        } else if request.stream && self.relay.client_streams {
+            self.relay_stream(response, forecast, request).await
+        } else {
+            self.relay_whole(response, forecast, request).await
+        }
+    }
+
+    /// Waits for any trial that is under way, and for the ledger if it may know an earlier holder.
+    async fn admit(&self) -> Result<(), Barred> {
+        let (uplink, namespace) = (&self.bridge.uplink, &self.relay.namespace);
+        let worker = &self.bridge.args.holder.node.name;
+        loop {
+            if let isolation = &mut self.bridge.state.lock().isolation
+                && isolation.check() != SaltCheck::Pending
+                && (!isolation.ignores_salts() || isolation.holder().is_some() || uplink.is_ready())
+            {
+                if !isolation.ignores_salts() {
+                    return isolation.admit(namespace);
+                }
+                let ledger = uplink.ledger().get();
+                isolation.recall(worker, &ledger);
+                isolation.recognise(&namespace.tenant, &ledger);
+                let outcome = isolation.admit(namespace);
+                if let Some(holder) = isolation.unrecorded(worker, &ledger) {
+                    uplink.ledger().change(|ledger| ledger.note_holder_at(worker, &holder));
+                }
+                return outcome;
+            }
+            sleep(TICK / 10).await;
+        }
+    }
+
+    fn transfer_params(&self) -> Option<serde_json::Value> {
+        self.permit.as_deref().map(Permit::params)
+    }
+
+    /// Waits until the request itself may be sent, computing slices of its prompt on the way.
+    async fn take_turns(
+        &self,
+        mut inbox: Inbox,
+        salt: Option<&str>,
+        request: &Outgoing,
+    ) -> anyhow::Result<Forecast> {
+        let window = self.bridge.state.lock().listing.window;
+        let is_streamed = request.stream && self.relay.client_streams;
+        let is_truncated = request.truncates(self.relay.prompt_tokens, window);
+        let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
+        let (bridge, mut sliced, mut earlier) = (&self.bridge, 0, None);
+        bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
+        loop {
+            let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
+            // The engine may have been replaced meanwhile. The router then finds another.
+            self.admit().await?;
+            let (Turn::Slice { cached, .. } | Turn::Whole { cached }) = turn;
+            let at_first_try = *earlier
+                .get_or_insert_with(|| bridge.state.lock().tries.begin(&self.relay, cached));
+            let Turn::Slice { to, .. } = turn else {
+                bridge.state.lock().turns.remove(&self.ticket);
+                self.note_computed(sliced + self.relay.prompt_tokens.saturating_sub(cached));
+                return Ok(Forecast { cached, sliced, at_first_try, is_truncated });
+            };
+            let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
+            self.note_computed(sliced + to.saturating_sub(cached));
+            let reply = bridge
+                .engine
+                .prefill(&bridge.name_at_engine(), salt, prefix, self.transfer_params())
+                .await;
+            bridge.metrics.slices.inc();
+            bridge.change(|state| match reply {
+                Ok(hit) => {
+                    let hit = state.hits(hit);
+                    sliced += to.saturating_sub(hit.unwrap_or(cached));
+                    state.pulse.stepped(now());
+                    state.queue.sliced(now(), self.ticket, hit);
+                }
+                // The request itself will get the error that it deserves.
+                Err(_) => state.queue.ready(self.ticket, false, is_streamed),
+            });
+        }
+    }
+
+    /// An engine does not say how far it got with a request that is cancelled, or whose bridge dies,
+    /// so whatever it has been sent counts as computed.
+    pub(super) fn note_computed(&self, tokens: u32) {
+        if let Some(job) = self.bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
+            job.computed = tokens;
+        }
+        self.router.send(self.id, Update::Computed(tokens));
+    }
+
+    async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {
+        let Relay { prompt_tokens, adapter, .. } = &*self.relay;
+        let is_worthwhile = {
+            let state = self.bridge.state.lock();
+            // Slices would be wasted on the wrong tokens, or on a prompt that cannot hit them or is
+            // to be rejected.
+            let agrees = state.agrees_on(&self.relay) && self.relay.can_hit;
+            let fits = state.listing.window.is_none_or(|most| *prompt_tokens < most);
+            agrees && fits && adapter.is_none() && state.queue.would_slice(now(), self.ticket)
+        };
+        is_worthwhile.then(|| self.router.send(self.id, Update::NeedTokens))?;
+        let tokens = timeout(TOKENS_WAIT, tokens).await.ok()?.ok()?;
+        (tokens.len() == *prompt_tokens as usize).then_some(tokens)
+    }
+}

@@ -1,0 +1,270 @@
+//! Passing an engine's response on to the router, and learning from it.
+
+mod calls;
+mod cut;
+mod sse;
+mod stream;
+mod truncation;
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use hyper::Response;
+use hyper::body::Incoming;
+use hyper::header::CONTENT_TYPE;
+use quillpath_core::wire::{EngineResponse, EngineUsage, Update};
+use quillpath_engine::Counts;
+use serde_json::json;
+use tokio::time::sleep;
+
+pub use self::calls::{CallWatch, Evidence};
+pub use self::truncation::Truncation;
+use super::blocks::{Found, Permit};
+use super::body::{Outgoing, Usage};
+use super::ending::{Aborted, Choices};
+use super::engine::{MAX_REPLY_BYTES, TooLong, read_up_to, read_whole};
+use super::job::{RelayJob, work_on};
+use quillpath_node::clock::now;
+
+pub(super) const JSON: &str = "application/json";
+/// The time for new credit to reach routers.
+const REPORT_TIME: Duration = Duration::from_millis(20);
+
+/// What is known of a prompt when its request goes to the engine.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    pub cached: u32,
+    /// The part of `cached` that was computed for this request, in slices.
+    pub sliced: u32,
+    /// What was cached when the engine was first given this request, if that was in an earlier try.
+    pub at_first_try: Option<u32>,
+    /// The engine is to compute only part of it, so the router's keys and count do not describe it.
+    pub is_truncated: bool,
+}
+
+impl Forecast {
+    fn may_hit_own_work(&self) -> bool {
+        self.sliced > 0 || self.at_first_try.is_some()
+    }
+}
+
+/// What is kept of an engine's usage, without the message that held it.
+struct Counted {
+    counts: Counts,
+    completion_tokens: u32,
+}
+
+impl Counted {
+    fn of(usage: &Usage) -> Self {
+        Self { counts: usage.counts, completion_tokens: usage.completion_tokens }
+    }
+}
+
+/// Each `relay_` method returns the job's last update, which it has not sent.
+impl RelayJob {
+    pub(super) async fn relay_whole(
+        &self,
+        response: Response<Incoming>,
+        forecast: Forecast,
+        Outgoing { truncation, calls, .. }: Outgoing,
+    ) -> anyhow::Result<Update> {
+        let content_type = content_type(&response);
+        let receiving = async {
+            let Some(mut watch) = calls else { return read_whole(response.into_body()).await };
+            // The ids that only the bridge has asked for do not count.
+            let body = read_up_to(response.into_body(), 2 * MAX_REPLY_BYTES).await?;
+            let body = self.settle_calls(body, &mut watch).await?;
+            ensure!(body.len() <= MAX_REPLY_BYTES, TooLong);
+            Ok(body)
+        };
+        let body = match receiving.await {
+            // Every other engine would spend as long on it, to the same end.
+            Err(error) if error.is::<TooLong>() => return Ok(self.reject(400, &error.to_string())),
+            body => body?,
+        };
+        let saving = self.saving(forecast);
+        let reading = work_on(body, move |body| {
+            Choices::default().read(&body)?;
+            let Some(usage) = Usage::find(&body) else { return Ok((None, body)) };
+            let corrected = forecast.may_hit_own_work().then(|| usage.with_saving(saving));
+            anyhow::Ok((Some(Counted::of(&usage)), corrected.map_or(body, Bytes::from)))
+        });
+        let (usage, body) = match reading.await? {
+            Err(error) if error.downcast_ref() == Some(&Aborted::OnPurpose) => {
+                return Ok(self.aborted());
+            }
+            read => read?,
+        };
+        if let Some((truncation, usage)) = truncation.zip(usage.as_ref())
+            && let Err(error) = truncation.check_total(usage.counts.prompt)
+        {
+            return Ok(self.judge_error(400, JSON.into(), error));
+        }
+        Ok(self.end_whole(content_type, body, usage, forecast).await)
+    }
+
+    async fn end_whole(
+        &self,
+        content_type: String,
+        body: Bytes,
+        usage: Option<Counted>,
+        forecast: Forecast,
+    ) -> Update {
+        let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
+        self.release_slot().await;
+        self.begin_answer(content_type, cached, forecast);
+        usage.inspect(|usage| self.send_usage(usage, forecast));
+        Update::RelayEnd(body)
+    }
+
+    /// A prompt in a slot earns credit only as its answer ends, and an agent's next turn follows
+    /// that at once. So the credit is sent ahead of the end.
+    async fn release_slot(&self) {
+        if self.bridge.state.lock().mirror.release(self.stamp) {
+            self.bridge.uplink.changed_urgently();
+            sleep(REPORT_TIME).await;
+        }
+    }
+
+    pub(super) async fn relay_error(&self, response: Response<Incoming>) -> anyhow::Result<Update> {
+        let (status, content_type) = (response.status().as_u16(), content_type(&response));
+        Ok(self.judge_error(status, content_type, read_whole(response.into_body()).await?))
+    }
+
+    pub(super) fn judge_error(&self, status: u16, content_type: String, body: Bytes) -> Update {
+        match status {
+            // It is full or shutting down, which says nothing of the request.
+            408 | 429 => self.hand_back(),
+            503 if self.bridge.state.lock().pulse.declines() => self.hand_back(),
+            // SGLang says the same of a request that it will never serve.
+            503 => Update::Declined(EngineResponse { status, content_type, body }),
+            // The key, the path and the model are not the client's to get wrong here.
+            401 | 403 | 404 => {
+                self.note_engine_error(status);
+                let message = format!("the engine answered its bridge with status {status}");
+                let body = error_body(&message, "server_error");
+                Update::EngineError(EngineResponse { status: 502, content_type: JSON.into(), body })
+            }
+            400..500 => {
+                self.bridge.metrics.client_errors.inc();
+                self.send_head(status, content_type, 0);
+                Update::RelayEnd(body)
+            }
+            _ => {
+                self.note_engine_error(status);
+                let status = if (500..600).contains(&status) { status } else { 502 };
+                Update::EngineError(EngineResponse { status, content_type, body })
+            }
+        }
+    }
+
+    pub(super) fn hand_back(&self) -> Update {
+        Update::Refused(self.bridge.current_load().into())
+    }
+
+    fn aborted(&self) -> Update {
+        let body = error_body(&Aborted::OnPurpose.to_string(), "server_error");
+        self.judge_error(503, JSON.into(), body)
+    }
+
+    /// The error itself may quote the prompt.
+    fn note_engine_error(&self, status: u16) {
+        let count = self.bridge.metrics.engine_errors.inc() + 1;
+        if count.is_power_of_two() {
+            let advice = if matches!(status, 401 | 403) { "; check --engine-key-file" } else { "" };
+            tracing::warn!(count, "the engine answered {status}{advice}");
+        }
+    }
+
+    /// Answers for the engine, which is not asked.
+    pub(super) fn reject(&self, status: u16, message: &str) -> Update {
+        self.bridge.metrics.client_errors.inc();
+        self.send_head(status, JSON.into(), 0);
+        Update::RelayEnd(error_body(message, "invalid_request_error"))
+    }
+
+    /// Learns from a finished answer. Returns its hits, if the engine counts them.
+    fn review(&self, usage: Option<&Counted>, forecast: Forecast) -> Option<u32> {
+        let (relay, metrics) = (&self.relay, &self.bridge.metrics);
+        let loaded = self.found().loaded.cached();
+        self.bridge.change(|state| {
+            state.pulse.stepped(now());
+            if !forecast.is_truncated {
+                state.mirror.served(&relay.short_hashes, self.stamp);
+            }
+            let usage = usage?;
+            let engine = Counts { cached: state.hits(usage.counts.cached), ..usage.counts };
+            let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };
+            state.queue.finished(now(), self.ticket, engine, usage.completion_tokens);
+            if engine.misses_most_of(ours) && !forecast.is_truncated {
+                self.relied_on.inspect(|&stamp| state.mirror.missed(stamp));
+            }
+            metrics.answered(ours, engine, usage.completion_tokens);
+            if relay.is_rendered && !forecast.is_truncated {
+                let wasted_slices = forecast.sliced > 0 && engine.misses_most_of(ours);
+                let agreement = state.agreements.entry(relay.path.clone()).or_default();
+                agreement.compared(ours.prompt == engine.prompt && !wasted_slices);
+                // A cache that engines share explains any hit that another engine would have had.
+                let most = relay.cached_anywhere.max(forecast.cached + loaded);
+                let cached = engine.cached.map(|hit| hit.clamp(forecast.cached, most));
+                let before = state.alarm.raised();
+                metrics.mismatched(state.alarm.compare(Counts { cached, ..ours }, engine));
+                match state.alarm.raised() {
+                    raised if raised == before => {}
+                    Some(cause) => tracing::warn!("cache credit is not exact: {cause}"),
+                    None => tracing::info!("routers and the engine agree on cache hits again"),
+                }
+            }
+            engine.cached
+        })
+    }
+
+    pub(super) fn found(&self) -> Found {
+        self.permit.as_deref().map(Permit::found).unwrap_or_default()
+    }
+
+    /// The tokens that hit, before the engine has counted them. Its plug-in knows.
+    fn cached(&self, forecast: Forecast) -> u32 {
+        self.found().cached.unwrap_or(forecast.cached)
+    }
+
+    /// Takes from a count of hits those that were computed for the request itself.
+    fn saving(&self, forecast: Forecast) -> impl FnOnce(u32) -> u32 + use<> {
+        let loaded = self.found().loaded.cached();
+        let most = forecast.at_first_try.map_or(u32::MAX, |cached| cached.saturating_add(loaded));
+        move |hits| hits.saturating_sub(forecast.sliced).min(most)
+    }
+
+    fn begin_answer(&self, content_type: String, hits: u32, forecast: Forecast) {
+        // The head covers all its tries in this engine, and routers have counted the earlier ones.
+        if forecast.at_first_try.is_some() {
+            self.note_computed(0);
+        }
+        self.send_head(200, content_type, self.saving(forecast)(hits));
+    }
+
+    fn send_head(&self, status: u16, content_type: String, cached: u32) {
+        let sources = self.found().loaded.with_counts(self.relay.prompt_tokens, cached);
+        self.router.send(self.id, Update::RelayHead { status, content_type, sources });
+    }
+
+    fn send_usage(&self, usage: &Counted, forecast: Forecast) {
+        let (prompt, completion) = (usage.counts.prompt, usage.completion_tokens);
+        let cached = usage.counts.cached.map(self.saving(forecast));
+        self.router.send(self.id, Update::RelayUsage(EngineUsage { prompt, cached, completion }));
+    }
+}
+
+pub(super) fn error_body(message: &str, kind: &str) -> Bytes {
+    json!({"error": {"message": message, "type": kind}}).to_string().into()
+}
+
+pub(super) fn is_event_stream(response: &Response<Incoming>) -> bool {
+    content_type(response).starts_with("text/event-stream")
+}
+
+fn content_type(response: &Response<Incoming>) -> String {
+    let value = response.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    value.unwrap_or(JSON).to_owned()
+}

@@ -1,0 +1,461 @@
+//! What a bridge's tasks share, and the face that it shows to routers.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use quillpath_core::ledger::Retired;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::offer::{EngineKind, Offer};
+use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Remains, Update};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash};
+use quillpath_engine::{
+    Agreement, Alarm, Entry, Evidence, Isolation, Mirror, Pulse, Queue, SaltCheck, Stamp, Ticket,
+    Turn,
+};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+use super::Args;
+use super::blocks::Mover;
+use super::engine::{Engine, Listing};
+use super::job::{Inbox, RelayJob};
+use super::metrics::Metrics;
+use super::salt_check::Planted;
+use super::tries::Tries;
+use quillpath_node::clock::now;
+use quillpath_node::uplink::{Holder, RouterId, RouterLink, Uplink};
+
+/// So many prompts of unfinished jobs are remembered, which is more than one step has.
+const MOST_WITHDRAWN: usize = 64;
+
+/// One engine as a worker, or one of its data-parallel ranks.
+pub struct Bridge {
+    this: Weak<Self>,
+    pub args: Args,
+    pub model: ModelSpec,
+    pub engine: Engine,
+    pub uplink: Uplink,
+    pub mover: Option<Arc<Mover>>,
+    pub state: Mutex<State>,
+    pub is_up: watch::Sender<bool>,
+    pub signals: Signals,
+    pub metrics: Arc<Metrics>,
+}
+
+/// Lets the tasks tell each other of news.
+#[derive(Default)]
+pub struct Signals {
+    /// A replay is wanted at once, as when a live batch was out of turn.
+    pub gap: Notify,
+    /// Batches arrive only by replay.
+    pub deaf: Notify,
+    pub replaced: Notify,
+    /// The queue wants to be woken at another time.
+    pub rescheduled: Notify,
+}
+
+pub struct State {
+    pub mirror: Mirror,
+    pub queue: Queue,
+    pub alarm: Alarm,
+    /// By the path of the requests.
+    pub agreements: HashMap<String, Agreement>,
+    pub isolation: Isolation,
+    /// The pending trial is of an engine that had passed and is still up, so jobs wait for it.
+    pub is_retried: bool,
+    /// Every run of the engine has said that no cache lies behind it.
+    pub was_never_backed: bool,
+    /// The shortest of the trials' prompts that this run of the engine has refused for its length.
+    pub refused_tokens: Option<u32>,
+    /// A trial's prompt that has hit, by which an engine without events shows that it has forgotten.
+    pub keepsake: Option<Planted>,
+    /// When that was last asked for, and the prompt tokens that have been admitted since.
+    pub keepsake_age: (Stamp, u64),
+    pub pulse: Pulse,
+    pub listing: Listing,
+    pub jobs: HashMap<(RouterId, JobId), Handle>,
+    /// The blocks of the latest jobs that left unfinished. A step that had begun still publishes them.
+    withdrawn: VecDeque<Vec<ShortHash>>,
+    pub tries: Tries,
+    /// The jobs that have yet to go to the engine, and those whose streams have begun.
+    pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
+    pub streaming: HashSet<Ticket>,
+    pub admitted: u64,
+    /// Whether the engine has ever counted a request's hits. If so, no count means none.
+    counts_hits: bool,
+    /// Until the first probe, the salts that requests should carry are not known.
+    pub has_probed: bool,
+    pub is_stopping: bool,
+    /// The engine has lately shown all its signs of life.
+    is_vouched: bool,
+}
+
+/// Dropping it cancels the job.
+pub struct Handle {
+    _wanted: oneshot::Sender<()>,
+    tokens: Option<oneshot::Sender<Vec<u32>>>,
+    /// The uncached prompt tokens that the engine has been sent.
+    pub computed: u32,
+    ticket: Ticket,
+    blocks: Vec<ShortHash>,
+    /// The one of those whose event will show that an unstreamed request has had a seat.
+    witness: Option<usize>,
+}
+
+impl State {
+    fn new(model: &ModelSpec, kind: EngineKind, args: &Args) -> Self {
+        let (version, has_events) = (args.weights_version.as_deref(), args.engine_events.is_some());
+        let evidence = match kind {
+            _ if has_events => Evidence::Events,
+            EngineKind::LlamaCpp => Evidence::Slots,
+            _ => Evidence::Served,
+        };
+        Self {
+            mirror: Mirror::new(model.clone(), version, evidence, fastrand::u64(..))
+                .of_radix_tree(kind.is_sglang()),
+            queue: Queue::default(),
+            alarm: Alarm::default(),
+            agreements: HashMap::new(),
+            isolation: Isolation::new(args.tenant.clone()),
+            is_retried: false,
+            was_never_backed: true,
+            refused_tokens: None,
+            keepsake: None,
+            keepsake_age: Default::default(),
+            pulse: Pulse::new(now(), !args.let_engine_idle),
+            listing: Listing::default(),
+            jobs: HashMap::new(),
+            withdrawn: VecDeque::new(),
+            tries: Tries::default(),
+            turns: HashMap::new(),
+            streaming: HashSet::new(),
+            admitted: 0,
+            counts_hits: false,
+            has_probed: !has_events,
+            is_stopping: false,
+            is_vouched: false,
+        }
+    }
+
+    pub fn jobs_in_engine(&self) -> usize {
+        self.jobs.len().saturating_sub(self.turns.len())
+    }
+
+    /// Whether the router's tokens for a request are likely to be the engine's.
+    pub fn agrees_on(&self, relay: &Relay) -> bool {
+        relay.is_rendered && self.agreements.get(&relay.path).is_some_and(|it| it.is_trusted())
+    }
+
+    /// Finds the last block that the engine will publish for a new request, which holds so many of
+    /// them. A block that two requests may bring is the witness of neither.
+    fn choose_witness(&mut self, relay: &Relay, held: usize) -> Option<usize> {
+        let shares = |blocks: &[ShortHash], at: usize| blocks.get(at) == relay.short_hashes.get(at);
+        for job in self.jobs.values_mut() {
+            job.witness = job.witness.filter(|&at| !shares(&job.blocks, at));
+        }
+        let is_wanted = relay.is_rendered && !relay.client_streams && self.mirror.has_events();
+        let size = self.mirror.block_tokens().filter(|_| is_wanted)?;
+        let end = (relay.prompt_tokens.saturating_sub(1) / size * size) as usize / BLOCK_TOKENS;
+        let last = (held..end.min(relay.short_hashes.len())).last()?;
+        let mut others = self.jobs.values().map(|job| &job.blocks).chain(&self.withdrawn);
+        others.all(|blocks| !shares(blocks, last)).then_some(last)
+    }
+
+    /// Forgets a job, which cancels it. Returns the tokens that were computed for it.
+    pub fn end_job(&mut self, job: (RouterId, JobId)) -> u32 {
+        let Some(Handle { computed, blocks, .. }) = self.jobs.remove(&job) else { return 0 };
+        if computed > 0 && blocks.last().is_some_and(|&last| !self.mirror.holds(last)) {
+            self.withdrawn.truncate(MOST_WITHDRAWN - 1);
+            self.withdrawn.push_front(blocks);
+        }
+        computed
+    }
+
+    /// Whether the engine's events show that it has yet to finish an unstreamed job's prompt. They
+    /// may only be late, so this can steer a request and must not fail it.
+    pub fn awaits_witness(&self, job: (RouterId, JobId), relay: &Relay) -> bool {
+        self.agrees_on(relay) && self.jobs.get(&job).is_some_and(|job| job.witness.is_some())
+    }
+
+    fn hear_witnesses(&mut self) {
+        for job in self.jobs.values_mut() {
+            if job.witness.take_if(|at| self.mirror.holds(job.blocks[*at])).is_some() {
+                self.queue.published(job.ticket);
+            }
+        }
+    }
+
+    /// The hits of a request by the engine's account. Older engines leave out a count of zero.
+    pub fn hits(&mut self, reported: Option<u32>) -> Option<u32> {
+        self.counts_hits |= reported.is_some();
+        reported.or(self.counts_hits.then_some(0))
+    }
+}
+
+impl Bridge {
+    pub fn new(
+        args: Args,
+        model: ModelSpec,
+        kind: EngineKind,
+        engine: Engine,
+        uplink: Uplink,
+        mover: Option<Arc<Mover>>,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            state: Mutex::new(State::new(&model, kind, &args)),
+            is_up: watch::Sender::new(false),
+            signals: Signals::default(),
+            args,
+            model,
+            engine,
+            uplink,
+            mover,
+            metrics,
+        })
+    }
+
+    /// Changes the state, then gives the engine whatever it has room for and tells the routers.
+    pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut guard = self.state.lock();
+        let (now, wake_at) = (now(), guard.queue.wake_at(now()));
+        let result = change(&mut guard);
+        let State { queue, mirror, turns, .. } = &mut *guard;
+        while let Some((ticket, turn)) = queue.next_turn(now, |chunk_hash| mirror.holds(chunk_hash))
+        {
+            // A job has one turn at a time, and leaves the queue before it drops its receiver.
+            turns.get(&ticket).and_then(|job| job.try_send(turn).ok());
+        }
+        if queue.wake_at(now) != wake_at {
+            self.signals.rescheduled.notify_one();
+        }
+        drop(guard);
+        self.uplink.changed();
+        result
+    }
+
+    /// Brings whatever depends on the time up to date.
+    pub fn refresh(&self) {
+        if self.state.lock().pulse.has_returned() {
+            self.doubt_trial();
+        }
+        let load_speeds = self.mover.as_ref().and_then(|mover| mover.speeds());
+        let mut state = self.state.lock();
+        let now = now();
+        let moved_blocks = state.queue.moves_blocks();
+        state.queue.set_load_speeds(load_speeds);
+        let was = (state.is_vouched, state.queue.is_stalled());
+        state.hear_witnesses();
+        let State { queue, pulse, jobs, .. } = &mut *state;
+        pulse.tick(now, !jobs.is_empty());
+        queue.review(now, pulse);
+        pulse.set_may_decode_unseen(queue.may_decode_unseen());
+        let is_up = state.has_probed && state.pulse.is_answering(now);
+        let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
+        state.is_vouched = is_vouched;
+        let is_stalled = state.queue.is_stalled();
+        let is_mirrored = !state.mirror.has_events() || state.pulse.is_mirrored(now);
+        let credit_changed = state.mirror.expire(now, is_vouched && is_mirrored);
+        if state.pulse.wants_replay(now) {
+            self.signals.gap.notify_one();
+        }
+        drop(state);
+        let up_changed = self.is_up.send_if_modified(|up| std::mem::replace(up, is_up) != is_up);
+        match (up_changed, is_up) {
+            (true, true) => tracing::info!("the engine is answering"),
+            (true, false) => tracing::warn!("the engine has stopped answering"),
+            (false, _) => {}
+        }
+        match (was.1, is_stalled) {
+            (false, true) if is_up => tracing::warn!("the engine has stalled"),
+            (true, false) => tracing::info!("the engine is taking steps"),
+            _ => {}
+        }
+        let pulse_changed = up_changed || was != (is_vouched, is_stalled);
+        if credit_changed || pulse_changed || moved_blocks != load_speeds.is_some() {
+            self.uplink.changed_urgently();
+        }
+    }
+
+    /// Another process may now stand behind the engine's address, with other settings.
+    pub fn engine_replaced(&self) {
+        self.try_again(false);
+    }
+
+    pub(super) fn try_again(&self, jobs_wait: bool) {
+        let mut state = self.state.lock();
+        state.isolation.record(SaltCheck::Pending);
+        state.is_retried = jobs_wait;
+        state.refused_tokens = None;
+        drop(state);
+        self.signals.replaced.notify_waiters();
+        self.uplink.changed_urgently();
+    }
+
+    fn is_serving(&self, state: &State) -> bool {
+        let is_tried = state.is_retried || state.isolation.check() != SaltCheck::Pending;
+        *self.is_up.borrow() && is_tried && state.pulse.takes_requests(now())
+    }
+
+    pub fn takes_jobs(&self, state: &State) -> bool {
+        self.is_serving(state) && !state.is_stopping
+    }
+
+    pub fn current_load(&self) -> Load {
+        let state = self.state.lock();
+        let Listing { kind, window, aliases, adapters, cannot_force_calls, .. } =
+            state.listing.clone();
+        let offer = Offer {
+            kind,
+            window,
+            aliases,
+            adapters,
+            cannot_force_calls,
+            only_tenant: state.isolation.only_tenant().map(str::to_owned),
+            ignores_salts: state.isolation.ignores_salts(),
+            holder: state.isolation.holder().cloned(),
+            version: self.args.weights_version.clone(),
+            session_percent: self.args.session_percent,
+            moves_blocks: state.queue.moves_blocks(),
+        };
+        let mut load = state.queue.load(now());
+        load.in_flight.retain(|_| state.is_vouched);
+        Load {
+            offer: Some(offer.into()),
+            down: !self.is_serving(&state),
+            // Routers then prefer any other engine.
+            stalled: load.stalled || state.is_retried,
+            draining: state.is_stopping,
+            ..load
+        }
+    }
+
+    fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {
+        let bridge = self.this.upgrade().expect("the bridge is in use");
+        let mut state = self.state.lock();
+        state.isolation.recognise(&relay.namespace.tenant, &self.uplink.ledger().get());
+        let reusable = if relay.can_hit { &relay.short_hashes[..] } else { &[] };
+        let (held, relied_on) = state.mirror.expect(reusable);
+        // The queue has jobs wait for the blocks that another is computing.
+        let shareable = if state.mirror.shares_blocks() { reusable } else { &[] };
+        let Plan { peer, peer_to, store_to, .. } = &relay.plan;
+        let (cached_anywhere, is_evicted) = match state.queue.moves_blocks() {
+            // An adapter's blocks stay in their engine.
+            true if relay.adapter.is_some() => (0, false),
+            true => (peer_to.max(store_to) * BLOCK_TOKENS as u32, peer.is_none()),
+            false => (relay.cached_anywhere, relay.is_evicted),
+        };
+        let entry = Entry {
+            tenant: relay.namespace.tenant.tag(),
+            prompt_tokens: relay.prompt_tokens,
+            cached: (held * BLOCK_TOKENS) as u32,
+            cached_anywhere: if relay.is_rendered { cached_anywhere } else { 0 },
+            is_evicted,
+            chunk_hashes: shareable
+                .iter()
+                .skip(CHUNK_BLOCKS - 1)
+                .step_by(CHUNK_BLOCKS)
+                .copied()
+                .collect(),
+            body_bytes: relay.body.len(),
+            terms: relay.terms,
+            time_left: relay.time_left,
+        };
+        let has_weights =
+            relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));
+        let is_open = self.takes_jobs(&state) && has_weights;
+        let Some(ticket) = is_open.then(|| state.queue.admit(now(), entry)).flatten() else {
+            drop(state);
+            let refusal = Update::Refused(Box::new(self.current_load()));
+            self.metrics.ended(&refusal);
+            return router.send(id, refusal);
+        };
+        let ((give_turn, turns), (give_tokens, tokens)) = (mpsc::channel(1), oneshot::channel());
+        let (wanted, cancelled) = oneshot::channel();
+        state.admitted += 1;
+        state.keepsake_age.1 += u64::from(relay.prompt_tokens);
+        state.turns.insert(ticket, give_turn);
+        let witness = state.choose_witness(&relay, held).filter(|_| relay.can_hit);
+        let (tokens_to_give, blocks) = (Some(give_tokens), relay.short_hashes.clone());
+        state.jobs.insert(
+            (router.id(), id),
+            Handle {
+                _wanted: wanted,
+                tokens: tokens_to_give,
+                computed: 0,
+                ticket,
+                blocks,
+                witness,
+            },
+        );
+        let stamp = state.mirror.admit(&relay.short_hashes);
+        if relied_on.is_some() && !state.mirror.shares_blocks() {
+            self.uplink.changed_urgently();
+        }
+        drop(state);
+        let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
+        let came = now();
+        let job = RelayJob { bridge, router, id, came, ticket, stamp, relied_on, permit, relay };
+        tokio::spawn(async move {
+            tokio::select! {
+                () = job.run(Inbox { turns, tokens }) => {}
+                _ = cancelled => {}
+            }
+        });
+    }
+}
+
+impl Holder for Bridge {
+    fn take_events(&self) -> Vec<Event> {
+        // A report renews routers' leases, and after a pause it may run before any timer.
+        self.refresh();
+        self.state.lock().mirror.take_events()
+    }
+
+    fn snapshot(&self) -> (Vec<Event>, Vec<Event>) {
+        let mut state = self.state.lock();
+        (state.mirror.take_events(), state.mirror.contents())
+    }
+
+    fn load(&self) -> Option<Load> {
+        Some(self.current_load())
+    }
+
+    fn order(&self, router: &RouterLink, id: JobId, order: Order) {
+        match order {
+            Order::Relay(relay) => self.start(router, id, relay),
+            Order::Tokens(tokens) => {
+                let mut state = self.state.lock();
+                let job = state.jobs.get_mut(&(router.id(), id)).and_then(|job| job.tokens.take());
+                job.and_then(|job| job.send(tokens).ok());
+            }
+            Order::Cancel => {
+                let computed = self.state.lock().end_job((router.id(), id));
+                router.send(id, Update::Cancelled { computed });
+            }
+            Order::Run(_) => router.send(id, Update::Failed),
+            Order::Plan(_) | Order::Claim(_) => {}
+        }
+    }
+
+    fn retire(&self, _: &Retired) {
+        self.mover.iter().for_each(|mover| mover.scrub());
+    }
+
+    fn is_retiring(&self) -> bool {
+        self.mover.as_ref().is_some_and(|mover| mover.is_scrubbing())
+    }
+
+    fn remains(&self) -> Remains {
+        let isolation = &self.state.lock().isolation;
+        isolation.unforgotten().map_or(Remains::Nothing, |name| Remains::Cached(name.into()))
+    }
+
+    fn router_lost(&self, router: RouterId) {
+        let mut state = self.state.lock();
+        for job in Vec::from_iter(state.jobs.keys().copied().filter(|job| job.0 == router)) {
+            state.end_job(job);
+        }
+    }
+}

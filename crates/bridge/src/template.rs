@@ -1,0 +1,273 @@
+//! Checks that an engine's template prints all of a converted chat, when routers lack that template.
+//!
+//! The engine renders the same chat with a numbered mark in place of each piece. That is short, and
+//! takes no step of its model.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use memchr::memmem;
+use quillpath_core::offer::EngineKind;
+use quillpath_core::wire::Update;
+use quillpath_prompt::{
+    Unprinted, mark, marked_instructions, marked_text, marks_in, opens_thought,
+};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::body::without_no_thinking;
+use super::engine::{Part, Unsuccessful};
+use super::job::{RelayJob, work_on};
+use super::relay::{JSON, error_body};
+
+/// What a template can see of a request.
+#[derive(Deserialize)]
+struct Chat {
+    messages: Vec<Value>,
+    tools: Option<Vec<IgnoredAny>>,
+    tool_choice: Option<Value>,
+    chat_template_kwargs: Option<Value>,
+    reasoning_effort: Option<Value>,
+    add_generation_prompt: Option<bool>,
+    continue_final_message: Option<bool>,
+}
+
+/// What a mark stands for.
+struct Piece {
+    description: String,
+    /// The place of its message, if it is the text beside a call.
+    beside_call: Option<usize>,
+    /// What kind of part it is, if some templates leave out all of that kind.
+    part: Option<Part>,
+}
+
+/// A chat with marks, and the piece of each mark's number.
+struct Marked {
+    request: Bytes,
+    pieces: Vec<Piece>,
+}
+
+#[derive(Default)]
+struct Marker(Vec<Piece>);
+
+impl Marker {
+    fn add(
+        &mut self,
+        description: String,
+        beside_call: Option<usize>,
+        part: Option<Part>,
+    ) -> String {
+        self.0.push(Piece { description, beside_call, part });
+        mark(self.0.len() - 1)
+    }
+
+    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool) {
+        let role = message["role"].as_str().unwrap_or_default().to_owned();
+        let has_reasoning = message.get("reasoning_content").is_some_and(|it| it != "");
+        let mut replace = |piece: &mut Value, beside_call, part| {
+            let mark = |it: &str| {
+                self.add(format!("this part of a `{role}` message: `{it:.80}`"), beside_call, part)
+            };
+            if let Some(text) = piece.as_str() {
+                *piece = match role == "system" && has_tools {
+                    true => marked_instructions(text, mark),
+                    false => marked_text(text, has_reasoning, mark),
+                }
+                .into();
+            }
+        };
+        let beside_call = message.get("tool_calls").map(|_| at);
+        let kind = match &*role {
+            "system" => Some(if has_tools { Part::SystemBesideTools } else { Part::System }),
+            "tool" => Some(Part::Result),
+            _ => beside_call.map(|_| Part::TextBesideCall),
+        };
+        match message.get_mut("content") {
+            Some(Value::Array(parts)) => {
+                for part in parts {
+                    match part.get_mut("text") {
+                        Some(text) => replace(text, beside_call, kind),
+                        None => *part = json!({"type": "text", "text": "media"}),
+                    }
+                }
+            }
+            Some(text) => replace(text, beside_call, kind),
+            None => {}
+        }
+        // Models expect the reasoning of earlier turns to be dropped.
+        if let Some(reasoning) = message.get_mut("reasoning_content").filter(|it| **it != "") {
+            *reasoning = "reasoning".into();
+        }
+        let calls = message.get_mut("tool_calls").and_then(Value::as_array_mut);
+        for (place, call) in
+            calls.into_iter().flatten().filter_map(|it| it.get_mut("function")).enumerate()
+        {
+            let mut name = call["name"].clone();
+            replace(&mut name, None, Some(if place == 0 { Part::Call } else { Part::SecondCall }));
+            *call = json!({"name": name, "arguments": "{}"});
+        }
+    }
+}
+
+impl Marked {
+    /// With `last_call`, the chat ends with the results of the message in that place. It then has
+    /// no reasoning, which may take the place of the text beside that call.
+    fn new(body: &[u8], model: &str, last_call: Option<usize>) -> serde_json::Result<Self> {
+        let (mut chat, mut marker) = (serde_json::from_slice::<Chat>(body)?, Marker::default());
+        if let Some(at) = last_call {
+            let results = chat.messages.iter().skip(at + 1).take_while(|it| it["role"] == "tool");
+            chat.messages.truncate(at + 1 + results.count());
+            for message in chat.messages.iter_mut().filter_map(Value::as_object_mut) {
+                message.remove("reasoning_content");
+            }
+            (chat.add_generation_prompt, chat.continue_final_message) = (None, None);
+        }
+        let has_tools = chat.tools.as_ref().is_some_and(|it| !it.is_empty());
+        for (at, message) in chat.messages.iter_mut().enumerate() {
+            marker.mark_message(message, at, has_tools);
+        }
+        let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
+            let is_forbidden = chat.tool_choice.is_some_and(|it| it == "none");
+            let name = if is_forbidden {
+                "tool".into()
+            } else {
+                marker.add("the tools".into(), None, Some(Part::Tools))
+            };
+            json!([{"type": "function", "function": {"name": name, "description": "A tool.",
+                "parameters": {"type": "object", "properties": {}}}}])
+        });
+        // vLLM turns an effort into variables when it answers a chat, but not when it renders one.
+        if chat.reasoning_effort.as_ref().is_some_and(|it| it == "none")
+            && let Value::Object(variables) = chat.chat_template_kwargs.get_or_insert(json!({}))
+        {
+            variables.entry("enable_thinking").or_insert(false.into());
+            variables.entry("reasoning_effort").or_insert("none".into());
+        }
+        let fields = [
+            ("model", Some(model.into())),
+            ("messages", Some(chat.messages.into())),
+            ("tools", tools),
+            ("chat_template_kwargs", chat.chat_template_kwargs),
+            ("reasoning_effort", chat.reasoning_effort),
+            ("add_generation_prompt", chat.add_generation_prompt.map(Value::from)),
+            ("continue_final_message", chat.continue_final_message.map(Value::from)),
+        ];
+        let request =
+            Value::from_iter(fields.into_iter().filter_map(|(name, it)| Some((name, it?))));
+        Ok(Self { request: request.to_string().into(), pieces: marker.0 })
+    }
+}
+
+fn fields(body: &[u8]) -> Option<BTreeMap<String, &RawValue>> {
+    serde_json::from_slice(body).ok()
+}
+
+fn is_continued(body: Bytes) -> bool {
+    const NAME: &str = "continue_final_message";
+    // Most bodies need no parsing.
+    memmem::find(&body, NAME.as_bytes()).is_some()
+        && fields(&body).is_some_and(|it| it.get(NAME).is_some_and(|it| it.get() == "true"))
+}
+
+fn schema_keywords(body: Bytes) -> Option<Vec<&'static str>> {
+    Some(Unprinted::keywords_in(fields(&body)?.get("tools")?.get().as_bytes()))
+}
+
+fn with_whole_schemas(body: &[u8], unprinted: &Unprinted) -> Option<Bytes> {
+    let mut fields = fields(body)?;
+    let tools = unprinted.spell_out_json(fields.get("tools")?.get().as_bytes())?;
+    fields.insert("tools".into(), serde_json::from_slice(&tools).ok()?);
+    Some(serde_json::to_vec(&fields).ok()?.into())
+}
+
+impl RelayJob {
+    /// The job's last update, if `body` must not be sent to the engine.
+    pub(super) async fn check_template(&self, body: &mut Bytes) -> anyhow::Result<Option<Update>> {
+        match self.objection(body).await {
+            Ok(objection) => Ok(objection.map(|it| self.reject(400, &it))),
+            Err(error) if error.is::<serde_json::Error>() => {
+                Ok(Some(self.reject(400, &format!("the body is not valid: {error}"))))
+            }
+            Err(error) => match Unsuccessful::status(&error) {
+                Some(status) => {
+                    let body = error_body(&format!("the engine's {error}"), "server_error");
+                    Ok(Some(self.judge_error(status, JSON.into(), body)))
+                }
+                None => Err(error),
+            },
+        }
+    }
+
+    async fn objection(&self, body: &mut Bytes) -> anyhow::Result<Option<String>> {
+        let (kind, engine) = (self.bridge.state.lock().listing.kind, &self.bridge.engine);
+        if kind == EngineKind::Vllm
+            && self.relay.is_converted
+            && work_on(body.clone(), is_continued).await?
+            && engine.uses_harmony(&self.bridge.name_at_engine()).await?
+        {
+            let message = "this model's engine cannot continue an answer, and would begin \
+                another: end with a message from the user or a tool";
+            return Ok(Some(message.into()));
+        }
+        if !self.relay.is_unchecked {
+            return Ok(None);
+        }
+        if let Some(Piece { description, .. }) = self.omission(body).await? {
+            let advice = "A router that has the model's --tokenizer fits most requests to it";
+            return Ok(Some(format!(
+                "the model's chat template leaves out {description}. {advice}"
+            )));
+        }
+        let keywords = work_on(body.clone(), schema_keywords).await?.unwrap_or_default();
+        let unprinted = engine.unprinted(kind, &self.bridge.name_at_engine(), keywords).await?;
+        if !unprinted.is_empty() {
+            let change = |it: Bytes| with_whole_schemas(&it, &Unprinted::new(unprinted));
+            work_on(body.clone(), change).await?.into_iter().for_each(|it| *body = it);
+        }
+        Ok(None)
+    }
+
+    async fn omission(&self, body: &mut Bytes) -> anyhow::Result<Option<Piece>> {
+        let (mut missing, thinks) = self.missing(None).await?;
+        // The engine's parser would believe that the model does not think, and give its reasoning as
+        // the answer.
+        if thinks && let Some(plain) = work_on(body.clone(), without_no_thinking).await? {
+            *body = plain;
+        }
+        // Some templates take the text beside a call for reasoning, and print it only in its own turn.
+        if let Some(at) = missing.iter().find_map(|it| it.beside_call)
+            && self.missing(Some(at)).await?.0.iter().all(|it| it.beside_call != Some(at))
+        {
+            missing.retain(|it| it.beside_call.is_none());
+        }
+        Ok(missing.into_iter().next())
+    }
+
+    /// The pieces that the engine does not print, as far as it shows that, and whether its prompt
+    /// makes the model think.
+    async fn missing(&self, last_call: Option<usize>) -> anyhow::Result<(Vec<Piece>, bool)> {
+        let kind = self.bridge.state.lock().listing.kind;
+        let model = self.bridge.name_at_engine();
+        let name = model.clone();
+        let marked = work_on(self.relay.body.clone(), move |it| Marked::new(&it, &name, last_call));
+        let Marked { request, pieces } = marked.await??;
+        let Some(prompt) = self.bridge.engine.render(kind, &model, request).await? else {
+            let mut missing = Vec::new();
+            // Other servers that do not render chats may take a trial for a client's request.
+            for piece in pieces.into_iter().filter(|_| kind.is_sglang()) {
+                if let Some(part) = piece.part
+                    && self.bridge.engine.omits(&model, part).await?
+                {
+                    missing.push(piece);
+                }
+            }
+            return Ok((missing, false));
+        };
+        let shown = marks_in(&prompt);
+        let numbered = pieces.into_iter().enumerate();
+        let missing = numbered.filter(|(number, _)| !shown.contains(number)).map(|it| it.1);
+        Ok((missing.collect(), opens_thought(&prompt)))
+    }
+}

@@ -1,0 +1,241 @@
+//! Engines' blocks in stores that stop and start again.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use quillpath_core::chain::{Chain, Layout};
+use quillpath_core::ledger::Ledger;
+use quillpath_core::wire::Event;
+
+use super::rig::*;
+use crate::transfer::Transfer;
+use quillpath_store::testing::{Node, TAG_BYTES};
+
+fn prompts(tenant: &str, families: std::ops::Range<u32>) -> Vec<Chain> {
+    families.map(|family| chain(tenant, family, family, 4)).collect()
+}
+
+fn read_all(client: &Transfer, prompts: &[Chain]) -> Vec<usize> {
+    prompts.iter().map(|it| read(client, it)).collect()
+}
+
+#[test]
+fn a_larger_size_keeps_every_block_and_a_smaller_one_the_newest() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..6));
+    let (store, client) = (rig.store("a", 12), rig.client());
+    prompts[..3].iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    drop(store);
+    let store = rig.store("a", 24);
+    prompts[3..].iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    // A head that is written after a read would count as reused at the next start.
+    wait_until(|| store.is_settled());
+    assert_eq!(read_all(&client, &prompts), [4; 6]);
+    drop(store);
+    let _store = rig.store("a", 8);
+    wait_until(|| rig.files("a").len() <= 8);
+    assert_eq!(read_all(&client, &prompts), [0, 0, 0, 0, 4, 4]);
+}
+
+#[test]
+fn shares_and_purges_know_each_blocks_tenant_after_a_restart() {
+    let rig = Rig::new();
+    let (store, client) = (rig.store("a", 24), rig.client());
+    let (quiet, gone) = (prompts("quiet", 0..1), prompts("gone", 1..2));
+    write(&client, &gone[0]);
+    let opened: Vec<_> = rig.files("a").iter().map(|it| fs::File::open(it).unwrap()).collect();
+    write(&client, &quiet[0]);
+    drop(store);
+    let store = rig.store("a", 24);
+    prompts("flood", 10..30).iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    assert_eq!((read_all(&client, &quiet), read_all(&client, &gone)), (vec![4], vec![4]));
+
+    purge(&store, "gone");
+    wait_until(|| !store.holder().is_retiring());
+    let is_erased = |file| std::io::read_to_string(file).unwrap().bytes().all(|byte| byte == 0);
+    assert!(opened.len() == 4 && opened.iter().all(is_erased));
+    assert_eq!((read_all(&client, &quiet), read_all(&client, &gone)), (vec![4], vec![0]));
+}
+
+#[test]
+fn a_rolling_restart_of_full_stores_costs_no_block() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..24));
+    let (stores, client) = (["a", "b"].map(|name| (name, rig.store(name, 20))), rig.client());
+    prompts.iter().for_each(|it| _ = write(&client, it));
+    let before = read_all(&client, &prompts);
+    assert!((36..=40).contains(&before.iter().sum::<usize>()));
+    let _restarted = stores.map(|(name, store)| {
+        rig.runtime.block_on(store.leave());
+        rig.store(name, 20)
+    });
+    assert_eq!(read_all(&client, &prompts), before);
+}
+
+/// The files that are lost when a full store leaves one with `free` room, and a new one of `size`.
+/// Each of its three chunks has eight files.
+fn lost_to_a_replacement(free: usize, size: usize) -> usize {
+    let (rig, prompts) = (Rig::new(), [0, 1, 2].map(|it| chain("t", it, it, 8)));
+    let (old, client) = (rig.store("a", 24), rig.client());
+    prompts.iter().for_each(|it| assert_eq!(write(&client, it), 8));
+    let staying = [rig.store("b", free), rig.store("c", size)];
+    rig.runtime.block_on(old.leave());
+    let held = |family, store: &Node| {
+        store.ranges(&prompt(family, family, 8)).first().map_or(0, |it| it.end / 8)
+    };
+    (0..3).map(|it| 8 - held(it, &staying[0]).max(held(it, &staying[1]))).sum()
+}
+
+#[test]
+fn a_chunk_of_spare_room_lets_a_full_store_leave_without_loss() {
+    assert_eq!(lost_to_a_replacement(12, 20), 0);
+}
+
+/// A replacement of the same size leaves just as much room, once chunks have moved to it.
+#[test]
+#[should_panic(expected = "replaced_store_leaves_engine_blocks")]
+fn just_enough_room_lets_a_full_store_leave_without_loss() {
+    assert!(lost_to_a_replacement(12, 12) == 0, "replaced_store_leaves_engine_blocks");
+}
+
+#[test]
+fn an_earlier_releases_folder_takes_engines_blocks_and_keeps_its_own() {
+    let chunks = |store: &Node| match &store.holder().snapshot().1[..] {
+        [Event::ChunksStored(chunks)] => chunks.clone(),
+        _ => panic!("it holds no whole chunk"),
+    };
+    for release in ["0.1.0", "674b11b", "4998ff3"] {
+        let rig = Rig::new();
+        let archive =
+            format!("{}/../../tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let mut tar = Command::new("tar");
+        assert!(tar.args(["-xzf", &archive, "-C"]).arg(rig.data("")).status().unwrap().success());
+        fs::rename(rig.data("stores/store-0"), rig.data("a")).unwrap();
+        let (store, client, blocks) = (rig.store("a", 20), rig.client(), chain("t", 1, 1, 8));
+        let old = chunks(&store);
+        assert_eq!(write(&client, &blocks), 8);
+        drop(store);
+        let store = rig.store("a", 20);
+        let now = chunks(&store);
+        assert!(now.len() == old.len() + 1 && old.iter().all(|it| now.contains(it)));
+        assert_eq!(read(&client, &blocks), 8);
+    }
+}
+
+#[test]
+fn a_folder_of_files_that_is_away_costs_no_block() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..2));
+    let (store, client) = (rig.store("a", 20), rig.client());
+    prompts.iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    let (files, aside) = (rig.data("a/blocks-v3"), rig.data("aside"));
+    fs::rename(&files, &aside).unwrap();
+    assert_eq!(read_all(&client, &prompts), [0; 2]);
+    drop(store);
+    drop(rig.store("a", 20));
+    let _store = rig.store("a", 20);
+    fs::rename(aside, files).unwrap();
+    wait_until(|| read_all(&client, &prompts) == [4; 2]);
+}
+
+fn purge(store: &Node, tenant: &str) {
+    let mut ledger = Ledger::default();
+    ledger.purge(tenant, Duration::ZERO);
+    store.holder().retire(&ledger.retired());
+}
+
+#[test]
+fn a_purge_waits_for_a_folder_of_files_that_is_away() {
+    let rig = Rig::new();
+    let (store, client) = (rig.store("a", 20), rig.client());
+    assert_eq!(write(&client, &chain("t", 1, 1, 8)), 8);
+    wait_until(|| store.is_settled());
+    let (files, aside) = (rig.data("a/blocks-v3"), rig.data("aside"));
+    fs::rename(&files, &aside).unwrap();
+    purge(&store, "t");
+    wait_until(|| store.ranges(&prompt(1, 1, 8)).is_empty() && store.is_settled());
+    assert!(store.holder().is_retiring());
+    fs::rename(aside, files).unwrap();
+    wait_until(|| !store.holder().is_retiring());
+    assert!(rig.files("a").is_empty());
+}
+
+#[test]
+fn saves_while_the_folder_of_files_is_away_cost_none_of_its_blocks() {
+    let (rig, old) = (Rig::new(), prompts("t", 0..2));
+    let (store, client) = (rig.store("a", 100), rig.client());
+    old.iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    let (paths, files, aside) = (rig.files("a"), rig.data("a/blocks-v3"), rig.data("aside"));
+    fs::rename(&files, &aside).unwrap();
+    // These make every folder anew.
+    assert_eq!(write(&client, &chain("t", 9, 9, 64)), 64);
+    assert_eq!(read_all(&client, &old), [0; 2]);
+    for path in paths {
+        fs::rename(aside.join(path.strip_prefix(&files).unwrap()), path).unwrap();
+    }
+    assert_eq!(read_all(&client, &old), [4; 2]);
+    purge(&store, "t");
+    wait_until(|| !store.holder().is_retiring());
+    assert!(rig.files("a").is_empty());
+}
+
+#[test]
+fn saves_with_another_layout_or_secret_replace_nothing() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 9));
+    let mut store = rig.store("a", 100);
+    let layout = Layout::new(b"two ranks", 128, BLOCK_BYTES).unwrap();
+    let engines = [
+        (rig.client(), blocks.clone()),
+        (rig.client(), Chain { layout, ..blocks.clone() }),
+        (rig.client_with(b"another secret"), blocks),
+    ];
+    engines.iter().for_each(|(client, chain)| assert_eq!(write(client, chain), 9));
+    for _ in 0..2 {
+        assert_eq!(engines.each_ref().map(|(client, chain)| read(client, chain)), [9; 3]);
+        assert!(
+            matches!(&store.holder().snapshot().1[..], [Event::ChunksStored(it)] if it.len() == 1)
+        );
+        drop(store);
+        store = rig.store("a", 100);
+    }
+}
+
+#[test]
+fn files_outlast_starts_without_the_segment_that_names_them() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..3));
+    let (store, client) = (rig.store("a", 20), rig.client());
+    assert_eq!(write(&client, &prompts[0]), 4);
+    drop(store);
+    let names = ["heads", "records"].map(|kind| format!("blocks-v2-00000000.{kind}"));
+    let paths = names.map(|name| (rig.data("a").join(&name), rig.data(&name)));
+    paths.iter().for_each(|(home, aside)| fs::rename(home, aside).unwrap());
+    for prompt in &prompts[1..] {
+        let store = rig.store("a", 20);
+        assert_eq!(write(&client, prompt), 4);
+        wait_until(|| store.is_settled());
+    }
+    let _store = rig.store("a", 20);
+    paths.iter().for_each(|(home, aside)| fs::rename(aside, home).unwrap());
+    wait_until(|| read_all(&client, &prompts) == [4; 3]);
+}
+
+#[test]
+fn a_purge_spares_the_files_whose_heads_are_being_restored() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 8));
+    let (store, client) = (rig.store("a", 20), rig.client());
+    assert_eq!(write(&client, &blocks), 8);
+    drop(store);
+    // As an earlier release wrote them.
+    for path in rig.files("a") {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() - TAG_BYTES).unwrap();
+    }
+    let heads = rig.data("a/blocks-v2-00000000.heads");
+    let whole = fs::read(&heads).unwrap();
+    fs::write(&heads, &whole[..whole.len() / 2]).unwrap();
+    let store = rig.store("a", 20);
+    purge(&store, "stranger");
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!((store.holder().is_retiring(), rig.files("a").len()), (true, 8));
+    fs::write(heads, whole).unwrap();
+    wait_until(|| !store.holder().is_retiring());
+    assert_eq!(read(&client, &blocks), 8);
+}

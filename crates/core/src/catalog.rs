@@ -1,0 +1,61 @@
+//! What the engines of one model have in common.
+
+use std::collections::BTreeSet;
+
+use crate::Tenant;
+use crate::offer::{EngineKind, Offer};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Catalog {
+    /// That of most engines.
+    pub kind: EngineKind,
+    /// That of the engine which is least likely to count all of a request's answers.
+    pub worst_counter: EngineKind,
+    /// Whether any engine's blocks go to the store.
+    pub moves_blocks: bool,
+}
+
+impl Catalog {
+    pub fn of(offer: &Offer) -> Self {
+        Self { kind: offer.kind, worst_counter: offer.kind, moves_blocks: offer.moves_blocks }
+    }
+
+    pub fn sum<'a>(engines: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let kinds = engines.clone().map(|it| it.kind);
+        let count = |kind: &EngineKind| kinds.clone().filter(|other| other == kind).count();
+        let kind = BTreeSet::from_iter(kinds.clone()).into_iter().max_by_key(count);
+        let doubt = |&kind: &EngineKind| (kind == EngineKind::LlamaCpp, kind == EngineKind::Other);
+        Self {
+            kind: kind.unwrap_or_default(),
+            worst_counter: kinds.max_by_key(doubt).unwrap_or_default(),
+            moves_blocks: engines.clone().any(|it| it.moves_blocks),
+        }
+    }
+}
+
+/// Why an engine must not see a request.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Barred {
+    #[error(
+        "this model's engine serves one tenant only, and not `{0}`. If it is meant for this \
+         tenant, start its bridge with --tenant {0}"
+    )]
+    Tenant(Tenant),
+    #[error("this model's engine does not keep salts or adapters apart, so it takes neither")]
+    Salt,
+    #[error(
+        "this model's engine may still cache the prompts of an earlier tenant of this name. \
+         Empty its caches, and restart its bridge under another --name"
+    )]
+    Predecessor,
+    #[error(
+        "this model's engine has served several tenants, and is no longer known to keep them \
+         apart. Empty its caches and restart its bridge"
+    )]
+    Mixed,
+    #[error(
+        "this model's engine has a cache behind it that may hold another version's blocks. If no \
+         other weights have used that cache, start its bridge with --trust-engine-cache"
+    )]
+    Version,
+}

@@ -1,0 +1,83 @@
+//! What an engine serves, as its bridge finds it. It can change while the bridge runs.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Namespace, Tenant};
+
+/// Engines turn one request into different tokens.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum EngineKind {
+    Vllm,
+    Sglang,
+    #[default]
+    Other,
+    /// Its releases before 1.0.
+    OldSglang,
+    LlamaCpp,
+}
+
+impl EngineKind {
+    pub fn is_sglang(self) -> bool {
+        matches!(self, Self::Sglang | Self::OldSglang)
+    }
+}
+
+/// All that decides how a converted request is written for an engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Manner {
+    pub kind: EngineKind,
+    pub cannot_force_calls: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    pub kind: EngineKind,
+    /// The most tokens of a prompt and its answer, if the engine says.
+    pub window: Option<u32>,
+    /// The model's other names.
+    pub aliases: BTreeSet<String>,
+    /// LoRA adapters, which clients name in place of the model.
+    pub adapters: BTreeSet<String>,
+    /// Its template has no tool calls, so it answers in text when one is required.
+    pub cannot_force_calls: bool,
+    /// The name of the one tenant that it serves, if it does not serve all.
+    pub only_tenant: Option<String>,
+    /// It has one cache for all that it serves. So it takes no salt, and no other holder of its
+    /// tenant's name than the one that it has served.
+    pub ignores_salts: bool,
+    pub holder: Option<Tenant>,
+    /// The operator's name for its weights.
+    pub version: Option<String>,
+    /// The percentage of sessions that engines of this version are to take. Those that name none
+    /// take the rest.
+    pub session_percent: Option<u8>,
+    /// Its bridge saves its blocks to the store, and loads them from there and from peers.
+    pub moves_blocks: bool,
+}
+
+impl Offer {
+    pub fn manner(&self) -> Manner {
+        Manner { kind: self.kind, cannot_force_calls: self.cannot_force_calls }
+    }
+
+    pub fn share(&self) -> Option<(&str, u8)> {
+        self.version.as_deref().zip(self.session_percent)
+    }
+
+    pub fn keeps_apart(&self, Namespace { tenant, salt }: &Namespace) -> bool {
+        !self.ignores_salts
+            || salt.is_empty() && self.holder.as_ref().is_none_or(|it| it.has_holder_of(tenant))
+    }
+
+    pub fn has_window(&self, tokens: u32) -> bool {
+        self.window.is_none_or(|window| window >= tokens)
+    }
+
+    pub fn serves(&self, tenant: &Tenant) -> bool {
+        self.only_tenant.as_ref().is_none_or(|name| name == tenant.as_str())
+    }
+}

@@ -1,0 +1,353 @@
+//! Who is linked to this router, in which slot, and what they are told of the cluster.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quillpath_core::Time;
+use quillpath_core::ledger::{Applicant, Ledger, Outline, Vetting};
+use quillpath_core::wire::FleetSize;
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{
+    Confirmations, Fleet, FromRouter, Incarnation, Member, Remains, Role, SecretId,
+};
+use quillpath_index::stream::{Leases, MAX_SLOTS};
+use tokio_util::sync::CancellationToken;
+
+use super::Departure;
+use quillpath_node::ledger::in_parts;
+use quillpath_node::link::{Frame, Sender};
+
+/// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
+const ROUTER_LISTING: Duration = Duration::from_secs(25);
+const MAX_ROUTERS: usize = 1024;
+/// While nodes join more often than this, more are taken to be on their way.
+const JOINING_LULL: Duration = Duration::from_millis(250);
+/// Newcomers whose events are lost or late may answer and yet never be credited. They are not waited
+/// for once none has got anywhere for so many looks, about 3 s. A count is not misled by a pause.
+const FRUITLESS_LOOKS: u32 = 60;
+/// Twice what a purge waits.
+const LONGEST_CONFIRMATION: Duration = Duration::from_secs(10);
+
+pub struct Node {
+    pub member: Member,
+    pub role: Role,
+    pub incarnation: Incarnation,
+    pub block_secret: Option<SecretId>,
+    pub sender: Sender<FromRouter>,
+    /// The editions of the ledger that it has been sent, and has not yet confirmed.
+    pub unconfirmed: VecDeque<u64>,
+    pub remains: Remains,
+    /// It has said that it is stopping.
+    pub is_leaving: bool,
+    /// It is a store that has handed its blocks over.
+    pub is_withdrawn: bool,
+    /// The stores that it cannot dial.
+    pub unreached: Vec<Arc<str>>,
+    /// Cancelled once the node is removed, and the watcher has been told.
+    pub gone: CancellationToken,
+}
+
+impl Node {
+    pub fn applicant(&self) -> Option<Applicant> {
+        let Role::Worker(spec) = &self.role else { return None };
+        let name = self.member.name.clone();
+        Some(Applicant { name, spec: spec.clone(), block_secret: self.block_secret })
+    }
+
+    fn lacks(&self, edition: u64) -> bool {
+        self.unconfirmed.front().is_some_and(|&oldest| oldest <= edition)
+    }
+
+    /// Sends a node that has just said hello whatever its copy of the ledger lacks. Even if that is
+    /// nothing it must confirm, since it may still be erasing.
+    fn catch_up(&mut self, ours: &Ledger, theirs: &Outline) {
+        self.send_ledger(in_parts(ours.beyond(theirs)), 0);
+    }
+
+    fn send_ledger(&mut self, parts: impl DoubleEndedIterator<Item = Box<Ledger>>, edition: u64) {
+        let parts = parts.inspect(|_| self.unconfirmed.push_back(edition));
+        self.sender.send_parts(parts.map(FromRouter::Ledger));
+    }
+}
+
+#[derive(Default)]
+pub struct Members {
+    pub vetting: Vetting,
+    slots: BTreeMap<Arc<str>, Slot>,
+    nodes: BTreeMap<Slot, Node>,
+    /// Slots that the index has forgotten. The lowest goes first, to keep its tables dense.
+    free: BTreeSet<Slot>,
+    slots_made: u32,
+    /// Nodes that the router has yet to catch up with, and whether each answers.
+    newcomers: BTreeMap<Slot, bool>,
+    last_join: Time,
+    /// The looks since a node joined, sent part of a snapshot or gained credit.
+    fruitless_looks: u32,
+    /// The stores that answer.
+    stores: BTreeSet<Member>,
+    /// The oldest edition of the ledger that each store has not confirmed, and since when.
+    awaited: BTreeMap<Slot, (u64, Time)>,
+    /// When each router was last vouched for.
+    routers: BTreeMap<Arc<str>, Time>,
+    /// What every node has been told.
+    told: Fleet,
+    /// The workers that are told of no stores, because their block secret is not the others'.
+    outvoted: BTreeSet<Slot>,
+    told_ledger: Arc<Ledger>,
+    /// How often that has changed.
+    pub edition: u64,
+    /// The nodes that have gone since this was last taken.
+    pub departures: Vec<Departure>,
+}
+
+impl Members {
+    pub fn get(&self, slot: Slot) -> Option<&Node> {
+        self.nodes.get(&slot)
+    }
+
+    pub fn count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn named(&self, name: &str) -> Option<(Slot, &Node)> {
+        self.slots.get(name).map(|slot| (*slot, &self.nodes[slot]))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Node)> {
+        self.slots.values().map(|slot| (*slot, &self.nodes[slot]))
+    }
+
+    /// Gives a slot to a node whose name is free, or the reason why it gets none. A worker of a
+    /// former definition gets one while it `is_needed` to finish answers.
+    pub fn insert(
+        &mut self,
+        mut node: Node,
+        its: &Outline,
+        is_needed: bool,
+        now: Time,
+    ) -> Result<Slot, String> {
+        // Even one that is turned away, which then tells a router that has forgotten.
+        node.catch_up(&self.told_ledger, its);
+        let applicant = node.applicant();
+        if let Some(worker) = &applicant
+            && let Err(reason) = self.vetting.check(worker, &self.told_ledger, now)
+            && !is_needed
+        {
+            return Err(reason);
+        }
+        let slot = self.free.pop_first().or_else(|| {
+            (self.slots_made < MAX_SLOTS).then(|| {
+                self.slots_made += 1;
+                Slot(self.slots_made - 1)
+            })
+        });
+        let slot = slot.ok_or_else(|| format!("a router follows at most {MAX_SLOTS} nodes"))?;
+        if let Some(worker) = applicant {
+            self.vetting.joined(slot, worker, now);
+        }
+        self.count_secrets();
+        let _ = node.sender.send(&self.fleet_for(slot));
+        self.slots.insert(node.member.name.clone(), slot);
+        self.nodes.insert(slot, node);
+        self.newcomers.insert(slot, true);
+        (self.last_join, self.fruitless_looks) = (now, 0);
+        self.set_answering(slot, true);
+        Ok(slot)
+    }
+
+    /// The slot stays taken until it is [`free`](Self::free)d.
+    pub fn remove(&mut self, slot: Slot, now: Time) {
+        self.vetting.left(slot, now);
+        self.set_answering(slot, false);
+        self.newcomers.remove(&slot);
+        if let Some(node) = self.nodes.remove(&slot) {
+            self.slots.remove(&node.member.name);
+            node.gone.cancel();
+            self.count_secrets();
+            if self.departures.len() < MAX_SLOTS as usize {
+                self.departures
+                    .push(Departure { name: node.member.name, was_planned: node.is_leaving });
+            }
+        }
+    }
+
+    fn count_secrets(&mut self) {
+        let before = std::mem::replace(&mut self.outvoted, self.vetting.outvoted());
+        for slot in before.symmetric_difference(&self.outvoted) {
+            self.nodes.get(slot).inspect(|node| _ = node.sender.send(&self.fleet_for(*slot)));
+        }
+    }
+
+    fn fleet_for(&self, slot: Slot) -> FromRouter {
+        let mut fleet = self.told.clone();
+        if self.outvoted.contains(&slot) {
+            fleet.stores.clear();
+            fleet.is_outvoted = true;
+        }
+        FromRouter::Fleet(fleet)
+    }
+
+    pub fn free(&mut self, slot: Slot) {
+        self.free.insert(slot);
+    }
+
+    /// A node that does not answer is not waited for, nor listed if it is a store.
+    pub fn set_answering(&mut self, slot: Slot, answering: bool) {
+        self.newcomers.entry(slot).and_modify(|answers| *answers = answering);
+        if let Some(Node { member, role: Role::Store, is_withdrawn, .. }) = self.nodes.get(&slot) {
+            if answering && !is_withdrawn {
+                self.stores.insert(member.clone());
+            } else {
+                self.stores.remove(member);
+            }
+        }
+    }
+
+    pub fn vouch(&mut self, routers: Vec<Arc<str>>, now: Time) {
+        for address in routers {
+            if self.routers.len() < MAX_ROUTERS || self.routers.contains_key(&address) {
+                self.routers.insert(address, now);
+            }
+        }
+    }
+
+    pub fn routers(&self) -> Vec<Arc<str>> {
+        self.routers.keys().cloned().collect()
+    }
+
+    pub fn note_snapshot(&mut self, slot: Slot) {
+        if self.newcomers.contains_key(&slot) {
+            self.fruitless_looks = 0;
+        }
+    }
+
+    /// Looks for the newcomers that are now credited and can be used, and tells them.
+    pub fn welcome_credited(&mut self, leases: &Leases, now: Time) {
+        self.fruitless_looks = self.fruitless_looks.saturating_add(1);
+        let is_usable = |slot: &Slot| match &self.nodes[slot].role {
+            Role::Worker(spec) => self.told_ledger.serves(spec),
+            Role::Store => true,
+        };
+        let is_due = |slot: &Slot, _: &mut _| leases.is_credited(*slot, now) && is_usable(slot);
+        for (slot, _) in self.newcomers.extract_if(.., is_due) {
+            let _ = self.nodes[&slot].sender.send(&FromRouter::CaughtUp);
+            self.fruitless_looks = 0;
+        }
+    }
+
+    /// Whether no node that answers is still being caught up with, and none seems on its way.
+    pub fn is_settled(&self, now: Time) -> bool {
+        let is_stuck = self.fruitless_looks >= FRUITLESS_LOOKS;
+        self.have_all_joined(now) && (is_stuck || !self.newcomers.values().any(|&answers| answers))
+    }
+
+    /// Whether no more nodes seem to be on their way.
+    pub fn have_all_joined(&self, now: Time) -> bool {
+        now - self.last_join >= JOINING_LULL
+    }
+
+    /// Tells every node what is new in the ledger, and says whether anything was.
+    pub fn tell_ledger(&mut self, ledger: Arc<Ledger>) -> bool {
+        if Arc::ptr_eq(&ledger, &self.told_ledger) {
+            return false;
+        }
+        self.edition += 1;
+        let mut parts = Vec::from_iter(in_parts(ledger.news_for(&self.told_ledger)));
+        // Most news has only this part, which is encoded once for all.
+        let last = Frame::new(&FromRouter::Ledger(parts.pop().expect("there is a part")));
+        for node in self.nodes.values_mut() {
+            node.send_ledger(parts.iter().cloned(), self.edition);
+            node.unconfirmed.push_back(self.edition);
+            match &last {
+                Ok(frame) => _ = node.sender.send_frame(frame),
+                // It must not go on as if it had been told.
+                Err(_) => node.sender.close(),
+            }
+        }
+        self.told_ledger = ledger;
+        true
+    }
+
+    pub fn note_leaving(&mut self, slot: Slot) {
+        self.nodes.entry(slot).and_modify(|node| node.is_leaving = true);
+    }
+
+    pub fn withdraw(&mut self, slot: Slot) {
+        self.nodes.entry(slot).and_modify(|node| node.is_withdrawn = true);
+        self.set_answering(slot, false);
+    }
+
+    pub fn note_unreached(&mut self, slot: Slot, stores: Vec<Arc<str>>) {
+        self.nodes.entry(slot).and_modify(|node| node.unreached = stores);
+    }
+
+    pub fn noted(&mut self, slot: Slot, remains: Remains) {
+        if let Some(node) = self.nodes.get_mut(&slot) {
+            node.unconfirmed.pop_front();
+            node.remains = remains;
+        }
+    }
+
+    /// The workers that have yet to act on this `edition` of the ledger.
+    pub fn workers_behind(&self, edition: u64) -> impl Iterator<Item = Slot> {
+        let behind = self.iter().filter(move |(_, it)| it.role != Role::Store && it.lacks(edition));
+        behind.map(|(slot, _)| slot)
+    }
+
+    /// Which nodes have acted on this `edition` of the ledger. Later ones may keep coming.
+    pub fn confirmations(&self, edition: u64) -> Confirmations {
+        let mut all = Confirmations::default();
+        for (_, node @ Node { member, role, remains, .. }) in self.iter() {
+            if node.lacks(edition) {
+                all.pending.push(member.name.clone());
+            } else {
+                all.confirmed.push((member.name.clone(), remains.clone()));
+                all.has_store |= *role == Role::Store;
+            }
+        }
+        all
+    }
+
+    fn note_awaited(&mut self, now: Time) {
+        let stores = self.iter().filter(|(_, node)| node.role == Role::Store);
+        let awaited = stores.filter_map(|(slot, node)| {
+            let edition = *node.unconfirmed.front()?;
+            let known = self.awaited.get(&slot).filter(|it| it.0 == edition);
+            Some((slot, known.copied().unwrap_or((edition, now))))
+        });
+        self.awaited = awaited.collect();
+    }
+
+    /// The stores that have been erasing or saving for so long that a purge would fail.
+    pub fn holding_up_purges(&self, now: Time) -> BTreeSet<Arc<str>> {
+        let late = self.awaited.iter().filter(|(_, it)| now - it.1 >= LONGEST_CONFIRMATION);
+        late.filter_map(|(slot, _)| Some(self.nodes.get(slot)?.member.name.clone())).collect()
+    }
+
+    /// Tells every node, if the cluster is not as they were last told.
+    pub fn tell(&mut self, now: Time) {
+        self.note_awaited(now);
+        self.routers.retain(|_, vouched| now - *vouched < ROUTER_LISTING);
+        let withdrawn = self.nodes.values().filter(|it| it.is_withdrawn);
+        let fleet = Fleet {
+            size: FleetSize::of(self.nodes.len()),
+            routers: self.routers(),
+            stores: self.stores.iter().cloned().collect(),
+            is_outvoted: false,
+            withdrawn: withdrawn.map(|it| it.member.clone()).collect(),
+        };
+        if fleet != self.told
+            && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone()))
+        {
+            self.told = fleet;
+            for (&slot, node) in &self.nodes {
+                if self.outvoted.contains(&slot) {
+                    let _ = node.sender.send(&self.fleet_for(slot));
+                } else {
+                    let _ = node.sender.send_frame(&frame);
+                }
+            }
+        }
+    }
+}

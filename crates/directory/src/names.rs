@@ -1,0 +1,221 @@
+//! A router's part in the ledger: passing it on, vetting workers by it, and operators' changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use quillpath_core::Time;
+use quillpath_core::ledger::{Ledger, Outline, TokenizerId, Verdict};
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::{Confirmations, FromRouter, ToRouter};
+use quillpath_index::stream::LEASE;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+
+use super::joining::RETRY_INTERVAL;
+use super::members::Members;
+use super::{CHORE_INTERVAL, Directory, Watcher};
+use quillpath_node::clock;
+use quillpath_node::ledger::{SharedLedger, in_parts, unix_time};
+use quillpath_node::link::{Network, Receiver, STALL_LIMIT, Sender};
+
+/// How long an operator's command waits for the nodes to confirm it.
+pub(super) const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
+const HEARING_POLL: Duration = Duration::from_millis(5);
+const PARTING_TIME: Duration = Duration::from_millis(500);
+
+/// The tokeniser that this router has for each model.
+pub type Tokenizers = Box<dyn Fn(&str) -> TokenizerId + Send + Sync>;
+
+/// How far a change to the ledger has got.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The workers and stores that have acted on it.
+    pub confirmed: usize,
+    /// Those that are linked and have not yet. They act on it when they next answer.
+    pub pending: Vec<Arc<str>>,
+    /// Whether it is on the router's disk or, for a purge, a store's.
+    pub durable: bool,
+}
+
+impl Directory {
+    pub fn ledger(&self) -> &SharedLedger {
+        &self.ledger
+    }
+
+    /// Call it before [`start`](Self::start).
+    pub fn set_tokenizers(&self, tokenizers: Tokenizers) {
+        self.tokenizers.get_or_init(|| tokenizers);
+    }
+
+    /// Whether this router would turn text into other tokens than the model is defined with.
+    pub fn has_odd_tokenizer(&self, model: &str) -> bool {
+        let both = self.ledger.get().tokenizer(model).zip(self.tokenizers.get());
+        both.is_some_and(|(defined, ours)| defined != ours(model))
+    }
+
+    /// A stand-in's new definition takes this router's tokeniser.
+    fn set_meaning(&self, spec: &ModelSpec, set: fn(&mut Ledger, &ModelSpec, Duration)) {
+        self.ledger.change(|ledger| {
+            set(ledger, spec, unix_time());
+            if let Some(ours) = self.tokenizers.get() {
+                ledger.note_tokenizer(spec, ours(&spec.name), unix_time());
+            }
+        });
+    }
+
+    /// What is wrong with each misconfigured worker, by its name.
+    pub fn problems(&self) -> BTreeMap<Arc<str>, String> {
+        self.members.lock().vetting.problems().clone()
+    }
+
+    pub fn stores_holding_up_purges(&self) -> std::collections::BTreeSet<Arc<str>> {
+        self.members.lock().holding_up_purges(quillpath_node::clock::now())
+    }
+
+    /// The stores that some worker cannot dial.
+    pub fn unreached_stores(&self) -> std::collections::BTreeSet<Arc<str>> {
+        self.members.lock().iter().flat_map(|(_, node)| node.unreached.clone()).collect()
+    }
+
+    /// Makes the name of `worker`'s model stand for what it offers, if there is such a worker.
+    pub async fn redefine(&self, worker: &str) -> Option<(ModelSpec, Receipt)> {
+        let spec = self.members.lock().vetting.offer_of(worker)?.clone();
+        info!("`{}` now stands for {}", spec.name, spec.definition());
+        self.set_meaning(&spec, Ledger::define);
+        let Confirmations { confirmed, pending, is_saved, .. } = self.confirmations().await;
+        Some((spec, Receipt { confirmed: confirmed.len(), pending, durable: is_saved }))
+    }
+
+    /// Waits for the nodes to act on all that the ledger has now.
+    pub(super) async fn confirmations(&self) -> Confirmations {
+        self.spread(&mut self.members.lock(), clock::now());
+        let edition = self.members.lock().edition;
+        let confirmed = async {
+            while !self.members.lock().confirmations(edition).pending.is_empty() {
+                sleep(CHORE_INTERVAL).await;
+            }
+        };
+        let (_, saved) = tokio::join!(
+            timeout(CONFIRMATION_TIME, confirmed),
+            timeout(CONFIRMATION_TIME, self.ledger.saved())
+        );
+        Confirmations { is_saved: saved == Ok(true), ..self.members.lock().confirmations(edition) }
+    }
+
+    /// Returns once each worker has answered the ledger's last change, and so has passed on all that
+    /// it knew before. One that has lost its lease does that before it gets another.
+    pub async fn hear_workers(&self) {
+        self.spread(&mut self.members.lock(), clock::now());
+        let edition = self.members.lock().edition;
+        let is_awaited = |slot| self.leases.is_responsive(slot, clock::now());
+        let heard = async {
+            while self.members.lock().workers_behind(edition).any(is_awaited) {
+                sleep(HEARING_POLL).await;
+            }
+        };
+        _ = timeout(LEASE, heard).await;
+    }
+
+    /// Call before the router exits, or its last changes may reach nobody.
+    pub async fn hand_ledger_on(&self) {
+        _ = timeout(PARTING_TIME, self.confirmations()).await;
+    }
+
+    /// A change after a quiet spell does not wait for the next chores, so that a worker knows a
+    /// tenant by the time that it has answered its first request.
+    pub(super) async fn spread_promptly(self: Arc<Self>) {
+        let mut changes = self.ledger.subscribe();
+        while changes.changed().await.is_ok() {
+            self.spread(&mut self.members.lock(), clock::now());
+            sleep(CHORE_INTERVAL).await;
+        }
+    }
+
+    /// Sends the nodes whatever is new in the ledger.
+    pub(super) fn spread(&self, members: &mut Members, now: Time) {
+        if members.tell_ledger(self.ledger.get()) {
+            members.vetting.review_by(now);
+        }
+    }
+
+    /// Gives another router this one's ledger, and takes what that has beyond it.
+    pub(super) async fn trade_ledgers(&self, network: &Network, router: &str) -> Result<()> {
+        let (sender, mut receiver) = network.dial(router).await?;
+        let theirs = self.take_ledger(&sender, &mut receiver, router).await?;
+        sender.send_parts(in_parts(self.ledger.get().beyond(&theirs)).map(ToRouter::Ledger));
+        // Its answer shows that it has merged them.
+        self.take_ledger(&sender, &mut receiver, router).await.map(drop)
+    }
+
+    async fn take_ledger(
+        &self,
+        sender: &Sender<ToRouter>,
+        receiver: &mut Receiver<FromRouter>,
+        router: &str,
+    ) -> Result<Box<Outline>> {
+        let _ = sender.send(&ToRouter::Outline(self.ledger.get().outline().into()));
+        loop {
+            match timeout(STALL_LIMIT, receiver.recv()).await {
+                Ok(Some(FromRouter::Ledger(part))) => {
+                    self.ledger.merge(&part.sent_by_clock(receiver.peer().ahead_ms))
+                }
+                Ok(Some(FromRouter::Outline(theirs))) => return Ok(theirs),
+                _ => bail!("{router} did not answer: is it a router's --listen address?"),
+            }
+        }
+    }
+
+    /// The other end of [`trade_ledgers`](Self::trade_ledgers).
+    pub(super) async fn answer_trade(
+        &self,
+        mut message: ToRouter,
+        (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
+    ) {
+        loop {
+            match message {
+                ToRouter::Ledger(part) => {
+                    self.ledger.merge(&part.sent_by_clock(receiver.peer().ahead_ms))
+                }
+                ToRouter::Outline(theirs) => {
+                    let ours = self.ledger.get();
+                    sender.send_parts(in_parts(ours.beyond(&theirs)).map(FromRouter::Ledger));
+                    let _ = sender.send(&FromRouter::Outline(ours.outline().into()));
+                }
+                _ => return,
+            }
+            let Ok(Some(next)) = timeout(STALL_LIMIT, receiver.recv()).await else { return };
+            message = next;
+        }
+    }
+
+    pub(super) fn vet(&self, members: &mut Members, watcher: &dyn Watcher, now: Time) {
+        for verdict in members.vetting.review(&self.ledger.get(), now) {
+            match verdict {
+                // It may be cut off from a cluster in which the name means something else.
+                Verdict::Propose(_) if self.is_stranger() => {
+                    members.vetting.review_by(now + RETRY_INTERVAL);
+                }
+                Verdict::Propose(spec) => self.set_meaning(&spec, Ledger::propose),
+                // It gets no new request, but only workers like it can finish the earlier ones.
+                Verdict::TurnAway(slot, _) if watcher.is_needed(slot) => {
+                    members.vetting.review_by(now + RETRY_INTERVAL);
+                }
+                Verdict::TurnAway(slot, reason) => {
+                    members.note_leaving(slot);
+                    if let Some(node) = members.get(slot) {
+                        let _ = node.sender.send(&FromRouter::TurnedAway(reason));
+                    }
+                }
+                Verdict::Report { name, slot, problem } => {
+                    warn!("{name} is misconfigured: {problem}");
+                    if let Some(node) = slot.and_then(|slot| members.get(slot)) {
+                        let _ = node.sender.send(&FromRouter::Warning(problem));
+                    }
+                }
+            }
+        }
+    }
+}

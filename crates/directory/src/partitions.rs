@@ -1,0 +1,144 @@
+//! A router's part of a [partitioned](quillpath_index::partition) index: what it follows, and
+//! its answers to other routers.
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::{Mutex, RwLock};
+use quillpath_core::Time;
+use quillpath_core::wire::{Answer, FromRouter, Incarnation, Question, Role, ToRouter};
+use quillpath_core::wire::{Coverage, Partition, Partitions};
+use quillpath_core::wire::{Holdings, Slot};
+use quillpath_index::partition::Openings;
+use quillpath_index::stream::Scopes;
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::peers::ENGINE_LEASE_LEFT;
+use super::{CHORE_INTERVAL, Directory};
+use quillpath_node::clock;
+use quillpath_node::link::{Receiver, Sender};
+
+/// Peers are told of this router's coverage when it changes, and after so many ticks.
+const REPEAT_TICKS: u32 = 4;
+
+#[derive(Default)]
+pub struct Followed {
+    /// Held while a worker is told, so that it hears of changes in order.
+    scopes: Mutex<(Scopes, Option<Partitions>)>,
+    nodes: RwLock<Nodes>,
+    coverage: watch::Sender<Coverage>,
+    openings: Mutex<Openings>,
+}
+
+/// Routers give a node different slots, so they name it to each other by its incarnation.
+#[derive(Default)]
+struct Nodes {
+    by_slot: HashMap<Slot, (Incarnation, Sender<FromRouter>)>,
+    slots: HashMap<Incarnation, Slot>,
+    engines: HashSet<Slot>,
+}
+
+impl Followed {
+    /// Call before the node is asked for a snapshot.
+    pub fn join(&self, slot: Slot, role: &Role, name: Incarnation, sender: Sender<FromRouter>) {
+        let (scopes, wanted) = &mut *self.scopes.lock();
+        if *role != Role::Store {
+            wanted.inspect(|&wanted| _ = sender.send(&FromRouter::Follow(wanted)));
+            scopes.join(slot, wanted.unwrap_or(Partitions::ALL));
+        }
+        let mut nodes = self.nodes.write();
+        nodes.by_slot.insert(slot, (name, sender));
+        nodes.slots.insert(name, slot);
+        if matches!(role, Role::Worker(model) if model.is_engine()) {
+            nodes.engines.insert(slot);
+        }
+    }
+
+    pub fn leave(&self, slot: Slot) {
+        self.scopes.lock().0.leave(slot);
+        let mut nodes = self.nodes.write();
+        nodes.engines.remove(&slot);
+        if let Some((incarnation, _)) = nodes.by_slot.remove(&slot) {
+            nodes.slots.remove(&incarnation);
+        }
+    }
+
+    pub fn workers(&self) -> usize {
+        self.scopes.lock().0.workers()
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        *self.coverage.borrow()
+    }
+
+    /// Another router's answer, less the nodes that are not linked to this one.
+    pub fn in_slots(&self, holdings: Holdings<Incarnation>) -> Holdings {
+        let slots = &self.nodes.read().slots;
+        holdings.rename(|incarnation| slots.get(&incarnation).copied())
+    }
+}
+
+impl Directory {
+    /// Decides what to follow, and tells the workers and the peers.
+    pub(super) fn review_partitions(&self, has_caught_up: bool, now: Time) {
+        let (followed, leases) = (&self.followed, &self.leases);
+        let (scopes, wanted) = &mut *followed.scopes.lock();
+        let mut coverage = scopes.coverage(leases, now);
+        if !has_caught_up {
+            coverage.partitions = Partitions::NONE;
+        }
+        *wanted = self.peers.tick(coverage);
+        let new = wanted.unwrap_or(Partitions::ALL);
+        coverage.partitions = coverage.partitions & new;
+        followed.coverage.send_if_modified(|old| std::mem::replace(old, coverage) != coverage);
+        let nodes = followed.nodes.read();
+        for slot in scopes.changes(new, leases, now) {
+            let (_, sender) = &nodes.by_slot[&slot];
+            let _ = sender.send(&FromRouter::Follow(new));
+            let _ = sender.send(&FromRouter::Probe(now));
+        }
+    }
+
+    pub(super) async fn answer_questions(
+        &self,
+        (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
+    ) {
+        let mut coverage = self.followed.coverage.subscribe();
+        let mut repeats = interval(CHORE_INTERVAL * REPEAT_TICKS);
+        repeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let message = tokio::select! {
+                _ = repeats.tick() => FromRouter::Coverage(*coverage.borrow()),
+                _ = coverage.changed() => FromRouter::Coverage(*coverage.borrow()),
+                message = receiver.recv() => match message {
+                    Some(ToRouter::Question(question)) => FromRouter::Answer(self.answer(&question)),
+                    _ => return,
+                },
+            };
+            let _ = sender.send(&message);
+        }
+    }
+
+    fn answer(&self, question: &Question) -> Answer {
+        let keys = match self.followed.openings.lock().spell_out(question) {
+            Ok(keys) => keys,
+            Err(known) => return Answer::Knows(known),
+        };
+        // Taken first, so that no slot changes hands between the lookup and its name.
+        let (nodes, now) = (self.followed.nodes.read(), clock::now());
+        let (lookup, wanted) = (self.index.lookup(&keys), question.wanted);
+        let credited = |slot| {
+            let until = if nodes.engines.contains(&slot) { now + ENGINE_LEASE_LEFT } else { now };
+            self.leases.is_credited(slot, until)
+        };
+        let holdings = Holdings {
+            workers: lookup.deepest(wanted.most_workers as usize, fastrand::u64(..), credited),
+            stores: wanted.stores.then(|| lookup.store_ranges(credited)),
+        };
+        // Checked last, since no block of a partition goes before its coverage does.
+        let covered = self.followed.coverage().partitions;
+        if keys.first().is_none_or(|first| !covered.contains(Partition::of(first.short_hash()))) {
+            return Answer::Declined;
+        }
+        Answer::Holdings(holdings.rename(|slot| Some(nodes.by_slot.get(&slot)?.0)))
+    }
+}

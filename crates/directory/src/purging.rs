@@ -1,0 +1,148 @@
+//! A purge, which counts only once every router has confirmed it for its own nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures_util::future::{BoxFuture, join_all};
+use quillpath_core::ledger::Ledger;
+use quillpath_core::wire::{Confirmations, FromRouter, Remains, ToRouter};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::warn;
+
+use super::names::CONFIRMATION_TIME;
+use super::{Directory, Receipt, SHORTEST_START};
+use quillpath_node::ledger::unix_time;
+use quillpath_node::link::{Network, Sender};
+
+/// What another router is given beyond its own wait.
+const REPLY_TIME: Duration = Duration::from_secs(1);
+
+/// A router that drains may stop while it is asked, perhaps because the purge ends its last request.
+/// It is asked again, to tell that from a broken link.
+const RETRIES: [Duration; 3] =
+    [Duration::from_millis(20), Duration::from_millis(100), Duration::from_millis(500)];
+
+/// Ends a purged name's requests at this router, and drops its memos.
+type Forget = Box<dyn Fn(Arc<str>) -> BoxFuture<'static, ()> + Send + Sync>;
+
+pub(super) struct Purging {
+    network: Network,
+    forget: Forget,
+    /// By then the live nodes have dialled, and have named the other routers.
+    informed_at: Instant,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PurgeReceipt {
+    #[serde(flatten)]
+    pub receipt: Receipt,
+    /// Bridges whose engines ignore salts, and so can still hit the blocks. They stay pending.
+    pub cannot_forget: Vec<Arc<str>>,
+    /// Stores with converted blocks that name no tenant. This tenant's are only out of reach.
+    pub unowned: Vec<Arc<str>>,
+}
+
+impl Directory {
+    /// Call once, before [`start`](Self::start).
+    pub fn take_purges(
+        &self,
+        network: Network,
+        forget: impl Fn(Arc<str>) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) {
+        let (forget, informed_at) = (Box::new(forget), Instant::now() + SHORTEST_START);
+        self.purging.get_or_init(|| Purging { network, forget, informed_at });
+    }
+
+    /// Ends the caches of these tenants on every node.
+    pub async fn purge(&self, names: Vec<Arc<str>>) -> PurgeReceipt {
+        let Purging { network, informed_at, .. } = self.purging.get().expect("it takes purges");
+        sleep_until(*informed_at).await;
+        let before = self.ledger.get();
+        self.ledger.change(|ledger| names.iter().for_each(|name| ledger.purge(name, unix_time())));
+        let news = self.ledger.get().news_for(&before).into();
+        let order = ToRouter::Purge { names: names.clone(), news };
+
+        let peers = self.routers().into_iter().filter(|peer| *peer != network.advertised());
+        let asking = join_all(peers.map(|peer| confirmations_of(network, peer, &order)));
+        let (own, mut all) = tokio::join!(self.confirm_purge(&names), asking);
+        all.push(own);
+        sum_up(&names, all)
+    }
+
+    pub(super) async fn answer_purge(
+        &self,
+        names: &[Arc<str>],
+        news: &Ledger,
+        asker: Sender<FromRouter>,
+    ) {
+        self.ledger.merge(news);
+        let _ = asker.send(&FromRouter::Purged(self.confirm_purge(names).await.into()));
+    }
+
+    async fn confirm_purge(&self, names: &[Arc<str>]) -> Confirmations {
+        let Some(Purging { forget, .. }) = self.purging.get() else {
+            return Confirmations::default();
+        };
+        let forgetting = join_all(names.iter().cloned().map(forget));
+        let mut confirmations = tokio::join!(forgetting, self.confirmations()).1;
+        confirmations.is_saved |= confirmations.has_store;
+        confirmations
+    }
+}
+
+async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -> Confirmations {
+    let ask = async || {
+        let (sender, mut receiver) = network.dial(&peer).await?;
+        let _ = sender.send(order);
+        let Some(FromRouter::Purged(confirmations)) = receiver.recv().await else {
+            bail!("it closed the link");
+        };
+        Ok(*confirmations)
+    };
+    let asking = async {
+        for pause in RETRIES {
+            match ask().await {
+                Err(error) if !is_refusal(&error) => sleep(pause).await,
+                outcome => return outcome,
+            }
+        }
+        ask().await
+    };
+    let outcome: Result<Result<_>, _> = timeout(CONFIRMATION_TIME + REPLY_TIME, asking).await;
+    match outcome.unwrap_or_else(|late| Err(late.into())) {
+        Ok(confirmations) => confirmations,
+        // Nothing listens there. It hears of the purge from its nodes before it uses them again.
+        Err(error) if is_refusal(&error) => Confirmations::default(),
+        Err(error) => {
+            warn!("the router at {peer} has not confirmed a purge: {error:#}");
+            let pending = vec![format!("the router at {peer}").into()];
+            Confirmations { pending, ..Confirmations::default() }
+        }
+    }
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
+    causes.any(|it| it.kind() == ErrorKind::ConnectionRefused)
+}
+
+/// A node's word to any one router is enough.
+fn sum_up(names: &[Arc<str>], all: Vec<Confirmations>) -> PurgeReceipt {
+    let durable = all.iter().any(|it| it.is_saved);
+    let mut confirmed: BTreeMap<_, _> = all.iter().flat_map(|it| it.confirmed.clone()).collect();
+    let keeps = |_: &_, it: &mut _| matches!(it, Remains::Cached(name) if names.contains(name));
+    let cannot_forget: Vec<_> = confirmed.extract_if(.., keeps).map(|it| it.0).collect();
+    let pending = all.into_iter().flat_map(|it| it.pending).chain(cannot_forget.clone());
+    let mut pending: BTreeSet<_> = pending.filter(|name| !confirmed.contains_key(name)).collect();
+    // The router may be cut off from them all.
+    if confirmed.is_empty() && pending.is_empty() {
+        pending.insert("any worker or store".into());
+    }
+    let receipt = Receipt { confirmed: confirmed.len(), pending: Vec::from_iter(pending), durable };
+    let unowned = confirmed.into_iter().filter(|it| it.1 == Remains::Unowned).map(|it| it.0);
+    PurgeReceipt { receipt, cannot_forget, unowned: unowned.collect() }
+}

@@ -1,0 +1,96 @@
+//! Keeps the last minute's usage on disk, for when no other router has it.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use quillpath_core::Time;
+use quillpath_core::quota::Replica;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::Quotas;
+use quillpath_node::clock;
+use quillpath_node::ledger::unix_time;
+use quillpath_node::state::StateFile;
+
+const FILE: &str = "usage.json";
+const INTERVAL: Duration = Duration::from_secs(1);
+/// With very many tenants, saving takes no more than one part in so many of the time.
+const REST: u32 = 20;
+/// How long a router that stops waits for its disk.
+const LAST_WRITE_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Saved {
+    unix_time: Duration,
+    /// The host's boot, and the time since. Unlike the wall clock, nobody can step that.
+    #[serde(default)]
+    boot: Option<(String, Time)>,
+    replicas: Vec<Replica>,
+}
+
+impl Saved {
+    fn age(&self) -> Duration {
+        match (&self.boot, boot()) {
+            (Some((then, saved_at)), Some((this, now))) if *then == this => now - *saved_at,
+            _ => unix_time().saturating_sub(self.unix_time),
+        }
+    }
+}
+
+fn boot() -> Option<(String, Time)> {
+    Some((std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?, clock::now()))
+}
+
+pub struct UsageFile(StateFile);
+
+impl Quotas {
+    /// Takes in what was saved in `folder`.
+    pub fn restore(&self, folder: &Path) -> Result<UsageFile> {
+        let file = StateFile::new(folder, FILE);
+        let saved: Saved = file.load()?;
+        let age = saved.age();
+        for replica in saved.replicas {
+            self.state.lock().arbiter.take_in(clock::now(), replica.aged(age));
+        }
+        Ok(UsageFile(file))
+    }
+
+    /// Saves the usage regularly while `work` runs, and once more when it has ended.
+    pub async fn saving(&self, file: Option<UsageFile>, work: impl Future<Output = ()>) {
+        let Some(UsageFile(file)) = file else { return work.await };
+        let ended = CancellationToken::new();
+        let working = async {
+            work.await;
+            ended.cancel();
+            sleep(LAST_WRITE_TIME).await;
+        };
+        let saving = async {
+            let mut is_failing = false;
+            loop {
+                let (is_last, began) = (ended.is_cancelled(), Instant::now());
+                let replicas = self.state.lock().arbiter.replicas(clock::now());
+                // What the file has expires by itself.
+                if !replicas.is_empty() {
+                    let saved = Saved { unix_time: unix_time(), boot: boot(), replicas };
+                    let outcome = file.save_in_background(saved).await;
+                    if let (Err(error), false) = (&outcome, is_failing) {
+                        tracing::error!("a restart may forget tenants' usage: {error:#}");
+                    }
+                    is_failing = outcome.is_err();
+                }
+                if is_last {
+                    break;
+                }
+                let rest = INTERVAL.max(REST * began.elapsed().min(INTERVAL));
+                ended.run_until_cancelled(sleep(rest)).await;
+            }
+        };
+        tokio::select! {
+            () = working => {}
+            () = saving => {}
+        }
+    }
+}

@@ -1,0 +1,371 @@
+//! One node's two links, from its hello to their end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use quillpath_core::ledger::Outline;
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
+use quillpath_index::stream::{PROBE_INTERVAL, Prober, Turn};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+use tracing::{debug, info};
+
+use super::courier::Courier;
+use super::indexer::{Input, Queue};
+use super::members::Node;
+use super::{Directory, Watcher, WorkerLink, pace};
+use quillpath_node::clock;
+use quillpath_node::link::{Peer, Receiver, STALL_LIMIT, Sender, Urgency};
+
+/// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
+/// behind all of its writes.
+const PROBE_PHASES: u32 = 375;
+/// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
+const QUEUED_WORKER_PARTS: usize = 48;
+const QUEUED_STORE_PARTS: usize = 16;
+/// Once the stream link has closed, the router's waking time for a worker's last updates to be read.
+const LAST_WORDS: Duration = Duration::from_millis(250);
+
+type Link = (Sender<FromRouter>, Receiver<ToRouter>);
+
+/// Pairs the links that arrive, and runs a session for each pair.
+pub struct Reception {
+    directory: Arc<Directory>,
+    watcher: Arc<dyn Watcher>,
+    courier: Arc<Courier>,
+    address: Arc<str>,
+    /// Stream links that wait for their job link, and whether each has only a store's secret.
+    tickets: Mutex<HashMap<(Ticket, bool), oneshot::Sender<Link>>>,
+    job_runtime: Handle,
+    stream_runtime: Handle,
+    opened: Instant,
+}
+
+impl Reception {
+    pub fn new(
+        directory: Arc<Directory>,
+        watcher: Arc<dyn Watcher>,
+        address: Arc<str>,
+        stream_runtime: Handle,
+    ) -> std::io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            courier: Courier::spawn(watcher.clone(), directory.pace.clone())?,
+            directory,
+            watcher,
+            address,
+            tickets: Mutex::default(),
+            job_runtime: Handle::current(),
+            stream_runtime,
+            opened: Instant::now(),
+        }))
+    }
+
+    pub fn receive(self: &Arc<Self>, link: Link) {
+        match link.1.urgency() {
+            Urgency::Prompt | Urgency::Bulk => self.job_runtime.spawn(self.clone().pair(link)),
+            Urgency::Patient => self.stream_runtime.spawn(self.clone().run(link)),
+        };
+    }
+
+    async fn pair(self: Arc<Self>, mut link: Link) {
+        let is_store = link.1.peer().is_store;
+        match timeout(STALL_LIMIT, link.1.recv()).await {
+            Ok(Some(ToRouter::Jobs(ticket))) => {
+                if let Some(waiting) = self.tickets.lock().remove(&(ticket, is_store)) {
+                    let _ = waiting.send(link);
+                }
+            }
+            // All the rest is between routers.
+            _ if is_store => {}
+            Ok(Some(ToRouter::Quota(hello))) => {
+                self.directory.quotas.clone().answer(*hello, link).await
+            }
+            Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
+            Ok(Some(ToRouter::Summary(mut summary))) => loop {
+                self.directory.keep_summary(summary);
+                let Ok(Some(ToRouter::Summary(next))) = timeout(STALL_LIMIT, link.1.recv()).await
+                else {
+                    break;
+                };
+                summary = next;
+            },
+            Ok(Some(ToRouter::Routers(routers))) => {
+                self.directory.members.lock().vouch(routers, clock::now());
+                let steps = self.directory.joining.steps();
+                let _ = link.0.send(&FromRouter::Met { address: self.address.clone(), steps });
+            }
+            Ok(Some(ToRouter::Purge { names, news })) => {
+                self.directory.answer_purge(&names, &news, link.0).await
+            }
+            Ok(Some(first @ ToRouter::Outline(_))) => {
+                self.directory.answer_trade(first, link).await
+            }
+            _ => {}
+        }
+    }
+
+    /// Welcomes a node, and waits for its hello and its job link.
+    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Box<Outline>, Link)> {
+        let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
+        let Peer { is_store, ahead_ms } = receiver.peer();
+        self.tickets.lock().insert((ticket, is_store), waiting);
+        let (incarnation, address) = (self.directory.incarnation, self.address.clone());
+        let ledger = &self.directory.ledger;
+        let outline = ledger.get().outline().into();
+        let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket, outline });
+        let greeted = async {
+            let (member, role, incarnation, block_secret, outline) = loop {
+                match timeout(STALL_LIMIT, receiver.recv()).await.ok()?? {
+                    ToRouter::Ledger(part) => ledger.merge(&part.sent_by_clock(ahead_ms)),
+                    ToRouter::Hello {
+                        member,
+                        role,
+                        incarnation,
+                        block_secret,
+                        ledger: last,
+                        outline,
+                    } => {
+                        ledger.merge(&last.sent_by_clock(ahead_ms));
+                        break (member, role, incarnation, block_secret, outline);
+                    }
+                    _ => return None,
+                }
+                pace::give_way();
+            };
+            let (sender, gone) = (sender.clone(), Default::default());
+            let node = Node {
+                member,
+                role,
+                incarnation,
+                block_secret,
+                sender,
+                unconfirmed: Default::default(),
+                remains: Default::default(),
+                is_leaving: false,
+                is_withdrawn: false,
+                unreached: Vec::new(),
+                gone,
+            };
+            Some((node, outline, timeout(STALL_LIMIT, jobs).await.ok()?.ok()?))
+        };
+        let greeted = greeted.await;
+        self.tickets.lock().remove(&(ticket, is_store));
+        greeted
+    }
+
+    async fn run(self: Arc<Self>, mut link: Link) {
+        let (directory, welcomed) = (&*self.directory, clock::now());
+        let Some((node, outline, (orders, updates))) = self.greet(&mut link).await else { return };
+        let (member, role, incarnation) =
+            (node.member.clone(), node.role.clone(), node.incarnation);
+        let (name, (sender, receiver)) = (member.name.clone(), link);
+        let turn_away = |reason: String| {
+            debug!("turned {name} away: {reason}");
+            let _ = sender.send(&FromRouter::TurnedAway(reason));
+        };
+        if receiver.peer().is_store && role != Role::Store {
+            return turn_away(
+                "its --cluster-secret-file is a store's, which admits no worker".into(),
+            );
+        }
+        let is_needed = matches!(&role, Role::Worker(spec) if self.watcher.is_in_use(spec));
+        let slot = match admit(directory, node, &outline, is_needed).await {
+            Ok(slot) => slot,
+            Err(reason) => return turn_away(reason),
+        };
+
+        directory.leases.answered(slot, welcomed);
+        let queue = directory.choose_queue(&role);
+        let watcher = match role.clone() {
+            Role::Worker(model) => (self.watcher)
+                .joined(slot, member, model, WorkerLink(orders.clone()))
+                .map(|()| Some(&self.watcher)),
+            Role::Store => Ok(None),
+        };
+        match watcher {
+            Ok(watcher) => {
+                directory.followed.join(slot, &role, incarnation, sender.clone());
+                queue.push(slot, Input::Joined(incarnation, sender.clone()));
+                let passing = pass_updates(
+                    self.directory.clone(),
+                    updates,
+                    slot,
+                    watcher.cloned(),
+                    sender.clone(),
+                );
+                let (task, mut passing) = passing.remote_handle();
+                quillpath_node::runners::spawn(&self.job_runtime, task);
+                let parts =
+                    if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
+                let parts = Arc::new(Semaphore::new(parts));
+                let courier = watcher.map(|_| &*self.courier);
+                let session = Session { directory, queue, courier, slot, parts };
+                session.serve(&sender, receiver, self.opened).await;
+
+                directory.leases.link_closed(slot);
+                directory.followed.leave(slot);
+                sender.close();
+                let unfinished = !ends_within(LAST_WORDS, &mut passing).await;
+                orders.close();
+                if unfinished {
+                    passing.await;
+                }
+                if let Some(courier) = courier {
+                    courier.left(slot).await;
+                }
+                info!("{name} has left");
+            }
+            Err(reason) => {
+                directory.leases.link_closed(slot);
+                turn_away(reason);
+            }
+        }
+        directory.members.lock().remove(slot, clock::now());
+        queue.push(slot, Input::Left);
+    }
+}
+
+/// Whether `work` ends before the router has been awake for so long. A pause, or a lack of CPU,
+/// counts for a hundredth of that each time, so the wait is bounded even then.
+async fn ends_within(limit: Duration, mut work: impl Future + Unpin) -> bool {
+    let (step, mut awake) = (limit / 10, Duration::ZERO);
+    while awake < limit {
+        let began = Instant::now();
+        if timeout(step, &mut work).await.is_ok() {
+            return true;
+        }
+        awake += if began.elapsed() < 2 * step { step } else { limit / 100 };
+    }
+    false
+}
+
+/// Reads a job link to its end, and then closes the stream link.
+async fn pass_updates(
+    directory: Arc<Directory>,
+    mut updates: Receiver<ToRouter>,
+    slot: Slot,
+    watcher: Option<Arc<dyn Watcher>>,
+    stream: Sender<FromRouter>,
+) {
+    while let Some(message) = updates.recv().await {
+        match (message, &watcher) {
+            (ToRouter::Job(id, update), Some(watcher)) => watcher.update(slot, id, update),
+            (ToRouter::Pong(sent), Some(watcher)) => watcher.pong(slot, sent),
+            (ToRouter::Unreached(stores), _) => {
+                directory.members.lock().note_unreached(slot, stores)
+            }
+            (ToRouter::Withdrawn, _) => directory.members.lock().withdraw(slot),
+            (ToRouter::Leaving, _) => {
+                directory.members.lock().note_leaving(slot);
+                watcher.iter().for_each(|watcher| watcher.leaving(slot));
+            }
+            _ => break,
+        }
+    }
+    stream.close();
+}
+
+/// Gives the node a slot, once any older link of that name is gone.
+async fn admit(
+    directory: &Directory,
+    node: Node,
+    outline: &Outline,
+    is_needed: bool,
+) -> Result<Slot, String> {
+    loop {
+        let gone = {
+            let mut members = directory.members.lock();
+            let Some((slot, old)) = members.named(&node.member.name) else {
+                directory.spread(&mut members, clock::now());
+                return members.insert(node, outline, is_needed, clock::now());
+            };
+            // Two live nodes of one name would otherwise replace each other without end. One that
+            // has restarted dials again once its old link has closed, or has lost its lease.
+            if old.incarnation != node.incarnation
+                && directory.leases.is_responsive(slot, clock::now())
+            {
+                return Err(format!("the node at {} has the same --name", old.member.address));
+            }
+            old.sender.close();
+            old.gone.clone()
+        };
+        gone.cancelled().await;
+    }
+}
+
+struct Session<'a> {
+    directory: &'a Directory,
+    queue: &'a Queue,
+    /// A store has none.
+    courier: Option<&'a Courier>,
+    slot: Slot,
+    parts: Arc<Semaphore>,
+}
+
+impl Session<'_> {
+    async fn serve(
+        &self,
+        sender: &Sender<FromRouter>,
+        mut receiver: Receiver<ToRouter>,
+        epoch: Instant,
+    ) {
+        let (members, slot) = (&self.directory.members, self.slot);
+        let phase = epoch + PROBE_INTERVAL * (slot.0 % PROBE_PHASES) / PROBE_PHASES;
+        let mut probes = interval_at(phase, PROBE_INTERVAL);
+        probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut prober = Prober::default();
+        loop {
+            let message = tokio::select! {
+                biased;
+                _ = probes.tick() => {
+                    match prober.tick() {
+                        Turn::Close => return,
+                        Turn::Unlist => members.lock().set_answering(slot, false),
+                        Turn::Probe => {}
+                    }
+                    let _ = sender.send(&FromRouter::Probe(clock::now()));
+                    continue;
+                }
+                message = receiver.recv() => message,
+            };
+            if prober.heard() {
+                members.lock().set_answering(slot, true);
+            }
+            match (message, self.courier) {
+                (Some(ToRouter::Load(load)), Some(courier)) => courier.load(slot, load),
+                (Some(ToRouter::Load(_)), None) => {}
+                (Some(ToRouter::Report(report)), _) => self.queue(report).await,
+                (Some(ToRouter::Routers(routers)), _) => {
+                    members.lock().vouch(routers, clock::now())
+                }
+                (Some(ToRouter::Ledger(news)), _) => {
+                    self.directory.ledger.merge(&news.sent_by_clock(receiver.peer().ahead_ms))
+                }
+                (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),
+                _ => return,
+            }
+            pace::give_way();
+        }
+    }
+
+    async fn queue(&self, report: Report) {
+        match report.body {
+            ReportBody::Batch(_) if self.queue.is_full() => {}
+            ReportBody::Batch(_) => self.queue.push(self.slot, Input::Report(report, None)),
+            ReportBody::Echo(sent) => {
+                self.directory.leases.echoed(self.slot, sent, clock::now());
+                self.queue.push(self.slot, Input::Report(report, None));
+            }
+            ReportBody::Snapshot { .. } => {
+                self.directory.members.lock().note_snapshot(self.slot);
+                let place = self.parts.clone().acquire_owned().await.ok();
+                self.queue.push(self.slot, Input::Report(report, place));
+            }
+        }
+    }
+}

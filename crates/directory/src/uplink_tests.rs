@@ -1,0 +1,459 @@
+//! Uplinks and directories on real sockets. Each node has its own runtime, which a test can
+//! freeze or kill as a signal would a process.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quillpath_core::wire::{Event, JobId, Load, Member, Order, Role, Update};
+use quillpath_node::link::Network;
+use std::sync::mpsc;
+use std::thread::{JoinHandle, sleep};
+use std::time::Instant;
+
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::ExtentId;
+use quillpath_core::wire::Slot;
+use quillpath_core::{BlockKey, ShortHash};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::{Directory, DirectoryArgs, Watcher, WorkerLink};
+use quillpath_node::clock;
+use quillpath_node::link::{LinkArgs, STALL_LIMIT};
+use quillpath_node::uplink::*;
+
+const PROMISE: Duration = Duration::from_secs(5);
+
+struct Process {
+    runtime: Handle,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Process {
+    fn start() -> Self {
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = std::thread::spawn(move || _ = runtime.block_on(stopped));
+        Self { runtime: handle, running: Some((stop, thread)) }
+    }
+
+    /// Nothing runs in the process until the result is dropped.
+    fn freeze(&self) -> mpsc::Sender<()> {
+        let ((thaw, thawed), (froze, frozen)) = (mpsc::channel(), mpsc::channel());
+        self.runtime.spawn(async move { froze.send(()).map(|()| thawed.recv()) });
+        frozen.recv().unwrap();
+        thaw
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let (stop, thread) = self.running.take().unwrap();
+        drop(stop);
+        let _ = thread.join();
+    }
+}
+
+#[track_caller]
+fn within(limit: Duration, condition: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < limit, "still not so after {limit:?}");
+        sleep(Duration::from_millis(5));
+    }
+}
+
+#[track_caller]
+fn soon(condition: impl Fn() -> bool) {
+    within(Duration::from_secs(20), condition);
+}
+
+fn network(address: &str) -> Network {
+    Network::new(&LinkArgs { listen: address.parse().unwrap(), ..LinkArgs::default() }).unwrap()
+}
+
+fn keys(prompt: u32) -> Vec<BlockKey> {
+    BlockKey([prompt as u8; 16]).chain(&[prompt; 160]).collect()
+}
+
+fn stored(prompt: u32) -> Event {
+    let short_hashes = keys(prompt).iter().map(|key| key.short_hash()).collect();
+    Event::Stored { extent: ExtentId(prompt), parent: None, start: 0, short_hashes }
+}
+
+/// Answers every order with progress.
+#[derive(Default)]
+struct Memory {
+    /// The pending events, and the contents.
+    events: Mutex<(Vec<Event>, Vec<Event>)>,
+    load: Mutex<Load>,
+    routers_lost: AtomicU64,
+}
+
+impl Holder for Memory {
+    fn take_events(&self) -> Vec<Event> {
+        std::mem::take(&mut self.events.lock().0)
+    }
+
+    fn snapshot(&self) -> (Vec<Event>, Vec<Event>) {
+        let (pending, contents) = &mut *self.events.lock();
+        (std::mem::take(pending), contents.clone())
+    }
+
+    fn load(&self) -> Option<Load> {
+        Some(self.load.lock().clone())
+    }
+
+    fn order(&self, router: &RouterLink, id: JobId, _: Order) {
+        router.send(id, Update::Progress(Duration::ZERO));
+    }
+
+    fn router_lost(&self, _: RouterId) {
+        self.routers_lost.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+struct Node {
+    uplink: Uplink,
+    memory: Arc<Memory>,
+    process: Process,
+}
+
+impl Node {
+    /// The name's first word gives the role.
+    fn start(name: &str, address: &str, routers: &[&str]) -> Self {
+        let model = ModelSpec::light(name);
+        let role = if name.starts_with("store") { Role::Store } else { Role::Worker(model) };
+        let member = Member { name: name.into(), address: address.into() };
+        let routers = routers.iter().map(|&router| router.to_owned()).collect();
+        let uplink = Uplink::new(network("127.0.0.1:0"), routers, member, role);
+        let (memory, process) = (Arc::new(Memory::default()), Process::start());
+        let _inside = process.runtime.enter();
+        uplink.start(memory.clone());
+        Self { uplink, memory, process }
+    }
+
+    fn ready(name: &str, routers: &[&Router]) -> Self {
+        let node =
+            Self::start(name, name, &routers.iter().map(|r| &*r.address).collect::<Vec<_>>());
+        soon(|| node.uplink.is_ready());
+        node
+    }
+
+    fn change(&self, event: Event) {
+        let mut events = self.memory.events.lock();
+        match &event {
+            Event::Cleared => events.1.clear(),
+            Event::ChunksEvicted(_) => {}
+            _ => events.1.push(event.clone()),
+        }
+        events.0.push(event);
+        self.uplink.changed();
+    }
+
+    fn stores(&self) -> Vec<String> {
+        self.uplink.stores().borrow().iter().map(|store| store.name.to_string()).collect()
+    }
+}
+
+#[derive(Default)]
+struct Log {
+    links: Mutex<Vec<WorkerLink>>,
+    lines: Mutex<Vec<String>>,
+    load: Mutex<Option<Load>>,
+}
+
+impl Watcher for Log {
+    fn joined(&self, _: Slot, who: Member, _: ModelSpec, link: WorkerLink) -> Result<(), String> {
+        if &*who.name == "unwanted" {
+            return Err("not this model".into());
+        }
+        self.lines.lock().push(format!("joined {}", who.address));
+        self.links.lock().push(link);
+        Ok(())
+    }
+
+    fn load(&self, _: Slot, load: Load) {
+        *self.load.lock() = Some(load);
+    }
+
+    fn update(&self, _: Slot, id: JobId, _: Update) {
+        self.lines.lock().push(format!("update {}", id.0));
+    }
+
+    fn left(&self, _: Slot) {
+        self.lines.lock().push("left".into());
+    }
+}
+
+struct Router {
+    directory: Arc<Directory>,
+    log: Arc<Log>,
+    address: Arc<str>,
+    process: Process,
+}
+
+impl Router {
+    fn start() -> Self {
+        Self::start_at("127.0.0.1:0", &[])
+    }
+
+    fn start_at(address: &str, join: &[&str]) -> Self {
+        let join = join.iter().map(|&router| router.to_owned()).collect();
+        Self::with(address, &DirectoryArgs { join, ..DirectoryArgs::default() })
+    }
+
+    fn partitioned(address: &str) -> Self {
+        Self::with(
+            address,
+            &DirectoryArgs { partition_from_workers: 1, ..DirectoryArgs::default() },
+        )
+    }
+
+    fn with(address: &str, args: &DirectoryArgs) -> Self {
+        let directory = Directory::new(args);
+        let (network, log, process) = (network(address), Arc::<Log>::default(), Process::start());
+        process.runtime.block_on(directory.start(network.clone(), log.clone())).unwrap();
+        Self { directory, log, address: network.advertised(), process }
+    }
+
+    /// The thread that reads streams is stopped too, inside the joining of one more worker.
+    fn freeze(&self) -> impl Sized {
+        let (links, linked) = (self.log.links.lock(), self.directory.nodes().len());
+        let plug = Node::start("plug", "plug", &[&self.address]);
+        soon(|| self.directory.nodes().len() > linked);
+        (self.process.freeze(), links, plug)
+    }
+
+    fn restart(self) -> Self {
+        let address = self.address.clone();
+        drop(self);
+        Self::start_at(&address, &[])
+    }
+
+    fn credits(&self, prompt: u32) -> bool {
+        let (directory, keys) = (&self.directory, keys(prompt));
+        self.process.runtime.block_on(directory.locate(&keys, clock::now()));
+        let lookup = directory.lookup(&keys);
+        let usable = |slot| directory.leases().credits(&lookup, slot, clock::now());
+        !lookup.deepest(1, 0, usable).is_empty()
+    }
+
+    fn has_indexed(&self, prompt: u32) -> bool {
+        !self.directory.index().lookup(&keys(prompt)).deepest(1, 0, |_| true).is_empty()
+    }
+
+    fn lines(&self) -> Vec<String> {
+        self.log.lines.lock().clone()
+    }
+}
+
+#[test]
+fn events_loads_and_jobs_flow_until_the_worker_dies() {
+    let routers = [&Router::start(), &Router::start()];
+    let worker = Node::ready("worker", &routers);
+    worker.memory.load.lock().queue.used = 7;
+    worker.change(stored(0));
+    for router in routers {
+        soon(|| router.credits(0));
+        soon(|| router.log.load.lock().as_ref().is_some_and(|load| load.queue.used == 7));
+        router.log.links.lock()[0].send(JobId(3), Order::Cancel).unwrap();
+        soon(|| router.lines().len() == 2);
+    }
+    drop(worker);
+    for router in routers {
+        soon(|| router.lines() == ["joined worker", "update 3", "left"]);
+        assert!(!router.credits(0));
+        soon(|| router.directory.index().worker_blocks() == 0);
+    }
+}
+
+#[test]
+fn a_watcher_that_is_stuck_on_a_load_costs_no_lease_and_then_gets_the_newest() {
+    let router = Router::start();
+    let worker = Node::ready("worker", &[&router]);
+    let stuck = router.log.load.lock();
+    for prompt in 0..8 {
+        worker.memory.load.lock().queue.used = prompt.into();
+        worker.change(stored(prompt));
+        soon(|| router.credits(prompt));
+        sleep(Duration::from_millis(500));
+    }
+    drop(stuck);
+    soon(|| router.log.load.lock().as_ref().is_some_and(|load| load.queue.used == 7));
+}
+
+#[test]
+fn a_lost_last_event_is_repaired_once_on_an_idle_worker() {
+    let router = Router::start();
+    let worker = Node::ready("worker", &[&router]);
+    worker.change(stored(0));
+    soon(|| router.credits(0));
+    worker.uplink.drop_batches(1);
+    worker.change(Event::Cleared);
+    within(PROMISE, || !router.credits(0));
+    worker.change(stored(1));
+    soon(|| router.credits(1) && router.directory.nodes()[0].progress.applied == 3);
+    let progress = router.directory.nodes()[0].progress;
+    assert_eq!((progress.gaps, progress.replays, progress.snapshots), (1, 1, 1));
+    assert!(!router.credits(0));
+}
+
+#[test]
+fn a_frozen_worker_loses_credit_and_catches_up_before_it_has_any_again() {
+    let router = Router::start();
+    let worker = Node::ready("worker", &[&router]);
+    worker.change(stored(0));
+    soon(|| router.credits(0));
+    let frozen = worker.process.freeze();
+    within(PROMISE, || !router.credits(0));
+    worker.change(Event::Cleared);
+    worker.change(stored(1));
+    drop(frozen);
+    soon(|| {
+        assert!(!router.credits(0));
+        router.credits(1)
+    });
+    assert_eq!(router.lines(), ["joined worker"]);
+}
+
+#[test]
+fn a_restart_replaces_the_old_link_but_a_second_node_of_that_name_does_not() {
+    let router = Router::start();
+    let old = Node::ready("worker", &[&router]);
+    old.change(stored(0));
+    soon(|| router.credits(0));
+    let twin = Node::start("worker", "elsewhere", &[&router.address]);
+    soon(|| twin.memory.routers_lost.load(Ordering::Relaxed) >= 2);
+    assert!(router.credits(0) && !twin.uplink.is_ready());
+    drop(twin);
+
+    let _half_open = old.process.freeze();
+    let _new = Node::ready("worker", &[&router]);
+    assert!(!router.credits(0));
+    assert_eq!(router.lines(), ["joined worker", "left", "joined worker"]);
+}
+
+#[test]
+fn a_worker_that_is_turned_away_is_never_ready() {
+    let router = Router::start();
+    let worker = Node::start("unwanted", "unwanted", &[&router.address]);
+    soon(|| worker.memory.routers_lost.load(Ordering::Relaxed) >= 2);
+    assert!(!worker.uplink.is_ready() && router.lines().is_empty());
+}
+
+#[test]
+fn a_restarted_router_is_ready_with_the_whole_index_though_a_worker_is_frozen() {
+    let router = Router::start();
+    let workers: Vec<_> = (0..24).map(|n| Node::ready(&format!("w{n}"), &[&router])).collect();
+    let store = Node::ready("store", &[&router]);
+    (0..).zip(&workers).for_each(|(prompt, worker)| worker.change(stored(prompt)));
+    store.change(Event::ChunksStored((1..=500_000).map(mark).collect()));
+    soon(|| workers[1].stores() == ["store"]);
+    let _frozen = workers[0].process.freeze();
+
+    let router = router.restart();
+    soon(|| {
+        assert_eq!(workers[1].stores(), ["store"]);
+        router.directory.is_ready()
+    });
+    assert!((1..24).all(|prompt| router.credits(prompt)) && !router.credits(0));
+    assert_eq!(router.directory.index().store_blocks(), 500_000 * 64);
+    assert_eq!(workers[1].memory.routers_lost.load(Ordering::Relaxed), 1);
+}
+
+fn mark(number: u64) -> ShortHash {
+    ShortHash(number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+#[test]
+fn a_frozen_router_holds_up_nobody_and_credits_nothing_stale_when_it_wakes() {
+    let (slow, quick) = (Router::start(), Router::start());
+    let worker = Node::ready("worker", &[&slow, &quick]);
+    worker.change(stored(0));
+    soon(|| slow.credits(0));
+    let frozen = slow.freeze();
+    worker.change(Event::Cleared);
+    // Far more than the link to the frozen router will hold.
+    for prompt in 1..40 {
+        worker.change(Event::ChunksEvicted(vec![ShortHash(1); 100_000]));
+        worker.change(stored(prompt));
+        soon(|| quick.credits(prompt));
+    }
+    within(PROMISE, || !slow.credits(0));
+    drop(frozen);
+    soon(|| {
+        assert!(!slow.credits(0));
+        slow.credits(39)
+    });
+}
+
+#[test]
+fn links_to_silent_peers_end_on_both_sides_and_are_made_again() {
+    let (frozen_router, router) = (Router::start(), Router::start());
+    let frozen_worker = Node::ready("frozen", &[&router]);
+    let worker = Node::ready("worker", &[&frozen_router]);
+    frozen_worker.change(stored(0));
+    worker.change(stored(1));
+    let frozen = (frozen_router.freeze(), frozen_worker.process.freeze());
+    within(2 * STALL_LIMIT, || router.lines() == ["joined frozen", "left"]);
+    within(STALL_LIMIT, || worker.memory.routers_lost.load(Ordering::Relaxed) == 1);
+    drop(frozen);
+    soon(|| router.credits(0) && frozen_router.credits(1));
+}
+
+#[test]
+fn dead_and_frozen_stores_leave_the_list_and_come_back() {
+    let router = Router::start();
+    let [a, b, _c] = ["store-a", "store-b", "store-c"].map(|name| Node::ready(name, &[&router]));
+    let worker = Node::ready("worker", &[&router]);
+    assert_eq!(worker.stores(), ["store-a", "store-b", "store-c"]);
+    drop(a);
+    let frozen = b.process.freeze();
+    within(STALL_LIMIT * 4 / 5, || worker.stores() == ["store-c"]);
+    drop(frozen);
+    soon(|| worker.stores() == ["store-b", "store-c"]);
+}
+
+#[test]
+fn nodes_find_routers_by_name_and_by_word_of_mouth_and_link_to_each_once() {
+    let first = Router::start();
+    let by_name = first.address.replace("127.0.0.1", "localhost");
+    let worker = Node::start("worker", "worker", &[&by_name, &first.address]);
+    worker.change(stored(0));
+    let joined = Router::start_at("127.0.0.1:0", &[&first.address]);
+    let listed = Router::start();
+    let _store = Node::ready("store", &[&first, &listed]);
+    for router in [&first, &joined, &listed] {
+        soon(|| router.credits(0));
+        assert_eq!(router.lines(), ["joined worker"]);
+    }
+}
+
+#[test]
+fn routers_that_divide_the_index_all_credit_every_prompt_and_none_for_too_long() {
+    let mut routers: Vec<_> = (0..8).map(|_| Router::partitioned("127.0.0.1:0")).collect();
+    let worker = Node::ready("worker", &routers.iter().collect::<Vec<_>>());
+    (0..16).for_each(|prompt| worker.change(stored(prompt)));
+    let all_credit = |routers: &[Router]| routers.iter().all(|it| (0..16).all(|p| it.credits(p)));
+    let copies = |prompt| routers.iter().filter(|it| it.has_indexed(prompt)).count();
+    soon(|| (0..16).all(|prompt| copies(prompt) == 3) && all_credit(&routers));
+
+    // Of the three that know prompt 0, one dies and one freezes.
+    routers.sort_by_key(|router| router.has_indexed(0));
+    let address = routers.pop().unwrap().address.clone();
+    let frozen = routers[6].process.freeze();
+    soon(|| all_credit(&routers[..6]));
+    worker.uplink.drop_batches(1);
+    worker.change(Event::Evicted { extent: ExtentId(0), from: 0 });
+    within(PROMISE, || !routers[..6].iter().any(|router| router.credits(0)));
+    drop(frozen);
+    soon(|| routers[6].credits(1) && !routers[6].credits(0));
+
+    routers.push(Router::partitioned(&address));
+    soon(|| routers.iter().all(|router| (1..16).all(|prompt| router.credits(prompt))));
+    let _frozen = worker.process.freeze();
+    within(PROMISE, || !routers.iter().any(|it| (0..16).any(|prompt| it.credits(prompt))));
+}

@@ -1,0 +1,199 @@
+//! The blocks that a bridge credits, as the extents that routers are told of.
+
+use foldhash::HashMap;
+use slab::Slab;
+
+use super::Stamp;
+use quillpath_core::ShortHash;
+use quillpath_core::wire::{Event, ExtentId};
+
+/// A tree of our own 16-token blocks. A block is in it only while all its ancestors are.
+///
+/// Blocks that the engine's events show are *held*. Those that it is only known to have *served*
+/// hang below them, until events take them over or they are due to be evicted.
+#[derive(Default)]
+pub struct Tree {
+    places: HashMap<ShortHash, Place>,
+    extents: Slab<Extent>,
+    events: Vec<Event>,
+    served: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    extent: ExtentId,
+    position: u32,
+    /// Engine blocks that hold this one. Long ones can share a start and then differ.
+    holders: u32,
+    /// When it was last served. It counts only while there is no holder.
+    stamp: Stamp,
+}
+
+struct Extent {
+    parent: Option<ExtentId>,
+    start: u32,
+    short_hashes: Vec<ShortHash>,
+    children: Vec<ExtentId>,
+}
+
+impl Tree {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// The blocks that are served and not held.
+    pub fn served(&self) -> usize {
+        self.served
+    }
+
+    /// Whether a block is held.
+    pub fn contains(&self, short_hash: ShortHash) -> bool {
+        self.places.get(&short_hash).is_some_and(|place| place.holders > 0)
+    }
+
+    pub fn served_at(&self, short_hash: ShortHash) -> Option<Stamp> {
+        self.places.get(&short_hash).filter(|place| place.holders == 0).map(|place| place.stamp)
+    }
+
+    /// Counts one more holder of a block, unless its parent is not held.
+    pub fn hold(&mut self, parent: Option<ShortHash>, short_hash: ShortHash) {
+        if parent.is_none_or(|parent| self.contains(parent)) {
+            let place = self.place(parent, short_hash);
+            place.holders += 1;
+            self.served -= usize::from(place.holders == 1);
+        }
+    }
+
+    pub fn serve(&mut self, short_hashes: &[ShortHash], stamp: Stamp) {
+        for position in short_hashes.partition_point(|&short_hash| self.contains(short_hash))
+            ..short_hashes.len()
+        {
+            let place =
+                self.place(short_hashes[..position].last().copied(), short_hashes[position]);
+            place.stamp = place.stamp.max(stamp);
+        }
+    }
+
+    /// Drops the blocks up to `last` that are not held, and were not served after `stamp`.
+    pub fn unserve(&mut self, last: ShortHash, stamp: Stamp) {
+        let (mut next, mut first) = (Some(last), None);
+        while let Some(short_hash) =
+            next.filter(|&it| self.served_at(it).is_some_and(|at| at <= stamp))
+        {
+            let Place { extent, position, .. } = self.places[&short_hash];
+            let own = &self.extents[extent.0 as usize];
+            let above = if position > own.start { Some(extent) } else { own.parent };
+            let above = above.map(|id| &self.extents[id.0 as usize]);
+            (first, next) =
+                (next, above.map(|it| it.short_hashes[(position - 1 - it.start) as usize]));
+        }
+        first.into_iter().for_each(|short_hash| self.remove(short_hash));
+    }
+
+    /// A block's place, which is made if need be. Its parent must be there.
+    fn place(&mut self, parent: Option<ShortHash>, short_hash: ShortHash) -> &mut Place {
+        if !self.places.contains_key(&short_hash) {
+            self.insert(parent, short_hash);
+        }
+        self.places.get_mut(&short_hash).expect("it has just been made")
+    }
+
+    fn insert(&mut self, parent: Option<ShortHash>, short_hash: ShortHash) {
+        let parent = parent.map(|parent| self.places[&parent]);
+        let (above, position) = parent.map_or((None, 0), |it| (Some(it.extent), it.position + 1));
+        let ends_here = |&id: &ExtentId| {
+            let extent = &self.extents[id.0 as usize];
+            extent.start + extent.short_hashes.len() as u32 == position
+        };
+        let id = above.filter(ends_here).unwrap_or_else(|| self.open(above, position));
+        self.extents[id.0 as usize].short_hashes.push(short_hash);
+        self.places.insert(
+            short_hash,
+            Place { extent: id, position, holders: 0, stamp: Stamp::default() },
+        );
+        self.served += 1;
+        match self.events.last_mut() {
+            Some(Event::Stored { extent, short_hashes, .. }) if *extent == id => {
+                short_hashes.push(short_hash)
+            }
+            _ => self.events.push(Event::Stored {
+                extent: id,
+                parent: above,
+                start: position,
+                short_hashes: vec![short_hash],
+            }),
+        }
+    }
+
+    fn open(&mut self, parent: Option<ExtentId>, start: u32) -> ExtentId {
+        let extent = Extent { parent, start, short_hashes: Vec::new(), children: Vec::new() };
+        let id = ExtentId(self.extents.insert(extent) as u32);
+        if let Some(parent) = parent {
+            self.extents[parent.0 as usize].children.push(id);
+        }
+        id
+    }
+
+    /// Counts one holder less. With the last, the block and its descendants go.
+    pub fn release(&mut self, short_hash: ShortHash) {
+        match self.places.get_mut(&short_hash).map(|place| &mut place.holders) {
+            Some(holders @ 2..) => *holders -= 1,
+            _ => self.remove(short_hash),
+        }
+    }
+
+    /// Drops a block and its descendants, deepest first.
+    pub fn remove(&mut self, short_hash: ShortHash) {
+        let Some(place) = self.places.get(&short_hash) else { return };
+        let mut cuts = vec![(place.extent, place.position)];
+        let mut visited = 0;
+        while let Some(&(id, from)) = cuts.get(visited) {
+            let children = self.extents[id.0 as usize].children.iter();
+            let children = children.map(|&child| (child, self.extents[child.0 as usize].start));
+            cuts.extend(children.filter(|&(_, start)| start > from));
+            visited += 1;
+        }
+        for (id, from) in cuts.into_iter().rev() {
+            self.cut(id, from);
+        }
+    }
+
+    fn cut(&mut self, id: ExtentId, position: u32) {
+        let extent = &mut self.extents[id.0 as usize];
+        for short_hash in extent.short_hashes.drain((position - extent.start) as usize..) {
+            let place = self.places.remove(&short_hash);
+            self.served -= usize::from(place.is_some_and(|place| place.holders == 0));
+        }
+        if extent.short_hashes.is_empty()
+            && let Some(parent) = self.extents.remove(id.0 as usize).parent
+        {
+            self.extents[parent.0 as usize].children.retain(|&child| child != id);
+        }
+        match self.events.last_mut() {
+            Some(Event::Evicted { extent, from }) if *extent == id => *from = position,
+            _ => self.events.push(Event::Evicted { extent: id, from: position }),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { events: vec![Event::Cleared], ..Self::default() };
+    }
+
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Events that build the tree from nothing.
+    pub fn contents(&self) -> Vec<Event> {
+        let mut extents: Vec<_> = self.extents.iter().collect();
+        // A child starts later than its parent, so this lists parents first.
+        extents.sort_by_key(|(_, extent)| extent.start);
+        let stored = |(id, extent): (usize, &Extent)| Event::Stored {
+            extent: ExtentId(id as u32),
+            parent: extent.parent,
+            start: extent.start,
+            short_hashes: extent.short_hashes.clone(),
+        };
+        extents.into_iter().map(stored).collect()
+    }
+}

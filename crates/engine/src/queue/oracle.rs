@@ -1,0 +1,440 @@
+//! The queue's verdicts, set against a model engine that knows which requests it runs.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::tests::{at, entry};
+use super::{Gauges, Queue, Ticket};
+use crate::{Counts, Pulse};
+use quillpath_core::{DEADLINE, PROMISED_WAIT};
+
+/// Milliseconds, like every time here.
+const TICK: u64 = 20;
+/// An answer that begins just before its deadline, or before a stall, may not show in time.
+const SEEN_WITHIN: u64 = 2000;
+const PROMPT: u32 = 300;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Signs {
+    /// Counts of requests and of tokens, as vLLM has.
+    Counter,
+    /// Counts of requests and of seats, as SGLang has.
+    Seats,
+    NoGauges,
+}
+
+#[derive(Clone, Debug)]
+struct World {
+    seats: usize,
+    signs: Signs,
+    has_events: bool,
+    /// Some requests are slow to join the queue, or are passed in it.
+    has_laggards: bool,
+    has_strangers: bool,
+    /// It lacks the memory for half of its seats in every other period of this length.
+    shortage: Option<u64>,
+    /// The time of a step, and of one with new prompts. The counts then move only as a step ends.
+    slow_steps: Option<(u64, u64)>,
+    /// No step is taken in this time, which may never end.
+    stall: std::ops::Range<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Owner {
+    Bridge(Ticket),
+    Probe,
+    Stranger,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Sequence {
+    owner: Owner,
+    sent: u64,
+    /// When the counts include it, and when it can take a seat.
+    joins: u64,
+    is_ready_at: u64,
+    seated: Option<u64>,
+    steps: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    ticket: Ticket,
+    came: u64,
+    is_streamed: bool,
+    is_hit: bool,
+    steps: u64,
+    began: Option<u64>,
+    was_put_back: bool,
+}
+
+/// What went wrong, for the tests to judge.
+#[derive(Debug, Default)]
+struct Record {
+    /// Answers that were refused although the engine had been seen to decode them.
+    cancelled: usize,
+    /// Those of them whose prompts had new blocks.
+    cancelled_cold: usize,
+    longest_wait: u64,
+    /// Requests that waited for longer than is promised.
+    late: usize,
+    answered: usize,
+    refused: usize,
+}
+
+impl Record {
+    fn waited(&mut self, time: u64) {
+        self.longest_wait = self.longest_wait.max(time);
+        self.late += usize::from(time > PROMISED_WAIT.as_millis() as u64);
+    }
+}
+
+struct Run {
+    world: World,
+    rng: Rng,
+    now: u64,
+    queue: Queue,
+    pulse: Pulse,
+    engine: Vec<Sequence>,
+    tokens: u64,
+    /// When a slow step began and will end, and the counts that the last one left.
+    step: Option<(u64, u64)>,
+    shown: (u32, u32),
+    requests: Vec<Request>,
+    record: Record,
+}
+
+impl World {
+    fn draw(rng: &mut Rng) -> Self {
+        let from = rng.u64(5000..30_000);
+        Self {
+            seats: [1, 2, 8, 64][rng.usize(..4)],
+            signs: [Signs::Counter, Signs::Seats, Signs::NoGauges][rng.usize(..3)],
+            has_events: rng.bool(),
+            has_laggards: rng.bool(),
+            has_strangers: rng.bool(),
+            shortage: None,
+            slow_steps: None,
+            stall: [0..0, 0..0, from..from + 12_000, from..u64::MAX][rng.usize(..4)].clone(),
+        }
+    }
+}
+
+impl Run {
+    fn record(seed: u64, change: impl Fn(&mut World)) -> (World, Record) {
+        let mut rng = Rng::with_seed(seed);
+        let mut world = World::draw(&mut rng);
+        change(&mut world);
+        let (gap, pulse) = ([15, 60, 250][rng.usize(..3)], Pulse::new(at(0), true));
+        let (now, queue, engine, tokens, requests, record) = Default::default();
+        let (step, shown) = Default::default();
+        let mut run =
+            Self { world, rng, now, queue, pulse, engine, tokens, step, shown, requests, record };
+        run.pulse.checked(at(0), true);
+        while run.now < 40_000 || !run.requests.is_empty() {
+            if (1000..40_000).contains(&run.now) && run.rng.u64(..gap) == 0 {
+                run.arrive();
+            }
+            run.step();
+            run.bridge();
+            run.now += TICK;
+            assert!(run.now < 9_000_000, "seed {seed} never ends: {:?}", run.world);
+        }
+        (run.world, run.record)
+    }
+
+    fn arrive(&mut self) {
+        for _ in 0..[1, 1, 1, 6][self.rng.usize(..4)] {
+            let steps = [5, 100, 700, 1200][self.rng.usize(..4)];
+            if self.world.has_strangers && self.rng.u8(..3) == 0 {
+                self.send(Owner::Stranger, steps);
+                continue;
+            }
+            let (is_streamed, is_hit) = (self.rng.u8(..3) == 0, self.rng.u8(..4) == 0);
+            let mut entry = entry("acme", PROMPT);
+            entry.cached = if is_hit { PROMPT - 12 } else { 0 };
+            let Some(ticket) = self.queue.admit(at(self.now), entry) else { continue };
+            self.queue.set_block_tokens(ticket, self.world.has_events.then_some(16));
+            self.queue.ready(ticket, false, is_streamed);
+            let (came, began, was_put_back) = (self.now, None, false);
+            self.requests.push(Request {
+                ticket,
+                came,
+                is_streamed,
+                is_hit,
+                steps,
+                began,
+                was_put_back,
+            });
+        }
+    }
+
+    fn send(&mut self, owner: Owner, steps: u64) {
+        let (sent, lag) = (self.now, self.rng.u64(1000..25_000));
+        let may_lag = self.world.has_laggards && owner != Owner::Probe;
+        let (joins, is_ready_at) = match self.rng.u8(..12) {
+            0 if may_lag => (sent + lag / 5, sent + lag / 5),
+            1 if may_lag => (sent + TICK, sent + lag),
+            _ => (sent + TICK, sent + TICK),
+        };
+        self.engine.push(Sequence { owner, sent, joins, is_ready_at, seated: None, steps });
+    }
+
+    fn running(&self) -> usize {
+        self.engine.iter().filter(|it| it.seated.is_some()).count()
+    }
+
+    fn step(&mut self) {
+        if self.world.stall.contains(&self.now) {
+            return;
+        }
+        let Some((plain, with_prompts)) = self.world.slow_steps else {
+            self.seat();
+            return self.decode();
+        };
+        if let Some((began, _)) = self.step.take_if(|it| it.1 <= self.now) {
+            self.decode();
+            self.shown = self.counts(began);
+        }
+        if self.step.is_none() {
+            self.seat();
+            let is_new = |it: &Sequence| it.seated == Some(self.now) && it.owner != Owner::Probe;
+            let time = if self.engine.iter().any(is_new) { with_prompts } else { plain };
+            self.step = Some((self.now, self.now + time));
+        }
+    }
+
+    /// The requests that run, and those that wait and had joined by then.
+    fn counts(&self, then: u64) -> (u32, u32) {
+        let waiting = self.engine.iter().filter(|it| it.seated.is_none() && it.joins <= then);
+        (self.running() as u32, waiting.count() as u32)
+    }
+
+    fn seat(&mut self) {
+        let is_short = self.world.shortage.is_some_and(|period| self.now / period % 2 == 1);
+        let seats = if is_short { self.world.seats.div_ceil(2) } else { self.world.seats };
+        for it in self.engine.iter_mut().filter(|it| it.seated.is_some()).skip(seats) {
+            it.seated = None;
+            let request = self.requests.iter_mut().find(|r| Owner::Bridge(r.ticket) == it.owner);
+            request.into_iter().for_each(|request| request.was_put_back = true);
+        }
+        let (now, free) = (self.now, seats - self.running());
+        let ready =
+            self.engine.iter_mut().filter(|it| it.seated.is_none() && it.is_ready_at <= now);
+        ready.take(free).for_each(|it| it.seated = Some(now));
+    }
+
+    fn decode(&mut self) {
+        let now = self.now;
+        for it in self.engine.iter_mut().filter(|it| it.seated.is_some()) {
+            (it.steps, self.tokens) = (it.steps - 1, self.tokens + 1);
+            if it.owner == Owner::Probe {
+                self.pulse.stepped(at(now));
+                self.queue.probed(at(it.sent));
+                self.queue.end_probe(at(now), at(it.sent));
+            }
+            let Some(index) =
+                self.requests.iter().position(|r| Owner::Bridge(r.ticket) == it.owner)
+            else {
+                continue;
+            };
+            let request = &mut self.requests[index];
+            if request.began.is_none() {
+                request.began = Some(now);
+                self.record.waited(now - request.came);
+                if self.world.has_events && !request.is_hit {
+                    self.pulse.published(at(now), at(now));
+                    self.queue.published(request.ticket);
+                }
+                if request.is_streamed {
+                    self.queue.began(at(now), request.ticket);
+                }
+            }
+            if request.is_streamed || it.steps == 0 {
+                self.pulse.stepped(at(now));
+                self.queue.heard(at(now), request.ticket, 1);
+            }
+            if it.steps == 0 {
+                let usage = Counts { prompt: PROMPT, cached: None };
+                self.queue.finished(at(now), request.ticket, usage, request.steps as u32);
+                self.queue.leave(at(now), request.ticket);
+                self.requests.remove(index);
+                self.record.answered += 1;
+            }
+        }
+        self.engine.retain(|it| it.steps > 0);
+    }
+
+    fn read_gauges(&mut self) {
+        let (running, all) = self.world.slow_steps.map_or(self.counts(self.now), |_| self.shown);
+        let excused = all.min(self.queue.probes());
+        let gauges = (self.world.signs != Signs::NoGauges).then(|| Gauges {
+            running,
+            waiting: all - excused,
+            excused,
+            max_running: (self.world.signs == Signs::Seats).then_some(self.world.seats as u32),
+            progress: (self.world.signs == Signs::Counter).then_some(self.tokens),
+            // SGLang's memory in use changes with every step.
+            memory_share: (self.tokens % 1000) as f32 / 1e6,
+            ..Gauges::default()
+        });
+        if gauges.zip(self.queue.gauges()).is_some_and(|(a, b)| a.memory_share != b.memory_share) {
+            self.pulse.stepped_since(at(self.now - 400), at(self.now));
+        }
+        self.queue.observe(at(self.now), gauges);
+    }
+
+    /// Does what a bridge does, and refuses requests as its router would.
+    fn bridge(&mut self) {
+        let now = at(self.now);
+        if self.now.is_multiple_of(400) {
+            self.read_gauges();
+        }
+        while let Some((ticket, _)) = self.queue.next_turn(now, |_| false) {
+            let steps = self.requests.iter().find(|it| it.ticket == ticket).unwrap().steps;
+            self.send(Owner::Bridge(ticket), steps);
+        }
+        if !self.now.is_multiple_of(100) {
+            return;
+        }
+        self.pulse.tick(now, true);
+        self.pulse.responded(now);
+        self.queue.review(now, &self.pulse);
+        self.pulse.set_may_decode_unseen(self.queue.may_decode_unseen());
+        if self.queue.probes() == 0 && self.pulse.is_idle(now) || self.queue.wants_probe(now) {
+            self.queue.begin_probe(now, 1);
+            self.send(Owner::Probe, 1);
+        }
+        let is_lost = self.pulse.is_lost(now, Duration::ZERO);
+        for it in self.requests.clone() {
+            if is_lost || now >= at(it.came) + DEADLINE + self.queue.own_time(now, it.ticket) {
+                self.refuse(it, is_lost);
+            }
+        }
+    }
+
+    fn refuse(&mut self, request: Request, is_lost: bool) {
+        let (now, owner) = (self.now, Owner::Bridge(request.ticket));
+        match request.began {
+            None => self.record.waited(now - request.came),
+            Some(_) if is_lost || request.was_put_back => {}
+            Some(began) => {
+                let stall = &self.world.stall;
+                let until = if stall.contains(&now) { stall.start } else { now };
+                let was_seen = until - began > SEEN_WITHIN;
+                self.record.cancelled += usize::from(was_seen);
+                self.record.cancelled_cold += usize::from(was_seen && !request.is_hit);
+            }
+        }
+        self.record.refused += 1;
+        self.requests.retain(|it| it.ticket != request.ticket);
+        self.engine.retain(|it| it.owner != owner);
+        self.queue.leave(at(now), request.ticket);
+    }
+}
+
+const SEEDS: u64 = 150;
+
+#[test]
+fn an_engine_that_keeps_order_loses_no_answer_and_its_gauges_end_every_wait_in_time() {
+    let (mut answered, mut refused) = (0, 0);
+    for seed in 0..SEEDS {
+        let (world, record) =
+            Run::record(seed, |it| (it.has_laggards, it.has_strangers) = (false, false));
+        // One that gets its seat at the last moment is not refused for a further reading.
+        let is_in_time = record.longest_wait < 10_100 || world.signs == Signs::NoGauges;
+        assert!(record.cancelled == 0 && is_in_time, "seed {seed}: {world:?} {record:?}");
+        (answered, refused) = (answered + record.answered, refused + record.refused);
+    }
+    assert!(answered > 1000 && refused > 1000, "{answered} {refused}");
+}
+
+/// Engines that keep the order, and whose counts move only as their slow steps end.
+fn slow_records() -> impl Iterator<Item = (u64, World, Record)> {
+    [(20, 300), (20, 1000), (160, 160), (160, 600)].into_iter().flat_map(|steps| {
+        (0..SEEDS).map(move |seed| {
+            let (world, record) = Run::record(seed, |it| {
+                (it.has_laggards, it.has_strangers, it.stall) = (false, false, 0..0);
+                it.signs = if seed % 2 == 0 { Signs::Counter } else { Signs::Seats };
+                it.slow_steps = Some(steps);
+            });
+            (seed, world, record)
+        })
+    })
+}
+
+#[test]
+fn slow_steps_lose_no_answer_and_hide_no_wait_for_good() {
+    for (seed, world, record) in slow_records() {
+        let has_ended = record.longest_wait < 16_000;
+        assert!(record.cancelled == 0 && has_ended, "seed {seed}: {world:?} {record:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn slow_steps_keep_no_request_waiting_past_ten_seconds() {
+    assert!(slow_records().all(|it| it.2.late == 0), "unstreamed_request_waits_unseen");
+}
+
+#[test]
+fn an_engine_with_seats_to_spare_loses_no_answer_whatever_its_order_and_its_other_clients() {
+    let mut answered = 0;
+    for seed in 0..SEEDS {
+        let (world, record) = Run::record(seed, |it| (it.seats, it.stall) = (1000, 0..0));
+        assert!(record.cancelled == 0, "seed {seed}: {world:?} {record:?}");
+        answered += record.answered;
+    }
+    assert!(answered > 1000, "{answered}");
+}
+
+/// In a full engine, two requests can change places between two readings with no trace in the counts.
+#[test]
+fn a_full_engine_that_keeps_no_order_loses_under_one_answer_in_a_thousand_requests() {
+    let (cancelled, requests) = total(|_| {}, |it| it.cancelled);
+    assert!(1000 * cancelled < requests, "{cancelled} of {requests}");
+}
+
+/// The sum of some count over all seeds, and the number of requests.
+fn total(change: impl Fn(&mut World), count: impl Fn(&Record) -> usize) -> (usize, usize) {
+    let records = (0..SEEDS).map(|seed| Run::record(seed, &change).1);
+    records.fold((0, 0), |sum, it| (sum.0 + count(&it), sum.1 + it.answered + it.refused))
+}
+
+#[test]
+fn an_engine_that_puts_its_newest_requests_back_loses_no_other_answer() {
+    let change = |it: &mut World| {
+        (it.has_laggards, it.has_strangers, it.shortage) = (false, false, Some(3000));
+    };
+    assert_eq!(total(change, |it| it.cancelled).0, 0);
+}
+
+#[test]
+fn probes_end_most_waits_in_time_where_gauges_are_lacking_or_count_other_clients() {
+    for (signs, one_in) in [(Signs::NoGauges, 20), (Signs::Counter, 50)] {
+        let change = |it: &mut World| {
+            (it.signs, it.has_laggards, it.has_strangers) = (signs, false, true);
+        };
+        let (late, requests) = total(change, |it| it.late);
+        assert!(one_in * late < requests, "{signs:?}: {late} of {requests}");
+    }
+}
+
+#[test]
+fn an_engine_with_events_loses_no_answer_to_a_prompt_that_it_has_computed() {
+    let change = |it: &mut World| (it.has_events, it.has_laggards) = (true, true);
+    assert_eq!(total(change, |it| it.cancelled_cold).0, 0);
+}
+
+#[test]
+#[should_panic(expected = "answer_taken_for_the_request_it_passed")]
+fn no_engine_loses_an_answer_that_it_decodes() {
+    assert_eq!(total(|_| {}, |it| it.cancelled).0, 0, "answer_taken_for_the_request_it_passed");
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn no_engine_keeps_a_request_waiting_past_ten_seconds() {
+    assert_eq!(total(|_| {}, |it| it.late).0, 0, "unstreamed_request_waits_unseen");
+}

@@ -1,0 +1,203 @@
+//! An engine's latency and rate, as its latest turns show them.
+//!
+//! A batching engine takes two or three steps over even the smallest request. Counting that as
+//! slow computing would have the bridge send ever less, so each turn teaches only one of the two:
+//! whichever accounts for most of its time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::job::{CHUNK_TOKENS, QueuedJob};
+use quillpath_core::Time;
+use quillpath_core::scheduler::SHORT_TOKENS;
+
+/// Tokens a second, until the first measurement.
+const GUESSED_RATE: f32 = 10_000.0;
+/// With fewer tokens than this, a turn's time is mostly latency.
+const FEWEST_TOKENS: u32 = 256;
+const SAMPLES: usize = 15;
+/// A new sample displaces all that are older than this.
+const MEMORY: Duration = Duration::from_secs(30);
+/// No sample weighs more than one that took this many seconds, so a single pause moves nothing.
+const HEAVIEST_S: f32 = 0.1;
+/// Any longer wait was a stall. An unstreamed answer earns no time until its latency has passed, and
+/// teaches none, so believing more would have every long one refused from then on.
+const LONGEST_LATENCY: Duration = Duration::from_secs(2);
+
+/// A weighted median of recent samples. It follows a change within a few of them, while a mean
+/// would go on inviting work that the engine can no longer do.
+#[derive(Default)]
+pub struct Median {
+    /// When, the value and the weight.
+    samples: VecDeque<(Time, f32, f32)>,
+    value: Option<f32>,
+}
+
+impl Median {
+    pub fn add(&mut self, now: Time, value: f32, weight: f32) {
+        self.samples.truncate(SAMPLES - 1);
+        self.samples.retain(|sample| now - sample.0 < MEMORY);
+        self.samples.push_front((now, value, weight));
+        let mut sorted = Vec::from(self.samples.clone());
+        sorted.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let mut half = sorted.iter().map(|sample| sample.2).sum::<f32>() / 2.0;
+        let is_middle = |sample: &&(Time, f32, f32)| {
+            half -= sample.2;
+            half < 0.0
+        };
+        self.value = sorted.iter().find(is_middle).map(|sample| sample.1);
+    }
+
+    pub fn add_rate(&mut self, now: Time, tokens: u32, seconds: f32) {
+        let seconds = seconds.max(1e-4);
+        self.add(now, tokens.max(1) as f32 / seconds, seconds.min(HEAVIEST_S));
+    }
+
+    pub fn get(&self) -> Option<f32> {
+        self.value
+    }
+}
+
+#[derive(Default)]
+pub struct Speed {
+    rate: Median,
+    latency: Median,
+    /// The engine's tokens for each that routers count, who may only be guessing.
+    pub scale: Median,
+    /// The rate has fallen abruptly, and no later sample has confirmed or undone that.
+    pub is_in_doubt: bool,
+}
+
+impl Speed {
+    /// Uncached tokens a second. Here, tokens are as routers count them.
+    pub fn rate(&self) -> f32 {
+        self.rate.get().unwrap_or(GUESSED_RATE) / self.scale()
+    }
+
+    pub fn scale(&self) -> f32 {
+        self.scale.get().unwrap_or(1.0)
+    }
+
+    /// The seconds to a first token when there is nothing to compute.
+    pub fn latency(&self) -> f32 {
+        self.latency.get().unwrap_or(0.0)
+    }
+
+    pub fn seconds(&self, tokens: u32) -> f32 {
+        tokens as f32 / self.rate()
+    }
+
+    pub fn shows_rate(&self, tokens: u32, took: Duration) -> bool {
+        tokens >= SHORT_TOKENS
+            || tokens >= FEWEST_TOKENS && 2.0 * self.seconds(tokens) > took.as_secs_f32()
+    }
+
+    /// Learns from a turn during which the engine computed so many tokens.
+    pub fn learn(&mut self, now: Time, tokens: u32, took: Duration) {
+        if self.shows_rate(tokens, took) {
+            self.learn_rate(now, tokens, took);
+        } else {
+            self.learn_latency(now, tokens, took);
+        }
+    }
+
+    pub fn learn_latency(&mut self, now: Time, tokens: u32, took: Duration) {
+        let latency = took.as_secs_f32() - self.seconds(tokens);
+        self.latency.add(now, latency.clamp(0.0, LONGEST_LATENCY.as_secs_f32()), 1.0);
+    }
+
+    pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
+        self.is_in_doubt = false;
+        let took = took.as_secs_f32();
+        self.rate.add_rate(
+            now,
+            (tokens as f32 * self.scale()) as u32,
+            (took - self.latency()).max(took / 2.0),
+        );
+    }
+
+    /// Takes a sample that is sure not to make the engine seem slower than it is. Until an abrupt
+    /// fall is believed, the engine is given ever more work that it cannot do.
+    pub fn bound_rate(&mut self, now: Time, at_most: u32, took: Duration) {
+        if took.as_secs_f32() > 2.0 * (self.latency() + self.seconds(at_most)) + HEAVIEST_S {
+            self.rate = Median::default();
+            self.learn_rate(now, at_most, took);
+            self.is_in_doubt = true;
+        }
+    }
+
+    /// Takes a sample from an engine that had nothing else to do, and so can overrule older ones.
+    /// These `tokens` are the engine's own.
+    pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
+        let (is_tiny, tokens) = (tokens < FEWEST_TOKENS, (tokens as f32 / self.scale()) as u32);
+        if is_tiny && took > LONGEST_LATENCY {
+            return;
+        } else if is_tiny {
+            self.latency = Median::default();
+            return self.learn_latency(now, tokens, took);
+        }
+        if self.is_in_doubt || self.seconds(tokens) > 2.0 * took.as_secs_f32() {
+            self.rate = Median::default();
+        }
+        self.learn_rate(now, tokens, took);
+    }
+}
+
+/// What most of the last three observations said.
+#[derive(Default)]
+pub struct Votes(VecDeque<bool>);
+
+impl Votes {
+    pub fn settled(verdict: bool) -> Self {
+        Self([verdict; 2].into())
+    }
+
+    pub fn add(&mut self, vote: bool) {
+        self.0.truncate(2);
+        self.0.push_front(vote);
+    }
+
+    /// `None` until two agree.
+    pub fn verdict(&self) -> Option<bool> {
+        [true, false].into_iter().find(|it| self.0.iter().filter(|vote| *vote == it).count() >= 2)
+    }
+}
+
+/// What is known of a cache that engines share behind their own, such as LMCache's. Events do not
+/// show it, but a prefix that only another engine has computed then turns out to be a hit.
+#[derive(Default)]
+pub struct SharedTier {
+    pub rate: Median,
+    /// For what another engine still holds, and for what is evicted. Some tiers take only that.
+    pub hits: [Votes; 2],
+    /// The same two as speeds, if the bridge moves the blocks itself. Nothing is guessed then.
+    pub measured: Option<[f32; 2]>,
+}
+
+impl SharedTier {
+    /// The speed at which the engine reads from it, while it can be relied on.
+    pub fn tokens_per_s(&self, is_evicted: bool) -> Option<f32> {
+        self.rate_of(is_evicted).filter(|_| self.is_hitting(is_evicted) == Some(true))
+    }
+
+    pub fn is_hitting(&self, is_evicted: bool) -> Option<bool> {
+        let measured = self.measured.map(|_| self.rate_of(is_evicted).is_some());
+        measured.or(self.hits[usize::from(is_evicted)].verdict())
+    }
+
+    fn rate_of(&self, is_evicted: bool) -> Option<f32> {
+        let measured = self.measured.map(|speeds| speeds[usize::from(is_evicted)]);
+        measured.or(self.rate.get()).filter(|&rate| rate > 0.0)
+    }
+
+    /// The time that a job's read takes.
+    pub fn seconds(&self, job: &QueuedJob) -> f32 {
+        self.rate_of(job.entry.is_evicted).map_or(0.0, |rate| job.to_read() as f32 / rate)
+    }
+
+    /// Whether a prompt of which an engine holds `cached` tokens may gain from it. Blocks that come
+    /// while a job waits are counted in whole chunks, so a small gap means nothing.
+    pub fn may_add(cached: u32, cached_anywhere: u32) -> bool {
+        cached_anywhere > cached + 2 * CHUNK_TOKENS
+    }
+}

@@ -1,0 +1,15 @@
+//! Quillpath's nodes on real sockets. The decisions are made in `quillpath-core`.
+
+pub mod admin;
+pub mod args;
+pub mod clock;
+pub mod host;
+pub mod http;
+pub mod ledger;
+pub mod link;
+pub mod runners;
+pub mod secret;
+pub mod share;
+pub mod shutdown;
+pub mod state;
+pub mod uplink;

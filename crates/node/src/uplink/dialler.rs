@@ -1,0 +1,369 @@
+//! Finds routers, keeps one link to each, and acts on what they say.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture};
+use parking_lot::Mutex;
+use quillpath_core::Time;
+use quillpath_core::ledger::{Ledger, Retired};
+use quillpath_core::wire::{Fleet, FromRouter, Incarnation, ToRouter};
+use quillpath_index::stream::Roster;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
+use tracing::{info, warn};
+
+use super::reporter::Reporter;
+use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared};
+use crate::clock;
+use crate::ledger::in_parts;
+use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, resending_time};
+
+const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
+/// A router that starts counts on every live node to dial it within this time.
+const LONGEST_REDIAL: Duration = Duration::from_millis(500);
+const RESOLVE_INTERVAL: Duration = Duration::from_secs(5);
+/// An address is given up once it has not answered, and nobody has named it, for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// How often a router is told again of the other routers that this node reaches.
+const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
+/// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
+/// still end, and after it a stream has just the time to go on over another link.
+const DEAD_AFTER: Duration = Duration::from_millis(7500);
+/// Otherwise it is given up after so long. Its router may only be paused, and no other link can
+/// finish engines' streams.
+const LONGEST_SILENCE: Duration = Duration::from_secs(12);
+/// The time that one trial of a new connection gets, which is how often TCP would ask at first.
+const TRIAL: Duration = Duration::from_secs(1);
+/// The time in which a router that wakes from a pause speaks on its old links.
+const WAKING: Duration = Duration::from_millis(250);
+/// Once the job link has closed, the time for the reason to arrive on the stream link.
+const LAST_WORDS: Duration = Duration::from_millis(100);
+const RETIRING_POLL: Duration = Duration::from_millis(20);
+
+pub struct Dialler {
+    shared: Arc<Shared>,
+    holder: Arc<dyn Holder>,
+    reporter: Arc<Reporter>,
+    roster: Mutex<Roster>,
+    /// Every address that has a task dialling it, and when it was last named or reached.
+    targets: Mutex<HashMap<Arc<str>, Time>>,
+    next_id: AtomicU64,
+    /// What the holder was last told. The lock keeps it from hearing an older ledger after a newer.
+    retiring: Mutex<Retired>,
+}
+
+impl Dialler {
+    pub fn start(shared: Arc<Shared>, holder: Arc<dyn Holder>, reporter: Arc<Reporter>) {
+        let seeds: HashSet<Arc<str>> = shared.seeds.iter().map(|seed| (&**seed).into()).collect();
+        let (roster, targets, next_id, retiring) = Default::default();
+        let dialler =
+            Arc::new(Self { shared, holder, reporter, roster, targets, next_id, retiring });
+        dialler.retire(false);
+        let sweeper = dialler.clone();
+        let sweep = move |_| sweeper.retire(true);
+        tokio::spawn(dialler.shared.ledger.clone().follow_retirements(sweep));
+        for seed in seeds {
+            if seed.parse::<SocketAddr>().is_ok() {
+                dialler.target(seed);
+            } else {
+                tokio::spawn(dialler.clone().resolve(seed));
+            }
+        }
+    }
+
+    async fn resolve(self: Arc<Self>, name: Arc<str>) {
+        let mut failing = false;
+        loop {
+            match tokio::net::lookup_host(&*name).await {
+                Ok(found) => {
+                    failing = false;
+                    found.for_each(|address| self.target(address.to_string().into()));
+                }
+                Err(error) if !failing => {
+                    failing = true;
+                    warn!("cannot resolve the router {name:?}, given as host:port: {error}");
+                }
+                Err(_) => {}
+            }
+            self.shared.untried.lock().remove(&name);
+            let linked = !self.shared.links.borrow().is_empty();
+            sleep(jittered(if linked { RESOLVE_INTERVAL } else { LONGEST_REDIAL })).await;
+        }
+    }
+
+    fn target(self: &Arc<Self>, address: Arc<str>) {
+        if self.targets.lock().insert(address.clone(), clock::now()).is_none() {
+            self.shared.untried.lock().insert(address.clone());
+            tokio::spawn(self.clone().keep_linked(address));
+        }
+    }
+
+    async fn keep_linked(self: Arc<Self>, address: Arc<str>) {
+        let (mut pause, mut last_error) = (SHORTEST_REDIAL, String::new());
+        while self.is_wanted(&address) {
+            match self.link(&address, !last_error.is_empty()).await {
+                Ok(()) => {
+                    self.targets.lock().insert(address.clone(), clock::now());
+                    (pause, last_error) = (SHORTEST_REDIAL, String::new());
+                }
+                Err(error) => {
+                    let error = format!("{error:#}");
+                    if error != last_error {
+                        warn!("no link to a router, and trying again: {error}");
+                    }
+                    (pause, last_error) = (LONGEST_REDIAL.min(2 * pause), error);
+                }
+            }
+            self.shared.untried.lock().remove(&address);
+            sleep(jittered(pause)).await;
+        }
+    }
+
+    /// Gives the address up if it is not. A node with no router at all gives up none.
+    fn is_wanted(&self, address: &Arc<str>) -> bool {
+        let alone = self.shared.links.borrow().is_empty();
+        let listed = self.shared.seeds.iter().any(|seed| **seed == **address)
+            || self.roster.lock().lists_router(address);
+        let mut targets = self.targets.lock();
+        let wanted = alone || listed || clock::now() - targets[address] < FORGET_AFTER;
+        if !wanted {
+            targets.remove(address);
+        }
+        wanted
+    }
+
+    /// Runs one link to its end. It is an error if the router never caught up with this node.
+    async fn link(self: &Arc<Self>, dialled: &Arc<str>, had_failed: bool) -> Result<()> {
+        let shared = &self.shared;
+        let (sender, mut receiver) = shared.network.dial_with(dialled, Urgency::Patient).await?;
+        let Ok(Some(FromRouter::Welcome { incarnation, address, ticket, outline })) =
+            timeout(STALL_LIMIT, receiver.recv()).await
+        else {
+            bail!("{dialled} gave no welcome: is it a router's --listen address?");
+        };
+        let (jobs, orders) = shared.network.dial(dialled).await?;
+        let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
+        let first = shared.links.send_if_modified(|links| {
+            let first = !links.iter().any(is_this);
+            if first {
+                let jobs = jobs.clone();
+                links.push(LinkedRouter { incarnation, address, jobs, caught_up: false });
+            }
+            first
+        });
+        shared.untried.lock().remove(dialled);
+        if !first {
+            // Another address leads to the same router. Stand by until that link ends.
+            drop((sender, receiver, jobs, orders));
+            let _ = shared.links.subscribe().wait_for(|links| !links.iter().any(is_this)).await;
+            return Ok(());
+        }
+
+        let (member, role) = (shared.member.clone(), shared.role.clone());
+        let told = shared.ledger.get();
+        let mut parts = in_parts(told.beyond(&outline));
+        let last = parts.next_back().expect("there is a part");
+        sender.send_parts(parts.map(ToRouter::Ledger));
+        let _ = sender.send(&ToRouter::Hello {
+            member,
+            role,
+            incarnation: shared.incarnation,
+            block_secret: shared.block_secret.get().copied(),
+            ledger: last,
+            outline: told.outline().into(),
+        });
+        let _ = jobs.send(&ToRouter::Jobs(ticket));
+        shared.farewells.lock().iter().for_each(|farewell| _ = jobs.send(farewell));
+        let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
+        let router = RouterLink { id, sender: jobs };
+        self.reporter.add(id, sender.clone());
+        let log_recovery = async {
+            let is_back = |link: &LinkedRouter| is_this(link) && link.caught_up;
+            if had_failed {
+                let _ = shared.links.subscribe().wait_for(|links| links.iter().any(is_back)).await;
+                info!("linked to the router at {dialled}");
+            }
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            never = log_recovery => never,
+            outcome = self.pass_ledger_on(&sender, told) => outcome,
+            outcome = self.take_orders(&router, orders) => outcome,
+            outcome = self.serve(dialled, (id, incarnation), &sender, receiver) => outcome,
+        };
+        sender.close();
+        router.sender.close();
+        self.reporter.remove(router.id);
+        self.roster.lock().lost(incarnation);
+        let caught_up = shared.links.borrow().iter().any(|link| is_this(link) && link.caught_up);
+        shared.links.send_modify(|links| links.retain(|link| !is_this(link)));
+        self.holder.router_lost(router.id);
+
+        let Err(reason) = outcome;
+        if caught_up {
+            info!("lost the router at {dialled}: {reason}");
+            return Ok(());
+        }
+        Err(reason).with_context(|| format!("the link to {dialled} ended"))
+    }
+
+    /// Routers need not have joined each other, so one learns of another's changes from the nodes.
+    async fn pass_ledger_on(
+        &self,
+        sender: &Sender<ToRouter>,
+        mut told: Arc<Ledger>,
+    ) -> Result<Infallible> {
+        let mut ledger = self.shared.ledger.subscribe();
+        loop {
+            let current = ledger.wait_for(|current| !Arc::ptr_eq(current, &told)).await?.clone();
+            sender.send_parts(in_parts(current.news_for(&told)).map(ToRouter::Ledger));
+            told = current;
+        }
+    }
+
+    fn note(&self, news: &Ledger, sender: &Sender<ToRouter>) {
+        let (ledger, sender) = (self.shared.ledger.clone(), sender.clone());
+        ledger.merge(news);
+        self.retire(news.has_retirements());
+        let holder = self.holder.clone();
+        tokio::spawn(async move {
+            ledger.saved().await;
+            // An operator takes the confirmation of a purge to mean that the blocks are gone.
+            while holder.is_retiring() && !sender.is_closed() {
+                sleep(RETIRING_POLL).await;
+            }
+            let _ = sender.send(&ToRouter::Noted(holder.remains()));
+        });
+    }
+
+    /// Has the holder drop what is retired, if that has changed or it is to look `again`.
+    fn retire(&self, again: bool) {
+        let mut told = self.retiring.lock();
+        if self.shared.ledger.get().retired().renew(&mut told) || again {
+            self.holder.retire(&told);
+        }
+    }
+
+    async fn take_orders(
+        &self,
+        router: &RouterLink,
+        mut orders: Receiver<FromRouter>,
+    ) -> Result<Infallible> {
+        loop {
+            match orders.recv().await {
+                Some(FromRouter::Job(id, order)) => self.holder.order(router, id, order),
+                Some(FromRouter::Ping(sent)) => _ = router.sender.send(&ToRouter::Pong(sent)),
+                _ => break,
+            }
+        }
+        sleep(LAST_WORDS).await;
+        bail!("it closed the job link")
+    }
+
+    async fn serve(
+        self: &Arc<Self>,
+        dialled: &str,
+        (router, incarnation): (RouterId, Incarnation),
+        sender: &Sender<ToRouter>,
+        mut receiver: Receiver<FromRouter>,
+    ) -> Result<Infallible> {
+        let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
+        let mut links = self.shared.links.subscribe();
+        let mut next_vouch = Time::ZERO;
+        loop {
+            let message = tokio::select! {
+                biased;
+                message = receiver.recv() => message.context("it closed the link")?,
+                _ = checks.tick() => {
+                    anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
+                    let grace = resending_time() + WAKING;
+                    if silence + grace >= DEAD_AFTER && new_path.is_terminated() {
+                        new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
+                    }
+                    silence += CHECK_INTERVAL;
+                    continue;
+                }
+                () = &mut new_path => bail!("it went silent, though new connections pass"),
+            };
+            silence = Duration::ZERO;
+            new_path.set(Fuse::terminated());
+            match message {
+                FromRouter::Probe(sent) => {
+                    self.reporter.probed(router, sent);
+                    let now = clock::now();
+                    self.update_roster(|roster| roster.heard(incarnation, now));
+                    if now >= next_vouch || links.has_changed()? {
+                        next_vouch = now + VOUCH_INTERVAL;
+                        let links = links.borrow_and_update();
+                        let addresses = links.iter().map(|link| link.address.clone()).collect();
+                        let _ = sender.send(&ToRouter::Routers(addresses));
+                    }
+                }
+                FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
+                FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
+                FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
+                FromRouter::Ledger(news) => {
+                    self.note(&news.sent_by_clock(receiver.peer().ahead_ms), sender)
+                }
+                FromRouter::Warning(problem) => warn!("this node is misconfigured: {problem}"),
+                FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
+                    let this = links.iter_mut().filter(|link| link.incarnation == incarnation);
+                    this.for_each(|link| link.caught_up = true);
+                }),
+                FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
+                _ => bail!("it spoke out of turn"),
+            }
+        }
+    }
+
+    /// Ends once `router` has welcomed a new connection, and its old link has had the `grace` to
+    /// speak too. A balancer may lead to another router, whose welcome proves nothing.
+    async fn await_new_path(&self, dialled: &str, router: Incarnation, grace: Duration) {
+        let welcome = || async {
+            let dialling =
+                self.shared.network.dial_with::<ToRouter, FromRouter>(dialled, Urgency::Patient);
+            let (_sender, mut receiver) = dialling.await.ok()?;
+            receiver.recv().await
+        };
+        while !matches!(timeout(TRIAL, welcome()).await, Ok(Some(FromRouter::Welcome { incarnation, .. })) if incarnation == router)
+        {
+            sleep(SHORTEST_REDIAL).await;
+        }
+        sleep(grace).await;
+    }
+
+    fn learn(self: &Arc<Self>, router: Incarnation, fleet: Fleet) {
+        for address in &fleet.routers {
+            if !self.shared.links.borrow().iter().any(|link| link.address == *address) {
+                self.target(address.clone());
+            }
+        }
+        self.update_roster(|roster| roster.told(router, fleet, clock::now()));
+        let size = self.roster.lock().fleet_size();
+        self.reporter.set_fleet_size(size);
+    }
+
+    fn update_roster(&self, update: impl FnOnce(&mut Roster)) {
+        let mut roster = self.roster.lock();
+        update(&mut roster);
+        if let Some(stores) = roster.changed_stores(clock::now()) {
+            self.shared.stores.send_replace(stores.to_vec());
+        }
+    }
+}
+
+/// Between half of `pause` and all of it, so that a fleet does not act in step.
+fn jittered(pause: Duration) -> Duration {
+    pause.mul_f32(0.5 + fastrand::f32() / 2.0)
+}

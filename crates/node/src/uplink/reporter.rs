@@ -1,0 +1,99 @@
+//! Runs a node's [`stream::Reporter`] on real links and timers.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use quillpath_core::Time;
+use quillpath_core::wire::FleetSize;
+use quillpath_core::wire::Partitions;
+use quillpath_core::wire::{Repair, ToRouter};
+use quillpath_index::stream::{self, SNAPSHOT_WINDOW_BYTES};
+use tokio::time::timeout;
+
+use super::{Holder, RouterId, Shared};
+use crate::clock;
+use crate::link::Sender;
+
+impl stream::Link for Sender<ToRouter> {
+    /// The task that reads a closed link removes it.
+    fn send(&mut self, message: ToRouter) {
+        let _ = Sender::send(self, &message);
+    }
+
+    fn backlog(&self) -> usize {
+        Sender::backlog(self)
+    }
+}
+
+pub struct Reporter {
+    shared: Arc<Shared>,
+    holder: Arc<dyn Holder>,
+    /// Held from taking the holder's events until they are numbered, which keeps them in order.
+    state: Mutex<stream::Reporter<RouterId, Sender<ToRouter>>>,
+}
+
+impl Reporter {
+    pub fn new(shared: Arc<Shared>, holder: Arc<dyn Holder>) -> Self {
+        Self { state: Mutex::new(stream::Reporter::new(shared.incarnation)), shared, holder }
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let shared = &self.shared;
+        loop {
+            shared.report_due.notified().await;
+            let pause = self.state.lock().cadence.next_report() - clock::now();
+            let mut hurried = std::pin::pin!(self.hurried());
+            if hurried.as_mut().now_or_never().is_none() && !pause.is_zero() {
+                let _ = timeout(pause, hurried).await;
+            }
+            let state = &mut *self.state.lock();
+            let has_changed = shared.changed.swap(false, Ordering::AcqRel);
+            let (events, load) = (self.holder.take_events(), self.holder.load());
+            state.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
+            state.report(clock::now(), events, load, has_changed);
+        }
+    }
+
+    async fn hurried(&self) {
+        loop {
+            self.shared.report_urgent.notified().await;
+            if self.state.lock().cadence.hurry(clock::now()) {
+                return;
+            }
+        }
+    }
+
+    pub fn add(&self, router: RouterId, sender: Sender<ToRouter>) {
+        self.state.lock().add(router, sender);
+    }
+
+    pub fn remove(&self, router: RouterId) {
+        self.state.lock().remove(router);
+    }
+
+    pub fn set_fleet_size(&self, size: FleetSize) {
+        self.state.lock().cadence.size = size;
+    }
+
+    pub fn probed(&self, router: RouterId, sent: Time) {
+        self.state.lock().probed(router, sent);
+        self.shared.report_due.notify_one();
+    }
+
+    pub fn follow(&self, router: RouterId, partitions: Partitions) {
+        self.state.lock().follow(router, partitions, || self.holder.snapshot());
+    }
+
+    pub fn repair(self: &Arc<Self>, router: RouterId, link: &Sender<ToRouter>, repair: Repair) {
+        if self.state.lock().repair(router, repair, || self.holder.snapshot()) {
+            let (reporter, link) = (self.clone(), link.clone());
+            tokio::spawn(async move {
+                while reporter.state.lock().continue_snapshot(router) {
+                    link.drain_to(SNAPSHOT_WINDOW_BYTES).await;
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The router's admin API: `/explain`, `/status`, operators' commands, metrics and the live page.
+
+mod explain;
+mod names;
+mod status;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use prometheus_client::registry::Registry;
+use quillpath_core::catalog::Catalog;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::names::Names;
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{Load, TokenSources};
+use quillpath_core::{BlockKey, Namespace};
+
+pub use names::{Purge, Purged, Redefine, Redefined};
+pub use status::{IndexStatus, Status};
+
+use super::metrics::Metrics;
+use super::monitor::Monitor;
+use super::page;
+use quillpath_api::Api;
+use quillpath_directory::Directory;
+use quillpath_node::admin::{self, Scrape};
+use quillpath_node::args::NodeArgs;
+
+/// What the admin API asks of the dispatcher. None of it changes anything.
+pub trait Inspect: Send + Sync + 'static {
+    fn is_ready(&self) -> bool;
+
+    fn names(&self) -> Arc<Names>;
+
+    fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>>;
+
+    /// The requests that wait at the door.
+    fn held(&self) -> usize;
+
+    /// Each worker's latest report.
+    fn loads(&self) -> Vec<(Slot, Load)>;
+
+    /// How a prompt of `tokens` tokens, whose blocks have these `keys`, would be routed now.
+    fn explain(
+        &self,
+        model: &ModelSpec,
+        namespace: &Namespace,
+        keys: &[BlockKey],
+        tokens: usize,
+    ) -> Reasons;
+}
+
+/// What routing weighs beyond the index.
+#[derive(Clone, Debug, Default)]
+pub struct Reasons {
+    /// Blocks that credited workers are computing or copying.
+    pub in_flight: Vec<(Slot, Range<u32>)>,
+    /// Best first.
+    pub candidates: Vec<Candidate>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub slot: Slot,
+    /// Where the plan would have the worker get the prompt.
+    pub tokens: TokenSources,
+    /// The predicted time to the first token.
+    pub wait: Duration,
+    /// The lowest wins.
+    pub score: f32,
+    /// It has room, and would begin in time.
+    pub admits: bool,
+}
+
+/// The parts of a router that the admin API reads.
+pub struct Parts {
+    pub api: Arc<Api>,
+    pub directory: Arc<Directory>,
+    pub metrics: Arc<Metrics>,
+    pub monitor: Arc<Monitor>,
+    pub dispatcher: Arc<dyn Inspect>,
+}
+
+/// Binds the admin address and serves it in the background.
+///
+/// The metrics of requests, streams and worker load are added to `registry`.
+pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> anyhow::Result<()> {
+    let parts = Arc::new(parts);
+    parts.directory.register_metrics(&mut registry);
+    let scraped = parts.clone();
+    admin::on_scrape(&mut registry, move |scrape| scraped.export(scrape));
+
+    let (explained, reported, name) = (parts.clone(), parts.clone(), node.name.clone());
+    // At 2,400 workers it takes milliseconds, for which a thread of sockets must not stop.
+    let status = async move || {
+        let response =
+            tokio::task::spawn_blocking(move || Json(reported.status(name)).into_response());
+        response.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+    };
+    let routes = page::routes()
+        .merge(names::routes(&parts))
+        .route("/explain", admin::explain_with(move |question| explained.explain(question)))
+        .route("/status", get(status));
+    admin::serve(node, registry, move || parts.monitor.is_ready(), routes).await
+}
+
+impl Parts {
+    fn export(&self, scrape: &mut Scrape) -> fmt::Result {
+        self.metrics.export(scrape)?;
+        scrape.gauge(
+            "memo_bytes",
+            "Memory that the prompt memo uses",
+            self.api.memo_bytes() as f64,
+        )?;
+        self.monitor.view().export(scrape)
+    }
+}

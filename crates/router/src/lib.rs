@@ -1,0 +1,144 @@
+//! The router: any number run side by side, and each takes any request.
+
+pub mod admin;
+mod dispatch;
+mod founding;
+pub mod metrics;
+pub mod monitor;
+mod page;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures_util::FutureExt;
+use quillpath_core::ledger::Ledger;
+use quillpath_core::model::ModelSpec;
+use sha2::{Digest, Sha256};
+
+use self::dispatch::Dispatcher;
+use self::metrics::Metrics;
+use self::monitor::Monitor;
+use quillpath_api::tenants::Tenants;
+use quillpath_api::{Api, ApiArgs};
+use quillpath_directory::{Directory, DirectoryArgs};
+use quillpath_node::args::NodeArgs;
+use quillpath_node::clock;
+use quillpath_node::link::Network;
+use quillpath_node::shutdown;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub node: NodeArgs,
+
+    /// Folder in which to remember models' definitions, removed tenants and usage across restarts
+    /// [default: one under ~/.local/state/quillpath]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub api: ApiArgs,
+
+    #[command(flatten)]
+    pub directory: DirectoryArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let stop = shutdown::requested();
+    quillpath_node::runners::install();
+    let directory = Directory::new(&args.directory);
+    let ledger = directory.ledger().clone();
+    let network = Network::new(&args.node.link)?.for_routers();
+    ledger.belong_to(&network);
+    let data = args.data.clone().or_else(|| {
+        // A container may have nowhere to write, and other nodes have the ledger too.
+        let warn = |error: &_| tracing::warn!("give this router a --data folder: {error:#}");
+        default_folder(&args.node.name, &network).inspect_err(warn).ok()
+    });
+    if let Some(folder) = &data {
+        founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
+    }
+    if args.api.tenants.is_none() {
+        ledger.change(Ledger::note_no_file);
+    }
+    let tenants = Tenants::open(args.api.tenants.as_deref())?;
+    let tenants = tenants.in_cluster(ledger.clone(), data.as_deref(), &network.advertised())?;
+    let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
+    let (memos, encoders) = (api.clone(), api.clone());
+    directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
+    let (purged, known) = (api.clone(), ledger.clone());
+    directory.take_purges(network.clone(), move |name| {
+        purged.tenants().end_purged(&name);
+        let (memos, retired) = (purged.clone(), known.get().retired());
+        tokio::task::spawn_blocking(move || memos.retire(&retired)).map(drop).boxed()
+    });
+    tokio::spawn(ledger.follow_retirements(move |retired| {
+        let memos = memos.clone();
+        tokio::task::spawn_blocking(move || memos.retire(&retired));
+    }));
+    let mut registry = quillpath_node::admin::registry();
+    let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
+    directory.start(network.clone(), dispatcher.workers()).await?;
+    let (rounds, hearing) = (api.tenants().rounds.clone(), directory.clone());
+    tokio::spawn(async move { rounds.make(|| hearing.hear_workers()).await });
+    // The file may get a limit at any moment, and the links must be there by then.
+    let (may_have_limits, members) = (args.api.tenants.is_some(), directory.clone());
+    let peers = move || match may_have_limits {
+        true => (members.routers(), members.is_ready()),
+        false => (Vec::new(), true),
+    };
+    let quotas = directory.quotas.clone();
+    let usage_file = data.as_deref().map(|folder| quotas.restore(folder)).transpose()?;
+    tokio::spawn(quotas.clone().link(network.clone(), peers));
+
+    let metrics = Metrics::new(clock::now());
+    let monitor = Monitor::new(
+        &args.node.name,
+        network,
+        directory.clone(),
+        metrics.clone(),
+        dispatcher.clone(),
+    );
+    let parts = admin::Parts {
+        api: api.clone(),
+        directory: directory.clone(),
+        metrics: metrics.clone(),
+        monitor: monitor.clone(),
+        dispatcher: dispatcher.clone(),
+    };
+    admin::serve(&args.node, parts, registry).await?;
+    tracing::info!("serving clients on {}", api.address());
+    let leaving = monitor.clone();
+    let stop = stop.map(|()| {
+        leaving.note_leaving();
+        api.tenants().leave();
+    });
+    monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
+    if args.api.tenants.is_some() {
+        directory.hand_ledger_on().await;
+    }
+    Ok(())
+}
+
+/// The same name at the same address is the same router, even if the cluster secret has changed.
+fn default_folder(name: &str, network: &Network) -> Result<PathBuf> {
+    let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+        .filter(|folder| folder.is_absolute())
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
+        .context("there is no home folder")?;
+    let named_after = |prefix: &[u8]| {
+        let id = Sha256::new_with_prefix(prefix).chain_update(&*network.advertised()).finalize();
+        state.join(format!("quillpath/{name}-{}", hex::encode(&id[..8])))
+    };
+    // Releases 4998ff3 and 9bb35fe named it after the secret too.
+    let earlier = named_after(&network.keyed(ModelSpec::engine(name)).key_seed.0);
+    let folder = named_after(&[]);
+    if earlier.exists() && !folder.exists() {
+        std::fs::rename(&earlier, &folder)
+            .with_context(|| format!("cannot rename {}", earlier.display()))?;
+    }
+    std::fs::create_dir_all(&folder)
+        .with_context(|| format!("cannot make {}", folder.display()))?;
+    Ok(folder)
+}

@@ -1,0 +1,348 @@
+//! The whole cluster as an operator sees it: every router's traffic, every node, and a verdict.
+//!
+//! Nothing here is used to route, and none of it runs on a request's path.
+
+mod cache_loss;
+mod health;
+mod models;
+mod peers;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use quillpath_core::names::Standing;
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{Load, Role};
+use quillpath_core::{TenantTag, Time};
+use serde::{Deserialize, Serialize};
+use tokio::time::{MissedTickBehavior, interval};
+
+pub use self::cache_loss::CacheLoss;
+pub use self::health::{Health, Level};
+use self::models::CLEARING_S;
+pub use self::models::{Break, ModelStatus};
+pub use self::peers::RouterStatus;
+use self::peers::{Outbox, Peers, Summary};
+use self::roster::Roster;
+pub use self::roster::{NodeStatus, State, WorkerLoad};
+use super::admin::Inspect;
+use super::metrics::{
+    Capacity, Counts, HISTORY_SAMPLES, Interval, Metrics, SAMPLE_INTERVAL, TenantTraffic, notable,
+};
+use quillpath_directory::Directory;
+use quillpath_node::admin::Scrape;
+use quillpath_node::clock;
+use quillpath_node::ledger::unix_time;
+use quillpath_node::link::Network;
+
+/// The tenants that are shown, and those that each router tells the others of.
+pub const LISTED_TENANTS: usize = 12;
+const SHARED_TENANTS: usize = 48;
+
+/// A time on both clocks: the one that measures, and the one that people read.
+#[derive(Clone, Copy)]
+struct Moment {
+    time: Time,
+    unix: u64,
+}
+
+impl Moment {
+    fn now() -> Self {
+        Self { time: clock::now(), unix: unix_time().as_secs() }
+    }
+}
+
+/// The requests of all the routers that answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cluster {
+    pub in_flight: u64,
+    /// Those of them that wait at routers' doors.
+    #[serde(default)]
+    pub held: usize,
+    /// The last ten seconds.
+    pub recent: Interval,
+    /// Each second of the last two minutes, oldest first.
+    pub history: VecDeque<Interval>,
+    pub cache_loss: Option<CacheLoss>,
+    pub routers: Vec<RouterStatus>,
+    pub models: Vec<ModelStatus>,
+    /// Heaviest first.
+    pub tenants: Vec<TenantTraffic>,
+}
+
+pub struct View {
+    /// In Unix seconds.
+    pub time: u64,
+    pub health: Health,
+    pub cluster: Cluster,
+    /// Those that are gone too.
+    pub nodes: Vec<NodeStatus>,
+    pub misconfigured: BTreeMap<Arc<str>, String>,
+}
+
+pub struct Monitor {
+    name: String,
+    network: Network,
+    directory: Arc<Directory>,
+    metrics: Arc<Metrics>,
+    dispatcher: Arc<dyn Inspect>,
+    is_leaving: AtomicBool,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    roster: Roster,
+    peers: Peers,
+    history: VecDeque<Interval>,
+}
+
+impl Monitor {
+    pub fn new(
+        name: &str,
+        network: Network,
+        directory: Arc<Directory>,
+        metrics: Arc<Metrics>,
+        dispatcher: Arc<dyn Inspect>,
+    ) -> Arc<Self> {
+        let (name, (is_leaving, known)) = (name.to_owned(), Default::default());
+        Arc::new(Self { name, network, directory, metrics, dispatcher, is_leaving, known })
+    }
+
+    /// The address at which other nodes reach this router.
+    pub fn address(&self) -> Arc<str> {
+        self.network.advertised()
+    }
+
+    /// From now on the router takes no new connections.
+    pub fn note_leaving(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.dispatcher.is_ready() && !self.is_leaving.load(Ordering::Relaxed)
+    }
+
+    /// Samples and shares until `serving` ends, and then tells the other routers that it was meant to.
+    pub async fn run_while(self: Arc<Self>, serving: impl Future<Output = ()>) {
+        let (mut outbox, mut ticks) =
+            (Outbox::new(self.network.clone()), interval(SAMPLE_INTERVAL));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut share = async |has_left| {
+            let monitor = self.clone();
+            if let Ok(summary) = tokio::task::spawn_blocking(move || monitor.sample()).await {
+                outbox.send(&Summary { has_left, ..summary }, self.directory.routers());
+            }
+        };
+        let sharing = async {
+            loop {
+                ticks.tick().await;
+                share(false).await;
+            }
+        };
+        tokio::select! {
+            () = serving => {}
+            () = sharing => {}
+        }
+        self.note_leaving();
+        share(true).await;
+        outbox.close().await;
+    }
+
+    /// Brings the roster up to date, and gives the capacity of each model.
+    fn survey(
+        &self,
+        roster: &mut Roster,
+        now: Moment,
+        loads: &HashMap<Slot, Load>,
+    ) -> HashMap<String, Capacity> {
+        // In this order, a node that leaves between the two is not listed as linked afterwards.
+        let (departures, linked) = (self.directory.take_departures(), self.directory.nodes());
+        let (mut fleets, ledger) =
+            (HashMap::<_, Capacity>::default(), self.directory.ledger().get());
+        let names = self.dispatcher.names();
+        fleets.extend(
+            names.models(Standing::Away).map(|it| (it.name.to_string(), Capacity::default())),
+        );
+        for node in linked.iter().filter(|node| node.responsive) {
+            if let (Role::Worker(model), Some(load)) = (&node.role, loads.get(&node.slot))
+                && let Some(fleet) = fleets.get_mut(&model.name)
+                && !(load.draining || load.down)
+                && ledger.serves(model)
+            {
+                fleet.add(load);
+            }
+        }
+        roster.update(now, departures, linked, loads);
+        fleets
+    }
+
+    fn sample(&self) -> Summary {
+        let (Known { roster, peers, history }, now) = (&mut *self.known.lock(), Moment::now());
+        for json in self.directory.take_summaries() {
+            match serde_json::from_slice::<Summary>(&json) {
+                // A router may be listed under a second address.
+                Ok(summary) if summary.address == self.network.advertised() => {}
+                Ok(mut summary) => {
+                    roster.hear(now, std::mem::take(&mut summary.lost_nodes));
+                    self.metrics.hear(now.time, &summary.sample.sightings);
+                    peers.hear(now, summary);
+                }
+                Err(error) => tracing::debug!("another router's summary is malformed: {error}"),
+            }
+        }
+        let fleets = self.survey(roster, now, &self.dispatcher.loads().into_iter().collect());
+        let summary = Summary {
+            name: self.name.clone(),
+            address: self.network.advertised(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            is_ready: self.is_ready(),
+            is_leaving: self.is_leaving.load(Ordering::Relaxed),
+            has_left: false,
+            workers: fleets.values().map(|fleet| fleet.workers).sum(),
+            sample: self.metrics.sample(now.time, &fleets, &roster.losses()),
+            tenants: notable(self.metrics.tenants(), SHARED_TENANTS),
+            held: self.dispatcher.held(),
+            has_odd_tokenizer: fleets.keys().any(|model| self.directory.has_odd_tokenizer(model)),
+            lost_nodes: roster.tell(),
+            lost_routers: peers.tell(now),
+        };
+        peers.hear(now, summary.clone());
+
+        let mut latest = Counts::default();
+        peers.answering(now.time).for_each(|router| latest.join(&router.sample.latest));
+        history.push_back(latest.interval());
+        if history.len() > HISTORY_SAMPLES {
+            history.pop_front();
+        }
+        summary
+    }
+
+    /// Nodes are as they are now, and traffic as of the last samples. It may take milliseconds.
+    pub fn view(&self) -> View {
+        let (Known { roster, peers, history }, now) = (&mut *self.known.lock(), Moment::now());
+        let loads = self.dispatcher.loads().into_iter().collect();
+        let fleets: BTreeMap<_, _> = self.survey(roster, now, &loads).into_iter().collect();
+        let (mut recent, mut tenants) = (Counts::default(), HashMap::<_, TenantTraffic>::default());
+        for Summary { sample, tenants: theirs, .. } in peers.answering(now.time) {
+            recent.join(&sample.recent);
+            for tenant in theirs {
+                let sum = tenants.entry(&tenant.name).and_modify(|sum| sum.join(tenant));
+                sum.or_insert_with(|| tenant.clone());
+            }
+        }
+        let mut tenants: Vec<_> = tenants.into_values().collect();
+        add_queued_work(&mut tenants, loads.values());
+        let (mut nodes, misconfigured) = (roster.nodes(), self.directory.problems());
+        nodes.retain(|node| !(node.state.is_gone() && misconfigured.contains_key(&node.name)));
+        let served = self.dispatcher.names();
+        let model = |(name, capacity): (String, Capacity)| {
+            let counts = recent.models.get(&name).cloned().unwrap_or_default();
+            let is_lost = served.get(&name).is_some_and(|it| it.standing == Standing::Lost);
+            ModelStatus {
+                is_lost,
+                ..ModelStatus::new(&name, (&counts, recent.seconds), capacity, &nodes)
+            }
+        };
+        let interval = recent.interval();
+        let cluster = Cluster {
+            in_flight: peers.answering(now.time).map(|router| router.sample.in_flight).sum(),
+            held: peers.answering(now.time).map(|router| router.held).sum(),
+            cache_loss: CacheLoss::of(&interval.computed_tokens)
+                .filter(|loss| !loss.is_due_to_one_of(&tenants)),
+            recent: interval,
+            history: history.clone(),
+            routers: peers.statuses(now),
+            models: fleets.into_iter().map(model).collect(),
+            tenants: notable(tenants, LISTED_TENANTS),
+        };
+        let names: Vec<_> = misconfigured.keys().map(|name| &**name).collect();
+        let mut health = Health::judge(now.unix, &cluster, &nodes, &names);
+        health.note_stores(
+            &nodes,
+            &self.directory.unreached_stores(),
+            "out of some workers' reach",
+        );
+        health.note_stores(&nodes, &self.directory.stores_holding_up_purges(), "holding up purges");
+        View { time: now.unix, health, cluster, nodes, misconfigured }
+    }
+}
+
+/// Workers serve a flood last, so it may get little done while it fills every queue.
+fn add_queued_work<'a>(
+    tenants: &mut [TenantTraffic],
+    loads: impl ExactSizeIterator<Item = &'a Load>,
+) {
+    let (fleet_seconds, mut queued) = (loads.len().max(1) as f32 * CLEARING_S, HashMap::default());
+    for (tenant, seconds) in loads.flat_map(|load| load.compute.by_tenant()) {
+        *queued.entry(tenant).or_insert(0.0) += seconds;
+    }
+    for tenant in tenants {
+        tenant.queued_seconds = queued.get(&TenantTag::of(&tenant.name)).copied().unwrap_or(0.0);
+        tenant.share.compute += tenant.queued_seconds / fleet_seconds;
+    }
+}
+
+impl View {
+    /// A series for each worker from each router would number tens of thousands, so there are none.
+    pub fn export(&self, scrape: &mut Scrape) -> fmt::Result {
+        let help =
+            "0 if the cluster is healthy, 1 if degraded and 2 in an outage; /status says why";
+        scrape.gauge("health", help, f64::from(self.health.level as u8))?;
+        let models = || self.cluster.models.iter().map(|model| (model.name.as_str(), model));
+        scrape.gauges(
+            "saturation",
+            "The whole cluster's demand over capacity, for the resource that is fullest",
+            models().map(|(name, model)| ([("model", name)], model.saturation.into())),
+        )?;
+        scrape.gauges(
+            "resource_saturation",
+            "The whole cluster's demand over capacity",
+            models().flat_map(|(name, model)| {
+                let series = model.demand.labelled().into_iter();
+                series.map(move |(of, n)| ([("model", name), ("resource", of)], n.into()))
+            }),
+        )?;
+        scrape.gauges(
+            "workers",
+            "Workers that take requests",
+            models().map(|(name, model)| ([("model", name)], model.workers as f64)),
+        )?;
+        let mut counts = BTreeMap::new();
+        let routers = self.cluster.routers.iter().map(|router| ("router", router.state));
+        for key in routers.chain(self.nodes.iter().map(|node| (&*node.role, node.state))) {
+            *counts.entry(key).or_insert(0.0) += 1.0;
+        }
+        scrape.gauges(
+            "nodes",
+            "Nodes in each state. Those that are lost or have left count for a day",
+            counts
+                .into_iter()
+                .map(|((role, state), n)| ([("role", role), ("state", state.name())], n)),
+        )?;
+        scrape.gauge(
+            "misconfigured_workers",
+            "Workers whose model or block secret is not the cluster's; /status names them",
+            self.misconfigured.len() as f64,
+        )?;
+        let queues =
+            || self.nodes.iter().filter_map(|it| it.load).map(|it| f64::from(it.queued_seconds));
+        scrape.gauge(
+            "fleet_queued_seconds",
+            "Compute time that waits at all workers together",
+            queues().fold(0.0, |sum, seconds| sum + seconds),
+        )?;
+        scrape.gauge(
+            "fleet_longest_queue_seconds",
+            "Compute time that waits at the busiest worker",
+            queues().fold(0.0, f64::max),
+        )
+    }
+}

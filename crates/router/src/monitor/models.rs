@@ -1,0 +1,83 @@
+//! How each model's workers are doing: what they compute and why, and how full they are.
+
+use serde::{Deserialize, Serialize};
+
+use super::NodeStatus;
+use crate::metrics::{Capacity, Misses, ModelCounts, Requests, Shares, Tokens};
+
+/// Queued work counts as the load that would clear it in this long, which is the longest wait.
+pub(super) const CLEARING_S: f32 = 10.0;
+/// What unserved requests would have cost is a guess, so they at most double the figure.
+const MOST_UNMET: f32 = 2.0;
+const LISTED_BREAKS: usize = 3;
+
+/// One model in the last ten seconds, through all routers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ModelStatus {
+    pub name: String,
+    /// Those that take requests.
+    pub workers: usize,
+    /// Its last worker went without saying that it was stopping.
+    #[serde(default)]
+    pub is_lost: bool,
+    pub requests: Requests,
+    /// Those of the cancelled whose clients had waited long, and in vain, for a first token.
+    #[serde(default)]
+    pub timed_out: u64,
+    pub prompt_tokens: Tokens,
+    pub computed_tokens: Misses,
+    /// Where computing most often began.
+    pub breaks: Vec<Break>,
+    /// Demand over capacity for each resource, and for the one that is fullest.
+    pub demand: Shares,
+    pub saturation: f32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Break {
+    pub after_tokens: u32,
+    pub computed_tokens: u64,
+}
+
+impl ModelStatus {
+    /// `counts` are of so many `seconds`.
+    pub(super) fn new(
+        name: &str,
+        (counts, seconds): (&ModelCounts, f32),
+        capacity: Capacity,
+        nodes: &[NodeStatus],
+    ) -> Self {
+        let mut demand = capacity.of_work(&counts.prompt_tokens, seconds);
+        let is_ours = |it: &&NodeStatus| it.model.as_deref() == Some(name);
+        let workers = nodes.iter().filter(is_ours).filter(|it| it.state.takes_requests());
+        for load in workers.filter_map(|worker| worker.load) {
+            let waiting = Shares {
+                compute: load.queued_seconds / CLEARING_S,
+                links: load.copying_seconds / CLEARING_S,
+                memory: load.memory_share,
+                seats: load.seat_share,
+            };
+            demand += waiting.times(1.0 / capacity.workers.max(1) as f32);
+        }
+        let requests = counts.requests;
+        let unserved = requests.refused() + counts.timed_out;
+        let unmet = unserved as f32 / (requests.total() - unserved).max(1) as f32;
+        let demand = demand.times((1.0 + unmet).min(MOST_UNMET));
+        let is_stranded = capacity.workers == 0 && requests.refused() > 0;
+        let breaks = counts.worst_breaks(LISTED_BREAKS).into_iter().filter(|it| it.1 > 0);
+        Self {
+            name: name.to_owned(),
+            workers: capacity.workers,
+            is_lost: false,
+            requests,
+            timed_out: counts.timed_out,
+            prompt_tokens: counts.prompt_tokens,
+            computed_tokens: counts.computed_tokens,
+            breaks: breaks
+                .map(|(after_tokens, computed_tokens)| Break { after_tokens, computed_tokens })
+                .collect(),
+            demand,
+            saturation: if is_stranded { MOST_UNMET } else { demand.dominant().1 },
+        }
+    }
+}

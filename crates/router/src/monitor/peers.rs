@@ -1,0 +1,195 @@
+//! What routers tell each other every second, so that each can show the whole cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use quillpath_core::Time;
+use quillpath_core::wire::{FromRouter, ToRouter};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::roster::{LISTED_FOR, TOLD_AT_ONCE};
+use super::{Moment, NodeStatus, State};
+use crate::metrics::{Interval, SAMPLE_INTERVAL, Sample, TenantTraffic};
+use quillpath_node::link::{Frame, Network};
+
+/// A router that has not been heard for this long is silent, and is left out of the sums.
+const SILENT_AFTER: Duration = Duration::from_secs(4);
+const LOST_AFTER: Duration = Duration::from_secs(10);
+const MAX_ROUTERS: usize = 1024;
+const FAREWELL_TIME: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub name: String,
+    pub address: Arc<str>,
+    pub version: String,
+    pub is_ready: bool,
+    pub is_leaving: bool,
+    /// Its drain has ended, and this is its last summary.
+    #[serde(default)]
+    pub has_left: bool,
+    /// The workers that it can send requests to.
+    pub workers: usize,
+    pub sample: Sample,
+    pub tenants: Vec<TenantTraffic>,
+    /// The requests that wait at its door.
+    #[serde(default)]
+    pub held: usize,
+    #[serde(default)]
+    pub has_odd_tokenizer: bool,
+    /// Some of what it knows to be lost, for routers that have started since.
+    #[serde(default)]
+    pub lost_nodes: Vec<NodeStatus>,
+    #[serde(default)]
+    pub lost_routers: Vec<RouterStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouterStatus {
+    pub name: String,
+    pub address: Arc<str>,
+    pub version: String,
+    pub state: State,
+    /// When it started or, if it does not answer, was last heard, in Unix seconds.
+    pub since: u64,
+    pub workers: usize,
+    pub in_flight: u64,
+    /// Those of them that wait at its door.
+    #[serde(default)]
+    pub held: usize,
+    pub recent: Interval,
+    /// It refuses text for some model, whose tokeniser is not its own.
+    #[serde(default)]
+    pub has_odd_tokenizer: bool,
+}
+
+/// The latest summary of every router, this one included, by address. Names may be alike.
+#[derive(Default)]
+pub(super) struct Peers(BTreeMap<Arc<str>, (Moment, Summary)>);
+
+impl Peers {
+    pub fn hear(&mut self, now: Moment, summary: Summary) {
+        // A router that is started again may have another address.
+        self.0.retain(|_, (heard, old)| {
+            let age = now.time - heard.time;
+            let is_replaced = old.name == summary.name && (age >= SILENT_AFTER || old.is_leaving);
+            age < LISTED_FOR && !is_replaced
+        });
+        self.0.insert(summary.address.clone(), (now, summary));
+        if self.0.len() > MAX_ROUTERS {
+            let oldest = self.0.iter().min_by_key(|(_, (heard, _))| heard.time);
+            oldest.map(|(address, _)| address.clone()).map(|address| self.0.remove(&address));
+        }
+    }
+
+    pub fn answering(&self, now: Time) -> impl Iterator<Item = &Summary> {
+        let fresh = self.0.values().filter(move |(heard, _)| now - heard.time < SILENT_AFTER);
+        fresh.map(|(_, summary)| summary)
+    }
+
+    /// The routers that were lost most recently.
+    pub fn tell(&self, now: Moment) -> Vec<RouterStatus> {
+        let mut lost = self.statuses(now);
+        lost.retain(|router| router.state == State::Lost);
+        lost.sort_by_key(|router| std::cmp::Reverse(router.since));
+        lost.truncate(TOLD_AT_ONCE);
+        lost
+    }
+
+    /// Those that only other routers remember are included.
+    pub fn statuses(&self, Moment { time: now, unix }: Moment) -> Vec<RouterStatus> {
+        let status = |(heard, summary): &(Moment, Summary)| {
+            let (age, sample) = (now - heard.time, &summary.sample);
+            let is_heard = age < SILENT_AFTER;
+            let state = match (is_heard, summary.is_leaving) {
+                (true, true) => State::Draining,
+                (true, false) if summary.is_ready => State::Live,
+                (true, false) => State::Resyncing,
+                (false, _) if summary.has_left => State::Left,
+                (false, _) if age < LOST_AFTER => State::Silent,
+                (false, _) => State::Lost,
+            };
+            let up_seconds = if is_heard { sample.up_seconds as u64 } else { 0 };
+            RouterStatus {
+                name: summary.name.clone(),
+                address: summary.address.clone(),
+                version: summary.version.clone(),
+                state,
+                has_odd_tokenizer: summary.has_odd_tokenizer,
+                since: heard.unix.saturating_sub(up_seconds),
+                workers: if is_heard { summary.workers } else { 0 },
+                in_flight: if is_heard { sample.in_flight } else { 0 },
+                held: if is_heard { summary.held } else { 0 },
+                recent: if is_heard { sample.recent.interval() } else { Interval::default() },
+            }
+        };
+        let mut statuses: Vec<_> = self.0.values().map(status).collect();
+        for lost in self.answering(now).flat_map(|summary| &summary.lost_routers) {
+            let is_known = statuses.iter().any(|it| it.name == lost.name);
+            if !is_known && unix.saturating_sub(lost.since) < LISTED_FOR.as_secs() {
+                statuses.push(lost.clone());
+            }
+        }
+        statuses.sort_by(|a, b| a.name.cmp(&b.name));
+        statuses
+    }
+}
+
+/// Sends this router's summaries to the others. One that is slow gets only the latest.
+pub(super) struct Outbox {
+    network: Network,
+    latest: watch::Sender<Option<Arc<Frame<ToRouter>>>>,
+    links: HashMap<Arc<str>, JoinHandle<()>>,
+}
+
+impl Outbox {
+    pub fn new(network: Network) -> Self {
+        Self { network, latest: watch::Sender::default(), links: HashMap::default() }
+    }
+
+    /// A link stays open when its router is no longer listed, as happens once all nodes are gone.
+    pub fn send(&mut self, summary: &Summary, routers: Vec<Arc<str>>) {
+        let json = serde_json::to_vec(summary).expect("a summary has only plain data");
+        self.latest.send_replace(Frame::new(&ToRouter::Summary(json.into())).ok().map(Arc::new));
+        self.links.retain(|_, link| !link.is_finished());
+        for address in routers.into_iter().filter(|it| *it != self.network.advertised()) {
+            let (network, latest) = (self.network.clone(), self.latest.subscribe());
+            (self.links.entry(address.clone()))
+                .or_insert_with(|| tokio::spawn(keep_told(network, address, latest)));
+        }
+    }
+
+    /// Gives the last summary a moment to be sent.
+    pub async fn close(self) {
+        drop(self.latest);
+        _ = timeout(FAREWELL_TIME, futures_util::future::join_all(self.links.into_values())).await;
+    }
+}
+
+async fn keep_told(
+    network: Network,
+    address: Arc<str>,
+    mut latest: watch::Receiver<Option<Arc<Frame<ToRouter>>>>,
+) {
+    let Ok((sender, mut receiver)) = network.dial::<ToRouter, FromRouter>(&address).await else {
+        return sleep(SAMPLE_INTERVAL / 2).await;
+    };
+    loop {
+        let frame = latest.borrow_and_update().clone();
+        let is_sent = frame.is_none_or(|frame| sender.send_frame(&frame).is_ok());
+        sender.drain_to(0).await;
+        // The other router sends nothing, but gives a link up after a long pause of either.
+        let has_more = tokio::select! {
+            changed = latest.changed() => changed.is_ok(),
+            _ = receiver.recv() => false,
+        };
+        if !(is_sent && has_more) {
+            return sender.close();
+        }
+    }
+}

@@ -1,0 +1,447 @@
+//! Finding the best worker for a request, and whether it may go there now.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::claim::PRICE_S;
+use super::endpoints::{Endpoint, Unacknowledged};
+use super::score::{JOINING_S, reading_s};
+use super::survey::Survey;
+use super::{Candidate, Common, Pool, Query, Route};
+use crate::admission::{Network, Ticket};
+use quillpath_core::DEADLINE;
+use quillpath_core::names::Needs;
+use quillpath_core::scheduler::{Claim, Demand, Estimate, Priority, SHORT_TOKENS, Standing};
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{InFlightPrefix, Load, Plan, Rank, Terms};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, TenantTag, Time};
+use quillpath_index::stream::Leases;
+
+/// The other workers that are looked at for a short job and for a long one. Only long jobs are
+/// worth a wide search, and a sample keeps routers from all picking the same worker. A wide sample
+/// is cut down to the size of a small one before it is weighed in full.
+const SAMPLES: [usize; 2] = [4, 96];
+/// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
+/// would wait longer stays at the door, so an overload leaves little at workers to drain.
+pub(super) const QUEUE_S: f32 = 0.7;
+/// A tenant that may wait for longer gains only this much at once from being held, until its deadline
+/// is as near as others'. Its whole backlog would otherwise reach the workers, and age there.
+const FIRST_GAIN: Duration = Duration::from_secs(2);
+/// It gains so much more over the rest of its time, which keeps its backlog in order of age.
+const SLOW_GAIN: Duration = Duration::from_secs(3);
+/// A worker hands a job back if it would wait this much longer than the router predicted.
+const SURPRISE_S: f32 = 0.4;
+/// A prompt that takes no longer than this to compute is due by its deadline with that included.
+/// It is 45,000 tokens, at a measured pace that is a little below the nominal one.
+const SMALL_PROMPT_S: f32 = 3.3;
+
+/// Why a request is not placed now.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Obstacle {
+    /// No worker has room, or the best one's queue is too long by so many seconds.
+    Workers {
+        excess_s: f32,
+    },
+    /// It is in line for the window.
+    Network,
+    /// It gives way to answers that have begun, or to an older request's claim.
+    Stranded,
+    NoWorker,
+}
+
+/// The terms on which a request looks for a worker.
+#[derive(Clone, Copy, Default)]
+pub struct Search<'a> {
+    pub rank: Rank,
+    pub standing: Standing,
+    /// The time that it has waited, and the time until its deadline.
+    pub waited: Duration,
+    pub left: Duration,
+    /// Whether a worker should hand the job back if it is much busier than the router thinks.
+    pub is_choosy: bool,
+    /// Its tenant is overloading the fleet.
+    pub is_blamed: bool,
+    /// It has not looked before.
+    pub is_first: bool,
+    /// It has a worker, and only looks for a better one.
+    pub is_placed: bool,
+    /// The worker that it is leaving, if that can be counted on for a copy although it has `failed`.
+    pub lender: Option<Slot>,
+    /// The router has just woken from a stall, so a worker without a lease may be well.
+    pub is_waking: bool,
+    pub failed: &'a [Slot],
+    pub needs: Option<&'a Needs>,
+}
+
+impl Search<'_> {
+    /// The longest wait at a worker that is worth beginning now. It grows as the request is held,
+    /// so that newer requests cannot keep passing it.
+    fn max_wait_s(&self, estimate: &Estimate) -> f32 {
+        let patience_s = QUEUE_S + estimate.service() + self.gain().as_secs_f32();
+        patience_s.min(self.left_s(estimate))
+    }
+
+    /// What being held has gained it. Under the usual deadline, that is all of its wait.
+    fn gain(&self) -> Duration {
+        let later = self.waited.saturating_sub(FIRST_GAIN);
+        if later.is_zero() {
+            return self.waited;
+        }
+        let slow = FIRST_GAIN + SLOW_GAIN.mul_f32(later.div_duration_f32(later + self.left));
+        self.waited.min(slow.max(DEADLINE.saturating_sub(self.left)))
+    }
+
+    /// The longest wait at a worker that keeps the deadline.
+    fn left_s(&self, estimate: &Estimate) -> f32 {
+        let compute = estimate.compute.seconds;
+        let counts = compute <= SMALL_PROMPT_S && self.standing.priority != Priority::Accepted;
+        (self.left.as_secs_f32() - if counts { compute } else { 0.0 }).max(0.0)
+    }
+
+    fn takes(&self, candidate: &Candidate) -> bool {
+        let estimate = &candidate.estimate;
+        // Shorter jobs could go on passing one another, and leave seconds of work to drain. So all
+        // of them count in an overload, and the dearest are kept out first.
+        let is_full = self.is_blamed
+            && !estimate.compute.is_long
+            && estimate.lane.rivals[0]
+                > QUEUE_S * (1.0 - candidate.tokens.computed as f32 / SHORT_TOKENS as f32);
+        !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
+    }
+}
+
+/// One decision's inputs.
+struct Choice<'a> {
+    pool: &'a Pool,
+    query: &'a Query<'a>,
+    survey: Survey,
+    search: Search<'a>,
+    slots: Arc<Vec<Slot>>,
+    rng: fastrand::Rng,
+    /// This router's own, which its worker may not have reported yet.
+    claim: Option<(Slot, Claim)>,
+    /// Engines with a smaller window are passed over for now.
+    window: u32,
+}
+
+impl Pool {
+    fn begin_choice<'a>(&'a self, query: &'a Query<'a>, search: Search<'a>) -> Choice<'a> {
+        let (mut rng, slots, claim) = {
+            let Common { slots, rng, claim, .. } = &mut *self.common.lock();
+            (rng.fork(), Arc::clone(slots), claim.get(query.now))
+        };
+        let mut survey = self.survey(query, search.rank, rng.u64(..));
+        if !search.failed.is_empty() && !survey.is_of_engines {
+            survey.shun(query, |slot| search.failed.contains(&slot) && search.lender != Some(slot));
+        }
+        Choice { pool: self, query, survey, search, slots, rng, claim, window: 0 }
+    }
+
+    /// Places a request on a worker that is wanted, and counts it there until that reports again.
+    /// An obstacle comes with the tokens that the request lacks.
+    pub fn route(
+        &self,
+        query: &Query<'_>,
+        search: Search<'_>,
+        ticket: &Ticket,
+        is_wanted: impl Fn(&Candidate) -> bool,
+    ) -> Result<Route, (Obstacle, u32)> {
+        let mut choice = self.begin_choice(query, search);
+        let uncached = choice.survey.uncached_tokens(query);
+        let network;
+        (choice.search.standing, network) =
+            ticket.look(query.now, search.standing.priority, uncached);
+        choice.search.standing.is_belated = search.standing.is_belated;
+        choice.search.is_blamed = network.is_blamed;
+        // A job that is handed back has to be sent twice.
+        choice.search.is_choosy &= !network.is_limited;
+        let mut best_with = |window| {
+            choice.window = window;
+            choice.best(&network, &is_wanted)
+        };
+        let mut better = search.needs.into_iter().flat_map(Needs::better_windows);
+        let settles = |it: &Result<_, _>| {
+            it.is_ok() || search.is_waking && matches!(it, Err(Obstacle::NoWorker))
+        };
+        let best = better.find_map(|&it| Some(best_with(it)).filter(settles));
+        let best = best.unwrap_or_else(|| best_with(0));
+        let best = best.map_err(|obstacle| (obstacle, uncached))?;
+        let lacking = query.tokens as u32 - best.tokens.fast;
+        if !ticket.pass(query.now, choice.search.standing, lacking) {
+            return Err((Obstacle::Network, lacking));
+        }
+        choice.search.standing = ticket.label(choice.search.standing, best.estimate.service());
+        // Without a route, the worker has left since it was weighed.
+        let Some(route) = choice.commit(&best) else {
+            return self.route(query, search, ticket, is_wanted);
+        };
+        let ping =
+            self.send(query.now, best.slot, ticket, &network, (lacking, best.estimate.service()));
+        Ok(Route { ping, ..route })
+    }
+
+    /// Counts an order for so many tokens and seconds, and returns the ping that is to follow it.
+    pub(super) fn send(
+        &self,
+        now: Time,
+        slot: Slot,
+        ticket: &Ticket,
+        network: &Network,
+        (tokens, service_s): (u32, f32),
+    ) -> Option<Time> {
+        let ping = self.endpoints.write(slot, |it| it.delay.ping(now, tokens, network));
+        ticket.sent(now, tokens, service_s, ping);
+        ping.map(|_| now)
+    }
+
+    /// Whether any worker is known to be within reach at this moment.
+    pub(super) fn is_in_reach(&self, now: Time, leases: &Leases) -> bool {
+        let slots = Arc::clone(&self.common.lock().slots);
+        !self.door.is_cut_off(now) && slots.iter().any(|&slot| leases.is_fresh(slot, now))
+    }
+
+    /// Whether to [shed](crate::admission::Door::turns_away) a request unread. A router that is cut
+    /// off does not, since it has to say that instead.
+    pub fn turns_away(&self, now: Time, tenant: TenantTag, leases: &Leases) -> bool {
+        self.door.turns_away(now, tenant) && self.is_in_reach(now, leases)
+    }
+
+    /// The work in flight that routing would credit, and the candidates, best first.
+    pub fn explain(&self, query: &Query<'_>) -> (Vec<(Slot, Range<u32>)>, Vec<Candidate>) {
+        let search = Search { rank: Rank(u64::MAX), is_choosy: true, ..Search::default() };
+        let mut candidates = self.begin_choice(query, search).candidates();
+        candidates.sort_by(Candidate::order);
+        let producers =
+            self.in_flight.deepest(query.keys, usize::MAX, 0, |slot, _| query.is_credited(slot));
+        let in_flight = producers.iter().map(|c| (c.slot, query.lookup.overlap(c.slot)..c.to));
+        (in_flight.filter(|(_, blocks)| !blocks.is_empty()).collect(), candidates)
+    }
+}
+
+impl Choice<'_> {
+    /// The worker with the lowest score, if its queue is short enough. A worse one is not taken
+    /// instead, since waiting for the best costs less, unless that would miss the deadline. A suspect one is the last resort.
+    fn best(
+        &mut self,
+        network: &Network,
+        is_wanted: &impl Fn(&Candidate) -> bool,
+    ) -> Result<Candidate, Obstacle> {
+        let Self { pool, query, search, .. } = *self;
+        let mut candidates = self.candidates();
+        let is_sound = |it: &Candidate| search.takes(it) && is_wanted(it) && !it.is_suspect;
+        if !candidates.iter().any(is_sound) && self.may_search_all() {
+            let others = self.sample().filter(|it| search.takes(it) && is_wanted(it));
+            let others = shortlist(others.take(SAMPLES[1])).collect();
+            candidates.extend(self.weigh(others));
+        }
+        if candidates.is_empty() {
+            return Err(Obstacle::NoWorker);
+        }
+        if network.must_yield {
+            return Err(Obstacle::Stranded);
+        }
+        if pool.catalog().is_some() {
+            pool.popularity.lock().reprice(query, &self.survey, &mut candidates, search.is_first);
+        } else if !search.is_placed
+            && !candidates.iter().any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))
+        {
+            self.claim_memory(&candidates);
+        }
+        candidates.retain(|it| it.estimate.has_room && is_wanted(it));
+        // Such a wait is short, and no sign of an overload.
+        let gives_way = candidates.extract_if(.., |it| it.is_claimed).count() > 0;
+        if gives_way && candidates.is_empty() && !search.is_blamed {
+            return Err(Obstacle::Stranded);
+        }
+        let memory = pool.common.lock().memory;
+        let first_new = query.keys.get(self.survey.store_to as usize).map(|key| key.short_hash());
+        for it in &mut candidates {
+            let penalty = |to: &Endpoint| {
+                let joins = first_new.is_some_and(|it| to.load.next_blocks.contains(&it));
+                Some(
+                    network.penalty_s(query.now, &to.delay, it.tokens)
+                        + memory.penalty_s(it, &to.load)
+                        + reading_s(&to.load, query.tokens, network)
+                        - if joins { JOINING_S } else { 0.0 },
+                )
+            };
+            it.score += pool.endpoints.read(it.slot, penalty).unwrap_or(0.0);
+        }
+        let best = |is_suspect| {
+            let is_late = |it: &Candidate| it.estimate.wait() > search.left_s(&it.estimate);
+            let alike = candidates.iter().filter(|it| it.is_suspect == is_suspect);
+            alike.min_by(|a, b| is_late(a).cmp(&is_late(b)).then(a.order(b)))
+        };
+        let best = [best(false), best(true)].into_iter().flatten();
+        let excess = |it: &Candidate| it.estimate.wait() - search.max_wait_s(&it.estimate);
+        let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
+        best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
+    }
+
+    fn claim_memory(&self, candidates: &[Candidate]) {
+        let Self { pool, query, search, .. } = self;
+        let used = |it: &Candidate| {
+            pool.endpoints.read(it.slot, |to| Some((to.load.memory.used, it.slot)))
+        };
+        if let Some((_, slot)) = candidates.iter().filter_map(used).min_by_key(|&(used, _)| used) {
+            pool.common.lock().claim.make(query.now, search.claim(query.keys.len() as u64), slot);
+        }
+    }
+
+    /// A sample can miss the few workers that have room. A search of all takes about a tenth of a
+    /// microsecond for each, and so gets at most a tenth of a core however much is being held.
+    fn may_search_all(&self) -> bool {
+        let search_at = &mut self.pool.common.lock().search_at;
+        if *search_at <= self.query.now {
+            *search_at = self.query.now + Duration::from_micros(self.slots.len() as u64);
+            return true;
+        }
+        self.slots.len() <= SAMPLES[1]
+    }
+
+    /// The holders, the producers, and the least busy of a sample of the rest.
+    fn candidates(&mut self) -> Vec<Candidate> {
+        let own = self.survey.holders.first().map_or(0, |&(_, held)| held.min(self.survey.peer_to));
+        let is_thorough = self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS;
+        let sample = shortlist(self.sample().take(SAMPLES[usize::from(is_thorough)]));
+        let mut workers = self.survey.holders.clone();
+        for other in self.survey.producers.iter().map(|producer| (producer.slot, 0)).chain(sample) {
+            if workers.iter().all(|&(slot, _)| slot != other.0) {
+                workers.push(other);
+            }
+        }
+        self.weigh(workers)
+    }
+
+    /// Weighs workers in full. Those that are given with no blocks are looked up first.
+    fn weigh(&self, mut workers: Vec<(Slot, u32)>) -> Vec<Candidate> {
+        let Self { query, survey, .. } = self;
+        let known = workers.partition_point(|&(_, held)| held > 0);
+        query.find_held(&mut workers[known..]);
+        let tenant = query.tenant.tag();
+        let weigh = |(slot, held)| {
+            self.candidate(slot, held, |load| Demand {
+                tenant,
+                standing: self.search.standing,
+                tokens: survey.tokens(query, survey.coming(slot, held), &load.paces),
+            })
+        };
+        workers.into_iter().filter_map(weigh).collect()
+    }
+
+    /// Every worker from a random one on, as if it held none of the prompt.
+    fn sample(&mut self) -> impl Iterator<Item = Candidate> {
+        let start = self.rng.usize(..self.slots.len().max(1));
+        let this = &*self;
+        let (first, last) = this.slots.split_at(start);
+        let (tenant, standing, mut tokens) = (this.query.tenant.tag(), this.search.standing, None);
+        last.iter().chain(first).filter_map(move |&slot| {
+            this.candidate(slot, 0, |load| {
+                let new = || this.survey.tokens(this.query, 0, &load.paces);
+                Demand { tenant, standing, tokens: *tokens.get_or_insert_with(new) }
+            })
+        })
+    }
+
+    /// The request on one worker, if that takes requests.
+    fn candidate(
+        &self,
+        slot: Slot,
+        held: u32,
+        demand: impl FnOnce(&Load) -> Demand,
+    ) -> Option<Candidate> {
+        let Self { query, search, .. } = self;
+        if !query.leases.is_responsive(slot, query.now) {
+            return None;
+        }
+        self.pool.endpoints.read(slot, |endpoint| {
+            let is_able = endpoint.load.offer.as_ref().is_none_or(|offer| {
+                let suits = |it: &Needs| it.are_met_by(offer) && offer.has_window(self.window);
+                offer.serves(query.tenant) && search.needs.is_none_or(suits)
+            });
+            let load = (is_able && endpoint.is_open()).then_some(&endpoint.load)?;
+            // Workers tend to fail together.
+            let has_failed = search.failed.contains(&slot)
+                || !search.failed.is_empty() && !query.leases.is_fresh(slot, query.now);
+            let is_suspect = has_failed || load.stalled || query.now < endpoint.suspect_until;
+            let demand = demand(load);
+            let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
+            candidate.jitter = query.leases.jitter(slot, query.now);
+            let own = self.claim.filter(|&(claimed, _)| claimed == slot).map(|(_, claim)| claim);
+            // Once the worker reports it, the worker has judged whether a drain can meet it.
+            let own = own.filter(|own| load.claim.is_none_or(|it| it.rank != own.rank));
+            let hinders =
+                |it: &Claim| it.is_hindered_by(&search.claim(demand.blocks()), &load.memory);
+            let is_firm =
+                own.into_iter().chain(load.claim).filter(hinders).map(|it| it.is_firm).max();
+            candidate.score += is_firm.map_or(0.0, |_| PRICE_S);
+            candidate.is_claimed = is_firm == Some(true) && search.gives_way(&candidate.estimate);
+            Some(candidate)
+        })
+    }
+
+    /// Returns `None`, and changes nothing, if the worker no longer takes requests.
+    fn commit(&self, best: &Candidate) -> Option<Route> {
+        let Self { pool, query, survey, search, .. } = self;
+        let Candidate { slot, held, tokens, estimate, .. } = *best;
+        let Search { rank, standing, .. } = *search;
+        let own = tokens.fast / BLOCK_TOKENS as u32;
+        let prefix =
+            InFlightPrefix::of(rank, &query.keys[own as usize / CHUNK_BLOCKS * CHUNK_BLOCKS..]);
+        let paces = pool.endpoints.write(slot, |endpoint| {
+            let load = endpoint.is_open().then_some(&mut endpoint.load)?;
+            let demand = Demand { tenant: estimate.compute.tenant, standing, tokens };
+            load.add(&demand);
+            if let Some(prefix) = prefix {
+                pool.in_flight.add(slot, &prefix);
+                load.in_flight.push(prefix.clone());
+                let job = Unacknowledged { demand, prefix, sent: query.now };
+                endpoint.unacknowledged.push(job);
+            }
+            Some(load.paces)
+        })?;
+        let (mut plan, source) = match tokens.peer + tokens.store {
+            0 => (Plan::default(), None),
+            _ => survey.plan(query, (slot, own), &paces, &pool.endpoints, search.failed),
+        };
+        if let Some(source) = source {
+            pool.book_copy(source, plan.peer_to - own);
+        }
+        let max_wait_s = match search.is_choosy {
+            true => estimate.wait(),
+            false => search.max_wait_s(&estimate),
+        };
+        let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
+        let max_wait = seconds(max_wait_s + SURPRISE_S);
+        let terms = Terms { rank, max_wait, standing };
+        {
+            let Common { memory, claim, .. } = &mut *pool.common.lock();
+            memory.observe(paces.copy_s(0, tokens.store as usize));
+            claim.placed(query.now, rank);
+        }
+        let compute_from = pool.hasten(query, best, &paces, &mut plan);
+        if pool.catalog().is_some() {
+            pool.history.lock().add(query.now, query.keys);
+        }
+        let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
+        Some(Route {
+            slot,
+            held,
+            expected: own,
+            held_anywhere,
+            shared: survey.shared_to,
+            plan,
+            terms,
+            compute_from,
+            ping: None,
+        })
+    }
+}
+
+/// The best few of a sample, which are worth a look at the index.
+fn shortlist<I: Iterator<Item = Candidate>>(sample: I) -> std::vec::IntoIter<(Slot, u32)> {
+    let mut sample: Vec<_> = sample.map(|it| (it.is_suspect, it.score, it.slot)).collect();
+    sample.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    Vec::from_iter(sample.into_iter().take(SAMPLES[0]).map(|(.., slot)| (slot, 0))).into_iter()
+}

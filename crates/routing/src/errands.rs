@@ -1,0 +1,33 @@
+//! What a router sends to workers for the requests that it holds, which have no job to speak through.
+
+use std::sync::Arc;
+
+use super::Pool;
+use quillpath_core::Time;
+use quillpath_core::scheduler::Claim;
+use quillpath_core::wire::Slot;
+use quillpath_index::stream::Leases;
+
+/// So many workers are pinged at once, since some may have frozen.
+const PINGS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Errand {
+    /// Ping the worker with the present time, and tell [`Pool::pong`] of the answer.
+    Ping,
+    Claim(Claim),
+}
+
+impl Pool {
+    /// Call every [`Stalls::TICK`](super::Stalls::TICK).
+    pub fn errands(&self, now: Time, leases: &Leases) -> Vec<(Slot, Errand)> {
+        let claim = self.common.lock().claim.get(now);
+        let mut errands = Vec::from_iter(claim.map(|(slot, claim)| (slot, Errand::Claim(claim))));
+        if self.door.wants_news(now) {
+            let slots = Arc::clone(&self.common.lock().slots);
+            let fresh = slots.iter().filter(|&&slot| leases.is_fresh(slot, now));
+            errands.extend(fresh.take(PINGS).map(|&slot| (slot, Errand::Ping)));
+        }
+        errands
+    }
+}

@@ -1,0 +1,55 @@
+//! What a stall of the router itself means for a request.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::{DEADLINE, PROMISED_WAIT, Request, SILENCE, Surroundings};
+use crate::{Pool, Query};
+use quillpath_core::Time;
+use quillpath_core::scheduler::SMALL_PROMPT_TOKENS;
+
+/// A shorter stall fits in the ten seconds.
+const LONG: Duration = SILENCE.checked_div(2).unwrap();
+/// The time that a woken router takes to read what its workers have said meanwhile.
+const READING: Duration = Duration::from_millis(500);
+/// The time that a refusal then needs to reach its client.
+const REPLYING: Duration = Duration::from_millis(150);
+
+impl Request {
+    /// A stall is no silence of a worker, and does not break an answer that has begun.
+    pub(super) fn note_stall(&mut self, stall: Range<Time>, router: &mut impl Surroundings) {
+        if stall.end <= self.woke {
+            return;
+        }
+        let is_long = stall.end - stall.start >= LONG;
+        (self.woke, self.is_belated) = (stall.end, is_long && self.waiting_since < stall.end);
+        let part_since = |time: Time| stall.end - stall.start.max(time);
+        for attempt in self.attempt.iter_mut().chain(&mut self.spares) {
+            attempt.heard += part_since(attempt.heard);
+            attempt.seen_running = attempt.seen_running.map(|it| it + part_since(it));
+        }
+        // An engine's unstreamed answer has no head. That engine may have stood still too, and until
+        // it wakes its bridge cannot report the time.
+        let may_run = stall.end - stall.start >= SILENCE
+            && self.attempt.iter().chain(&self.spares).any(|it| it.is_hidden && !it.own.is_zero());
+        if self.head.is_some() || may_run {
+            self.waiting_since += part_since(self.waiting_since);
+        }
+        let may_be_spared = self.head.is_none() && is_long && !self.was_spared;
+        if let Some(attempt) = self.attempt.filter(|_| may_be_spared) {
+            // Those reports may hold the answer, or say that the time was all the request's own. A
+            // small prompt has no such time, so it keeps its limit while that can be done.
+            let mut until = stall.end + if may_run { SILENCE } else { READING };
+            let limit = self.due() + (PROMISED_WAIT - DEADLINE);
+            let is_small = |pool: &Pool, query: &Query<'_>| {
+                pool.catalog().is_none() && query.tokens <= SMALL_PROMPT_TOKENS
+            };
+            if stall.end < limit && attempt.own.is_zero() && router.query(is_small) {
+                until = until.min(limit - REPLYING);
+            }
+            let lacking = until - self.due();
+            self.waiting_since += lacking;
+            self.was_spared = !lacking.is_zero();
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What a request would cost on one worker, in seconds.
+//!
+//! The score is the request's own predicted time to its first token, plus the time that it takes
+//! from others. The effect is that short jobs leave a worker while it computes a long one, and gather
+//! on the rest. Long jobs then run at nearly full pace, and no worker idles while one waits.
+
+use std::time::Duration;
+
+use crate::admission::Network;
+use quillpath_core::BLOCK_TOKENS;
+use quillpath_core::scheduler::{Demand, Estimate};
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{Load, TokenSources};
+
+/// Short jobs answer for no more than this much of the long work that they hold up. Without the
+/// cap, a fleet full of long work would drive them all onto too few workers.
+const MOST_HELD_UP_S: f32 = 0.5;
+/// The price of a worker whose memory or seats are all taken. It grows with the square of their
+/// use, so a prefix is copied to an empty worker long before its holder is full.
+const FULL_S: f32 = 2.0;
+/// A second of computing costs so many of waiting. Only engines differ in what they would compute:
+/// a session that leaves one without its blocks is computed again, which holds up the next engine's
+/// sessions until they leave too.
+pub(super) const COMPUTE_WEIGHT: f32 = 3.0;
+/// A job that has to copy pays for the copy and for the queue that it joins so many times. The link's
+/// other users lose that time too, and sessions that moved for small gains would keep moving.
+const MOVING: f32 = 2.4;
+/// What a job is credited for joining a queued one that begins with the same new block, as its
+/// session's last turn does. Elsewhere it would compute that turn again, just when compute is short.
+pub(super) const JOINING_S: f32 = 3.0;
+/// A prompt with no more than this to compute runs beside a long one for only a few of an engine's steps.
+const SLIGHT_TOKENS: u32 = 8192;
+
+/// The price of a copy between engines, beyond its time. It holds up the lender's batch, and idle
+/// engines' latencies differ by less than the fixed part, so chance moves nothing. It also evicts as
+/// many tokens of other sessions, which have to be read back.
+fn engine_copy_s(tokens: u32) -> f32 {
+    if tokens == 0 { 0.0 } else { 0.15 + tokens as f32 / 75_000.0 }
+}
+
+/// The price of a worker that is busy with reading. One request never gains enough to pay for the
+/// copy of a long prompt, so this outgrows that price, with the network's part in it, while the
+/// holder still has CPU to spare.
+pub(super) fn reading_s(load: &Load, tokens: usize, network: &Network) -> f32 {
+    load.reading
+        * (2.0 * MOVING * tokens as f32 / load.paces.peer.max(1.0)
+            + network.copy_penalty_s(tokens as u32))
+}
+
+/// One worker that a request could go to.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub slot: Slot,
+    /// The blocks that it holds now.
+    pub held: u32,
+    /// Where it would get the prompt. `fast` includes blocks that it is already getting.
+    pub tokens: TokenSources,
+    pub estimate: Estimate,
+    /// The tokens a second that it computes, and those at which that is priced.
+    pub pace: f32,
+    pub priced_pace: f32,
+    /// It has lately failed this request or others, and is used only if no other worker has room.
+    pub is_suspect: bool,
+    /// It has room even if none of the blocks that it holds is pinned yet.
+    pub can_pin_all: bool,
+    /// Its memory is being kept for an older request.
+    pub is_claimed: bool,
+    /// The part of its full pace that `pace` is.
+    pub share: f32,
+    /// How late it has lately answered a probe. It may then be slower than it says.
+    pub jitter: Duration,
+    /// Lowest wins.
+    pub score: f32,
+}
+
+impl Candidate {
+    pub fn new(slot: Slot, held: u32, demand: &Demand, load: &Load, is_suspect: bool) -> Self {
+        let estimate = load.estimate(demand);
+        let Estimate { copy, compute, link, lane, .. } = estimate;
+        // Making way for a long job pays only where a session can take its blocks along.
+        let (making_way, weight) =
+            if load.offer.is_none() { (1.0, 1.0) } else { (0.0, COMPUTE_WEIGHT) };
+        // A job that is far shorter than those that it passes is not worth moving for them.
+        let is_slight = load.offer.is_some() && demand.tokens.computed <= SLIGHT_TOKENS;
+        let overtaken = if is_slight { 0.0 } else { lane.overtaken.min(8.0 * compute.seconds) };
+        let mut computing = lane.wait + weight * compute.seconds + overtaken;
+        if !compute.is_long {
+            // One short job delays others little, but the rest of its session follows it here. So
+            // it answers for the delay that this worker's short jobs cause together.
+            let [short, long] = lane.rivals;
+            computing += short * if copy.seconds > 0.0 { MOVING } else { 1.0 + making_way / 2.0 };
+            computing += making_way * 1.75 * load.compute.short_share * long.min(MOST_HELD_UP_S);
+        }
+        // A full engine has seats in reserve, so a quiet tenant need not leave it.
+        let is_spared = load.offer.is_some() && !demand.standing.keeps_seats();
+        let seats = if is_spared { 0.0 } else { load.seats.share() };
+        let score = estimate.latency
+            + estimate.seat_wait
+            + computing * load.paces.compute / load.priced_pace()
+            + link.wait
+            + MOVING * copy.seconds
+            + if load.offer.is_some() { engine_copy_s(demand.tokens.peer) } else { 0.0 }
+            + load.crowding
+            + FULL_S * load.memory.share().max(seats).min(1.0).powi(2);
+        let (tokens, pace) = (demand.tokens, load.paces.compute);
+        Self {
+            slot,
+            held,
+            tokens,
+            estimate,
+            pace,
+            priced_pace: load.priced_pace(),
+            is_suspect,
+            can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
+            is_claimed: false,
+            share: load.shortage.map_or(1.0, |it| it.share),
+            jitter: Duration::ZERO,
+            score,
+        }
+    }
+
+    pub fn order(&self, other: &Self) -> std::cmp::Ordering {
+        self.is_suspect.cmp(&other.is_suspect).then(self.score.total_cmp(&other.score))
+    }
+}

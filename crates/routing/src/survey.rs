@@ -1,0 +1,119 @@
+//! Where in the fleet one prompt's blocks are, or are about to be.
+
+use super::Query;
+use super::endpoints::Endpoints;
+use super::in_flight::Producer;
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{Paces, Plan, TokenSources};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
+
+/// The holders and producers of one prompt.
+pub(super) struct Survey {
+    /// Credited workers by the blocks that they hold, deepest first.
+    pub holders: Vec<(Slot, u32)>,
+    pub producers: Vec<Producer>,
+    /// How far the best of them reaches.
+    pub peer_to: u32,
+    /// How far the store reaches on from there.
+    pub store_to: u32,
+    /// How far a cache behind the engines may reach.
+    pub shared_to: u32,
+    /// Engines pass on only what they hold, and not what they are still computing.
+    pub is_of_engines: bool,
+}
+
+impl Survey {
+    pub fn new(query: &Query<'_>, holders: Vec<(Slot, u32)>, producers: Vec<Producer>) -> Self {
+        let (peer_to, store_to, shared_to, is_of_engines) = Default::default();
+        let mut survey = Self { holders, producers, peer_to, store_to, shared_to, is_of_engines };
+        survey.peer_to = survey.sources().map(|(_, to)| to).max().unwrap_or(0);
+        survey.store_to = query.stored_to(survey.peer_to);
+        survey
+    }
+
+    /// Counts on no copy from the stand-ins that are shunned. Each can still use its own blocks.
+    pub fn shun(&mut self, query: &Query<'_>, is_shunned: impl Fn(Slot) -> bool) {
+        let others = self.sources().filter(|&(slot, _)| !is_shunned(slot));
+        self.peer_to = others.map(|(_, to)| to).max().unwrap_or(0);
+        self.store_to = query.stored_to(self.peer_to);
+    }
+
+    /// The tokens that no node holds or is computing.
+    pub fn uncached_tokens(&self, query: &Query<'_>) -> u32 {
+        query.tokens as u32 - self.store_to.max(self.peer_to) * BLOCK_TOKENS as u32
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = (Slot, u32)> {
+        let producers = self.producers.iter().map(|producer| (producer.slot, producer.to));
+        self.holders.iter().copied().chain(producers)
+    }
+
+    /// The sources that others can copy from.
+    fn lenders(&self) -> impl Iterator<Item = (Slot, u32)> {
+        self.sources().take(if self.is_of_engines { self.holders.len() } else { usize::MAX })
+    }
+
+    /// How far a worker that holds `held` blocks will get without this request.
+    pub fn coming(&self, slot: Slot, held: u32) -> u32 {
+        let producer = self.producers.iter().find(|producer| producer.slot == slot);
+        producer.map_or(held, |producer| producer.to.max(held))
+    }
+
+    /// Where a worker with the first `own` blocks would get a prompt.
+    pub fn tokens(&self, query: &Query<'_>, own: u32, paces: &Paces) -> TokenSources {
+        let held = self.holders.first().map_or(0, |&(_, held)| held);
+        let lent_to = if self.is_of_engines { held } else { self.peer_to };
+        let peer_to = if paces.peer > 0.0 { lent_to.max(own) } else { own };
+        // A cache that takes only evicted blocks lacks those that another engine still holds.
+        let shared_to =
+            if self.peer_to < peer_to + CHUNK_BLOCKS as u32 { self.shared_to } else { 0 };
+        let store_to =
+            if paces.store > 0.0 { query.stored_to(peer_to).max(shared_to) } else { peer_to };
+        let [fast, peer, store] =
+            [own, peer_to - own, store_to - peer_to].map(|blocks| blocks * BLOCK_TOKENS as u32);
+        TokenSources { fast, peer, store, computed: query.tokens as u32 - fast - peer - store }
+    }
+
+    /// The quickest way for the worker in `to` to get the blocks after its first `own`.
+    pub fn plan(
+        &self,
+        query: &Query<'_>,
+        (to, own): (Slot, u32),
+        paces: &Paces,
+        endpoints: &Endpoints,
+        failed: &[Slot],
+    ) -> (Plan, Option<Slot>) {
+        let tokens = |from: u32, to: u32| to.saturating_sub(from) as usize * BLOCK_TOKENS;
+        // What a peer leaves over comes from the store as far as that reaches, and is then computed.
+        let rest_s = |from: u32| {
+            let stored_to = query.stored_to(from);
+            paces.copy_s(0, tokens(from, stored_to))
+                + tokens(stored_to, self.store_to) as f32 / paces.compute
+        };
+        let mut best = (f32::INFINITY, None);
+        let others = self.lenders().filter(|(slot, _)| *slot != to && !failed.contains(slot));
+        for (slot, reach) in others.filter(|&(_, reach)| reach > own) {
+            let Some((outbound, source)) = endpoints.read(slot, |endpoint| {
+                endpoint
+                    .is_good_source(query, slot)
+                    .then(|| (endpoint.load.outbound, endpoint.member.clone()))
+            }) else {
+                continue;
+            };
+            let copy = outbound + paces.copy_s(tokens(own, reach), 0);
+            let seconds = if copy < best.0 { copy + rest_s(reach) } else { copy };
+            if seconds < best.0 {
+                best = (seconds, Some((slot, source, reach)));
+            }
+        }
+        match best {
+            (seconds, Some((slot, source, peer_to)))
+                if paces.peer > 0.0 && seconds < rest_s(own) =>
+            {
+                let store_to = query.stored_to(peer_to);
+                (Plan { peer: Some(source), peer_to, store_to, relays: Vec::new() }, Some(slot))
+            }
+            _ => (Plan { store_to: query.stored_to(own), ..Plan::default() }, None),
+        }
+    }
+}

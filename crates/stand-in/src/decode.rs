@@ -1,0 +1,237 @@
+//! Answers whose tokens leave at a pace.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use super::cache::{Cache, Pin};
+use super::outbox::{Outbox, Ticket};
+use super::pace::time_for;
+use quillpath_core::Time;
+use quillpath_core::model::{OutputToken, Seed};
+use quillpath_core::scheduler::Efficiency;
+use quillpath_core::wire::{PROGRESS_INTERVAL, Update};
+
+/// Tokens leave on ticks of this length, never early, so that many answers share one write.
+const TICK: Duration = Duration::from_millis(5);
+/// A job that has lost this much time to its worker's want of CPU may do better elsewhere.
+pub const LAGGING_AFTER: Duration = Duration::from_secs(1);
+
+/// Without a pace, answers take turns of so many tokens, about 0.1 ms of CPU, between the worker's
+/// other duties. The longest answers would otherwise hold every tenant up for 10 ms each.
+const UNPACED_TURN: usize = 1024;
+
+pub struct Answer {
+    pub seed: Seed,
+    pub unsent: Range<u32>,
+    pub pin: Pin,
+    pub timing: Timing,
+}
+
+/// When one answer's tokens leave.
+pub struct Timing {
+    /// When the next token is made.
+    next_at: Time,
+    gap: Duration,
+    batch: Duration,
+    /// How long the next token waits for its batch.
+    held: Duration,
+    /// How far decoding has fallen behind its pace, unreported.
+    slip: Duration,
+}
+
+impl Timing {
+    pub fn new(now: Time, tokens_per_s: Option<f32>, batch: Duration) -> Self {
+        let gap = tokens_per_s.map_or(Duration::ZERO, |pace| time_for(1, pace));
+        let (held, slip) = Default::default();
+        Self { next_at: now, gap, batch: batch.min(PROGRESS_INTERVAL), held, slip }
+    }
+
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
+    /// How many of `unsent` tokens are due.
+    pub fn take_due(&mut self, now: Time, unsent: usize) -> usize {
+        if self.gap.is_zero() {
+            return unsent.min(UNPACED_TURN);
+        }
+        // A worker that was held up does not make up for it with a burst.
+        let late = now - 2 * TICK - self.held - self.next_at;
+        self.next_at += late;
+        self.slip += late;
+        let mut due = 0;
+        while self.next_at <= now && due < unsent {
+            due += 1;
+            self.next_at += self.gap;
+        }
+        due
+    }
+
+    /// When to send next. Batches leave at multiples of their length after `epoch`, so that one
+    /// worker's answers share a write.
+    pub fn next_tick(&mut self, now: Time, unsent: u32, epoch: Time) -> Time {
+        if self.gap.is_zero() {
+            // Behind the others, even if the clock has not moved.
+            return now + Duration::from_nanos(1);
+        }
+        let mut due = self.next_at;
+        if self.gap < self.batch {
+            due = round_up(due, self.batch, epoch).min(due + self.gap * (unsent - 1));
+        }
+        self.held = due - self.next_at;
+        round_up(due.min(now + PROGRESS_INTERVAL), TICK, epoch)
+    }
+}
+
+fn round_up(time: Time, step: Duration, epoch: Time) -> Time {
+    epoch + Duration::from_nanos_u128((time - epoch).as_nanos().next_multiple_of(step.as_nanos()))
+}
+
+impl Answer {
+    pub fn take_due(&mut self, now: Time) -> Vec<OutputToken> {
+        let due = self.timing.take_due(now, self.unsent.len());
+        self.unsent.by_ref().take(due).map(|index| self.seed.token(index)).collect()
+    }
+}
+
+#[derive(Default)]
+pub struct Decoder {
+    /// Each with the tick at which it is next looked at.
+    answers: BTreeMap<Ticket, (Time, Answer)>,
+    ticks: BTreeSet<(Time, Ticket)>,
+    /// When it was first used. Workers that share a clock would otherwise all send at once.
+    epoch: Option<Time>,
+    polled: Time,
+    pub efficiency: Efficiency,
+}
+
+impl Decoder {
+    pub fn len(&self) -> usize {
+        self.answers.len()
+    }
+
+    pub fn has(&self, ticket: Ticket) -> bool {
+        self.answers.contains_key(&ticket)
+    }
+
+    /// Keeps `answer` and its pin until its last token is sent.
+    pub fn carry_on(&mut self, now: Time, ticket: Ticket, mut answer: Answer, cache: &mut Cache) {
+        if answer.unsent.is_empty() {
+            return cache.release(answer.pin);
+        }
+        let epoch = *self.epoch.get_or_insert(now);
+        let tick = answer.timing.next_tick(now, answer.unsent.len() as u32, epoch);
+        self.answers.insert(ticket, (tick, answer));
+        self.ticks.insert((tick, ticket));
+    }
+
+    pub fn poll(&mut self, now: Time, cache: &mut Cache, out: &mut Outbox) -> Option<Time> {
+        let elapsed = now - std::mem::replace(&mut self.polled, now);
+        let is_paced = |ticket| !self.answers[ticket].1.timing.gap.is_zero();
+        if let Some(&(tick, _)) = self.ticks.first().filter(|(_, ticket)| is_paced(ticket)) {
+            let lost = (now - 2 * TICK - tick).min(elapsed);
+            self.efficiency.add(now, (elapsed - lost).min(PROGRESS_INTERVAL), lost);
+        }
+        while let Some(&(_, ticket)) = self.ticks.first().filter(|&&(tick, _)| tick <= now) {
+            self.ticks.pop_first();
+            let (_, mut answer) = self.answers.remove(&ticket).expect("a tick has its answer");
+            let tokens = answer.take_due(now);
+            let progress = Update::Progress(Duration::ZERO);
+            out.update(ticket, if tokens.is_empty() { progress } else { Update::Tokens(tokens) });
+            if answer.timing.slip >= LAGGING_AFTER && !answer.unsent.is_empty() {
+                answer.timing.slip = Duration::ZERO;
+                let decoding = answer.timing.gap * answer.unsent.len() as u32;
+                let left = decoding.mul_f32(1.0 / self.efficiency.feared_share(now) - 1.0);
+                out.update(ticket, Update::Lagging(left));
+            }
+            let was_turn = answer.timing.gap.is_zero();
+            self.carry_on(now, ticket, answer, cache);
+            if was_turn {
+                break;
+            }
+        }
+        self.ticks.first().map(|&(tick, _)| tick)
+    }
+
+    pub fn cancel(&mut self, tickets: RangeInclusive<Ticket>, cache: &mut Cache) {
+        for (ticket, (tick, answer)) in self.answers.extract_if(tickets, |_, _| true) {
+            self.ticks.remove(&(tick, ticket));
+            cache.release(answer.pin);
+        }
+    }
+
+    /// The blocks of each answer's prompt, and for how much longer it is to be decoded.
+    pub fn pinned_for(&self) -> impl Iterator<Item = (usize, Duration)> {
+        self.answers.values().map(|(_, Answer { pin, timing, unsent, .. })| {
+            (pin.position(), timing.gap.saturating_mul(unsent.len() as u32))
+        })
+    }
+
+    pub fn pins(&mut self) -> impl Iterator<Item = &mut Pin> {
+        self.answers.values_mut().map(|(_, answer)| &mut answer.pin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Caller;
+    use quillpath_core::wire::{JobId, Paces};
+
+    proptest! {
+        #[test]
+        fn a_token_is_never_early_and_waits_at_most_for_its_batch(
+            start_us in 1_000_000..2_000_000_u64,
+            pace in 1.0..2000_f32,
+            batch_ms in prop_oneof![Just(0), 1..1000_u64],
+            count in 1..300_usize,
+        ) {
+            let (start, batch) = (Time::from_nanos(start_us * 1000), Duration::from_millis(batch_ms));
+            let (mut timing, mut now, mut times) = (Timing::new(start, Some(pace), batch), start, vec![]);
+            loop {
+                times.resize(times.len() + timing.take_due(now, count - times.len()), now);
+                if times.len() == count {
+                    break;
+                }
+                now = timing.next_tick(now, (count - times.len()) as u32, Time::ZERO);
+            }
+            for (index, &sent) in times.iter().enumerate() {
+                let made = start + time_for(1, pace) * index as u32;
+                let allowed = if index == 0 || index == count - 1 { TICK } else { batch + TICK };
+                prop_assert!(made <= sent && sent - made <= allowed, "token {index}");
+            }
+        }
+    }
+
+    #[test]
+    fn unpaced_answers_take_turns() {
+        let (mut decoder, mut out) = (Decoder::default(), Outbox::default());
+        let mut cache = Cache::new(1, 80, &Paces::stand_in(1.0));
+        for (id, tokens) in [(0, 131_072), (1, 2_000)] {
+            let timing = Timing::new(Time::ZERO, None, Duration::ZERO);
+            let (seed, pin) = (Seed([0; 32]), Pin::before(0));
+            let answer = Answer { seed, unsent: 0..tokens, pin, timing };
+            decoder.carry_on(Time::ZERO, (Caller(0), JobId(id)), answer, &mut cache);
+        }
+        for micros in 1..=4 {
+            decoder.poll(Time::from_nanos(micros * 1000), &mut cache, &mut out);
+        }
+        assert_eq!((out.messages.len(), decoder.len()), (4, 1));
+    }
+
+    #[test]
+    fn a_batch_has_the_tokens_of_its_time_even_after_a_stall() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut timing = Timing::new(at(1000), Some(100.0), Duration::from_millis(50));
+        assert_eq!(timing.take_due(at(1000), 99), 1);
+        assert_eq!(timing.next_tick(at(1000), 98, at(0)), at(1050));
+        assert_eq!(timing.take_due(at(1051), 98), 5);
+        assert_eq!(timing.slip, Duration::ZERO);
+        assert_eq!(timing.next_tick(at(1051), 93, at(0)), at(1100));
+        assert!(timing.take_due(at(3000), 93) <= 6);
+        assert!(timing.slip > LAGGING_AFTER);
+    }
+}

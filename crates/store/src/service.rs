@@ -1,0 +1,181 @@
+//! A store's connections from workers and from other stores.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use quillpath_catalog::Catalog;
+use quillpath_core::wire::{ChunkOffer, ChunkRead, FetchId, FromStore, ToStore};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::peers::Peers;
+use super::reader::{Reply, nothing};
+use super::shard::{MAX_QUEUED_BYTES, Shard, State};
+use super::twins::Twins;
+use super::{handover, leaving};
+use quillpath_node::link::{Listener, Receiver, Sender};
+
+/// A worker with this much of its answers unread is not listened to until it catches up.
+const MAX_UNREAD_BYTES: usize = 8 << 20;
+/// The most reads that are being looked for on other stores. More of them simply miss.
+const MAX_SEARCHES: usize = 1_024;
+
+pub struct Service {
+    shard: Arc<Shard>,
+    peers: Arc<Peers>,
+    searches: Arc<Semaphore>,
+    is_leaving: AtomicBool,
+}
+
+impl Service {
+    pub fn new(shard: Arc<Shard>, peers: Arc<Peers>) -> Arc<Self> {
+        let searches = Arc::new(Semaphore::new(MAX_SEARCHES));
+        Arc::new(Self { shard, peers, searches, is_leaving: AtomicBool::new(false) })
+    }
+
+    /// Serves until `stop`, and then for as long as handing the blocks over takes, up to `limit`.
+    /// `withdraw` takes the store off the routers' lists.
+    pub async fn run(
+        self: Arc<Self>,
+        mut listener: Listener<FromStore, ToStore>,
+        stop: impl Future<Output = ()>,
+        limit: Duration,
+        withdraw: impl FnOnce(),
+    ) {
+        let mut life = std::pin::pin!(async {
+            tokio::select! {
+                () = stop => {}
+                () = handover::rebalance(&self.shard, &self.peers) => {}
+            }
+            self.is_leaving.store(true, Ordering::Relaxed);
+            if !limit.is_zero() {
+                leaving::leave(&self.shard, &self.peers, limit, withdraw).await;
+            }
+        });
+        let (mut links, shard) = (JoinSet::new(), self.shard.clone());
+        listener.serve_bulk_links_with(Arc::new(move |link, it| shard.serve_bulk(link, it)));
+        loop {
+            tokio::select! {
+                (sender, receiver) = listener.accept() => {
+                    links.spawn(self.clone().serve(sender, receiver));
+                }
+                Some(_) = links.join_next() => {}
+                () = &mut life => break,
+            }
+        }
+        drop(listener);
+        links.shutdown().await;
+    }
+
+    async fn serve(self: Arc<Self>, sender: Sender<FromStore>, mut receiver: Receiver<ToStore>) {
+        let link = sender.clone();
+        // A closed link ends the loop below.
+        let reply: Reply = Arc::new(move |answer| _ = link.send(&answer));
+        let mut twins = None;
+        while let Some(message) = receiver.recv().await {
+            self.handle(message, &mut twins, &reply).await;
+            sender.drain_to(MAX_UNREAD_BYTES).await;
+        }
+    }
+
+    async fn handle(&self, message: ToStore, twins: &mut Option<Twins>, reply: &Reply) {
+        let shard = &self.shard;
+        match message {
+            ToStore::Secret(id) => *twins = Some(Twins::of(id)),
+            ToStore::Greet { id, name } if *name == *self.peers.name => {
+                reply(FromStore::Held { id, blocks: Vec::new() });
+            }
+            ToStore::Greet { .. } => {}
+            ToStore::Read { id, mut chunks } => {
+                twins.inspect(|it| it.redirect_reads(shard, &mut chunks));
+                self.search(id, shard.read(id, chunks, reply), reply);
+            }
+            ToStore::Find { id, chunks } => {
+                shard.read(id, chunks, reply).iter().for_each(|it| reply(nothing(id, it.chunk)));
+            }
+            ToStore::Offer { id, mut chunks } => {
+                twins.inspect(|it| it.redirect_offers(shard, &mut chunks));
+                reply(FromStore::Held { id, blocks: shard.offer_in_use(&chunks) });
+            }
+            ToStore::HandOver { id, chunks } => {
+                // Workers' writes keep most of the queue.
+                let takes =
+                    self.is_open_once(|it| it.pending.bytes() <= MAX_QUEUED_BYTES / 4).await;
+                // Trouble with the disk may pass, so it is met with silence, and the other asks again.
+                if takes || self.is_leaving.load(Ordering::Relaxed) {
+                    let blocks = if takes { shard.offer(&chunks) } else { Vec::new() };
+                    reply(FromStore::Held { id, blocks });
+                }
+            }
+            ToStore::Keep { id, home, chunks } => {
+                reply(FromStore::Held { id, blocks: self.keep(&home, &chunks).await });
+            }
+            ToStore::Provisional(_) if !shard.state.lock().takes_copies => {}
+            ToStore::Provisional(chunk) => _ = shard.write(chunk, Catalog::write_provisional),
+            ToStore::Write { id, chunk } => match twins {
+                Some(twins) => twins.write(shard, id, chunk, reply),
+                None => shard.write_for_worker(id, chunk, reply),
+            },
+        }
+    }
+
+    /// Waits for `is_due`. Returns false as soon as this store cannot take another's blocks.
+    async fn is_open_once(&self, is_due: impl Fn(&State) -> bool) -> bool {
+        while !self.is_leaving.load(Ordering::Relaxed) && self.shard.state.lock().takes_writes {
+            if is_due(&self.shard.state.lock()) {
+                return true;
+            }
+            sleep(Duration::from_millis(2)).await;
+        }
+        false
+    }
+
+    async fn keep(&self, home: &str, chunks: &[ChunkOffer]) -> Vec<u8> {
+        // A store that came back under another name may find its old self at its own address.
+        if *home != *self.peers.name || !self.is_open_once(|_| true).await {
+            return Vec::new();
+        }
+        let (held, written) = self.shard.update(|state| {
+            state.to_sync.end = state.catalog.next_id();
+            (state.catalog.keep(chunks), state.to_sync.end)
+        });
+        self.shard.wake_writer.notify_one();
+        let is_durable = self.sync_files(chunks).await
+            && self.is_open_once(|state| state.to_sync.start >= written).await;
+        if is_durable { held } else { Vec::new() }
+    }
+
+    async fn sync_files(&self, chunks: &[ChunkOffer]) -> bool {
+        let runs = chunks.iter().flat_map(|it| self.shard.state.lock().catalog.locate(&it.name));
+        let files: BTreeSet<_> = runs.filter_map(|run| run.file).collect();
+        let folder = self.shard.folder.clone();
+        files.is_empty()
+            || spawn_blocking(move || folder.files.sync(&files)).await.is_ok_and(|it| it.is_ok())
+    }
+
+    /// A router credits these chunks to some store. If the stores have changed since they were
+    /// written, that is another one.
+    fn search(&self, id: FetchId, chunks: Vec<ChunkRead>, reply: &Reply) {
+        if chunks.is_empty() {
+            return;
+        }
+        let Ok(permit) = self.searches.clone().try_acquire_owned() else {
+            return chunks.iter().for_each(|read| reply(nothing(id, read.chunk)));
+        };
+        let (peers, reply) = (self.peers.clone(), reply.clone());
+        let found = self.shard.metrics.found_elsewhere.clone();
+        tokio::spawn(async move {
+            let pass_on = |chunk, records| {
+                found.inc();
+                reply(FromStore::Records { id, chunk, records });
+            };
+            for chunk in peers.find(chunks, pass_on).await {
+                reply(nothing(id, chunk));
+            }
+            drop(permit);
+        });
+    }
+}
