@@ -11,6 +11,7 @@ pub mod names;
 pub mod quota;
 pub mod scheduler;
 pub mod sha;
+mod tenant_id;
 mod time;
 pub mod wire;
 
@@ -21,6 +22,7 @@ pub use key::{
     TenantTag,
 };
 pub use sha::has_wide_vectors;
+pub use tenant_id::{Fingerprint, IdBasis, KeyHash, TenantId};
 pub use time::Time;
 
 /// The longest prompt that is served, in tokens.

@@ -8,19 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use quillpath_core::TenantTag;
 use quillpath_core::ledger::{Entries, KeyId, Keys, shard_of};
 use quillpath_core::quota::{Limits, Measure};
 use quillpath_core::scheduler::Priority;
+use quillpath_core::{Fingerprint, IdBasis, KeyHash, TenantId, TenantTag};
 use quillpath_routing::admission::Share;
 use sha2::{Digest, Sha256};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use quillpath_node::args::positive;
-
-/// Keys are held by their hash, so that the time a lookup takes says nothing about them.
-type KeyHash = [u8; 32];
 
 /// The wait that every tenant is promised, unless it is given a longer one.
 pub const DEFAULT_MAX_WAIT: Duration = Duration::from_secs(10);
@@ -29,6 +26,7 @@ const LONGEST_MAX_WAIT: Duration = Duration::from_secs(600);
 
 #[derive(Default, PartialEq)]
 pub struct Listing {
+    /// By their hash, so that the time a lookup takes says nothing about them.
     pub keys: HashMap<KeyHash, Arc<str>>,
     pub tenants: HashMap<Arc<str>, Settings>,
 }
@@ -75,6 +73,8 @@ pub fn sections(bytes: &[u8]) -> impl Iterator<Item = (Range<usize>, Section)> {
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Settings {
+    pub id: TenantId,
+    pub basis: IdBasis,
     pub keys: Keys,
     /// The one that has its keys.
     pub section: Option<Section>,
@@ -118,13 +118,21 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         problem: error.message().to_owned(),
     })?;
     let (mut listing, sections) = (Listing::default(), Vec::from_iter(sections(bytes)));
+    let (mut ids, mut hashes) = (foldhash::HashSet::default(), Vec::new());
     for (heading, tenants) in file.get_ref() {
         let ("tenants", DeValue::Table(tenants)) = (&**heading.get_ref(), tenants.get_ref()) else {
             return Err(fault(heading, "expected a heading of the form [tenants.NAME]"));
         };
         for (name, settings) in tenants {
             let tenant = Arc::<str>::from(&**name.get_ref());
-            let (listed, mut settings) = entry(name, settings.get_ref())?;
+            let (Written { keys: listed, id, check }, mut settings) =
+                entry(name, settings.get_ref())?;
+            if let Some(id) = &id
+                && !ids.insert(*id.get_ref())
+            {
+                return Err(fault(id, "this `id` is listed twice; an id names one tenant"));
+            }
+            hashes.clear();
             settings.section = listed.first().zip(listed.last()).and_then(|(first, last)| {
                 let at = sections.partition_point(|it| it.0.end <= first.span().start);
                 sections.get(at).filter(|it| last.span().end <= it.0.end).map(|it| it.1)
@@ -135,11 +143,14 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
                     fault(key, "a key must be a quoted string of ASCII characters, without spaces")
                 })?;
                 let hash = hash(secret.as_bytes());
+                hashes.push(hash);
                 settings.keys.insert(KeyId::from_hash(&hash));
                 if listing.keys.insert(hash, tenant.clone()).is_some() {
                     return Err(fault(key, "this key is listed twice; a key names one tenant"));
                 }
             }
+            (settings.id, settings.basis) =
+                Fingerprint::of(&tenant, &mut hashes).id(id.map(Spanned::into_inner), check);
             listing.tenants.insert(tenant, settings);
         }
     }
@@ -158,19 +169,35 @@ fn scale_weights(listing: &mut Listing) {
     listing.tenants.values_mut().for_each(|it| it.share.weight /= median);
 }
 
-/// One tenant's keys, which are yet to be checked, and its other settings.
+/// What an entry says of who it is, which is yet to be checked.
+struct Written<'a> {
+    keys: &'a [Spanned<DeValue<'a>>],
+    id: Option<Spanned<TenantId>>,
+    check: Option<&'a str>,
+}
+
 fn entry<'a, T>(
     name: &Spanned<T>,
     settings: &'a DeValue<'a>,
-) -> Result<(&'a [Spanned<DeValue<'a>>], Settings), Fault> {
+) -> Result<(Written<'a>, Settings), Fault> {
     let missing = || fault(name, "expected [tenants.NAME] with keys = [\"KEY\"] below it");
-    let (mut keys, mut found) = (None, Settings::default());
+    let (mut keys, mut id, mut check, mut found) = (None, None, None, Settings::default());
     for (setting, value) in settings.as_table().ok_or_else(missing)? {
         let wrong = |problem| fault(value, problem);
         match &**setting.get_ref() {
             "keys" => {
                 let list = value.get_ref().as_array();
                 keys = Some(list.ok_or_else(|| wrong("`keys` must be a list, as in [\"KEY\"]"))?);
+            }
+            "id" => {
+                let text = value.get_ref().as_str().filter(|text| !text.trim().is_empty());
+                let text =
+                    text.ok_or_else(|| wrong("`id` must be a quoted string, and not blank"))?;
+                id = Some(Spanned::new(value.span(), TenantId::parse(text)));
+            }
+            "id_check" => {
+                let text = value.get_ref().as_str();
+                check = Some(text.ok_or_else(|| wrong("`id_check` must be a quoted string"))?);
             }
             "weight" => {
                 found.share.weight = number(value.get_ref())
@@ -198,13 +225,13 @@ fn entry<'a, T>(
             _ => {
                 let limits = Measure::ALL.map(Measure::setting).join(", ");
                 let problem = format!(
-                    "unknown setting; a tenant has keys, weight, priority, max_wait_s, {limits}"
+                    "unknown setting; a tenant has keys, id, id_check, weight, priority, max_wait_s, {limits}"
                 );
                 return Err(fault(setting, &problem));
             }
         }
     }
-    Ok((&keys.ok_or_else(missing)?[..], found))
+    Ok((Written { keys: keys.ok_or_else(missing)?, id, check }, found))
 }
 
 fn limit(value: &DeValue<'_>) -> Option<u32> {
