@@ -70,12 +70,12 @@ impl Dialler {
         dialler.retire(false);
         let sweeper = dialler.clone();
         let sweep = move |_| sweeper.retire(true);
-        tokio::spawn(dialler.shared.ledger.clone().follow_retirements(sweep));
+        dialler.shared.spawn(dialler.shared.ledger.clone().follow_retirements(sweep));
         for seed in seeds {
             if seed.parse::<SocketAddr>().is_ok() {
                 dialler.target(seed);
             } else {
-                tokio::spawn(dialler.clone().resolve(seed));
+                dialler.shared.spawn(dialler.clone().resolve(seed));
             }
         }
     }
@@ -103,7 +103,7 @@ impl Dialler {
     fn target(self: &Arc<Self>, address: Arc<str>) {
         if self.targets.lock().insert(address.clone(), clock::now()).is_none() {
             self.shared.untried.lock().insert(address.clone());
-            tokio::spawn(self.clone().keep_linked(address));
+            self.shared.spawn(self.clone().keep_linked(address));
         }
     }
 

@@ -16,6 +16,7 @@ use quillpath_core::wire::{
     Event, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, ToRouter, Update,
 };
 use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
 
 use self::dialler::Dialler;
 use self::reporter::Reporter;
@@ -106,6 +107,14 @@ struct Shared {
     started: AtomicBool,
     /// What the node has said of its stopping, which routers that it links to later are told too.
     farewells: Mutex<Vec<ToRouter>>,
+    closed: CancellationToken,
+}
+
+impl Shared {
+    /// Runs a task until the uplink is closed.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+    }
 }
 
 struct LinkedRouter {
@@ -140,6 +149,7 @@ impl Uplink {
             links: watch::Sender::default(),
             started: AtomicBool::new(false),
             farewells: Mutex::default(),
+            closed: CancellationToken::new(),
         }))
     }
 
@@ -168,11 +178,17 @@ impl Uplink {
         &self.0.ledger
     }
 
-    /// Dials the routers and reports to them, for as long as the runtime lives. Call once.
+    /// Dials the routers and reports to them, until [`close`](Self::close). Call once.
     pub fn start(&self, holder: Arc<dyn Holder>) {
         let reporter = Arc::new(Reporter::new(self.0.clone(), holder.clone()));
-        tokio::spawn(reporter.clone().run());
+        self.0.spawn(reporter.clone().run());
         Dialler::start(self.0.clone(), holder, reporter);
+    }
+
+    /// Ends every link and lets go of the holder, in a process that goes on without it.
+    pub fn close(&self) {
+        self.0.closed.cancel();
+        self.0.links.send_replace(Vec::new()).iter().for_each(|link| link.jobs.close());
     }
 
     /// The holder's events or load have changed. They are reported at once after a quiet spell,

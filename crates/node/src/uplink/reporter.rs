@@ -89,7 +89,7 @@ impl Reporter {
     pub fn repair(self: &Arc<Self>, router: RouterId, link: &Sender<ToRouter>, repair: Repair) {
         if self.state.lock().repair(router, repair, || self.holder.snapshot()) {
             let (reporter, link) = (self.clone(), link.clone());
-            tokio::spawn(async move {
+            self.shared.spawn(async move {
                 while reporter.state.lock().continue_snapshot(router) {
                     link.drain_to(SNAPSHOT_WINDOW_BYTES).await;
                 }
