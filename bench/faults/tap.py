@@ -14,10 +14,12 @@ import sys
 from collections import deque
 from collections.abc import Iterator
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
-# The magic, the version, two flags, the challenge, and the proof with its clock.
-HANDSHAKE_BYTES = 9 + 4 + 2 + 32 + 8 + 32
+# The magic and the version come before the greeting's frame, and the proof with its clock after it.
+OPENING_BYTES = 9 + 4
+PROOF_BYTES = 8 + 32
 WIRE = Path(__file__).resolve().parents[2] / "crates/core/src/wire/stream.rs"
 
 
@@ -35,10 +37,9 @@ def is_events(frame: bytes) -> bool:
     """Whether this is a report of events, rather than the heartbeat that proves there were none."""
     if frame[4] != REPORT:
         return False
-    # The body's tag follows two varints, each of which ends at a byte below 128.
+    # The body's tag follows two lengths and two numbers, each of which ends at a byte below 128.
     ends = (index for index in range(5, len(frame)) if frame[index] < 128)
-    next(ends)
-    return frame[next(ends) + 1] != ECHO
+    return frame[next(islice(ends, 3, None)) + 1] != ECHO
 
 
 class Tap:
@@ -73,10 +74,12 @@ class Tap:
     async def to_router(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         held: deque[bytes] = deque()
         past: deque[bytes] = deque(maxlen=300)
-        unread, handshake = b"", HANDSHAKE_BYTES
+        writer.write(opening := await reader.readexactly(OPENING_BYTES + 4))
+        writer.write(await reader.readexactly(int.from_bytes(opening[-4:], "little")))
+        writer.write(await reader.readexactly(PROOF_BYTES))
+        unread = b""
         while data := await reader.read(1 << 16):
-            frames, unread = [data[:handshake]], unread + data[handshake:]
-            handshake = max(0, handshake - len(data))
+            frames, unread = [], unread + data
             while len(unread) >= (size := 4 + int.from_bytes(unread[:4], "little")):
                 frames += self.meddle(unread[:size], held, past)
                 unread = unread[size:]
@@ -92,7 +95,7 @@ class Tap:
             writer.close()
 
         host, port = router.split(":")
-        with contextlib.closing(writer), contextlib.suppress(OSError):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
             connecting = asyncio.open_connection(host, port, local_addr=(source, 0))
             from_router, router_writer = await asyncio.wait_for(connecting, 3)
             copying = asyncio.create_task(to_node())

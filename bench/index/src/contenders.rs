@@ -91,7 +91,9 @@ impl Contender for Quillpath {
     }
 
     fn wire_bytes(event: &Event) -> usize {
-        postcard::to_stdvec(event).expect("events serialise").len()
+        let mut bytes = Vec::new();
+        quillpath_core::wire::codec::append(event, &mut bytes).expect("events serialise");
+        bytes.len()
     }
 
     fn apply(&self, worker: u32, events: &mut Vec<Event>) {

@@ -30,7 +30,7 @@ fn encoded(message: &impl Serialize) -> Vec<u8> {
 fn check<T: Serialize + DeserializeOwned + Debug>(noise: &[u8]) -> Option<T> {
     let _ = decode::<T>(noise);
     let _ = decode::<T>(&framed(noise));
-    let bytes = encoded(&postcard::take_from_bytes::<T>(noise).ok()?.0);
+    let bytes = encoded(&codec::take::<T>(noise).ok()?.0);
     let (message, length) = decode::<T>(&bytes).unwrap().unwrap();
     assert_eq!((length, &encoded(&message)), (bytes.len(), &bytes));
     for cut in 0..bytes.len() {

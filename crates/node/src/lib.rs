@@ -7,6 +7,7 @@ pub mod host;
 pub mod http;
 pub mod ledger;
 pub mod link;
+pub mod release;
 pub mod runners;
 pub mod secret;
 pub mod share;

@@ -96,8 +96,9 @@ impl Message {
     /// About what the message would take on a real link.
     pub fn bytes(&self) -> u64 {
         fn framed(message: &impl serde::Serialize) -> usize {
-            let size = postcard::ser_flavors::Size::default();
-            4 + postcard::serialize_with_flavor::<_, _, usize>(message, size).unwrap_or_default()
+            let mut bytes = Vec::new();
+            _ = quillpath_core::wire::frame::encode(message, &mut bytes);
+            bytes.len()
         }
         let real = |records: &Bytes| records.len() * (REAL_RECORD_BYTES / RECORD_BYTES - 1);
         let stored = |reply: &FromStore| match reply {

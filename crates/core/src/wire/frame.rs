@@ -1,4 +1,4 @@
-//! A frame is a message's length, as four little-endian bytes, and then the message in postcard.
+//! A frame is a message's length, as four little-endian bytes, and then the message.
 //!
 //! A long frame may travel in *pieces*, between which other frames pass. A piece has a header too,
 //! with the top bit set. An empty piece withdraws the frame that was begun. Two headers that no
@@ -6,6 +6,8 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use super::codec;
 
 /// The longest message: room for a client's largest body, with its headers.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -20,7 +22,7 @@ pub enum Error {
     #[error("a message of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
     TooLong(usize),
     #[error("a message is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(#[from] codec::Error),
     #[error("a message ends before its frame does")]
     TrailingBytes,
 }
@@ -30,7 +32,7 @@ pub fn encode(message: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error
     let start = bytes.len();
     bytes.reserve(128);
     bytes.extend([0; HEADER_BYTES]);
-    postcard::to_io(message, &mut *bytes)?;
+    codec::append(message, bytes)?;
     let length = bytes.len() - start - HEADER_BYTES;
     if length > MAX_FRAME_BYTES {
         return Err(Error::TooLong(length));
@@ -39,18 +41,28 @@ pub fn encode(message: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error
     Ok(())
 }
 
-/// The first message in `bytes` and the length of its frame, or `None` if more bytes must come.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>, Error> {
+/// The body of the first frame in `bytes`, or `None` if more bytes must come.
+fn body(bytes: &[u8]) -> Result<Option<&[u8]>, Error> {
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*header) as usize;
     if length > MAX_FRAME_BYTES {
         return Err(Error::TooLong(length));
     }
-    let Some(body) = rest.get(..length) else { return Ok(None) };
-    match postcard::take_from_bytes(body)? {
-        (message, []) => Ok(Some((message, HEADER_BYTES + length))),
+    Ok(rest.get(..length))
+}
+
+/// The message in a frame that has lost its header.
+pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    match codec::take(body)? {
+        (message, []) => Ok(message),
         _ => Err(Error::TrailingBytes),
     }
+}
+
+/// The first message in `bytes` and the length of its frame, or `None` if more bytes must come.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>, Error> {
+    let Some(body) = body(bytes)? else { return Ok(None) };
+    Ok(Some((decode_body(body)?, HEADER_BYTES + body.len())))
 }
 
 /// Appends one piece of a frame to `bytes`.
@@ -61,10 +73,21 @@ pub fn encode_piece(piece: &[u8], bytes: &mut Vec<u8>) {
 
 pub enum Item<T> {
     Message(T),
+    /// A message of a later release, which is passed over.
+    Unknown,
     /// A piece that completes no message.
     Piece,
     ReceiptWanted,
     Receipt,
+}
+
+impl<T: DeserializeOwned> Item<T> {
+    fn of(body: &[u8]) -> Result<Self, Error> {
+        match decode_body(body) {
+            Err(Error::Malformed(codec::Error::UnknownVariant)) => Ok(Self::Unknown),
+            outcome => outcome.map(Self::Message),
+        }
+    }
 }
 
 /// Reads frames, whether they come whole or in pieces.
@@ -86,7 +109,8 @@ impl Reader {
             _ => {}
         }
         let Some(length) = u32::from_le_bytes(*header).checked_sub(PIECE) else {
-            return Ok(decode(bytes)?.map(|(message, length)| (Item::Message(message), length)));
+            let Some(body) = body(bytes)? else { return Ok(None) };
+            return Ok(Some((Item::of(body)?, HEADER_BYTES + body.len())));
         };
         let total = self.begun.len() + length as usize;
         if total > HEADER_BYTES + MAX_FRAME_BYTES {
@@ -94,13 +118,13 @@ impl Reader {
         }
         let Some(piece) = rest.get(..length as usize) else { return Ok(None) };
         self.begun.extend_from_slice(piece);
-        let message = match decode(&self.begun)? {
-            Some((_, length)) if length < total => return Err(Error::TrailingBytes),
-            whole => whole.map(|(message, _)| message),
+        let message = match body(&self.begun)? {
+            Some(body) if HEADER_BYTES + body.len() < total => return Err(Error::TrailingBytes),
+            whole => whole.map(Item::of).transpose()?,
         };
         if message.is_some() || piece.is_empty() {
             self.begun = Vec::new();
         }
-        Ok(Some((message.map_or(Item::Piece, Item::Message), HEADER_BYTES + piece.len())))
+        Ok(Some((message.unwrap_or(Item::Piece), HEADER_BYTES + piece.len())))
     }
 }

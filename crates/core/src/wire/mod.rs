@@ -1,4 +1,4 @@
-//! What nodes say to each other. Each frame on a link is one of these messages, in postcard.
+//! What nodes say to each other. Each frame on a link is one of these messages, in our [`codec`].
 //!
 //! | Link | Dialled by | Dialler sends | Listener sends |
 //! |---|---|---|---|
@@ -6,11 +6,32 @@
 //! | to a worker | workers | [`ToPeer`] | [`FromPeer`] |
 //! | to a store | workers | [`ToStore`] | [`FromStore`] |
 //! | bulk, to a store or a bridge | bridges, stores | [`ToBulk`] | counts and records |
+//!
+//! # Changing a message
+//!
+//! A release works beside the one before it and the one after it, so a cluster is upgraded, or
+//! rolled back, one node at a time. These rules hold for every type inside a message.
+//!
+//! 1. **A new field goes last, with `#[serde(default)]`.** An older node skips it, and one from an
+//!    older node has the default, which must therefore mean what that node does.
+//! 2. **A new variant goes last.** An older node passes over the whole message that holds it, or just
+//!    the item in a list of [`codec::known_items`]. The link goes on.
+//! 3. **Nothing is removed, moved, or given another type or meaning.** Renaming is free.
+//! 4. **If ignoring it would do harm, add a [`Feature`],** and send it only where the link `knows`
+//!    that. This covers a request that awaits a reply, and a field that changes an answer. Otherwise
+//!    do as the previous release did, choose another node, or refuse.
+//! 5. **An older node drops what it does not know from all that it relays or saves.** So a new field
+//!    of the ledger must merge with its default as the least value, and be harmless to lose. One that
+//!    is not, or a new variant there, is only read and kept in one release, and written from the next.
+//!
+//! Raw records may follow a request on a bulk link, so an unknown one ends that link at once.
 
 mod blocks;
 mod bulk;
+pub mod codec;
 mod fleet;
 pub mod frame;
+mod greeting;
 mod job;
 mod load;
 pub mod packed;
@@ -19,9 +40,11 @@ mod stream;
 pub use blocks::*;
 pub use bulk::*;
 pub use fleet::*;
+pub use greeting::*;
 pub use job::*;
 pub use load::*;
 pub use stream::*;
 
-/// Changes whenever a message does. Nodes with different versions refuse each other.
-pub const VERSION: u32 = 9;
+/// Names the encoding and the handshake. Nodes that differ in it refuse each other, so it is not for
+/// changes to messages.
+pub const VERSION: u32 = 10;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::codec::known_items;
 use super::{JobId, Load, Order, Update, packed};
 use crate::ledger::{Ledger, Outline};
 use crate::model::ModelSpec;
@@ -97,9 +98,14 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReportBody {
     /// The events of batch `sequence`.
-    Batch(Vec<Event>),
+    Batch(#[serde(deserialize_with = "known_items")] Vec<Event>),
     /// Part of the events that rebuild, from nothing, what the node held after batch `sequence`.
-    Snapshot { part: u32, last: bool, events: Vec<Event> },
+    Snapshot {
+        part: u32,
+        last: bool,
+        #[serde(deserialize_with = "known_items")]
+        events: Vec<Event>,
+    },
     /// Every change made before the probe with this reading arrived is in a batch up to `sequence`.
     Echo(Time),
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quillpath_core::wire::{ToBulk, frame};
+use quillpath_core::wire::{Feature, Revision, ToBulk, frame};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{SendFlags, send};
 use rustix::pipe::{IoSliceRaw, SpliceFlags, fcntl_setpipe_size, splice, vmsplice};
@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsStream;
 use tokio_rustls::rustls::{self, Connection};
 
-use super::handshake::Stream;
+use super::handshake::{Proved, Stream};
 use super::{Network, STALL_LIMIT, Urgency};
 
 /// Room for the keys of a few million tokens.
@@ -125,10 +125,11 @@ impl<T: Read + Write> Duplex for T {}
 pub struct Bulk {
     socket: Socket,
     tls: Option<Box<Connection>>,
+    revision: Revision,
 }
 
 impl Bulk {
-    fn new(stream: Stream) -> io::Result<Self> {
+    fn new(Proved { stream, peer, .. }: Proved) -> io::Result<Self> {
         let (tcp, tls) = match stream {
             Stream::Left(tcp) => (tcp, None),
             Stream::Right(tls) => match *tls {
@@ -143,7 +144,13 @@ impl Bulk {
             },
         };
         let (tcp, deadline) = (tcp.into_std()?.into(), Instant::now());
-        Ok(Self { socket: Socket { tcp, deadline, silence: Duration::MAX, is_corked: false }, tls })
+        let socket = Socket { tcp, deadline, silence: Duration::MAX, is_corked: false };
+        Ok(Self { socket, tls, revision: peer.revision })
+    }
+
+    /// Whether the other end understands `feature`.
+    pub fn knows(&self, feature: Feature) -> bool {
+        self.revision.knows(feature)
     }
 
     fn with<T>(&mut self, call: impl FnOnce(&mut dyn Duplex) -> T) -> T {
@@ -221,7 +228,7 @@ impl Bulk {
         }
         let mut body = vec![0; length];
         self.receive_bytes(&mut body)?;
-        postcard::from_bytes(&body).map_err(io::Error::other)
+        frame::decode_body(&body).map_err(io::Error::other)
     }
 
     /// Sends the first `bytes` of a file that has just been opened. Without TLS, nothing is copied.
@@ -314,11 +321,11 @@ impl Server {
         self.usual.iter().for_each(|usual| _ = SockRef::from(tcp).set_tcp_congestion(usual));
     }
 
-    pub fn serve(&mut self, stream: Stream) {
+    pub fn serve(&mut self, proved: Proved) {
         while self.links.try_join_next().is_some() {}
         let (handler, threads) = (self.handler.clone(), self.threads.clone());
         self.links.spawn(async move {
-            let mut link = Bulk::new(stream)?;
+            let mut link = Bulk::new(proved)?;
             let closer = Closer(link.socket.tcp.clone());
             loop {
                 let (turn, handler) = (threads.acquire().await, handler.clone());
@@ -392,7 +399,7 @@ impl BulkPool {
         self.runtime.spawn(async move {
             let proved = network.connect(&address, Urgency::Bulk).await;
             let proved = proved.inspect_err(|error| tracing::debug!("{error:#}"));
-            _ = done.send(proved.map_err(io::Error::other).and_then(|it| Bulk::new(it.stream)));
+            _ = done.send(proved.map_err(io::Error::other).and_then(Bulk::new));
         });
         dialled.recv_deadline(deadline).map_err(|_| ErrorKind::TimedOut)?
     }

@@ -13,13 +13,14 @@ use std::{fmt, io};
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use quillpath_core::wire::frame::{self, Item, MAX_FRAME_BYTES};
+use quillpath_core::wire::{Feature, Revision};
 use quillpath_core::{TenantTag, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
-use tracing::warn;
+use tracing::{debug, warn};
 
 use super::Urgency;
 use super::backoff::Limit;
@@ -140,7 +141,8 @@ pub fn open<Out, In>(
         // The other end must learn of the close even while someone here still holds the receiver.
         let _ = timeout(STALL_LIMIT, write.shutdown()).await;
     });
-    let sender = Sender { handle: Arc::new(Handle(shared.clone())), messages: PhantomData };
+    let sender =
+        Sender { handle: Arc::new(Handle(shared.clone(), peer.revision)), messages: PhantomData };
     let (frames, buffer, consumed, messages) = Default::default();
     (sender, Receiver { shared, urgency, peer, read, frames, buffer, consumed, messages })
 }
@@ -220,7 +222,7 @@ impl<T> Clone for Frame<T> {
     }
 }
 
-struct Handle(Arc<Shared>);
+struct Handle(Arc<Shared>, Revision);
 
 impl Drop for Handle {
     fn drop(&mut self) {
@@ -334,6 +336,11 @@ impl Drop for InLine {
 }
 
 impl<T> Sender<T> {
+    /// Whether the other end understands `feature`.
+    pub fn knows(&self, feature: Feature) -> bool {
+        self.handle.1.knows(feature)
+    }
+
     pub fn send_frame(&self, frame: &Frame<T>) -> Result<(), Closed> {
         self.queue(|bytes| {
             bytes.extend_from_slice(&frame.0);
@@ -437,6 +444,9 @@ impl<T: DeserializeOwned> Receiver<T> {
                     match item {
                         Item::Message(message) => return Poll::Ready(Some(message)),
                         Item::Piece => {}
+                        Item::Unknown => {
+                            debug!(release = %self.peer.release, "passed over an unknown message")
+                        }
                         Item::ReceiptWanted => self.shared.signal(&frame::RECEIPT, |_| {}),
                         Item::Receipt => {
                             self.shared.signal(&[], |owed| *owed = owed.saturating_sub(1));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::wire::Member;
+use quillpath_core::wire::{Feature, Member};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -53,6 +53,11 @@ where
     /// Begins each later link with this message.
     pub fn greet_with(&self, greeting: Out) {
         self.greeting.get_or_init(|| greeting);
+    }
+
+    /// Whether a link to the node is open, and it understands `feature`.
+    pub fn knows(&self, node: &Member, feature: Feature) -> bool {
+        matches!(self.lines.lock().get(node), Some(Line::Open { sender, .. }) if sender.knows(feature))
     }
 
     pub fn send(self: &Arc<Self>, now: Time, to: Member, message: Out) {

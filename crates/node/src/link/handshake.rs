@@ -1,7 +1,6 @@
 //! What two nodes say before any message moves.
 //!
-//! 1. Each sends a greeting: its wire version, whether it uses TLS, whether it has only a
-//!    [store's secret](super::keys), the link's urgency and a fresh challenge.
+//! 1. Each sends the magic, the wire version, and a frame with its [`Greeting`].
 //! 2. TLS begins, if both use it.
 //! 3. The dialler sends its proof. The listener sends its own only if that one is right, so a
 //!    stranger who connects gets nothing to guess the secret against.
@@ -10,12 +9,13 @@
 //! TLS derives from the session's keys. It is worthless in the other direction and on any other
 //! connection.
 
+use std::fmt::Display;
 use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::{hmac, rand};
-use quillpath_core::wire::VERSION;
+use quillpath_core::wire::{Feature, Greeting, Release, Revision, VERSION, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -27,14 +27,13 @@ use super::keys::Keys;
 use super::tls::Tls;
 use super::{LinkArgs, Urgency};
 use crate::ledger::unix_time;
+use crate::release;
 
 /// The magic and the version stay at the front of the greeting in every release.
 const MAGIC: &[u8; 9] = b"quillpath";
-const CHALLENGE_BYTES: usize = 32;
+/// A greeting may grow to this. It is read before anything is proved.
+const MAX_GREETING_BYTES: u32 = 1024;
 const PROOF_BYTES: usize = 8 + 32;
-/// The bits of a greeting's first flags.
-const USES_TLS: u8 = 1;
-const IS_STORE: u8 = 2;
 /// A full queue of the kernel's passes at this pace before a node in it gives up.
 const GREETING_TIME: Duration = Duration::from_millis(80);
 const WRONG_SECRET: &str = "it does not hold the same --cluster-secret-file as this node";
@@ -76,6 +75,8 @@ pub struct Peer {
     pub is_store: bool,
     /// The least by which its wall clock was ahead of ours, or behind if this is negative.
     pub ahead_ms: i64,
+    pub release: Release,
+    pub revision: Revision,
 }
 
 pub struct Credentials {
@@ -99,13 +100,21 @@ impl Credentials {
             Side::Dialler(urgency) => (true, urgency),
             Side::Listener { .. } => (false, Urgency::Prompt),
         };
-        let (ours, began) = (self.greeting(urgency)?, unix_ms());
+        let (greeting, began) = (self.greeting(urgency)?, unix_ms());
+        let mut ours = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+        frame::encode(&greeting, &mut ours)?;
         tcp.write_all(&ours).await?;
-        let (theirs, asked, is_store) = tokio::select! {
+        let (theirs, heard) = tokio::select! {
             biased;
-            greeting = self.read_greeting(&mut tcp) => greeting?,
+            heard = read_greeting(&mut tcp) => heard?,
             () = side.is_crowded_out() => Err(io::Error::from(io::ErrorKind::TimedOut))?,
         };
+        let Greeting { release, knows: revision, is_store, urgency: asked, .. } = heard;
+        ensure!(greeting.suits(&heard), too_far_apart(release));
+        ensure!(
+            heard.uses_tls == greeting.uses_tls,
+            "only one of the two nodes has --cluster-tls-cert"
+        );
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
         if let (Side::Listener { patient, .. }, Urgency::Patient) = (side, asked) {
             runtime = patient;
@@ -139,36 +148,51 @@ impl Credentials {
             send(&mut stream, &if proved { prove() } else { vec![0; PROOF_BYTES] }).await?;
         }
         ensure!(proved, WRONG_SECRET);
-        Ok(Proved { stream, urgency, runtime, peer: Peer { is_store, ahead_ms } })
+        Ok(Proved {
+            stream,
+            urgency,
+            runtime,
+            peer: Peer { is_store, ahead_ms, release, revision },
+        })
     }
 
-    fn greeting(&self, urgency: Urgency) -> Result<Vec<u8>> {
-        let mut challenge = [0; CHALLENGE_BYTES];
+    fn greeting(&self, urgency: Urgency) -> Result<Greeting> {
+        let mut challenge = [0; _];
         rand::fill(&mut challenge).ok().context("the system gave no random bytes")?;
-        let [uses_tls, is_store] = [self.tls.is_some(), self.keys.are_a_stores()].map(u8::from);
-        let flags = [(uses_tls * USES_TLS) | (is_store * IS_STORE), urgency as u8];
-        Ok([&MAGIC[..], &VERSION.to_le_bytes(), &flags, &challenge].concat())
+        Ok(Greeting {
+            release: release::current(),
+            knows: Revision::of(Feature::NEWEST),
+            requires: Revision::of(Feature::REQUIRED),
+            uses_tls: self.tls.is_some(),
+            is_store: self.keys.are_a_stores(),
+            urgency,
+            challenge,
+        })
     }
+}
 
-    async fn read_greeting(&self, tcp: &mut TcpStream) -> Result<(Vec<u8>, Urgency, bool)> {
-        let mut magic = [0; MAGIC.len()];
-        tcp.read_exact(&mut magic).await?;
-        ensure!(&magic == MAGIC, "it is not a Quillpath node's --listen port");
-        let version = tcp.read_u32_le().await?;
-        ensure!(version == VERSION, "it speaks wire version {version}, and this node {VERSION}");
-        let mut rest = [0; 2 + CHALLENGE_BYTES];
-        tcp.read_exact(&mut rest).await?;
-        ensure!(
-            (rest[0] & USES_TLS != 0) == self.tls.is_some(),
-            "only one of the two nodes has --cluster-tls-cert"
-        );
-        let urgency = match rest[1] {
-            0 => Urgency::Prompt,
-            1 => Urgency::Patient,
-            _ => Urgency::Bulk,
-        };
-        Ok(([&magic[..], &version.to_le_bytes(), &rest].concat(), urgency, rest[0] & IS_STORE != 0))
-    }
+/// Also returns the bytes, since a proof covers fields that this release does not know.
+async fn read_greeting(tcp: &mut TcpStream) -> Result<(Vec<u8>, Greeting)> {
+    let mut magic = [0; MAGIC.len()];
+    tcp.read_exact(&mut magic).await?;
+    ensure!(&magic == MAGIC, "it is not a Quillpath node's --listen port");
+    let version = tcp.read_u32_le().await?;
+    let release = if version < VERSION { "0.1.0" } else { "later than this one" };
+    ensure!(version == VERSION, too_far_apart(format_args!("{release} (wire version {version})")));
+    let length = tcp.read_u32_le().await?;
+    ensure!(length <= MAX_GREETING_BYTES, "its greeting is too long");
+    let mut body = vec![0; length as usize];
+    tcp.read_exact(&mut body).await?;
+    let greeting = frame::decode_body(&body).context("its greeting cannot be read")?;
+    Ok(([&magic[..], &version.to_le_bytes(), &length.to_le_bytes(), &body].concat(), greeting))
+}
+
+fn too_far_apart(theirs: impl Display) -> String {
+    format!(
+        "its release is {theirs}, which cannot work with this node's, {}: \
+         see \"Upgrading\" in docs/operations.md",
+        release::current()
+    )
 }
 
 fn unix_ms() -> i64 {

@@ -31,6 +31,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+pub use quillpath_core::wire::Urgency;
+
 pub use self::backoff::resending_time;
 pub use self::bulk::{Bulk, BulkHandler, BulkPool};
 pub use self::channel::{Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
@@ -82,16 +84,6 @@ impl Default for LinkArgs {
             cluster_tls_ca: None,
         }
     }
-}
-
-/// Whether a link's messages must wake the listener at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    Prompt,
-    /// They may wait a few milliseconds, to be read with those of other links.
-    Patient,
-    /// It is a [`Bulk`] link, which has a thread to itself while it is busy.
-    Bulk,
 }
 
 /// One node's way of reaching the others, and of being reached.
@@ -289,7 +281,7 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
                             bulk.iter().for_each(|bulk| bulk.pass_on(&it.stream));
                             return channel::open(it);
                         }
-                        (Ok(Some(it)), Some(bulk)) => bulk.serve(it.stream),
+                        (Ok(Some(it)), Some(bulk)) => bulk.serve(it),
                         _ => {}
                     }
                 }

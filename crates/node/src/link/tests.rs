@@ -2,8 +2,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 use quillpath_core::TenantTag;
-use quillpath_core::wire::VERSION;
-use quillpath_core::wire::frame::MAX_FRAME_BYTES;
+use quillpath_core::wire::frame::{self, MAX_FRAME_BYTES};
+use quillpath_core::wire::{Feature, Greeting, Release, Revision, VERSION};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -13,7 +13,7 @@ use super::*;
 type Link = (Sender<Bytes>, Receiver<Bytes>);
 
 const SECRET: &str = "0123456789abcdef0123456789abcdef";
-const GREETING_BYTES: usize = 47;
+const GREETING_BYTES: usize = 60;
 const PROOF_BYTES: usize = 40;
 const TENANT: TenantTag = TenantTag(1);
 
@@ -188,14 +188,62 @@ async fn dial_mock(reply: Vec<u8>) -> (String, Vec<u8>) {
     (format!("{error:#}"), heard.await.unwrap())
 }
 
-fn greeting(version: u32) -> Vec<u8> {
-    [&b"quillpath"[..], &version.to_le_bytes(), &[0; 34]].concat()
+fn greeting(version: u32, requires: Revision) -> Vec<u8> {
+    let greeting = Greeting {
+        release: Release { number: [7, 1, 0], commit: Some(0xabc) },
+        knows: Revision(u32::MAX),
+        requires,
+        uses_tls: false,
+        is_store: false,
+        urgency: Urgency::Prompt,
+        challenge: [0; _],
+    };
+    let mut bytes = [&b"quillpath"[..], &version.to_le_bytes()].concat();
+    frame::encode(&greeting, &mut bytes).unwrap();
+    bytes
+}
+
+#[derive(Debug, PartialEq, serde::Deserialize)]
+enum Earlier {
+    Base,
+}
+
+#[derive(Serialize)]
+enum Later {
+    Base { added: u8 },
+    Novel(Bytes),
 }
 
 #[tokio::test]
-async fn other_versions_and_other_servers_are_named() {
-    let (error, _) = dial_mock(greeting(VERSION + 1)).await;
-    assert!(error.contains(&format!("wire version {}", VERSION + 1)), "{error}");
+async fn unknown_messages_are_passed_over_whole_or_in_pieces() {
+    let listening = network(None, None);
+    let mut listener = listening.listen::<Bytes, Earlier>().await.unwrap();
+    let reading = tokio::spawn(async move {
+        let (_sender, mut receiver) = listener.accept().await;
+        receiver.recv().await
+    });
+    let address = listening.advertised();
+    let (sender, _receiver) = network(None, None).dial::<Later, Bytes>(&address).await.unwrap();
+    sender.send(&Later::Novel(Bytes::new())).unwrap();
+    let heavy = Later::Novel(vec![0; 2 << 20].into());
+    sender.send_in_turn(TENANT, heavy, 2 << 20).unwrap().left().await;
+    sender.send(&Later::Base { added: 1 }).unwrap();
+    assert_eq!(reading.await.unwrap(), Some(Earlier::Base));
+    assert!(sender.knows(Feature::NEWEST));
+}
+
+#[tokio::test]
+async fn distant_releases_and_other_servers_are_named() {
+    let beyond = Revision(Revision::of(Feature::NEWEST).0 + 1);
+    for (opening, named) in [
+        (greeting(VERSION, beyond), "its release is 7.1.0+00000abc, which cannot work with"),
+        (greeting(9, Revision(0)), "its release is 0.1.0 (wire version 9), which cannot"),
+        (greeting(VERSION + 1, Revision(0)), "its release is later than this one"),
+        ([&greeting(VERSION, beyond)[..13], &[0xff; 4]].concat(), "its greeting is too long"),
+    ] {
+        let (error, _) = dial_mock(opening).await;
+        assert!(error.contains(named), "{error}");
+    }
     let (error, _) = dial_mock(b"HTTP/1.1 400 Bad Request\r\n\r\n".to_vec()).await;
     assert!(error.contains("not a Quillpath node"), "{error}");
     let (error, _) = dial_mock(Vec::new()).await;
