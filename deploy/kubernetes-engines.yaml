@@ -51,7 +51,7 @@ spec:
             - {name: shm, mountPath: /dev/shm}
       containers:
         - name: bridge
-          image: quillpath:0.1.0
+          image: quillpath:0.2.0
           securityContext:
             {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           args:

@@ -56,7 +56,7 @@ spec:
       terminationGracePeriodSeconds: 320
       containers:
         - name: router
-          image: quillpath:0.1.0
+          image: quillpath:0.2.0
           securityContext:
             {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           args:
@@ -114,7 +114,7 @@ spec:
       terminationGracePeriodSeconds: 35
       containers:
         - name: worker
-          image: quillpath:0.1.0
+          image: quillpath:0.2.0
           securityContext:
             {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           args: [worker, --block-secret-file=/secrets/blocks/block.secret]
@@ -157,7 +157,7 @@ spec:
       terminationGracePeriodSeconds: 35
       containers:
         - name: store
-          image: quillpath:0.1.0
+          image: quillpath:0.2.0
           securityContext:
             {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           args: [store, --data=/data/blocks, --store-blocks=3200000]

@@ -112,7 +112,7 @@ impl Reception {
     /// Welcomes a node, and waits for its hello and its job link.
     async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Box<Outline>, Link)> {
         let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
-        let Peer { is_store, ahead_ms } = receiver.peer();
+        let Peer { is_store, ahead_ms, .. } = receiver.peer();
         self.tickets.lock().insert((ticket, is_store), waiting);
         let (incarnation, address) = (self.directory.incarnation, self.address.clone());
         let ledger = &self.directory.ledger;

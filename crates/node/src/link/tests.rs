@@ -13,7 +13,7 @@ use super::*;
 type Link = (Sender<Bytes>, Receiver<Bytes>);
 
 const SECRET: &str = "0123456789abcdef0123456789abcdef";
-const GREETING_BYTES: usize = 60;
+const GREETING_BYTES: usize = 61;
 const PROOF_BYTES: usize = 40;
 const TENANT: TenantTag = TenantTag(1);
 
