@@ -7,6 +7,7 @@ mod logs;
 mod names;
 mod process;
 mod status;
+mod tenant;
 mod up;
 
 use std::process::ExitCode;

@@ -81,6 +81,8 @@ pub struct Settings {
     pub share: Share,
     pub limits: Limits,
     pub max_wait: Option<Duration>,
+    /// A hash of `requests_ended`. A new value ends the requests whose keys have been revoked.
+    pub requests_ended: Option<u64>,
 }
 
 pub fn hash(key: &[u8]) -> KeyHash {
@@ -199,6 +201,12 @@ fn entry<'a, T>(
                 let text = value.get_ref().as_str();
                 check = Some(text.ok_or_else(|| wrong("`id_check` must be a quoted string"))?);
             }
+            "requests_ended" => {
+                let text = value.get_ref().as_str();
+                let text = text.ok_or_else(|| wrong("`requests_ended` must be a quoted string"))?;
+                found.requests_ended =
+                    Some(foldhash::quality::FixedState::default().hash_one(text));
+            }
             "weight" => {
                 found.share.weight = number(value.get_ref())
                     .ok_or_else(|| wrong("`weight` must be a number from 0.0001 to 1000000000"))?;
@@ -225,7 +233,7 @@ fn entry<'a, T>(
             _ => {
                 let limits = Measure::ALL.map(Measure::setting).join(", ");
                 let problem = format!(
-                    "unknown setting; a tenant has keys, id, id_check, weight, priority, max_wait_s, {limits}"
+                    "unknown setting; a tenant has keys, id, id_check, requests_ended, weight, priority, max_wait_s, {limits}"
                 );
                 return Err(fault(setting, &problem));
             }

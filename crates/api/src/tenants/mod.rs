@@ -1,6 +1,7 @@
 //! Which tenant a bearer key belongs to, and what happens when one is removed.
 
-mod file;
+pub mod file;
+pub mod migration;
 mod reading;
 mod rounds;
 #[cfg(test)]

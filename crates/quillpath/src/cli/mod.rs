@@ -10,7 +10,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
-use crate::{demo, names, process, status, up};
+use crate::{demo, names, process, status, tenant, up};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -52,6 +52,9 @@ Example:
     /// Show a router's view of the cluster
     #[command(after_help = status::EXAMPLES)]
     Status(status::Args),
+    /// Add, list or remove tenants, or replace their keys
+    #[command(subcommand, after_help = tenant::EXAMPLES)]
+    Tenant(tenant::Command),
     /// Delete one tenant's blocks from every tier and memo, disk included
     #[command(after_help = names::PURGE_EXAMPLES)]
     Purge(names::PurgeArgs),
@@ -103,6 +106,7 @@ impl Command {
                 quillpath_load::run(*args, quillpath_node::shutdown::requested).await
             }),
             Self::Status(args) => process::on_one_thread(status::run(args)),
+            Self::Tenant(command) => process::on_one_thread(tenant::run(command)),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
             Self::Router(args) => process::as_router(quillpath_router::run(*args)),

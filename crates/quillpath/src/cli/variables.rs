@@ -16,11 +16,7 @@ const PREFIX: &str = "QUILLPATH_";
 /// Parses a command line, taking the flags that it lacks from the environment.
 pub fn parse(command: Command, argv: &[OsString]) -> Result<ArgMatches, clap::Error> {
     let typed = command.clone().ignore_errors(true).try_get_matches_from(argv).unwrap_or_default();
-    let mut command = command.mut_args(with_variable);
-    if let Some((name, typed)) = typed.subcommand() {
-        command = command.mut_subcommand(name, |subcommand| with_variables(subcommand, typed));
-    }
-    command.try_get_matches_from(argv).map_err(name_variable)
+    with_variables(command, &typed).try_get_matches_from(argv).map_err(name_variable)
 }
 
 /// Adds the flags that variables set for a subcommand, and makes its paths absolute.
@@ -81,7 +77,12 @@ fn with_variables(command: Command, typed: &ArgMatches) -> Command {
             excluded.extend(is_typed(other).then(|| arg.get_id().clone()));
         }
     }
-    command.mut_args(|arg| if excluded.contains(arg.get_id()) { arg } else { with_variable(arg) })
+    let command = command
+        .mut_args(|arg| if excluded.contains(arg.get_id()) { arg } else { with_variable(arg) });
+    match typed.subcommand() {
+        Some((name, typed)) => command.mut_subcommand(name, |it| with_variables(it, typed)),
+        None => command,
+    }
 }
 
 fn with_variable(arg: Arg) -> Arg {

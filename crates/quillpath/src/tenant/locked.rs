@@ -1,0 +1,123 @@
+//! Replaces a tenants file whole, one command at a time.
+
+use std::ffi::OsString;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use quillpath_api::tenants::file::{self, Listing, Settings};
+use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
+
+/// Where Linux keeps a file's access list, and the most that it holds.
+const ACCESS_LIST: &str = "system.posix_acl_access";
+const ACCESS_LIST_BYTES: usize = 1 << 16;
+
+/// A valid tenants file that no other command edits until this is dropped.
+pub struct LockedFile {
+    /// Past any symbolic links, so that they stay.
+    path: PathBuf,
+    file: File,
+    pub text: String,
+    pub listing: Listing,
+}
+
+/// The file's next contents, on disk beside it. Dropping this deletes them.
+pub struct Draft {
+    // Dropped first, so that it is gone before the next command has the lock.
+    path: tempfile::TempPath,
+    old: LockedFile,
+}
+
+impl LockedFile {
+    pub fn open_or_create(path: &Path) -> Result<Self> {
+        if !path.exists() {
+            let created = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
+            created.with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        Self::open(path)
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let (real, file, bytes) = lock(path)
+            .with_context(|| format!("cannot use the tenants file {}", path.display()))?;
+        let listing = file::parse(path, Ok(bytes.clone()))?;
+        Ok(Self { path: real, file, text: String::from_utf8(bytes)?, listing })
+    }
+
+    pub fn tenant(&self, name: &str) -> Result<&Settings> {
+        let owner = self.listing.keys.get(&file::hash(name.as_bytes()));
+        self.listing.tenants.get(name).with_context(|| match owner {
+            Some(owner) => format!("that is a key, and not a name; its tenant is {owner:?}"),
+            None => format!("{} has no tenant {name:?}", self.path.display()),
+        })
+    }
+
+    pub fn draft(mut self, text: String) -> Result<Draft> {
+        self.listing = Listing::default();
+        let mut name = OsString::from(".");
+        name.extend([self.path.file_name().unwrap_or_default(), ".draft".as_ref()]);
+        let path = tempfile::TempPath::try_from_path(self.path.with_file_name(name))?;
+        write_like(&self.file, &path, &text)
+            .with_context(|| format!("cannot write a new copy of {}", self.path.display()))?;
+        file::parse(&self.path, Ok(text.into())).context("the edit would spoil the file")?;
+        Ok(Draft { path, old: self })
+    }
+}
+
+impl Draft {
+    pub fn commit(self) -> Result<()> {
+        let (path, shown) = (&self.old.path, self.old.path.display());
+        ensure!(
+            fs::read(path).is_ok_and(|now| now == self.old.text.as_bytes()),
+            "another program changed {shown} meanwhile, so it is left as it is; run this again"
+        );
+        let renamed = self.path.persist(path).map_err(|failure| failure.error);
+        renamed
+            .and_then(|()| File::open(path.parent().unwrap_or(path))?.sync_all())
+            .with_context(|| format!("cannot replace {shown}"))
+    }
+}
+
+/// The command before this one replaces the file that it had locked, so the lock is tried again.
+fn lock(path: &Path) -> io::Result<(PathBuf, File, Vec<u8>)> {
+    loop {
+        if !fs::metadata(path)?.is_file() {
+            return Err(io::Error::other("it is not a plain file"));
+        }
+        let real = fs::canonicalize(path)?;
+        // NFS locks only files that are open for writing. A read-only file can still be replaced.
+        let writable = OpenOptions::new().read(true).write(true).open(&real);
+        let mut file = writable.or_else(|_| File::open(&real))?;
+        file.lock()?;
+        let (locked, now) = (file.metadata()?, fs::metadata(path)?);
+        if (locked.dev(), locked.ino()) == (now.dev(), now.ino()) {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            return Ok((real, file, bytes));
+        }
+    }
+}
+
+/// Writes a file that just those can read who can read `model`.
+fn write_like(model: &File, path: &Path, text: &str) -> Result<()> {
+    // A command that was killed may have left one.
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+        _ => {}
+    }
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    let old = model.metadata()?;
+    fchown(&file, Some(old.uid()), Some(old.gid()))
+        .context("it would lose its owner or group; run this as its owner, or as root")?;
+    let mut list = vec![0; ACCESS_LIST_BYTES];
+    match fgetxattr(model, ACCESS_LIST, &mut list[..]) {
+        Ok(length) => fsetxattr(&file, ACCESS_LIST, &list[..length], XattrFlags::empty())?,
+        // The folder may have given it one.
+        Err(_) => _ = fremovexattr(&file, ACCESS_LIST),
+    }
+    file.set_permissions(old.permissions())?;
+    file.write_all(text.as_bytes())?;
+    Ok(file.sync_all()?)
+}

@@ -1,0 +1,268 @@
+//! `quillpath tenant`: the commands that read and edit a tenants file.
+
+mod entry;
+mod locked;
+mod text;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::io::{BufWriter, ErrorKind, Write, stdout};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use quillpath_api::tenants::file::{self, Listing};
+use quillpath_api::tenants::migration::{OldCaches, Plan};
+use quillpath_core::{IdBasis, TenantId};
+
+use self::locked::LockedFile;
+
+pub const EXAMPLES: &str = "\
+Examples:
+  quillpath tenant add acme --tenants tenants.toml
+  quillpath tenant rotate acme --tenants tenants.toml --end-requests
+  quillpath tenant remove acme --tenants tenants.toml --dir cluster";
+
+/// A message names no more tenants than this.
+const MOST_NAMED: usize = 20;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Add a tenant, making the file if need be, and print its key
+    Add(Named),
+    /// Replace a tenant's keys with a new one, and print it. The tenant keeps its cache
+    Rotate(Rotation),
+    /// Tie a tenant's id to the keys that you have given it by hand, so that they reach its cache
+    Keep(Named),
+    /// Print each tenant's name, id and number of keys
+    List(File),
+    /// Check the file as a router would
+    Check(File),
+    /// Give each tenant the id of the cache that it had in an earlier release
+    Migrate {
+        #[command(flatten)]
+        file: File,
+        /// The --dir of that release's `up`, or the --data of a router or store. May be repeated
+        #[arg(long, value_name = "DIR", required = true)]
+        from: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct File {
+    /// The tenants file
+    #[arg(long = "tenants", value_name = "FILE")]
+    path: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    /// The tenant's name
+    name: String,
+    #[command(flatten)]
+    file: File,
+}
+
+#[derive(clap::Args)]
+pub struct Rotation {
+    #[command(flatten)]
+    tenant: Named,
+    /// Leave the old keys working until --drop-old
+    #[arg(long, conflicts_with_all = ["drop_old", "only", "end_requests"])]
+    keep_old: bool,
+    /// Make no new key, and revoke all but the last one listed
+    #[arg(long, conflicts_with = "only")]
+    drop_old: bool,
+    /// Revoke only this key
+    #[arg(long, value_name = "KEY")]
+    only: Option<String>,
+    /// Also end the open requests of the tenant's revoked keys
+    #[arg(long)]
+    end_requests: bool,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Add(tenant) => add(&tenant),
+        Command::Rotate(rotation) => rotate(&rotation),
+        Command::Keep(tenant) => keep(&tenant),
+        Command::List(file) => list(&read(&file.path)?),
+        Command::Check(file) => check(&file.path),
+        Command::Migrate { file, from } => migrate(&file.path, &from),
+    }
+}
+
+fn read(path: &Path) -> Result<Listing> {
+    file::parse(path, std::fs::read(path).map_err(|error| error.to_string()))
+}
+
+/// A reader that has had enough, such as `head`, is no error.
+fn print(lines: impl IntoIterator<Item = impl Display>) -> Result<()> {
+    let mut out = BufWriter::new(stdout().lock());
+    let written = lines.into_iter().try_for_each(|line| writeln!(out, "{line}"));
+    match written.and_then(|()| out.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.context("cannot write to standard output"),
+    }
+}
+
+fn print_key(key: &str) -> Result<()> {
+    writeln!(stdout(), "{key}").context("the new key is in the file, but cannot be printed")
+}
+
+fn random<const BYTES: usize>() -> Result<[u8; BYTES]> {
+    let mut bytes = [0; BYTES];
+    aws_lc_rs::rand::fill(&mut bytes).ok().context("the system has no randomness")?;
+    Ok(bytes)
+}
+
+fn new_key() -> Result<String> {
+    Ok(format!("sk-{}", hex::encode(random::<24>()?)))
+}
+
+fn new_id() -> Result<TenantId> {
+    Ok(TenantId::new(u64::from_le_bytes(random()?)))
+}
+
+fn add(Named { name, file }: &Named) -> Result<()> {
+    ensure!(
+        !name.is_empty() && name.trim() == name && !name.contains(char::is_control),
+        "a name must not be empty, have white space at an end or hold control characters"
+    );
+    let file = LockedFile::open_or_create(&file.path)?;
+    ensure!(
+        !file.listing.tenants.contains_key(name.as_str()),
+        "there already is a tenant {name:?}; `quillpath tenant rotate` gives it a new key"
+    );
+    let (key, id) = (new_key()?, new_id()?);
+    let text = text::add(&file.text, name, |entry| {
+        entry.push_key(&key);
+        entry.sign(id);
+    })?;
+    file.draft(text)?.commit()?;
+    print_key(&key)
+}
+
+/// The id under which the tenant goes on. An entry with no keys and no id has no cache, and its
+/// default id would be the same for everyone who ever has the name.
+fn id_in_force(file: &LockedFile, name: &str) -> Result<TenantId> {
+    let settings = file.tenant(name)?;
+    let has_keys = || file.listing.keys.values().any(|it| **it == *name);
+    match settings.basis {
+        IdBasis::Default | IdBasis::Stale if !has_keys() => new_id(),
+        _ => Ok(settings.id),
+    }
+}
+
+fn rotate(rotation: &Rotation) -> Result<()> {
+    let Rotation { tenant: Named { name, file }, keep_old, drop_old, only, end_requests } =
+        rotation;
+    let file = LockedFile::open(&file.path)?;
+    let (id, basis) = (id_in_force(&file, name)?, file.tenant(name)?.basis);
+    if let Some(key) = only {
+        let owner = file.listing.keys.get(&file::hash(key.as_bytes()));
+        ensure!(owner.is_some_and(|it| **it == *name), "--only is not one of {name:?}'s keys");
+    }
+    let key = (!drop_old).then(new_key).transpose()?;
+    let mut stale_id = None;
+    let text = text::edit_one(&file.text, name, |entry| {
+        stale_id = entry.written_id().filter(|&written| written != id);
+        key.iter().for_each(|key| entry.push_key(key));
+        entry.revoke_older(|old| !keep_old && only.as_deref().is_none_or(|it| it == old));
+        if basis != IdBasis::Bare {
+            entry.sign(id);
+        }
+        if *end_requests {
+            entry.set("requests_ended", &jiff::Timestamp::now().to_string());
+        }
+    })?;
+    file.draft(text)?.commit()?;
+    if let Some(old) = stale_id {
+        eprintln!(
+            "This entry had been edited by hand, and had left the cache of the id {old}. If it is \
+             still the same customer, put that id back and run `quillpath tenant keep`."
+        );
+    }
+    key.map_or(Ok(()), |key| print_key(&key))
+}
+
+fn keep(Named { name, file }: &Named) -> Result<()> {
+    let file = LockedFile::open(&file.path)?;
+    let (mut id, basis) = (id_in_force(&file, name)?, file.tenant(name)?.basis);
+    if matches!(basis, IdBasis::Default | IdBasis::Stale) {
+        let text = text::edit_one(&file.text, name, |entry| {
+            id = entry.written_id().unwrap_or(id);
+            entry.sign(id);
+        })?;
+        file.draft(text)?.commit()?;
+    }
+    print([format!("{name:?} has the id {id}.")])
+}
+
+fn list(listing: &Listing) -> Result<()> {
+    let mut keys = BTreeMap::from_iter(listing.tenants.keys().map(|name| (name, 0)));
+    listing.keys.values().for_each(|name| *keys.entry(name).or_default() += 1);
+    let rows = keys.into_iter().map(|(name, keys)| {
+        let settings = &listing.tenants[name];
+        let basis = match settings.basis {
+            IdBasis::Default => "default",
+            IdBasis::Checked => "checked",
+            IdBasis::Stale => "stale",
+            IdBasis::Bare => "bare",
+        };
+        let name = name.replace(char::is_control, "\u{fffd}");
+        format!("{name}\t{}\t{basis}\t{keys}", settings.id)
+    });
+    print(["NAME\tID\tBASIS\tKEYS".to_owned()].into_iter().chain(rows))
+}
+
+fn check(path: &Path) -> Result<()> {
+    let listing = read(path)?;
+    let (shown, tenants, keys) = (path.display(), listing.tenants.len(), listing.keys.len());
+    ensure!(tenants > 0, "{shown} has no tenants, so no router would start with it");
+    let stale = listing.tenants.iter().filter(|it| it.1.basis == IdBasis::Stale);
+    let mut stale = Vec::from_iter(stale.map(|it| it.0.clone()));
+    stale.sort();
+    if !stale.is_empty() {
+        eprintln!(
+            "The keys or names of these were edited by hand, so they do not reach the cache of \
+             their `id`: {}. If one is still the same customer, run `quillpath tenant keep`. If \
+             not, delete its `id` and `id_check`.",
+            some_of(&stale)
+        );
+    }
+    print([format!("{shown} is valid. Tenants: {tenants}. Keys: {keys}.")])
+}
+
+fn migrate(path: &Path, from: &[PathBuf]) -> Result<()> {
+    let old = OldCaches::read(from)?;
+    let file = LockedFile::open(path)?;
+    let Plan { ids, cold, is_done } = old.plan(&file.listing);
+    ensure!(
+        !is_done,
+        "{} already has the ids of earlier caches. It is migrated only once, since a name may have \
+         changed hands",
+        path.display()
+    );
+    if !ids.is_empty() {
+        let text = text::edit_all(&file.text, |entry| {
+            ids.get(entry.name).into_iter().for_each(|&id| entry.sign(id));
+        })?;
+        file.draft(text)?.commit()?;
+    }
+    let done = format!("Tenants that keep their caches: {}.", ids.len());
+    let rest = format!(
+        "These have no earlier cache under their keys, or have an `id` of their own: {}.",
+        some_of(&cold)
+    );
+    print([done].into_iter().chain((!cold.is_empty()).then_some(rest)))
+}
+
+fn some_of(names: &[Arc<str>]) -> String {
+    let first = Vec::from_iter(names.iter().take(MOST_NAMED).map(|name| format!("{name:?}")));
+    match names.len() - first.len() {
+        0 => first.join(", "),
+        more => format!("{} and {more} more", first.join(", ")),
+    }
+}
