@@ -30,8 +30,8 @@ use parking_lot::Mutex;
 pub use choice::{Obstacle, Search};
 pub use errands::Errand;
 pub use request::{
-    Action, AttemptError, DEADLINE, Demands, Head, Input, PROMISED_WAIT, Refusal, Request, Spare,
-    Step, Surroundings,
+    AttemptError, AttemptId, Command, DEADLINE, Demands, Head, Input, Output, PROMISED_WAIT,
+    Refusal, Request, Surroundings,
 };
 pub use score::Candidate;
 pub use stalls::{MOST_AGEING, Stalls};

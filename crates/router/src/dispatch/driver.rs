@@ -1,4 +1,5 @@
-//! Drives one request's [state machine](routing::Request) on real links and timers.
+//! Drives one request's [state machine](routing::Request) on real links and timers. It decides
+//! nothing: it carries out commands, and reports what happens.
 
 use std::future::poll_fn;
 use std::ops::Range;
@@ -7,18 +8,16 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use quillpath_core::PROMISED_WAIT;
-use quillpath_core::wire::{
-    EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources, Update,
-};
+use quillpath_core::wire::{EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources};
 use quillpath_core::{BLOCK_TOKENS, Time};
 use quillpath_routing::{
-    self as routing, Action, AttemptError, Demands, Head, Input, Obstacle, Pool, Query, Route,
-    Spare, Step, Surroundings,
+    self as routing, AttemptId, Command, Demands, Head, Input, Obstacle, Output, Pool, Query,
+    Route, Surroundings,
 };
 
 use super::Shared;
 use super::models::{InUse, Model};
-use super::workers::Attempt;
+use super::workers::OpenJob;
 use quillpath_api::{Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Wording};
 use quillpath_directory::Directory;
 use quillpath_node::clock;
@@ -26,8 +25,6 @@ use quillpath_node::clock;
 pub struct Driver {
     state: routing::Request,
     context: Context,
-    attempt: Option<Attempt>,
-    spares: Vec<Attempt>,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
     exchange: Option<Exchange>,
@@ -45,6 +42,8 @@ struct Context {
     request: Request,
     /// For how long the router had stood still in all, at the request's last step.
     stalled: Duration,
+    /// One for each open attempt, oldest first.
+    jobs: Vec<(AttemptId, OpenJob)>,
 }
 
 impl Surroundings for Context {
@@ -61,6 +60,24 @@ impl Surroundings for Context {
         self.shared.query(namespace, prompt.reusable_keys(), prompt.token_count(), |query| {
             ask(&self.model.pool, query)
         })
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.request.pass.admits_to(&self.request.namespace.tenant)
+    }
+
+    fn order_moved_at(&mut self, id: AttemptId) -> Option<Time> {
+        self.job(id)?.order_moved_at()
+    }
+
+    fn order_lateness(
+        &self,
+        id: AttemptId,
+        patience: Duration,
+        deadline: Time,
+    ) -> Option<Duration> {
+        let (_, job) = self.jobs.iter().find(|it| it.0 == id)?;
+        job.waiting_order()?.lateness(patience, deadline)
     }
 }
 
@@ -83,14 +100,18 @@ impl Driver {
             needs: Some(request.needs.clone()),
         };
         let state = routing::Request::new(arrived, demands);
-        let (attempt, spares, worker, credit, first, was_delivered) = Default::default();
+        let (worker, credit, first, was_delivered) = Default::default();
         let stalled = shared.stalls.total();
-        let context = Context { shared, model: InUse::new(model), request, stalled };
+        let context = Context {
+            shared,
+            model: InUse::new(model),
+            request,
+            stalled,
+            jobs: Vec::with_capacity(1),
+        };
         let mut driver = Self {
             state,
             context,
-            attempt,
-            spares,
             worker,
             exchange: None,
             credit,
@@ -104,99 +125,27 @@ impl Driver {
 
     /// Runs until there is something for the client.
     async fn advance(&mut self) -> Result<Option<Piece>, Refusal> {
-        let mut next = None;
+        let mut unsent = None;
         while !self.state.is_finished() {
-            let input = match next.take() {
-                Some(input) => input,
+            let input = match unsent.take() {
+                Some(id) => Input::LinkLost(id),
                 None => self.input().await,
             };
-            if self.state.falls_back(clock::now(), &input) {
-                self.context.shared.count(AttemptError::Failed);
-                self.attempt = self.spares.pop();
-                continue;
+            if self.state.may_route(&input) {
+                self.look_around().await;
             }
-            if may_route(&input) && !self.state.is_in_line() && !self.lookup_time.is_zero() {
-                let Context { shared, request, .. } = &self.context;
-                let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
-                let asked = clock::now();
-                let patience = self.lookup_time.min(self.state.deadline() - asked);
-                _ = tokio::time::timeout(patience, locating).await;
-                self.lookup_time = self.lookup_time.saturating_sub(clock::now() - asked);
-            }
-            let Context { shared, model, request, .. } = &self.context;
-            let time_left = self.state.deadline() - clock::now();
-            if model.spec.is_engine()
-                && may_route(&input)
-                && let Some(needs) = self.state.needs_mut()
-            {
-                let names = shared.workers.naming.names();
-                names.renew(needs, &model.spec.name, &request.namespace.tenant, time_left);
-            }
-            let Step { ended, action } = self.state.step(input, &mut self.context);
+            let output = self.state.step(input, &mut self.context);
             self.context.stalled = self.context.shared.stalls.total();
-            if let Some(error) = ended {
-                self.context.shared.count(error);
-                if let Some(mut attempt) = self.attempt.take() {
-                    attempt.is_over = !error.needs_cancel();
-                    self.spares.push(attempt);
-                }
+            while let Some(command) = self.state.next_command() {
+                unsent = self.obey(command).await.err().or(unsent);
             }
-            self.spares.truncate(self.state.spares());
-            let piece = match action {
-                Action::Wait => continue,
-                // The router may have heard of a purge or a hand-over only as this worker linked.
-                Action::Start(_) if self.worker.is_none() && !self.context.is_admitted() => {
-                    return Err(RefusalKind::NoWorker.into());
-                }
-                Action::Start(route) => {
-                    let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
-                    let ping = route.ping;
-                    let [at_worker, anywhere] =
-                        [route.held, route.held_anywhere.max(route.plan.store_to)]
-                            .map(|blocks| blocks * BLOCK_TOKENS as u32);
-                    self.credit = Credit { at_worker, anywhere };
-                    let request = &self.context.request;
-                    let offer = model.spec.is_engine().then(|| model.pool.offer(slot)).flatten();
-                    let wording = request.wordings.for_engine(offer.as_ref().map(|it| it.manner()));
-                    let (output, deadline) = (self.state.output(), self.state.deadline());
-                    let order = self.context.order(route, output, deadline, wording).await;
-                    self.attempt =
-                        order.and_then(|it| shared.workers.begin(slot, model, it, request));
-                    if let Some((attempt, wording)) = self.attempt.as_mut().zip(wording.cloned()) {
-                        let window = offer.and_then(|it| it.window);
-                        attempt.exchange = Some(Exchange { wording, window });
-                    }
-                    self.ping(ping);
-                    next = self.attempt.is_none().then_some(Input::LinkLost);
-                    continue;
-                }
-                Action::SendPrompt(from, ping) => {
-                    self.context.shared.prompts_resent.inc();
-                    let order = Order::Tokens(self.context.tokens_from(from).await);
-                    // Only an engine's prompt can be longer, and its bridge goes on without it.
-                    if order.weight() <= MAX_ORDER_WEIGHT {
-                        self.send(order);
-                    }
-                    self.ping(ping);
-                    continue;
-                }
-                Action::SendPlan(plan) => {
-                    self.send(Order::Plan(plan));
-                    continue;
-                }
-                Action::Refuse(routing::Refusal::Broken) if ended == Some(AttemptError::Unread) => {
-                    return Err(RefusalKind::Memory.into());
-                }
-                Action::Refuse(cause) => return Err(refusal(cause)),
-                Action::Begin => None,
-                Action::Tokens(tokens) => Some(Piece::Tokens(tokens)),
-                Action::Relayed(bytes) => Some(Piece::Relayed(bytes)),
+            let piece = match output {
+                None => continue,
+                Some(Output::Refuse(cause)) => return Err(refusal(cause)),
+                Some(Output::Begin) => None,
+                Some(Output::Tokens(tokens)) => Some(Piece::Tokens(tokens)),
+                Some(Output::Relayed(bytes)) => Some(Piece::Relayed(bytes)),
             };
-            if let Some(attempt) = &mut self.attempt {
-                attempt.is_over = self.state.is_finished();
-                self.worker.get_or_insert_with(|| attempt.worker.name.clone());
-                self.exchange = attempt.exchange.take().or(self.exchange.take());
-            }
             self.lookup_time = Directory::PATIENCE;
             return Ok(piece);
         }
@@ -206,31 +155,18 @@ impl Driver {
     async fn input(&mut self) -> Input {
         let pause = self.state.wake_at() - clock::now();
         // A timer would cost a new request a tick.
-        if pause.is_zero() && self.attempt.is_none() {
+        if pause.is_zero() && self.context.jobs.is_empty() {
             return Input::Timer;
         }
         let input = poll_fn(|task| {
-            for number in (0..self.spares.len()).rev() {
-                while let Poll::Ready(update) = self.spares[number].updates.poll_next(task) {
-                    match (self.state.hear_spare(clock::now(), number, update.as_ref()), update) {
-                        (Spare::Kept, _) => {}
-                        (Spare::Promoted, Some(head)) => {
-                            self.attempt = Some(self.spares.remove(number));
-                            return Poll::Ready(Input::Update(head));
-                        }
-                        _ => {
-                            self.spares.remove(number);
-                            break;
-                        }
-                    }
+            for (id, job) in &mut self.context.jobs {
+                if let Poll::Ready(update) = job.updates.poll_next(task) {
+                    return Poll::Ready(match update {
+                        Some(update) => Input::Update(*id, update),
+                        None if job.worker.is_linked() => Input::Overrun(*id),
+                        None => Input::LinkLost(*id),
+                    });
                 }
-            }
-            if let Some(attempt) = &mut self.attempt
-                && let Poll::Ready(update) = attempt.updates.poll_next(task)
-            {
-                let lost =
-                    || if attempt.worker.is_linked() { Input::Overrun } else { Input::LinkLost };
-                return Poll::Ready(update.map_or_else(lost, Input::Update));
             }
             if self.state.is_called(task.waker()) {
                 Poll::Ready(Input::Timer)
@@ -238,34 +174,63 @@ impl Driver {
                 Poll::Pending
             }
         });
-        let input = tokio::time::timeout(pause, input).await.unwrap_or(Input::Timer);
-        if let Some(at) = self.attempt.as_mut().and_then(Attempt::order_moved_at) {
-            self.state.order_was_moving(at);
-        }
-        match input {
-            Input::Timer => self.leave_slow_link().unwrap_or(input),
-            _ => input,
-        }
+        tokio::time::timeout(pause, input).await.unwrap_or(Input::Timer)
     }
 
-    /// A worker whose link moves is not silent, but another may take the request sooner.
-    fn leave_slow_link(&self) -> Option<Input> {
-        const PATIENCE: Duration = Duration::from_secs(2);
-        let order = self.attempt.as_ref()?.waiting_order()?;
-        // A timer that is due comes first, and an answer that has begun stays where it is.
-        let may_leave = clock::now() < self.state.wake_at() && self.state.head().is_none();
-        let waited = order.lateness(PATIENCE, self.state.deadline()).filter(|_| may_leave)?;
-        Some(Input::Update(Update::Overtaken(waited)))
-    }
-
-    fn send(&mut self, order: Order) {
-        if let Some(attempt) = &mut self.attempt {
-            attempt.send(order);
+    /// Brings up to date what a search for a worker reads.
+    async fn look_around(&mut self) {
+        let Context { shared, model, request, .. } = &self.context;
+        if !self.state.is_in_line() && !self.lookup_time.is_zero() {
+            let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
+            let asked = clock::now();
+            let patience = self.lookup_time.min(self.state.deadline() - asked);
+            _ = tokio::time::timeout(patience, locating).await;
+            self.lookup_time = self.lookup_time.saturating_sub(clock::now() - asked);
+        }
+        let time_left = self.state.deadline() - clock::now();
+        if model.spec.is_engine()
+            && let Some(needs) = self.state.needs_mut()
+        {
+            let names = shared.workers.naming.names();
+            names.renew(needs, &model.spec.name, &request.namespace.tenant, time_left);
         }
     }
 
-    fn ping(&self, ping: Option<Time>) {
-        self.attempt.as_ref().zip(ping).inspect(|(attempt, now)| attempt.ping(*now));
+    /// The error names an attempt whose worker left before it could start.
+    async fn obey(&mut self, command: Command) -> Result<(), AttemptId> {
+        let context = &mut self.context;
+        match command {
+            Command::Start(id, route) => {
+                let [at_worker, anywhere] =
+                    [route.held, route.held_anywhere.max(route.plan.store_to)]
+                        .map(|blocks| blocks * BLOCK_TOKENS as u32);
+                self.credit = Credit { at_worker, anywhere };
+                let job = context.begin(route, self.state.output(), self.state.deadline()).await;
+                context.jobs.push((id, job.ok_or(id)?));
+            }
+            Command::SendPrompt(id, from, ping) => {
+                context.shared.prompts_resent.inc();
+                let order = Order::Tokens(context.tokens_from(from).await);
+                if let Some(job) = context.job(id) {
+                    // Only an engine's prompt can be longer, and its bridge goes on without it.
+                    if order.weight() <= MAX_ORDER_WEIGHT {
+                        job.send(order);
+                    }
+                    job.ping(ping);
+                }
+            }
+            Command::SendPlan(id, plan) => _ = context.job(id).map(|it| it.send(Order::Plan(plan))),
+            Command::Choose(id) => {
+                if let Some(job) = context.job(id) {
+                    self.worker.get_or_insert_with(|| job.worker.name.clone());
+                    self.exchange = job.exchange.take();
+                }
+            }
+            Command::Cancel(id) => drop(context.take_job(id)),
+            Command::Forget(id) => _ = context.take_job(id).map(OpenJob::forget),
+            Command::Count(error) => context.shared.count(error),
+        }
+        Ok(())
     }
 
     fn head(&self) -> &Head {
@@ -273,24 +238,8 @@ impl Driver {
     }
 }
 
-/// False for the updates of a job that is going well, which need no lookup.
-fn may_route(input: &Input) -> bool {
-    use Update::{Began, Progress, RelayBody, RelayEnd, RelayHead, RelayUsage, Tokens};
-    let Input::Update(update) = input else { return true };
-    !matches!(
-        update,
-        Progress(_)
-            | Began { .. }
-            | Tokens(_)
-            | RelayHead { .. }
-            | RelayBody(_)
-            | RelayUsage(_)
-            | RelayEnd(_)
-    )
-}
-
 fn refusal(cause: routing::Refusal) -> Refusal {
-    use routing::Refusal::{Broken, Harmful, Held, Late, Shed};
+    use routing::Refusal::{Broken, Harmful, Held, Late, Shed, Unread};
     let busy = |kind, excess_s: f32| Refusal {
         kind,
         retry_after: Duration::from_secs_f32(excess_s.clamp(1.0, 5.0)),
@@ -303,13 +252,31 @@ fn refusal(cause: routing::Refusal) -> Refusal {
         Held(Obstacle::Stranded) | Shed(Obstacle::Stranded) => RefusalKind::Queues.into(),
         Late => RefusalKind::Setbacks.into(),
         Broken => RefusalKind::EngineLost.into(),
+        Unread => RefusalKind::Memory.into(),
         Harmful => RefusalKind::EnginesFailed.into(),
     }
 }
 
 impl Context {
-    fn is_admitted(&self) -> bool {
-        self.request.pass.admits_to(&self.request.namespace.tenant)
+    fn job(&mut self, id: AttemptId) -> Option<&mut OpenJob> {
+        self.jobs.iter_mut().find_map(|(its, job)| (*its == id).then_some(job))
+    }
+
+    fn take_job(&mut self, id: AttemptId) -> Option<OpenJob> {
+        self.jobs.extract_if(.., |it| it.0 == id).next().map(|(_, job)| job)
+    }
+
+    /// None if the worker has left since it was chosen.
+    async fn begin(&self, route: Route, output: Range<u32>, deadline: Time) -> Option<OpenJob> {
+        let (Self { shared, model, request, .. }, slot, ping) = (self, route.slot, route.ping);
+        let offer = model.spec.is_engine().then(|| model.pool.offer(slot)).flatten();
+        let wording = request.wordings.for_engine(offer.as_ref().map(|it| it.manner()));
+        let order = self.order(route, output, deadline, wording).await?;
+        let mut job = shared.workers.begin(slot, model, order, request)?;
+        let window = offer.and_then(|it| it.window);
+        job.exchange = wording.cloned().map(|wording| Exchange { wording, window });
+        job.ping(ping);
+        Some(job)
     }
 
     /// None if the engine has left, or changed its kind, since it was chosen.

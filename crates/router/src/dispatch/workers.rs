@@ -60,17 +60,17 @@ impl Workers {
         model: &Arc<Model>,
         order: Order,
         request: &Request,
-    ) -> Option<Attempt> {
+    ) -> Option<OpenJob> {
         let worker = self.get(slot).filter(|worker| Arc::ptr_eq(&worker.model, model))?;
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
         let (inbox, updates) = inbox::open(request);
         worker.jobs.lock().as_mut()?.insert(id, inbox);
         worker.meters.lock().extend(request.meter.as_ref().map(|meter| (id, meter.open_job())));
         let (tenant, in_line) = (request.namespace.tenant.tag(), Vec::new());
-        let mut attempt =
-            Attempt { worker, id, tenant, updates, in_line, is_over: false, exchange: None };
-        attempt.send(order);
-        Some(attempt)
+        let mut job =
+            OpenJob { worker, id, tenant, updates, in_line, is_over: false, exchange: None };
+        job.send(order);
+        Some(job)
     }
 
     pub fn run_errands(&self, leases: &Leases) {
@@ -175,7 +175,7 @@ impl Watcher for Workers {
 }
 
 /// One job on one worker. Dropping it cancels the job.
-pub struct Attempt {
+pub struct OpenJob {
     pub worker: Arc<Worker>,
     id: JobId,
     tenant: TenantTag,
@@ -184,13 +184,18 @@ pub struct Attempt {
     /// Its orders that wait for the link.
     in_line: Vec<InLine>,
     /// The worker has already forgotten the job.
-    pub is_over: bool,
+    is_over: bool,
     pub exchange: Option<Exchange>,
 }
 
-impl Attempt {
-    pub fn ping(&self, now: Time) {
-        _ = self.worker.link.ping(now);
+impl OpenJob {
+    /// Lets go of a job that its worker has ended.
+    pub fn forget(mut self) {
+        self.is_over = true;
+    }
+
+    pub fn ping(&self, ping: Option<Time>) {
+        _ = ping.map(|now| self.worker.link.ping(now));
     }
 
     /// If the link has closed, the updates end.
@@ -212,7 +217,7 @@ impl Attempt {
     }
 }
 
-impl Drop for Attempt {
+impl Drop for OpenJob {
     fn drop(&mut self) {
         // First, so that the cancellation does not overtake its job.
         self.in_line.clear();

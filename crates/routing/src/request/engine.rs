@@ -11,10 +11,12 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 
+use super::attempts::Booking;
 use super::{
-    Action, AttemptError, Head, Input, MAX_FAULTS, Obstacle, Refusal, Request, Step, Surroundings,
+    AttemptError, AttemptId, Fate, Head, Input, MAX_FAULTS, Obstacle, Output, Refusal, Request,
+    Surroundings,
 };
-use crate::{Candidate, Route};
+use crate::Candidate;
 use quillpath_core::DEADLINE;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{EngineResponse, TokenSources, Update};
@@ -35,93 +37,70 @@ const LAST_CALL: Duration = Duration::from_millis(2500);
 /// no room by then.
 const FILLING: f32 = 0.5;
 
-/// What becomes of a spare attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Spare {
-    Kept,
-    Dropped,
-    /// It replaces the current attempt, and its update is the input of the next step.
-    Promoted,
-}
-
 impl Request {
-    /// How many spares there are. If a step has added one, that is the attempt which it ended. They
-    /// are numbered from the oldest.
-    pub fn spares(&self) -> usize {
-        if self.head.as_ref().is_some_and(|it| it.relay.is_some()) { 0 } else { self.spares.len() }
-    }
-
-    /// Takes a spare's next update, or the end of its updates.
-    pub fn hear_spare(&mut self, now: Time, number: usize, update: Option<&Update>) -> Spare {
-        match (update, self.spares.get_mut(number)) {
-            (Some(Update::Progress(own)), Some(spare)) => {
+    /// Takes news of any attempt but the lead. A spare that has begun to answer becomes the lead.
+    pub(super) fn take_from_spare(&mut self, now: Time, id: AttemptId, input: &Input) {
+        let Some(spare) = self.attempts.get_mut(id) else { return };
+        match input {
+            Input::Update(_, Update::Progress(own)) => {
                 let more = spare.report(now, *own);
                 self.allow(now, more);
-                Spare::Kept
             }
-            (Some(Update::Stalled { .. } | Update::Lagging(_) | Update::NeedTokens), Some(_)) => {
-                Spare::Kept
+            Input::Update(_, Update::Stalled { .. } | Update::Lagging(_) | Update::NeedTokens) => {}
+            Input::Update(_, Update::RelayHead { .. } | Update::Tokens(_)) => {
+                self.promote(now, id);
+                self.attempts.cancel_spares();
             }
-            (Some(Update::RelayHead { .. } | Update::Tokens(_)), Some(_)) => {
-                self.promote_spare(now, number);
-                self.spares.clear();
-                Spare::Promoted
-            }
-            (_, None) => Spare::Dropped,
-            _ => {
-                self.spares.remove(number);
-                Spare::Dropped
-            }
+            _ => self.attempts.cancel_spare(id),
         }
     }
 
-    /// Whether the latest spare replaces the current attempt, which this input ends. There is then no step
-    /// to take.
-    pub fn falls_back(&mut self, now: Time, input: &Input) -> bool {
-        let has_failed = matches!(input, Input::Update(Update::Failed | Update::EngineError(_)));
-        let falls_back = has_failed && self.head.is_none() && !self.spares.is_empty();
-        if falls_back {
-            self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
-            self.promote_spare(now, self.spares.len() - 1);
-        }
-        falls_back
+    /// Whether a spare would take over if the lead failed.
+    pub(super) fn can_fall_back(&self) -> bool {
+        self.head.is_none() && !self.attempts.spares().is_empty()
     }
 
-    fn promote_spare(&mut self, now: Time, number: usize) {
-        (self.attempt, self.obstacle) = (Some(self.spares.remove(number)), None);
-        self.attempt.iter_mut().for_each(|it| it.heard = now);
+    /// The latest spare replaces the lead, which has failed.
+    pub(super) fn fall_back(&mut self, now: Time) {
+        self.faults.extend(self.attempts.lead_slot());
+        self.attempts.give_up_lead(AttemptError::Failed, Fate::Ends);
+        if let Some(latest) = self.attempts.spares().last() {
+            self.promote(now, latest.id);
+        }
+    }
+
+    fn promote(&mut self, now: Time, spare: AttemptId) {
+        self.attempts.promote(spare);
+        self.attempts.lead.iter_mut().for_each(|it| it.heard = now);
+        self.obstacle = None;
         self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
     }
 
     /// If the request may be what stalled its engine, that counts as one of its faults.
-    pub(super) fn stalled(&mut self, may_be_cause: bool, router: &mut impl Surroundings) -> Step {
-        let stay = Step { ended: None, action: Action::Wait };
-        let Some(attempt) = &mut self.attempt else { return stay };
+    pub(super) fn stalled(&mut self, may_be_cause: bool, router: &mut impl Surroundings) {
+        let Some(attempt) = &mut self.attempts.lead else { return };
         attempt.heard = router.now();
-        let attempt = *attempt;
+        let (slot, own) = (attempt.slot, attempt.own);
         let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
-        if self.head.is_some() || is_spent || self.spares.len() == MOST_SPARES {
-            return stay;
+        if self.head.is_some() || is_spent || self.attempts.spares().len() == MOST_SPARES {
+            return;
         }
-        let asked = Vec::from_iter(self.spares.iter().chain([&attempt]).map(|it| it.slot));
+        let asked = Vec::from_iter(self.attempts.iter().map(|it| it.slot));
         let is_new = |it: &Candidate| !it.is_suspect && !asked.contains(&it.slot);
         // For one that has earned time of its own, its bridge has already waited accordingly.
-        if may_be_cause && attempt.own.is_zero() && self.spares_last_engine(router, is_new) {
-            return stay;
+        if may_be_cause && own.is_zero() && self.spares_last_engine(router, is_new) {
+            return;
         }
         self.displace();
         // Whoever is bringing its opening to another engine may have come from the same stall, and
         // be the cause of it.
         let follows = |it: &Candidate| it.tokens.fast > it.held * BLOCK_TOKENS as u32;
-        let mut step = self.leave(AttemptError::Slow, router, |it| is_new(it) && !follows(it));
-        if step.ended.is_none() {
-            step = self.leave(AttemptError::Slow, router, is_new);
+        let (slow, spare) = (AttemptError::Slow, Fate::Spare);
+        if self.leave(slow, spare, router, |it| is_new(it) && !follows(it))
+            || self.leave(slow, spare, router, is_new)
+        {
+            self.faults.extend(may_be_cause.then_some(slot));
         }
-        if step.ended.is_some() {
-            self.faults.extend(may_be_cause.then_some(attempt.slot));
-            self.spares.push(attempt);
-        }
-        step
     }
 
     /// Whether only one engine is `sound`, and that could still answer if it were asked later.
@@ -147,15 +126,17 @@ impl Request {
         &mut self,
         response: EngineResponse,
         router: &mut impl Surroundings,
-    ) -> Step {
-        self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
+    ) -> Option<Output> {
+        self.faults.extend(self.attempts.lead_slot());
         let faults = self.faults.clone();
         if faults.len() < MAX_FAULTS
-            && let Some(route) = self.route_past(&faults, router)
+            && let Some(booking) = self.route_past(&faults, router)
         {
-            return Step { ended: Some(AttemptError::Failed), action: Action::Start(route) };
+            self.attempts.give_up_lead(AttemptError::Failed, Fate::Ends);
+            self.attempts.start(booking);
+            return None;
         }
-        Step { ended: None, action: self.pass_on(response) }
+        Some(self.pass_on(response))
     }
 
     /// Engines say the same when they are paused or full, and when they will never serve a request.
@@ -163,48 +144,49 @@ impl Request {
         &mut self,
         response: EngineResponse,
         router: &mut impl Surroundings,
-    ) -> Step {
-        self.declined_by.extend(self.attempt.take().map(|attempt| attempt.slot));
+    ) -> Option<Output> {
+        let attempt = self.attempts.lead.take()?;
+        self.declined_by.push(attempt.slot);
         let (tries, engines) =
             (self.declined_by.len(), HashSet::from_iter(&self.declined_by).len());
         let pause = PAUSES.get(tries - engines).filter(|_| tries < TRIES.max(2 * engines));
-        let route = self.route_past(&self.declined_by.clone(), router);
-        self.retry_at = match (&route, pause) {
+        let booking = self.route_past(&self.declined_by.clone(), router);
+        self.retry_at = match (&booking, pause) {
             (Some(_), _) => Time::ZERO,
             (None, Some(&pause)) => router.now() + pause,
-            (None, None) => return Step { ended: None, action: self.pass_on(response) },
+            (None, None) => {
+                self.attempts.lead = Some(attempt);
+                return Some(self.pass_on(response));
+            }
         };
         self.excuse = Some(response);
-        Step {
-            ended: Some(AttemptError::Refused),
-            action: route.map_or(Action::Wait, Action::Start),
-        }
+        self.attempts.end(attempt, AttemptError::Refused);
+        booking.into_iter().for_each(|it| self.attempts.start(it));
+        None
     }
 
     /// A request that ran out of time after engines turned it down gets their reason.
-    pub(super) fn explain_refusal(&mut self, action: &mut Action) {
-        let is_late = matches!(
-            action,
-            Action::Refuse(Refusal::Late | Refusal::Held(Obstacle::Workers { .. }))
-        );
-        if let Some(response) = self.excuse.take_if(|_| is_late && self.head.is_none()) {
-            *action = self.pass_on(response);
+    pub(super) fn explain(&mut self, refusal: Refusal) -> Output {
+        let is_late = matches!(refusal, Refusal::Late | Refusal::Held(Obstacle::Workers { .. }));
+        match self.excuse.take_if(|_| is_late && self.head.is_none()) {
+            Some(response) => self.pass_on(response),
+            None => Output::Refuse(refusal),
         }
     }
 
     /// Finds a worker other than these, and in another engine if there is one, since the ranks of
     /// one engine tend to fail together.
-    fn route_past(&mut self, past: &[Slot], router: &mut impl Surroundings) -> Option<Route> {
+    fn route_past(&mut self, past: &[Slot], router: &mut impl Surroundings) -> Option<Booking> {
         let ranks = router.query(|pool, _| pool.ranks_beside(past));
         let elsewhere = self.route(router, |it| !ranks.contains(&it.slot));
         elsewhere.or_else(|_| self.route(router, |it| !past.contains(&it.slot))).ok()
     }
 
-    fn pass_on(&mut self, response: EngineResponse) -> Action {
+    fn pass_on(&mut self, response: EngineResponse) -> Output {
         let EngineResponse { status, content_type, body } = response;
         let relay = Some((status, content_type));
         self.head = Some(Head { sources: TokenSources::default(), relay });
         self.demands.output = 0..0;
-        Action::Relayed(body)
+        Output::Relayed(body)
     }
 }

@@ -8,7 +8,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use super::{Action, AttemptError, Request, Step, Surroundings};
+use super::{Attempt, AttemptError, Fate, Request, Surroundings};
 use crate::Candidate;
 use quillpath_core::DEADLINE;
 use quillpath_core::Time;
@@ -115,10 +115,9 @@ impl Prospects<'_> {
 impl Request {
     /// `left` is the delay that the worker expects, if the job stays. Before the attempt's first token
     /// that includes the job's own compute, and no decoding.
-    pub(super) fn leave_slow(&mut self, left: Duration, router: &mut impl Surroundings) -> Step {
+    pub(super) fn leave_slow(&mut self, left: Duration, router: &mut impl Surroundings) {
         let (now, is_bound) = (router.now(), self.is_bound_to_engine());
-        let stay = Step { ended: None, action: Action::Wait };
-        let Some(attempt) = self.attempt.as_mut().filter(|_| !is_bound) else { return stay };
+        let Some(attempt) = self.attempts.lead.as_mut().filter(|_| !is_bound) else { return };
         attempt.heard = now;
         let (slot, left_s) = (attempt.slot, left.as_secs_f32());
         let (pace, is_engine) = router.query(|pool, _| (pool.pace(slot), pool.catalog().is_some()));
@@ -126,24 +125,24 @@ impl Request {
             return self.leave_starved(left_s, pace, router);
         }
         // An engine lags for want of a seat, so what counts is whether another has one.
-        self.leave(AttemptError::Slow, router, |it| {
+        self.leave(AttemptError::Slow, Fate::Ends, router, |it| {
             let has_seat = 4.0 * it.estimate.wait().max(it.estimate.seat_wait) < left_s;
             (has_seat || it.pace >= FASTER * pace)
                 && !it.is_suspect
                 && it.estimate.first_token() < left_s
-        })
+        });
     }
 
-    fn leave_starved(&mut self, left_s: f32, pace: f32, router: &mut impl Surroundings) -> Step {
-        let (now, attempt) = (router.now(), self.attempt.expect("only an attempt lags"));
-        let (slot, has_tokens) = (attempt.slot, attempt.token_time.is_some());
+    fn leave_starved(&mut self, left_s: f32, pace: f32, router: &mut impl Surroundings) {
+        let Some(Attempt { slot, own, token_time, .. }) = self.attempts.lead else { return };
+        let (now, has_tokens) = (router.now(), token_time.is_some());
         let (Shortage { share, token_s }, tokens) =
             router.query(|pool, query| (pool.shortage(slot), query.tokens));
         let is_accepted = self.demands.share.priority == Priority::Accepted;
         let owed = if self.demands.is_streamed { 0 } else { self.demands.output.len() };
         let mut trail = std::mem::take(&mut self.trail);
         trail.forget(now);
-        let owns_compute = is_accepted || tokens > SMALL_PROMPT_TOKENS || !attempt.own.is_zero();
+        let owns_compute = is_accepted || tokens > SMALL_PROMPT_TOKENS || !own.is_zero();
         // Its own compute puts the deadline off only once it is reported, so the last of it does not.
         let unreported = PROGRESS_INTERVAL * u32::from(owns_compute && !has_tokens);
         let prospects = Prospects {
@@ -169,9 +168,9 @@ impl Request {
         let is_pressed = self.head.is_some() && self.deadline() - now < DEADLINE / 2;
         let faster = pace * if is_pressed { SLIGHTLY_FASTER } else { FASTER };
         let is_safe = staying == 1.0;
-        self.attempt.iter_mut().for_each(|it| it.is_doubted = is_safe);
+        self.attempts.lead.iter_mut().for_each(|it| it.is_doubted = is_safe);
 
-        let step = if !is_safe {
+        let has_moved = if !is_safe {
             self.leave_for_best(staying, router, |it| {
                 let was_left = trail.of(it.slot).is_some();
                 let is_ahead = was_left && !has_tokens && 2.0 * it.estimate.first_token() < left_s;
@@ -179,7 +178,7 @@ impl Request {
                 if is_eligible { prospects.on(it) } else { 0.0 }
             })
         } else if trail.moves == 0 {
-            self.leave(AttemptError::Slow, router, |it| {
+            self.leave(AttemptError::Slow, Fate::Ends, router, |it| {
                 let first_token_s = it.estimate.first_token();
                 // A client that has had tokens would notice all of it.
                 let loss_s = if has_tokens {
@@ -195,12 +194,11 @@ impl Request {
                     && prospects.chance(loss_s) == 1.0
             })
         } else {
-            Step { ended: None, action: Action::Wait }
+            false
         };
-        trail.moves += u32::from(step.ended.is_some());
+        trail.moves += u32::from(has_moved);
         trail.left.append(&mut self.trail.left);
         self.trail = trail;
-        step
     }
 
     /// Moves the job to a worker whose `chance` is about the best, if that is better than `staying`.
@@ -209,18 +207,16 @@ impl Request {
         staying: f32,
         router: &mut impl Surroundings,
         chance: impl Fn(&Candidate) -> f32,
-    ) -> Step {
+    ) -> bool {
         let best = Cell::new(0.0_f32);
-        let mut step = self.leave(AttemptError::Slow, router, |it| {
+        self.leave(AttemptError::Slow, Fate::Ends, router, |it| {
             best.set(best.get().max(chance(it)));
             false
         });
         // The best may have no room.
-        for least in [staying.max(0.9 * best.get()), staying] {
-            if step.ended.is_none() && best.get() > least {
-                step = self.leave(AttemptError::Slow, router, |it| chance(it) > least);
-            }
-        }
-        step
+        [staying.max(0.9 * best.get()), staying].into_iter().any(|least| {
+            best.get() > least
+                && self.leave(AttemptError::Slow, Fate::Ends, router, |it| chance(it) > least)
+        })
     }
 }

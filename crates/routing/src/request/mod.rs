@@ -1,9 +1,16 @@
 //! One request's life in a router: placing it, following its worker, failing over and giving up.
 //!
-//! Call [`Request::step`] with [`Input::Timer`] to begin, with everything that the current attempt's
-//! worker sends, at [`Request::wake_at`], and once it [is called](Request::is_called). Carry out each [`Step`] before the next call. The
-//! request is over after [`Action::Refuse`], or once [`Request::is_finished`].
+//! The request owns its attempts, and its driver only keeps a job for each [`AttemptId`].
+//!
+//! 1. Call [`Request::step`] with [`Input::Timer`] to begin, at [`Request::wake_at`], and once the
+//!    request [is called](Request::is_called). Call it too with all news of any open attempt.
+//! 2. Carry out every [`Request::next_command`].
+//! 3. Pass the step's [`Output`] to the client.
+//!
+//! The request is over after [`Output::Refuse`] or [`Request::abandon`], or once
+//! [`Request::is_finished`]. Its commands have then closed every attempt.
 
+mod attempts;
 mod engine;
 mod lagging;
 mod pauses;
@@ -16,17 +23,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::engine::Spare;
+use self::attempts::{Attempt, Attempts, Fate};
+pub use self::attempts::{AttemptError, AttemptId, Command};
 use self::lagging::Trail;
 use super::choice::QUEUE_S;
-use super::{Obstacle, Pool, Query, Route};
+use super::{Obstacle, Pool, Query};
 use crate::admission::{Share, Ticket};
 use quillpath_core::model::OutputToken;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::Priority;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{
-    EngineResponse, EngineUsage, PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update,
+    EngineResponse, EngineUsage, PROGRESS_INTERVAL, Rank, TokenSources, Update,
 };
 use quillpath_core::{BLOCK_TOKENS, Time};
 
@@ -47,33 +55,52 @@ pub trait Surroundings {
 
     /// Looks this request's prompt up, in the pool of its model.
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T;
+
+    /// Whether the request's key still admits it. A router may hear of a purge or a hand-over only
+    /// as a worker links.
+    fn is_admitted(&self) -> bool {
+        true
+    }
+
+    /// When the attempt's worker last took bytes from its link, if an order of the attempt has been
+    /// waiting for that since the last call.
+    fn order_moved_at(&mut self, _: AttemptId) -> Option<Time> {
+        None
+    }
+
+    /// How late such an order is, if it has outlasted `patience` or endangers the `deadline`.
+    fn order_lateness(
+        &self,
+        _: AttemptId,
+        _patience: Duration,
+        _deadline: Time,
+    ) -> Option<Duration> {
+        None
+    }
 }
 
 pub enum Input {
     Timer,
-    Update(Update),
-    LinkLost,
+    Update(AttemptId, Update),
+    LinkLost(AttemptId),
     /// The client left so much unread that the attempt was dropped.
-    Overrun,
+    Overrun(AttemptId),
 }
 
-#[must_use]
-pub struct Step {
-    /// The attempt is over. Forget it, and cancel it at its worker if that still has it.
-    pub ended: Option<AttemptError>,
-    pub action: Action,
+impl Input {
+    fn attempt(&self) -> Option<AttemptId> {
+        match *self {
+            Self::Timer => None,
+            Self::Update(id, _) | Self::LinkLost(id) | Self::Overrun(id) => Some(id),
+        }
+    }
 }
 
-pub enum Action {
-    Wait,
-    /// Begin an attempt.
-    Start(Route),
-    /// Send the worker the prompt from this block on, and then any ping.
-    SendPrompt(usize, Option<Time>),
-    SendPlan(Plan),
-    /// An engine's stream has begun. Send the client its [head](Request::head).
+/// What the client is to be sent.
+pub enum Output {
+    /// The [head](Request::head) of an engine's stream.
     Begin,
-    /// Send the client these, after the [head](Request::head) if they are the first.
+    /// These, after the [head](Request::head) if they are the first.
     Tokens(Vec<OutputToken>),
     Relayed(Bytes),
     Refuse(Refusal),
@@ -90,6 +117,8 @@ pub enum Refusal {
     Late,
     /// An engine's stream broke off, and no other engine would repeat it.
     Broken,
+    /// The same, because its client left too much of it unread.
+    Unread,
     /// Workers keep failing at it.
     Harmful,
 }
@@ -107,81 +136,11 @@ pub struct Demands {
     pub needs: Option<Needs>,
 }
 
-/// How an attempt ended early.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AttemptError {
-    Refused,
-    Failed,
-    Silent,
-    Slow,
-    /// The deadline came first.
-    Late,
-    LinkLost,
-    Unread,
-}
-
-impl AttemptError {
-    pub const ALL: [Self; 7] = [
-        Self::Refused,
-        Self::Failed,
-        Self::Silent,
-        Self::Slow,
-        Self::Late,
-        Self::LinkLost,
-        Self::Unread,
-    ];
-
-    pub fn name(self) -> &'static str {
-        ["refused", "failed", "silent", "slow", "late", "link_lost", "unread"][self as usize]
-    }
-
-    /// Whether the worker may still have the job.
-    pub fn needs_cancel(self) -> bool {
-        self != Self::Refused
-    }
-}
-
 /// What is known once the answer has begun.
 pub struct Head {
     pub sources: TokenSources,
     /// The status and content type of an engine's response.
     pub relay: Option<(u16, String)>,
-}
-
-#[derive(Clone, Copy)]
-struct Attempt {
-    slot: Slot,
-    heard: Time,
-    /// The block from which the worker wants the prompt, while that waits for the window.
-    owed_from: Option<usize>,
-    /// It began before any overload was known, and is shed if one comes to light while it waits.
-    is_sheddable: bool,
-    /// A move from its worker must do without the blocks that are there.
-    is_doubted: bool,
-    /// The worker's count of the time that was the job's own.
-    own: Duration,
-    /// It is an unstreamed one at an engine, which shows nothing until it ends.
-    is_hidden: bool,
-    /// When its own time was last reported, if that showed such an answer to run.
-    seen_running: Option<Time>,
-    /// The time to decode each token, once the first has come, and how much of the next one's has
-    /// been set aside.
-    token_time: Option<Duration>,
-    decoded: Duration,
-    /// By when the worker should have all that was sent to it.
-    delivered_by: Time,
-}
-
-impl Attempt {
-    /// Takes a report of the job's own time, and returns by how much that has grown.
-    fn report(&mut self, now: Time, own: Duration) -> Duration {
-        let more = own.saturating_sub(self.own);
-        self.own += more;
-        // With less time than that, its bridge may be about to find that it waits.
-        let runs = own > PROMISED_WAIT - DEADLINE && more >= PROGRESS_INTERVAL * 3 / 4;
-        self.seen_running = (self.is_hidden && runs).then_some(now);
-        more
-    }
 }
 
 pub struct Request {
@@ -190,10 +149,7 @@ pub struct Request {
     /// Taken at the first step.
     ticket: Option<Ticket>,
     head: Option<Head>,
-    attempt: Option<Attempt>,
-    /// Earlier attempts, whose workers have stalled and may yet answer. A stand-in's would go on from
-    /// the start of `output`, so it ends when any token is taken.
-    spares: Vec<Attempt>,
+    attempts: Attempts,
     /// The engines that have turned it down, and what the last one said.
     declined_by: Vec<Slot>,
     excuse: Option<EngineResponse>,
@@ -224,15 +180,14 @@ pub struct Request {
 
 impl Request {
     pub fn new(arrived: Time, demands: Demands) -> Self {
-        let (ticket, head, attempt, woke, is_belated, obstacle) = Default::default();
+        let (ticket, head, attempts, woke, is_belated, obstacle) = Default::default();
         let (retry_at, refusals, failed, faults, full, is_stranded, usage) = Default::default();
         let waiting_since = arrived;
         Self {
             demands,
             ticket,
             head,
-            attempt,
-            spares: Vec::new(),
+            attempts,
             declined_by: Vec::new(),
             excuse: None,
             waiting_since,
@@ -275,13 +230,17 @@ impl Request {
         self.trail.moves = 0;
     }
 
-    /// The worker could not have answered before this time, since an order was on its way to it.
-    pub fn order_was_moving(&mut self, at: Time) {
-        self.attempt.iter_mut().for_each(|it| it.heard = it.heard.max(at));
+    pub fn next_command(&mut self) -> Option<Command> {
+        self.attempts.next_command()
+    }
+
+    /// The client has left.
+    pub fn abandon(&mut self) {
+        self.attempts.cancel_all();
     }
 
     pub fn wake_at(&self) -> Time {
-        let next = match &self.attempt {
+        let next = match &self.attempts.lead {
             Some(_) if self.is_bound_to_engine() => self.deadline(),
             Some(it) if it.owed_from.is_none() => self.retry_at.max(it.heard + SILENCE),
             _ => self.retry_at,
@@ -302,53 +261,105 @@ impl Request {
     /// lookup.
     pub fn is_in_line(&self) -> bool {
         self.obstacle == Some(Obstacle::Network)
-            && self.attempt.is_none()
+            && self.attempts.lead.is_none()
             && self.retry_at != Time::ZERO
     }
 
-    pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
-        let mut step = self.react(input, router);
-        // A router that cannot reach its workers says so, whatever else that has led to. Its client
-        // can then go to another at once.
-        if let Action::Refuse(why @ (Refusal::Held(_) | Refusal::Shed(_) | Refusal::Late)) =
-            &mut step.action
-            && !placing::is_in_reach(router)
-        {
-            *why = Refusal::Held(Obstacle::NoWorker);
+    /// Whether a step with this input may look for a worker. The updates of a job that is going well
+    /// never do, and nor does news of a spare.
+    pub fn may_route(&self, input: &Input) -> bool {
+        use Update::{Began, Progress, RelayBody, RelayEnd, RelayHead, RelayUsage, Tokens};
+        match input {
+            Input::Update(_, Progress(_) | Began { .. } | Tokens(_)) => false,
+            Input::Update(_, RelayHead { .. } | RelayBody(_) | RelayUsage(_) | RelayEnd(_)) => {
+                false
+            }
+            Input::Update(_, Update::Failed | Update::EngineError(_)) if self.can_fall_back() => {
+                false
+            }
+            _ => input.attempt().is_none_or(|id| self.attempts.is_lead(id)),
         }
-        self.explain_refusal(&mut step.action);
-        step
     }
 
-    fn react(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
-        let now = router.now();
-        self.note_stall(router.stall(now), router);
-        let outcome = match input {
-            Input::Timer if now < self.wake_at() => Ok(Action::Wait),
-            Input::Timer if now >= self.deadline() => Err(AttemptError::Late),
-            Input::Timer => match self.attempt {
-                Some(Attempt { slot, owed_from: Some(from), .. }) => {
-                    Ok(self.resend(slot, from, router))
-                }
-                Some(_) => return self.leave_silent(router),
-                None if self.is_in_line() => Ok(self.stay_in_line(router)),
-                None => Ok(self.place(router)),
-            },
-            Input::Update(Update::Lagging(left)) => return self.leave_slow(left, router),
-            Input::Update(Update::Overtaken(wait)) => return self.leave_queue(wait, router),
-            Input::Update(Update::EngineError(response)) => return self.erred(response, router),
-            Input::Update(Update::Declined(response)) => return self.declined(response, router),
-            Input::Update(Update::Stalled { may_be_cause }) => {
-                return self.stalled(may_be_cause, router);
+    #[must_use]
+    pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Option<Output> {
+        let output = match self.react(input, router) {
+            // A router that cannot reach its workers says so, whatever else that has led to. Its
+            // client can then go to another at once.
+            Some(Output::Refuse(Refusal::Held(_) | Refusal::Shed(_) | Refusal::Late))
+                if !placing::is_in_reach(router) =>
+            {
+                Output::Refuse(Refusal::Held(Obstacle::NoWorker))
             }
-            Input::Update(update) => self.take(update, router),
-            Input::LinkLost => Err(AttemptError::LinkLost),
-            Input::Overrun => Err(AttemptError::Unread),
+            Some(Output::Refuse(refusal)) => self.explain(refusal),
+            Some(output) => output,
+            None if self.attempts.is_starting_afresh() && !router.is_admitted() => {
+                Output::Refuse(Refusal::Held(Obstacle::NoWorker))
+            }
+            None => return None,
         };
-        match outcome {
-            Ok(action) => Step { ended: None, action },
-            Err(error) => self.retry(error, router),
+        if let Output::Refuse(_) = output {
+            self.attempts.cancel_all();
+        } else {
+            self.attempts.choose_lead();
+            if self.is_finished() {
+                self.attempts.finish();
+            }
         }
+        Some(output)
+    }
+
+    fn react(&mut self, input: Input, router: &mut impl Surroundings) -> Option<Output> {
+        let now = router.now();
+        // The worker could not have answered while an order was on its way to it.
+        if let Some(lead) = &mut self.attempts.lead
+            && let Some(moved_at) = router.order_moved_at(lead.id)
+        {
+            lead.heard = lead.heard.max(moved_at);
+        }
+        self.note_stall(router.stall(now), router);
+        if let Some(id) = input.attempt().filter(|&id| !self.attempts.is_lead(id)) {
+            self.take_from_spare(now, id, &input);
+            self.attempts.is_lead(id).then_some(())?;
+        }
+        match input {
+            Input::Timer => self.take_timer(now, router),
+            Input::Update(_, update) => self.take_update(update, router),
+            Input::LinkLost(_) => self.retry(AttemptError::LinkLost, router),
+            Input::Overrun(_) => self.retry(AttemptError::Unread, router),
+        }
+    }
+
+    fn take_timer(&mut self, now: Time, router: &mut impl Surroundings) -> Option<Output> {
+        if now < self.wake_at() {
+            self.leave_slow_link(router);
+            return None;
+        }
+        match self.attempts.lead {
+            _ if now >= self.deadline() => self.retry(AttemptError::Late, router),
+            Some(Attempt { owed_from: Some(from), .. }) => self.resend(from, router),
+            Some(_) => self.leave_silent(router),
+            None if self.is_in_line() => self.stay_in_line(router),
+            None => self.place(router),
+        }
+    }
+
+    /// Takes an update of the lead's.
+    fn take_update(&mut self, update: Update, router: &mut impl Surroundings) -> Option<Output> {
+        match update {
+            Update::Failed | Update::EngineError(_) if self.can_fall_back() => {
+                self.fall_back(router.now())
+            }
+            Update::Lagging(left) => self.leave_slow(left, router),
+            Update::Overtaken(wait) => self.leave_queue(wait, router),
+            Update::Stalled { may_be_cause } => self.stalled(may_be_cause, router),
+            Update::EngineError(response) => return self.erred(response, router),
+            Update::Declined(response) => return self.declined(response, router),
+            _ => {
+                return self.take(update, router).unwrap_or_else(|error| self.retry(error, router));
+            }
+        }
+        None
     }
 
     fn due(&self) -> Time {
@@ -359,7 +370,7 @@ impl Request {
     /// given the usual silence for its next report.
     pub fn deadline(&self) -> Time {
         let due = self.due();
-        let seen = self.attempt.iter().chain(&self.spares).filter_map(|it| it.seen_running).max();
+        let seen = self.attempts.iter().filter_map(|it| it.seen_running).max();
         seen.map_or(due, |seen| due.max(seen.min(due) + SILENCE))
     }
 
@@ -392,18 +403,19 @@ impl Request {
         &mut self,
         update: Update,
         router: &mut impl Surroundings,
-    ) -> Result<Action, AttemptError> {
+    ) -> Result<Option<Output>, AttemptError> {
         let now = router.now();
-        let Some(attempt) = &mut self.attempt else { return Ok(Action::Wait) };
+        let is_alone = self.attempts.spares().is_empty();
+        let Some(attempt) = &mut self.attempts.lead else { return Ok(None) };
         let silence = now - std::mem::replace(&mut attempt.heard, now);
-        let (slot, has_tokens, is_sheddable) =
-            (attempt.slot, attempt.token_time.is_some(), attempt.is_sheddable);
+        let (id, slot, has_tokens, is_sheddable) =
+            (attempt.id, attempt.slot, attempt.token_time.is_some(), attempt.is_sheddable);
         if let Update::Progress(own) | Update::Began { own, .. } = update {
             let more = attempt.report(now, own);
             // A bridge has found that the job was waiting in time that it had set aside.
             if own < attempt.own
                 && self.head.is_none()
-                && self.spares.is_empty()
+                && is_alone
                 && router.query(|pool, _| pool.catalog().is_some())
             {
                 self.waiting_since = self.waiting_since - (attempt.own - own);
@@ -424,7 +436,7 @@ impl Request {
         }
         if let Update::Began { .. } | Update::RelayHead { .. } = update {
             // A bridge waits only briefly for a prompt, and has gone on without it.
-            if self.attempt.as_mut().and_then(|it| it.owed_from.take()).is_some() {
+            if self.attempts.lead.as_mut().and_then(|it| it.owed_from.take()).is_some() {
                 self.obstacle = None;
                 self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
             }
@@ -436,46 +448,46 @@ impl Request {
                 self.ticket.iter().for_each(|it| it.queued(now, now - self.waiting_since));
             }
         }
-        // An unstreamed answer that may have begun is as far along as a stream with its head.
-        let may_run = self.attempt.is_some_and(|it| it.is_hidden && !it.own.is_zero());
+        let may_run = self.attempts.lead.as_ref().is_some_and(Attempt::may_run);
         let is_slow =
             is_sheddable && !may_run && (now - self.waiting_since).as_secs_f32() > QUEUE_S;
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
             // What went to workers before the overload was known would take long to drain too.
             Update::Progress(_) if is_slow && self.is_blamed(now) => {
-                Action::Refuse(Refusal::Shed(Obstacle::Workers { excess_s: 0.0 }))
+                Some(Output::Refuse(Refusal::Shed(Obstacle::Workers { excess_s: 0.0 })))
             }
-            Update::Progress(_) => Action::Wait,
-            Update::NeedTokens => self.resend(slot, 0, router),
-            Update::NeedTokensFrom(block) => self.resend(slot, block as usize, router),
+            Update::Progress(_) => None,
+            Update::NeedTokens => self.resend(0, router),
+            Update::NeedTokensFrom(block) => self.resend(block as usize, router),
             Update::NeedPlan { held } => {
                 let plan =
                     router.query(|pool, query| pool.replan(query, (slot, held), self.demands.rank));
-                plan.map_or(Action::Wait, Action::SendPlan)
+                plan.into_iter().for_each(|it| self.attempts.command(Command::SendPlan(id, it)));
+                None
             }
             Update::Began { sources, tokens, token_time, .. } if !is_relayed => {
-                self.attempt.iter_mut().for_each(|it| {
+                self.attempts.lead.iter_mut().for_each(|it| {
                     (it.token_time, it.decoded) = (Some(token_time), Duration::ZERO);
                 });
                 self.head.get_or_insert(Head { sources, relay: None });
-                self.take_tokens(now, tokens)?
+                Some(self.take_tokens(now, tokens)?)
             }
-            Update::Tokens(tokens) if has_tokens => self.take_tokens(now, tokens)?,
+            Update::Tokens(tokens) if has_tokens => Some(self.take_tokens(now, tokens)?),
             Update::RelayHead { status, content_type, sources } if self.head.is_none() => {
                 self.head = Some(Head { sources, relay: Some((status, content_type)) });
-                self.spares.clear();
+                self.attempts.cancel_spares();
                 // Until a whole response is here, another engine can still be asked.
-                if self.demands.is_streamed { Action::Begin } else { Action::Wait }
+                self.demands.is_streamed.then_some(Output::Begin)
             }
-            Update::RelayBody(bytes) if self.is_bound_to_engine() => Action::Relayed(bytes),
+            Update::RelayBody(bytes) if self.is_bound_to_engine() => Some(Output::Relayed(bytes)),
             Update::RelayUsage(usage) if is_relayed => {
                 self.usage = Some(usage);
-                Action::Wait
+                None
             }
             Update::RelayEnd(bytes) if is_relayed => {
                 self.demands.output = 0..0;
-                Action::Relayed(bytes)
+                Some(Output::Relayed(bytes))
             }
             Update::Refused(_) => return Err(AttemptError::Refused),
             _ => return Err(AttemptError::Failed),
@@ -484,39 +496,44 @@ impl Request {
 
     /// A prompt is many times the size of an order, and on a congested network it is asked for
     /// just because copies are slow. So it has to pass the window like a new request.
-    fn resend(&mut self, slot: Slot, from: usize, router: &mut impl Surroundings) -> Action {
+    fn resend(&mut self, from: usize, router: &mut impl Surroundings) -> Option<Output> {
         let (now, priority) = (router.now(), self.demands.share.priority);
-        let Some((ticket, attempt)) = self.ticket.as_ref().zip(self.attempt.as_mut()) else {
-            return Action::Wait;
-        };
+        let (ticket, attempt) = self.ticket.as_ref().zip(self.attempts.lead.as_mut())?;
+        let (id, slot) = (attempt.id, attempt.slot);
         let sent = router.query(|pool, query| {
             let from = from.min(query.keys.len());
             attempt.delivered_by = query.delivered_by(slot, from);
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
             let (standing, network) = ticket.look(now, priority, tokens);
-            let send =
-                || Action::SendPrompt(from, pool.send(now, slot, ticket, &network, (tokens, 0.0)));
+            let send = || {
+                Command::SendPrompt(id, from, pool.send(now, slot, ticket, &network, (tokens, 0.0)))
+            };
             ticket.pass(now, standing, tokens).then(send).ok_or(tokens)
         });
         (attempt.heard, attempt.owed_from, self.obstacle) =
             (now, sent.is_err().then_some(from), None);
-        sent.unwrap_or_else(|tokens| self.hold(Obstacle::Network, tokens, router))
+        match sent {
+            Ok(command) => self.attempts.command(command),
+            Err(tokens) => return self.hold(Obstacle::Network, tokens, router),
+        }
+        None
     }
 
-    fn take_tokens(&mut self, now: Time, tokens: Vec<OutputToken>) -> Result<Action, AttemptError> {
+    fn take_tokens(&mut self, now: Time, tokens: Vec<OutputToken>) -> Result<Output, AttemptError> {
         if !(self.demands.output.len().min(1)..=self.demands.output.len()).contains(&tokens.len()) {
             return Err(AttemptError::Failed);
         }
-        if let Some(Attempt { token_time: Some(each), decoded, .. }) = &mut self.attempt {
+        if let Some(Attempt { token_time: Some(each), decoded, .. }) = &mut self.attempts.lead {
             let own =
                 each.saturating_mul(tokens.len() as u32).saturating_sub(std::mem::take(decoded));
             self.allow(now, own);
         }
         self.demands.output.start += tokens.len() as u32;
-        self.spares.clear();
+        // A spare would go on from where `output` began.
+        self.attempts.cancel_spares();
         self.set_stranded(false);
         self.refusals = 0;
         self.failed.clear();
-        Ok(Action::Tokens(tokens))
+        Ok(Output::Tokens(tokens))
     }
 }

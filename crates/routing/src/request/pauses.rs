@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{DEADLINE, PROMISED_WAIT, Request, SILENCE, Surroundings};
+use super::{Attempt, DEADLINE, PROMISED_WAIT, Request, SILENCE, Surroundings};
 use crate::{Pool, Query};
 use quillpath_core::Time;
 use quillpath_core::scheduler::SMALL_PROMPT_TOKENS;
@@ -24,19 +24,19 @@ impl Request {
         let is_long = stall.end - stall.start >= LONG;
         (self.woke, self.is_belated) = (stall.end, is_long && self.waiting_since < stall.end);
         let part_since = |time: Time| stall.end - stall.start.max(time);
-        for attempt in self.attempt.iter_mut().chain(&mut self.spares) {
+        for attempt in self.attempts.iter_mut() {
             attempt.heard += part_since(attempt.heard);
             attempt.seen_running = attempt.seen_running.map(|it| it + part_since(it));
         }
         // An engine's unstreamed answer has no head. That engine may have stood still too, and until
         // it wakes its bridge cannot report the time.
-        let may_run = stall.end - stall.start >= SILENCE
-            && self.attempt.iter().chain(&self.spares).any(|it| it.is_hidden && !it.own.is_zero());
+        let may_run =
+            stall.end - stall.start >= SILENCE && self.attempts.iter().any(Attempt::may_run);
         if self.head.is_some() || may_run {
             self.waiting_since += part_since(self.waiting_since);
         }
         let may_be_spared = self.head.is_none() && is_long && !self.was_spared;
-        if let Some(attempt) = self.attempt.filter(|_| may_be_spared) {
+        if let Some(attempt) = self.attempts.lead.as_ref().filter(|_| may_be_spared) {
             // Those reports may hold the answer, or say that the time was all the request's own. A
             // small prompt has no such time, so it keeps its limit while that can be done.
             let mut until = stall.end + if may_run { SILENCE } else { READING };

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use super::attempts::Booking;
 use super::{
-    Action, Attempt, AttemptError, Demands, MAX_FAULTS, Refusal, Request, SILENCE, Step,
+    Attempt, AttemptError, Demands, Fate, MAX_FAULTS, Output, Refusal, Request, SILENCE,
     Surroundings,
 };
 use crate::admission::Overload;
-use crate::{Candidate, Obstacle, Route, Search};
+use crate::{Candidate, Obstacle, Search};
+use quillpath_core::Time;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::{Priority, Standing};
 
@@ -19,6 +21,8 @@ const WORKER_GRACE: Duration = Duration::from_secs(1);
 /// The pause before looking for a worker again. An accepted answer takes the shortest, or new
 /// requests would reach a returning worker before it.
 const PAUSE_S: [f32; 2] = [0.05, 0.25];
+/// How long an order may wait for its worker's link before another worker is considered.
+const LINK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Request {
     /// What it next looks for may be changed at any time.
@@ -26,12 +30,16 @@ impl Request {
         self.demands.needs.as_mut()
     }
 
-    /// Ends the attempt, and makes another if there is hope.
-    pub(super) fn retry(&mut self, error: AttemptError, router: &mut impl Surroundings) -> Step {
-        let Some(Attempt { slot, .. }) = self.attempt.take() else {
-            let refusal = self.obstacle.map_or(Refusal::Late, Refusal::Held);
-            return Step { ended: None, action: Action::Refuse(refusal) };
+    /// Ends the lead, and starts another if there is hope.
+    pub(super) fn retry(
+        &mut self,
+        error: AttemptError,
+        router: &mut impl Surroundings,
+    ) -> Option<Output> {
+        let Some(slot) = self.attempts.lead_slot() else {
+            return Some(Output::Refuse(self.obstacle.map_or(Refusal::Late, Refusal::Held)));
         };
+        self.attempts.give_up_lead(error, Fate::Ends);
         self.refusals += u32::from(error == AttemptError::Refused);
         match error {
             AttemptError::Refused => {
@@ -49,21 +57,21 @@ impl Request {
         }
         let is_engine = router.query(|pool, _| pool.catalog().is_some());
         self.faults.extend((is_engine && error == AttemptError::Failed).then_some(slot));
-        let action = if router.now() >= self.deadline() {
-            Action::Refuse(Refusal::Late)
+        let refusal = if router.now() >= self.deadline() {
+            Refusal::Late
         } else if self.is_bound_to_engine() {
-            Action::Refuse(Refusal::Broken)
+            if error == AttemptError::Unread { Refusal::Unread } else { Refusal::Broken }
         } else if self.faults.len() >= MAX_FAULTS {
-            Action::Refuse(Refusal::Harmful)
+            Refusal::Harmful
         } else {
             self.head.take_if(|head| head.relay.is_some());
             // Each try is an order on the network, so only the first few follow one another at once.
-            match self.full.is_some() || self.failed.len() > CHOOSY_REFUSALS as usize {
+            return match self.full.is_some() || self.failed.len() > CHOOSY_REFUSALS as usize {
                 true => self.hold(Obstacle::Workers { excess_s: 0.0 }, 0, router),
                 false => self.place(router),
-            }
+            };
         };
-        Step { ended: Some(error), action }
+        Some(Output::Refuse(refusal))
     }
 
     /// Its worker is lost, and so are those of many other jobs. They all look for a worker at once,
@@ -76,11 +84,12 @@ impl Request {
         }
     }
 
+    /// Books a place, which the caller must start an attempt in.
     pub(super) fn route(
         &mut self,
         router: &mut impl Surroundings,
         is_wanted: impl Fn(&Candidate) -> bool,
-    ) -> Result<Route, (Obstacle, u32)> {
+    ) -> Result<Booking, (Obstacle, u32)> {
         let (now, Demands { rank, share, needs, .. }) = (router.now(), &self.demands);
         let search = Search {
             rank: *rank,
@@ -94,8 +103,8 @@ impl Request {
             is_choosy: self.refusals < CHOOSY_REFUSALS,
             is_blamed: false,
             is_first: self.ticket.is_none(),
-            is_placed: self.attempt.is_some(),
-            lender: self.attempt.filter(|it| !it.is_doubted).map(|it| it.slot),
+            is_placed: self.attempts.lead.is_some(),
+            lender: self.attempts.lead.as_ref().filter(|it| !it.is_doubted).map(|it| it.slot),
             is_waking: self.failed.is_empty() && now < self.woke + WORKER_GRACE / 2,
             failed: &self.failed,
             needs: needs.as_ref(),
@@ -115,35 +124,23 @@ impl Request {
             self.set_stranded(true);
         }
         let (delivered_by, is_engine, route) = route?;
-        let (slot, own, is_sheddable) = (route.slot, Duration::ZERO, !self.is_blamed(now));
-        self.attempt = Some(Attempt {
-            slot,
-            heard: now,
-            owed_from: None,
-            is_sheddable,
-            is_doubted: false,
-            own,
-            is_hidden: is_engine && !self.demands.is_streamed,
-            seen_running: None,
-            token_time: None,
-            decoded: Duration::ZERO,
-            delivered_by,
-        });
         self.obstacle = None;
-        Ok(route)
+        let is_hidden = is_engine && !self.demands.is_streamed;
+        Ok(Booking { route, at: now, delivered_by, is_sheddable: !self.is_blamed(now), is_hidden })
     }
 
-    pub(super) fn place(&mut self, router: &mut impl Surroundings) -> Action {
+    pub(super) fn place(&mut self, router: &mut impl Surroundings) -> Option<Output> {
         let full = self.full.take();
         match self.route(router, |it| full.is_none_or(|slot| it.slot != slot && it.can_pin_all)) {
-            Ok(route) => Action::Start(route),
-            Err((obstacle, tokens)) => self.hold(obstacle, tokens, router),
+            Ok(booking) => self.attempts.start(booking),
+            Err((obstacle, tokens)) => return self.hold(obstacle, tokens, router),
         }
+        None
     }
 
     /// The window may be shut because the router is short of CPU, so those in line must not use it
     /// up in searching. They only make sure that there are still workers to wait for.
-    pub(super) fn stay_in_line(&mut self, router: &mut impl Surroundings) -> Action {
+    pub(super) fn stay_in_line(&mut self, router: &mut impl Surroundings) -> Option<Output> {
         if !is_in_reach(router) {
             return self.place(router);
         }
@@ -157,7 +154,7 @@ impl Request {
         obstacle: Obstacle,
         tokens: u32,
         router: &mut impl Surroundings,
-    ) -> Action {
+    ) -> Option<Output> {
         let now = router.now();
         let ticket = self.ticket.as_ref().expect("it has looked for a worker");
         if obstacle != Obstacle::Network {
@@ -171,14 +168,14 @@ impl Request {
             Obstacle::NoWorker
                 if is_new && now >= self.waiting_since.max(self.woke) + WORKER_GRACE =>
             {
-                return Action::Refuse(Refusal::Held(obstacle));
+                return Some(Output::Refuse(Refusal::Held(obstacle)));
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
             _ if ticket.hold(now, tokens) >= Overload::PATIENCE
                 && self.is_blamed(now)
                 && ticket.is_in_touch(now) =>
             {
-                return Action::Refuse(Refusal::Shed(obstacle));
+                return Some(Output::Refuse(Refusal::Shed(obstacle)));
             }
             // The queue shortens as fast as the wait that the request will accept grows.
             Obstacle::Workers { excess_s } if excess_s > 0.0 => excess_s / 2.0,
@@ -187,78 +184,94 @@ impl Request {
         };
         self.obstacle = Some(obstacle);
         self.retry_at = now + Duration::from_secs_f32(pause_s.clamp(PAUSE_S[0], PAUSE_S[1]));
-        Action::Wait
+        None
     }
 
-    /// Moves the job if another worker is `better`. If none is, the attempt goes on: it may only be
-    /// held up, and starting again would add to whatever holds it up.
+    /// Moves the job if another worker is `better`, and says whether it did. If not, the attempt goes
+    /// on: it may only be held up, and starting again would add to whatever holds it up.
     pub(super) fn leave(
         &mut self,
         error: AttemptError,
+        fate: Fate,
         router: &mut impl Surroundings,
         is_better: impl Fn(&Candidate) -> bool,
-    ) -> Step {
-        let slot = self.attempt.as_ref().map(|attempt| attempt.slot);
-        self.failed.extend(slot);
-        match self.route(router, |it| Some(it.slot) != slot && is_better(it)) {
-            Ok(route) => {
-                self.head.take_if(|head| head.relay.is_some());
-                if let Some(slot) = slot {
-                    self.trail.add(router.now(), slot, router.query(|pool, _| pool.shortage(slot)));
-                }
-                Step { ended: Some(error), action: Action::Start(route) }
-            }
-            Err((obstacle, _)) => {
-                self.failed.pop();
-                // An engine's unstreamed answer has begun long before it has a head.
-                let is_answering = self.attempt.is_some_and(|it| !it.own.is_zero())
-                    && router.query(|pool, _| pool.catalog().is_some());
-                let is_new = self.head.is_none() && !is_answering;
-                if obstacle == Obstacle::NoWorker && error == AttemptError::Silent && is_new {
-                    return self.retry(error, router);
-                }
-                self.ticket.iter().for_each(|ticket| ticket.step_aside(router.now()));
-                self.retry_at = router.now() + Duration::from_secs_f32(2.0 * PAUSE_S[0]);
-                Step { ended: None, action: Action::Wait }
-            }
-        }
+    ) -> bool {
+        self.try_leaving(error, fate, router, is_better)
+            .map_err(|_| self.stay(router.now()))
+            .is_ok()
     }
 
-    pub(super) fn leave_silent(&mut self, router: &mut impl Surroundings) -> Step {
-        let now = router.now();
-        let attempt = self.attempt.expect("only an attempt falls silent");
-        let Attempt { slot, heard, delivered_by, .. } = attempt;
+    fn try_leaving(
+        &mut self,
+        error: AttemptError,
+        fate: Fate,
+        router: &mut impl Surroundings,
+        is_better: impl Fn(&Candidate) -> bool,
+    ) -> Result<(), Obstacle> {
+        let slot = self.attempts.lead_slot().expect("only the lead is left");
+        self.failed.push(slot);
+        let booking = self.route(router, |it| it.slot != slot && is_better(it));
+        let booking = booking.map_err(|(obstacle, _)| {
+            self.failed.pop();
+            obstacle
+        })?;
+        self.head.take_if(|head| head.relay.is_some());
+        self.trail.add(router.now(), slot, router.query(|pool, _| pool.shortage(slot)));
+        self.attempts.give_up_lead(error, fate);
+        self.attempts.start(booking);
+        Ok(())
+    }
+
+    fn stay(&mut self, now: Time) {
+        self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
+        self.retry_at = now + Duration::from_secs_f32(2.0 * PAUSE_S[0]);
+    }
+
+    pub(super) fn leave_silent(&mut self, router: &mut impl Surroundings) -> Option<Output> {
+        let (now, lead) = (router.now(), self.attempts.lead.as_mut()?);
+        let Attempt { id, slot, heard, delivered_by, own, token_time, is_doubted, .. } = *lead;
         if now < delivered_by + SILENCE
             && router.query(|_, query| query.leases.is_responsive(slot, now))
         {
             self.retry_at = now + Duration::from_secs_f32(PAUSE_S[0]);
-            return Step { ended: None, action: Action::Wait };
+            return None;
         }
+        lead.is_doubted = true;
         router.query(|pool, _| pool.suspect(now, slot));
         self.displace();
-        self.attempt = Some(Attempt { is_doubted: true, ..attempt });
-        let is_better = |it: &Candidate| !it.is_suspect || now - heard >= 2 * SILENCE;
-        let step = self.leave(AttemptError::Silent, router, is_better);
         // A pause cannot be told from a hang, and a worker that is decoding needs no time to go on.
         // But going back in vain adds to an unstreamed answer's one wait, or to a held stream's.
         let can_afford = self.demands.is_streamed && heard - self.waiting_since < SILENCE;
-        let may_resume = attempt.token_time.is_some() && can_afford;
-        match step.ended {
-            Some(_) => self.spares.extend(may_resume.then_some(attempt)),
-            None => self.attempt = Some(attempt),
+        let fate = if token_time.is_some() && can_afford { Fate::Spare } else { Fate::Ends };
+        let is_better = |it: &Candidate| !it.is_suspect || now - heard >= 2 * SILENCE;
+        let outcome = self.try_leaving(AttemptError::Silent, fate, router, is_better);
+        self.attempts.get_mut(id).into_iter().for_each(|it| it.is_doubted = is_doubted);
+        let obstacle = outcome.err()?;
+        // An engine's unstreamed answer has begun long before it has a head.
+        let is_answering = !own.is_zero() && router.query(|pool, _| pool.catalog().is_some());
+        if obstacle == Obstacle::NoWorker && self.head.is_none() && !is_answering {
+            return self.retry(AttemptError::Silent, router);
         }
-        step
+        self.stay(now);
+        None
+    }
+
+    /// A worker whose link moves is not silent, but another may take the request sooner. An answer
+    /// that has begun stays where it is.
+    pub(super) fn leave_slow_link(&mut self, router: &mut impl Surroundings) {
+        if let Some(lead) = self.attempts.lead.as_ref().filter(|_| self.head.is_none())
+            && let Some(waited) = router.order_lateness(lead.id, LINK_PATIENCE, self.deadline())
+        {
+            self.leave_queue(waited, router);
+        }
     }
 
     /// The job's worker has since taken more urgent work, for which it would `wait` this long.
-    pub(super) fn leave_queue(&mut self, wait: Duration, router: &mut impl Surroundings) -> Step {
-        if self.attempt.is_none() {
-            return Step { ended: None, action: Action::Wait };
-        }
-        self.leave(AttemptError::Slow, router, |it| {
+    pub(super) fn leave_queue(&mut self, wait: Duration, router: &mut impl Surroundings) {
+        self.leave(AttemptError::Slow, Fate::Ends, router, |it| {
             !it.is_suspect
                 && 2.0 * (it.estimate.wait() + it.estimate.copy.seconds) < wait.as_secs_f32()
-        })
+        });
     }
 }
 

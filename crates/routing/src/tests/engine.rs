@@ -10,32 +10,33 @@ fn error(status: u16) -> EngineResponse {
     EngineResponse { status, content_type: String::new(), body: Bytes::from_static(b"why") }
 }
 
-fn stalled() -> Input {
-    Input::Update(Update::Stalled { may_be_cause: true })
+fn stalled() -> Cue {
+    Cue::Update(Update::Stalled { may_be_cause: true })
 }
 
 #[test]
 fn a_request_whose_engine_stalls_asks_one_other_and_takes_the_first_answer() {
     let mut rig = Rig::new(4);
-    let first = rig.start(Input::Timer).slot;
+    let first = rig.start(Cue::Timer).slot;
     assert_ne!(rig.start(stalled()).slot, first);
-    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.spares() == 1);
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.spares() == 1);
     let sources = TokenSources::default();
     let head = Update::RelayHead { status: 200, content_type: String::new(), sources };
-    assert_eq!(rig.request.hear_spare(rig.router.now, 0, Some(&head)), Spare::Promoted);
-    rig.step(Input::Update(head));
-    assert!(matches!(rig.step(Input::Update(Update::RelayEnd(Bytes::new()))), Action::Relayed(_)));
+    let [spare, lead] = rig.request.open[..] else { unreachable!() };
+    rig.hear_from(spare, head);
+    assert!(matches!(rig.step(Cue::Update(Update::RelayEnd(Bytes::new()))), Action::Relayed(_)));
+    assert_eq!((rig.request.chosen, rig.request.cancelled), (vec![spare], vec![lead]));
 }
 
 #[test]
 fn only_a_request_that_may_have_caused_a_stall_leaves_the_last_engine_to_others_for_a_while() {
     for (may_be_cause, expected) in [(true, 6..7), (false, 3..4)] {
         let mut rig = Rig::new(2);
-        rig.start(Input::Timer);
+        rig.start(Cue::Timer);
         rig.router.now += 3 * SECOND;
-        while rig.request.spares() == 0 {
+        while rig.spares() == 0 {
             rig.router.now += SECOND / 10;
-            rig.step(Input::Update(Update::Stalled { may_be_cause }));
+            rig.step(Cue::Update(Update::Stalled { may_be_cause }));
         }
         let asked = rig.router.now - Time::ZERO;
         assert!(expected.contains(&asked.as_secs()), "{may_be_cause}: {asked:?}");
@@ -46,44 +47,46 @@ fn only_a_request_that_may_have_caused_a_stall_leaves_the_last_engine_to_others_
 fn such_a_request_asks_the_last_engine_before_that_fills() {
     for (seats, spares) in [(0.4, 0), (0.5, 1)] {
         let mut rig = Rig::new(2);
-        rig.start(Input::Timer);
+        rig.start(Cue::Timer);
         rig.report_all(&Load { engine_use: Some([0.1, seats]), ..at_pace(1.0) });
         rig.step(stalled());
-        assert_eq!(rig.request.spares(), spares);
+        assert_eq!(rig.spares(), spares);
     }
 }
 
 #[test]
 fn a_stall_that_a_request_cannot_have_caused_does_not_use_up_its_engines() {
     let mut rig = Rig::new(4);
-    rig.start(Input::Timer);
-    rig.start(Input::Update(Update::Stalled { may_be_cause: false }));
+    rig.start(Cue::Timer);
+    rig.start(Cue::Update(Update::Stalled { may_be_cause: false }));
     rig.start(stalled());
-    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.spares() == 2);
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.spares() == 2);
 }
 
 #[test]
 fn every_stalled_attempt_stays_open_up_to_a_bound_and_any_may_answer() {
     let mut rig = Rig::new(8);
-    let blameless = || Input::Update(Update::Stalled { may_be_cause: false });
-    rig.start(Input::Timer);
+    let blameless = || Cue::Update(Update::Stalled { may_be_cause: false });
+    rig.start(Cue::Timer);
     (0..3).for_each(|_| _ = rig.start(blameless()));
-    assert!(matches!(rig.step(blameless()), Action::Wait) && rig.request.spares() == 3);
-    assert_eq!(rig.request.hear_spare(rig.router.now, 0, None), Spare::Dropped);
+    assert!(matches!(rig.step(blameless()), Action::Wait) && rig.spares() == 3);
+    let open = rig.request.open.clone();
+    rig.request.take(Input::LinkLost(open[0]), &mut rig.router);
+    assert_eq!(rig.request.open, open[1..]);
     let sources = TokenSources::default();
     let head = Update::RelayHead { status: 200, content_type: String::new(), sources };
-    assert_eq!(rig.request.hear_spare(rig.router.now, 1, Some(&head)), Spare::Promoted);
-    assert_eq!(rig.request.spares(), 0);
+    rig.hear_from(open[2], head);
+    assert_eq!(rig.request.open, [open[2]]);
 }
 
 #[test]
 fn time_that_a_bridge_takes_back_counts_as_waiting_again() {
     let mut rig = Rig::new(1);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.router.now += SECOND;
     for own in [SECOND, Duration::ZERO, SECOND / 2] {
-        rig.step(Input::Update(Update::Progress(own)));
+        rig.step(Cue::Update(Update::Progress(own)));
         assert_eq!(rig.request.deadline(), Time::ZERO + own + DEADLINE);
     }
 }
@@ -92,11 +95,11 @@ fn time_that_a_bridge_takes_back_counts_as_waiting_again() {
 fn an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_runs() {
     let mut rig = Rig::new(1);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.router.now += 9 * SECOND;
     let mut time_left = |halves: u32| {
         rig.router.now += SECOND / 2;
-        rig.step(Input::Update(Update::Progress(halves * SECOND / 2)));
+        rig.step(Cue::Update(Update::Progress(halves * SECOND / 2)));
         (rig.request.deadline() - rig.router.now).as_millis()
     };
     // It may be about to prove to be waiting, then runs, and then earns no more.
@@ -107,15 +110,15 @@ fn an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_r
 fn after_its_routers_pause_such_an_answer_has_the_usual_silence_too() {
     let mut rig = Rig::new(1);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.router.now += 8 * SECOND;
     for halves in 1..=4 {
         rig.router.now += SECOND / 2;
-        rig.step(Input::Update(Update::Progress(halves * SECOND / 2)));
+        rig.step(Cue::Update(Update::Progress(halves * SECOND / 2)));
     }
     rig.router.stall = rig.router.now..rig.router.now + 3 * SECOND;
     rig.router.now = rig.router.stall.end;
-    assert!(!matches!(rig.step(Input::Timer), Action::Refuse(_)));
+    assert!(!matches!(rig.step(Cue::Timer), Action::Refuse(_)));
     assert_eq!(rig.request.deadline() - rig.router.now, 2 * SECOND);
 }
 
@@ -123,17 +126,17 @@ fn after_its_routers_pause_such_an_answer_has_the_usual_silence_too() {
 fn after_its_routers_pause_an_answer_that_runs_as_a_spare_has_the_usual_silence() {
     let mut rig = Rig::new(3);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.start(stalled());
     rig.router.now += 8 * SECOND;
     for halves in 1..=4 {
         rig.router.now += SECOND / 2;
-        rig.step(Input::Update(Update::Progress(Duration::ZERO)));
-        rig.request.hear_spare(rig.router.now, 0, Some(&Update::Progress(halves * SECOND / 2)));
+        rig.step(Cue::Update(Update::Progress(Duration::ZERO)));
+        rig.hear_from(rig.request.open[0], Update::Progress(halves * SECOND / 2));
     }
     rig.router.stall = rig.router.now..rig.router.now + 3 * SECOND;
     rig.router.now = rig.router.stall.end;
-    assert!(!matches!(rig.step(Input::Timer), Action::Refuse(_)));
+    assert!(!matches!(rig.step(Cue::Timer), Action::Refuse(_)));
     assert_eq!(rig.request.deadline() - rig.router.now, 2 * SECOND);
 }
 
@@ -142,49 +145,49 @@ fn an_overload_sheds_an_unstreamed_request_that_waits_in_an_engine_and_none_that
     for (own, expected) in [(Duration::ZERO, true), (SECOND, false)] {
         let (mut rig, mut held) = (Rig::new(2), Vec::new());
         rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
-        rig.start(Input::Timer);
+        rig.start(Cue::Timer);
         rig.report_all(&Load { offer: Some(Arc::default()), ..full() });
         let is_shed = |action: Action| matches!(action, Action::Refuse(Refusal::Shed(_)));
-        while !held
-            .iter_mut()
-            .any(|it: &mut Request| is_shed(it.step(Input::Timer, &mut rig.router).action))
+        while !held.iter_mut().any(|it: &mut Driver| is_shed(it.step(Cue::Timer, &mut rig.router)))
         {
             held.push(request(rig.router.now, Duration::ZERO));
             rig.pass_in_silence(SECOND / 20);
             assert!(rig.router.now < Time::ZERO + 3 * SECOND, "nothing was shed");
         }
-        assert_eq!(is_shed(rig.step(Input::Update(Update::Progress(own)))), expected);
+        assert_eq!(is_shed(rig.step(Cue::Update(Update::Progress(own)))), expected);
     }
 }
 
 #[test]
 fn a_request_goes_back_to_its_stalled_engine_if_the_other_fails() {
     let mut rig = Rig::new(4);
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.start(stalled());
-    assert!(rig.request.falls_back(rig.router.now, &Input::Update(Update::Failed)));
-    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.spares() == 0);
+    let first = rig.request.open[0];
+    assert!(matches!(rig.step(Cue::Update(Update::Failed)), Action::Wait));
+    assert_eq!(rig.request.open, [first]);
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.spares() == 0);
 }
 
 #[test]
 fn a_stalled_engine_is_the_last_resort() {
     let mut rig = Rig::new(2);
     rig.report_all(&Load { stalled: true, ..at_pace(1.0) });
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     assert!(matches!(rig.step(stalled()), Action::Wait));
     rig.router.pool.report(Time::ZERO, Slot(1), at_pace(0.01));
     rig.request = Rig::new(0).request;
-    assert_eq!(rig.start(Input::Timer).slot, Slot(1));
+    assert_eq!(rig.start(Cue::Timer).slot, Slot(1));
 }
 
 #[test]
 fn a_request_that_every_engine_turns_down_gets_the_reason_after_it_has_paused_and_asked_again() {
     for (workers, expected) in [(1, 4), (2, 4), (3, 6), (6, 9)] {
         let (mut rig, mut tries) = (Rig::new(workers), 0);
-        let mut action = rig.step(Input::Timer);
+        let mut action = rig.step(Cue::Timer);
         while let Action::Start(_) = action {
             tries += 1;
-            action = match rig.step(Input::Update(Update::Declined(error(503)))) {
+            action = match rig.step(Cue::Update(Update::Declined(error(503)))) {
                 Action::Wait => rig.wake(),
                 action => action,
             };
@@ -201,17 +204,17 @@ fn after_an_error_another_engine_is_asked_and_not_another_rank() {
     let pool = &rig.router.pool;
     pool.join(Slot(7), Member { address: "elsewhere".into(), ..member(Slot(7)) });
     pool.report(Time::ZERO, Slot(7), Load { crowding: 1.0, ..at_pace(1.0) });
-    assert_ne!(rig.start(Input::Timer).slot, Slot(7));
-    assert_eq!(rig.start(Input::Update(Update::EngineError(error(500)))).slot, Slot(7));
+    assert_ne!(rig.start(Cue::Timer).slot, Slot(7));
+    assert_eq!(rig.start(Cue::Update(Update::EngineError(error(500)))).slot, Slot(7));
 }
 
 #[test]
 fn an_unstreamed_answer_that_has_begun_waits_for_the_only_bridge() {
     let mut rig = Rig::new(1);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.router.now += SECOND;
-    rig.step(Input::Update(Update::Progress(SECOND)));
+    rig.step(Cue::Update(Update::Progress(SECOND)));
     rig.router.workers = 0..0;
     rig.wake();
     assert_eq!(rig.router.now, Time::ZERO + SECOND + DEADLINE);

@@ -1,11 +1,14 @@
 //! The pool under threads. The simulator tests its decisions.
 
+mod attempts;
+mod driver;
 mod engine;
 mod request;
 mod waits;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use self::driver::{Action, Cue, Driver};
 use super::*;
 use quillpath_core::wire::Paces;
 use quillpath_index::Index;

@@ -18,6 +18,7 @@ pub(super) struct Router {
     /// Those that answer probes.
     pub workers: Range<u32>,
     pub stall: Range<Time>,
+    pub is_admitted: bool,
 }
 
 impl Surroundings for Router {
@@ -27,6 +28,10 @@ impl Surroundings for Router {
 
     fn stall(&self, _: Time) -> Range<Time> {
         self.stall.clone()
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.is_admitted
     }
 
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
@@ -40,12 +45,12 @@ impl Surroundings for Router {
 
 pub(super) struct Rig {
     pub router: Router,
-    pub request: Request,
+    pub request: Driver,
 }
 
-pub(super) fn request(arrived: Time, extra_wait: Duration) -> Request {
+pub(super) fn request(arrived: Time, extra_wait: Duration) -> Driver {
     let (rank, (share, needs)) = (Rank(1), Default::default());
-    Request::new(
+    Driver::new(
         arrived,
         Demands { rank, share, extra_wait, output: 0..1000, is_streamed: false, needs },
     )
@@ -82,6 +87,7 @@ impl Rig {
                 keys: Vec::new(),
                 workers: 0..workers,
                 stall: Time::ZERO..Time::ZERO,
+                is_admitted: true,
             },
             request,
         }
@@ -121,11 +127,21 @@ impl Rig {
             .for_each(|slot| self.router.pool.report(Time::ZERO, Slot(slot), load.clone()));
     }
 
-    pub fn step(&mut self, input: Input) -> Action {
-        self.request.step(input, &mut self.router).action
+    pub fn step(&mut self, input: Cue) -> Action {
+        self.request.step(input, &mut self.router)
     }
 
-    pub fn start(&mut self, input: Input) -> Route {
+    /// Takes an update of any attempt.
+    pub fn hear_from(&mut self, id: AttemptId, update: Update) -> Action {
+        self.request.take(Input::Update(id, update), &mut self.router)
+    }
+
+    /// How many attempts are open besides the latest.
+    pub fn spares(&self) -> usize {
+        self.request.open.len() - 1
+    }
+
+    pub fn start(&mut self, input: Cue) -> Route {
         let Action::Start(route) = self.step(input) else { panic!("not placed") };
         route
     }
@@ -135,10 +151,10 @@ impl Rig {
         loop {
             self.router.now += SECOND / 2;
             let elapsed = self.router.now - Time::ZERO;
-            if let Action::Refuse(_) = self.step(Input::Timer) {
+            if let Action::Refuse(_) = self.step(Cue::Timer) {
                 return elapsed;
             }
-            self.step(Input::Update(update(elapsed)));
+            self.step(Cue::Update(update(elapsed)));
         }
     }
 
@@ -146,7 +162,7 @@ impl Rig {
     pub fn wake(&mut self) -> Action {
         loop {
             self.router.now = self.request.wake_at();
-            match self.step(Input::Timer) {
+            match self.step(Cue::Timer) {
                 Action::Wait => {}
                 action => return action,
             }
@@ -158,7 +174,7 @@ impl Rig {
 fn only_the_compute_that_the_worker_reports_moves_the_deadline() {
     for computed in [0, 17] {
         let mut rig = Rig::new(1);
-        rig.start(Input::Timer);
+        rig.start(Cue::Timer);
         let refused = rig.refused_at(|elapsed| Update::Progress(elapsed.min(computed * SECOND)));
         assert_eq!(refused, computed * SECOND + Duration::from_millis(9_500));
     }
@@ -167,8 +183,8 @@ fn only_the_compute_that_the_worker_reports_moves_the_deadline() {
 #[test]
 fn tokens_that_trickle_in_slower_than_they_are_made_use_up_the_deadline() {
     let mut rig = Rig::new(1);
-    rig.start(Input::Timer);
-    rig.step(Input::Update(began(SECOND / 4)));
+    rig.start(Cue::Timer);
+    rig.step(Cue::Update(began(SECOND / 4)));
     assert_eq!(rig.refused_at(|_| Update::Tokens(vec![Seed([0; 32]).token(0)])).as_secs(), 18);
 }
 
@@ -182,7 +198,7 @@ fn a_request_waits_for_room_until_its_tenants_deadline() {
     }
     let mut rig = Rig::new(2);
     rig.report_all(&full());
-    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    assert!(matches!(rig.step(Cue::Timer), Action::Wait));
     rig.report_all(&at_pace(1.0));
     assert!(matches!(rig.wake(), Action::Start(_)));
 }
@@ -191,16 +207,16 @@ fn a_request_waits_for_room_until_its_tenants_deadline() {
 fn requests_are_shed_only_once_their_queue_has_grown_for_two_seconds() {
     let (mut rig, mut held) = (Rig::new(2), Vec::new());
     rig.report_all(&full());
-    let is_shed = |step: Step| matches!(step.action, Action::Refuse(Refusal::Shed(_)));
+    let is_shed = |action: Action| matches!(action, Action::Refuse(Refusal::Shed(_)));
     let mut patient = request(Time::ZERO, SECOND);
-    while !held.iter_mut().any(|it: &mut Request| is_shed(it.step(Input::Timer, &mut rig.router))) {
+    while !held.iter_mut().any(|it: &mut Driver| is_shed(it.step(Cue::Timer, &mut rig.router))) {
         held.push(request(rig.router.now, Duration::ZERO));
         rig.pass_in_silence(SECOND / 20);
         assert!(rig.router.now < Time::ZERO + 3 * SECOND, "nothing was shed");
     }
     assert!((2 * SECOND..2 * SECOND + SECOND / 4).contains(&(rig.router.now - Time::ZERO)));
     for _ in 0..3 {
-        assert!(!is_shed(patient.step(Input::Timer, &mut rig.router)));
+        assert!(!is_shed(patient.step(Cue::Timer, &mut rig.router)));
         rig.pass_in_silence(SECOND / 4);
     }
 }
@@ -213,7 +229,7 @@ fn each_request_is_shed_after_a_quarter_of_a_second_though_its_one_worker_has_no
         let now = rig.router.now;
         held.push((now, request(now, Duration::ZERO)));
         held.retain_mut(|(sent, it)| {
-            let is_held = matches!(it.step(Input::Timer, &mut rig.router).action, Action::Wait);
+            let is_held = matches!(it.step(Cue::Timer, &mut rig.router), Action::Wait);
             waits.extend((!is_held && *sent >= Time::ZERO + 3 * SECOND).then(|| now - *sent));
             is_held
         });
@@ -226,7 +242,7 @@ fn each_request_is_shed_after_a_quarter_of_a_second_though_its_one_worker_has_no
 fn a_router_that_is_cut_off_says_so_whatever_held_the_request() {
     let mut rig = Rig::new(2);
     rig.report_all(&full());
-    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    assert!(matches!(rig.step(Cue::Timer), Action::Wait));
     rig.router.workers = 0..0;
     assert!(matches!(rig.wake(), Action::Refuse(Refusal::Held(Obstacle::NoWorker))));
     assert!(rig.router.now < Time::ZERO + 3 * SECOND);
@@ -237,7 +253,7 @@ fn a_silent_job_does_not_move_to_a_worker_that_froze_with_its_own() {
     for seed in 0..20 {
         let mut rig = Rig::new(8);
         (0..seed).for_each(|_| _ = rig.router.query(|pool, query| pool.explain(query)));
-        let alive = (rig.start(Input::Timer).slot.0 + 1) % 8;
+        let alive = (rig.start(Cue::Timer).slot.0 + 1) % 8;
         rig.router.workers = alive..alive + 1;
         assert!(matches!(rig.wake(), Action::Start(route) if route.slot == Slot(alive)));
     }
@@ -248,17 +264,16 @@ fn the_one_worker_with_room_is_found() {
     let mut rig = Rig::new(500);
     rig.report_all(&full());
     rig.router.pool.report(Time::ZERO, Slot(77), at_pace(1.0));
-    assert_eq!(rig.start(Input::Timer).slot, Slot(77));
+    assert_eq!(rig.start(Cue::Timer).slot, Slot(77));
 }
 
 #[test]
 fn an_answer_goes_on_ahead_of_new_work_unless_its_client_dropped_it() {
-    for (input, priority) in
-        [(Input::LinkLost, Priority::Accepted), (Input::Overrun, Priority::Batch)]
+    for (input, priority) in [(Cue::LinkLost, Priority::Accepted), (Cue::Overrun, Priority::Batch)]
     {
         let mut rig = Rig::new(2);
-        rig.start(Input::Timer);
-        rig.step(Input::Update(began(Duration::ZERO)));
+        rig.start(Cue::Timer);
+        rig.step(Cue::Update(began(Duration::ZERO)));
         rig.request.delivered(Time::ZERO);
         assert_eq!(
             (rig.start(input).terms.standing.priority, rig.request.output()),
@@ -270,19 +285,19 @@ fn an_answer_goes_on_ahead_of_new_work_unless_its_client_dropped_it() {
 #[test]
 fn an_answer_that_its_client_has_not_seen_is_not_yet_accepted() {
     let mut rig = Rig::new(2);
-    rig.start(Input::Timer);
-    rig.step(Input::Update(began(Duration::ZERO)));
-    assert_eq!(rig.start(Input::LinkLost).terms.standing.priority, Priority::Displaced);
+    rig.start(Cue::Timer);
+    rig.step(Cue::Update(began(Duration::ZERO)));
+    assert_eq!(rig.start(Cue::LinkLost).terms.standing.priority, Priority::Displaced);
 }
 
 #[test]
 fn a_request_goes_ahead_of_new_work_if_it_lost_its_worker_and_not_if_it_was_handed_back() {
-    let handed_back = Input::Update(Update::Refused(at_pace(1.0).into()));
+    let handed_back = Cue::Update(Update::Refused(at_pace(1.0).into()));
     for (input, priority) in
-        [(Input::Timer, Priority::Displaced), (handed_back, Priority::Interactive)]
+        [(Cue::Timer, Priority::Displaced), (handed_back, Priority::Interactive)]
     {
         let mut rig = Rig::new(2);
-        rig.start(Input::Timer);
+        rig.start(Cue::Timer);
         rig.router.now = rig.request.wake_at();
         assert_eq!(rig.start(input).terms.standing.priority, priority);
     }
@@ -291,20 +306,20 @@ fn a_request_goes_ahead_of_new_work_if_it_lost_its_worker_and_not_if_it_was_hand
 #[test]
 fn a_job_that_was_handed_back_twice_is_choosy_again_once_it_has_lost_its_worker() {
     let mut rig = Rig::new(4);
-    let first = rig.start(Input::Timer).terms.max_wait;
-    rig.start(Input::Update(Update::Refused(at_pace(1.0).into())));
-    assert!(rig.start(Input::Update(Update::Refused(at_pace(1.0).into()))).terms.max_wait > first);
-    assert_eq!(rig.start(Input::LinkLost).terms.max_wait, first);
+    let first = rig.start(Cue::Timer).terms.max_wait;
+    rig.start(Cue::Update(Update::Refused(at_pace(1.0).into())));
+    assert!(rig.start(Cue::Update(Update::Refused(at_pace(1.0).into()))).terms.max_wait > first);
+    assert_eq!(rig.start(Cue::LinkLost).terms.max_wait, first);
 }
 
 #[test]
 fn a_silent_job_moves_if_there_is_another_worker_and_is_waited_for_if_not() {
     let mut rig = Rig::new(2);
-    let first = rig.start(Input::Timer).slot;
+    let first = rig.start(Cue::Timer).slot;
     assert!(matches!(rig.wake(), Action::Start(route) if route.slot != first));
 
     let mut rig = Rig::new(1);
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     assert!(matches!(rig.wake(), Action::Refuse(Refusal::Late)));
     assert_eq!(rig.router.now, Time::ZERO + DEADLINE);
 }
@@ -312,23 +327,23 @@ fn a_silent_job_moves_if_there_is_another_worker_and_is_waited_for_if_not() {
 #[test]
 fn a_lagging_job_moves_only_to_a_faster_worker() {
     let mut rig = Rig::new(3);
-    let slow = rig.start(Input::Timer).slot;
+    let slow = rig.start(Cue::Timer).slot;
     rig.report_all(&at_pace(0.1));
-    assert!(matches!(rig.step(Input::Update(Update::Lagging(5 * SECOND))), Action::Wait));
+    assert!(matches!(rig.step(Cue::Update(Update::Lagging(5 * SECOND))), Action::Wait));
     let fast = Slot((slow.0 + 1) % 3);
     rig.router.pool.report(Time::ZERO, fast, at_pace(1.0));
-    assert_eq!(rig.start(Input::Update(Update::Lagging(5 * SECOND))).slot, fast);
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(5 * SECOND))).slot, fast);
 }
 
 #[test]
 fn an_answer_that_every_worker_hands_back_sends_few_orders() {
     let (mut rig, mut orders) = (Rig::new(100), 0);
-    rig.start(Input::Timer);
-    rig.step(Input::Update(began(Duration::ZERO)));
-    let mut action = rig.step(Input::LinkLost);
+    rig.start(Cue::Timer);
+    rig.step(Cue::Update(began(Duration::ZERO)));
+    let mut action = rig.step(Cue::LinkLost);
     while let Action::Start(_) = action {
         orders += 1;
-        action = rig.step(Input::Update(Update::Refused(Box::default())));
+        action = rig.step(Cue::Update(Update::Refused(Box::default())));
         if let Action::Wait = action {
             action = rig.wake();
         }
@@ -340,8 +355,8 @@ fn an_answer_that_every_worker_hands_back_sends_few_orders() {
 fn a_stranded_answer_may_use_a_suspect_worker_once_that_has_spoken_or_nothing_else_is_left() {
     for (has_spoken, moved) in [(true, 2 * SECOND), (false, 4 * SECOND)] {
         let mut rig = Rig::new(2);
-        let other = Slot(1 - rig.start(Input::Timer).slot.0);
-        rig.step(Input::Update(began(Duration::ZERO)));
+        let other = Slot(1 - rig.start(Cue::Timer).slot.0);
+        rig.step(Cue::Update(began(Duration::ZERO)));
         rig.router.pool.suspect(Time::ZERO, other);
         has_spoken.then(|| rig.router.pool.heard(other));
         assert!(matches!(rig.wake(), Action::Start(route) if route.slot == other));
@@ -352,34 +367,34 @@ fn a_stranded_answer_may_use_a_suspect_worker_once_that_has_spoken_or_nothing_el
 #[test]
 fn after_a_router_was_cut_off_new_requests_wait_until_its_streams_go_on() {
     let mut rig = Rig::new(2);
-    rig.start(Input::Timer);
-    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.start(Cue::Timer);
+    rig.step(Cue::Update(began(Duration::ZERO)));
     rig.request.delivered(Time::ZERO);
     (rig.router.workers, rig.router.now) = (0..0, Time::ZERO + 8 * SECOND);
-    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    assert!(matches!(rig.step(Cue::Timer), Action::Wait));
     rig.router.workers = 0..2;
     let mut new = request(rig.router.now, Duration::ZERO);
-    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Wait));
+    assert!(matches!(new.step(Cue::Timer, &mut rig.router), Action::Wait));
     assert!(matches!(rig.wake(), Action::Start(_)));
-    rig.step(Input::Update(began(Duration::ZERO)));
-    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Start(_)));
+    rig.step(Cue::Update(began(Duration::ZERO)));
+    assert!(matches!(new.step(Cue::Timer, &mut rig.router), Action::Start(_)));
 }
 
 #[test]
 fn new_requests_also_wait_for_a_stream_that_moves_while_links_keep_going_down() {
     let mut rig = Rig::new(2);
-    rig.start(Input::Timer);
-    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.start(Cue::Timer);
+    rig.step(Cue::Update(began(Duration::ZERO)));
     rig.request.delivered(Time::ZERO);
     rig.report_all(&at_pace(1.0));
     rig.router.now = Time::ZERO + 2 * SECOND;
     rig.router.pool.report(rig.router.now, Slot(0), at_pace(1.0));
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     let mut new = request(rig.router.now, Duration::ZERO);
-    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Wait));
-    rig.step(Input::Update(began(Duration::ZERO)));
+    assert!(matches!(new.step(Cue::Timer, &mut rig.router), Action::Wait));
+    rig.step(Cue::Update(began(Duration::ZERO)));
     rig.router.now += SECOND / 4;
-    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Start(_)));
+    assert!(matches!(new.step(Cue::Timer, &mut rig.router), Action::Start(_)));
 }
 
 #[test]
@@ -397,24 +412,24 @@ fn a_stream_that_begins_while_its_prompt_waits_for_the_window_leaves_the_line() 
     let mut rig = Rig::new(8);
     let (rank, share, extra_wait, needs) = Default::default();
     let demands = Demands { rank, share, extra_wait, output: 0..9, is_streamed: true, needs };
-    rig.request = Request::new(Time::ZERO, demands);
-    rig.start(Input::Timer);
+    rig.request = Driver::new(Time::ZERO, demands);
+    rig.start(Cue::Timer);
     // No ping is answered, so the window closes.
     let mut others = Vec::new();
     while rig.router.pool.door.held() == 0 {
         rig.router.now += SECOND / 50;
         _ = others
             .push_mut(request(rig.router.now, Duration::ZERO))
-            .step(Input::Timer, &mut rig.router);
+            .step(Cue::Timer, &mut rig.router);
     }
-    assert!(matches!(rig.step(Input::Update(Update::NeedTokens)), Action::Wait));
+    assert!(matches!(rig.step(Cue::Update(Update::NeedTokens)), Action::Wait));
     let (status, content_type, sources) = Default::default();
-    rig.step(Input::Update(Update::RelayHead { status, content_type, sources }));
+    rig.step(Cue::Update(Update::RelayHead { status, content_type, sources }));
     drop(others);
     rig.router.now += 3 * SECOND;
-    _ = request(rig.router.now, Duration::ZERO).step(Input::Timer, &mut rig.router);
+    _ = request(rig.router.now, Duration::ZERO).step(Cue::Timer, &mut rig.router);
     assert!(!rig.request.is_called(std::task::Waker::noop()));
-    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    assert!(matches!(rig.step(Cue::Timer), Action::Wait));
 }
 
 /// Sends orders whose pings only one worker answers, until a request has to wait for the window.
@@ -425,7 +440,7 @@ fn in_line() -> Rig {
         assert!(rig.router.now < Time::ZERO + SECOND, "the window never shut");
         rig.router.pool.pong(rig.router.now, Slot(0), rig.router.now);
         rig.request = request(rig.router.now, Duration::ZERO);
-        rig.step(Input::Timer);
+        rig.step(Cue::Timer);
     }
     rig
 }
@@ -437,12 +452,12 @@ fn a_request_in_line_looks_at_no_worker_until_it_is_called() {
     rig.report_all(&full());
     while !rig.request.is_called(std::task::Waker::noop()) {
         rig.router.now = rig.request.wake_at();
-        assert!(matches!(rig.step(Input::Timer), Action::Wait) && rig.request.is_in_line());
+        assert!(matches!(rig.step(Cue::Timer), Action::Wait) && rig.request.is_in_line());
         rig.router.pool.pong(rig.router.now, Slot(0), rig.router.now);
     }
     rig.report_all(&at_pace(1.0));
     assert!(!rig.request.is_in_line());
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
 }
 
 #[test]

@@ -10,8 +10,8 @@ use quillpath_core::wire::{InFlightPrefix, Update};
 impl Rig {
     /// Its answer has begun, and returns on which worker.
     fn begin_answer(&mut self, is_accepted: bool) -> Slot {
-        let slot = self.start(Input::Timer).slot;
-        self.step(Input::Update(began(Duration::ZERO)));
+        let slot = self.start(Cue::Timer).slot;
+        self.step(Cue::Update(began(Duration::ZERO)));
         if is_accepted {
             self.request.delivered(self.router.now);
         }
@@ -20,15 +20,15 @@ impl Rig {
 
     fn places_a_new_request(&mut self) -> bool {
         let mut new = request(self.router.now, Duration::ZERO);
-        matches!(new.step(Input::Timer, &mut self.router).action, Action::Start(_))
+        matches!(new.step(Cue::Timer, &mut self.router), Action::Start(_))
     }
 
     /// Half a second passes, after which the job's worker says this, and so do the workers' reports.
     fn hear(&mut self, update: Update) -> Action {
         self.router.now += SECOND / 2;
         self.report_now(&at_pace(1.0));
-        match self.step(Input::Timer) {
-            Action::Wait => self.step(Input::Update(update)),
+        match self.step(Cue::Timer) {
+            Action::Wait => self.step(Cue::Update(update)),
             action => action,
         }
     }
@@ -36,7 +36,7 @@ impl Rig {
 
 #[test]
 fn an_answer_that_is_not_accepted_holds_back_neither_itself_nor_others_after_a_cut() {
-    for (is_accepted, input) in [(false, Input::LinkLost), (true, Input::Overrun)] {
+    for (is_accepted, input) in [(false, Cue::LinkLost), (true, Cue::Overrun)] {
         let mut rig = Rig::new(2);
         rig.begin_answer(is_accepted);
         (rig.router.workers, rig.router.now) = (0..0, Time::ZERO + 3 * SECOND);
@@ -53,7 +53,7 @@ fn a_moved_stream_holds_new_requests_only_until_its_worker_speaks_over_sound_lin
     rig.begin_answer(true);
     rig.router.now += 2 * SECOND;
     rig.report_now(&at_pace(1.0));
-    rig.start(Input::LinkLost);
+    rig.start(Cue::LinkLost);
     for reports in 1..20 {
         assert!(matches!(rig.hear(Update::Progress(SECOND / 2 * reports)), Action::Wait));
         assert_eq!(rig.places_a_new_request(), reports >= 8, "after {reports} reports");
@@ -64,12 +64,12 @@ fn a_moved_stream_holds_new_requests_only_until_its_worker_speaks_over_sound_lin
 #[test]
 fn a_token_may_take_longer_to_decode_than_a_request_may_wait() {
     let mut rig = Rig::new(1);
-    rig.start(Input::Timer);
-    rig.step(Input::Update(began(20 * SECOND)));
+    rig.start(Cue::Timer);
+    rig.step(Cue::Update(began(20 * SECOND)));
     for _ in 0..39 {
         assert!(matches!(rig.hear(Update::Progress(Duration::ZERO)), Action::Wait));
     }
-    assert!(matches!(rig.hear(Update::Tokens(vec![Seed([0; 32]).token(1)])), Action::Tokens(_)));
+    assert!(matches!(rig.hear(Update::Tokens(vec![Seed([0; 32]).token(1)])), Action::Tokens));
     while let Action::Wait = rig.hear(Update::Progress(Duration::ZERO)) {}
     assert_eq!((rig.router.now - Time::ZERO).as_secs(), 20 + 20 + 9);
 }
@@ -77,8 +77,8 @@ fn a_token_may_take_longer_to_decode_than_a_request_may_wait() {
 #[test]
 fn a_job_that_is_overtaken_moves_only_to_a_worker_that_is_much_sooner() {
     let mut rig = Rig::new(2);
-    let first = rig.start(Input::Timer).slot;
-    let overtaken = || Input::Update(Update::Overtaken(SECOND));
+    let first = rig.start(Cue::Timer).slot;
+    let overtaken = || Cue::Update(Update::Overtaken(SECOND));
     rig.report_all(&Load { latency: 0.6, ..at_pace(1.0) });
     assert!(matches!(rig.step(overtaken()), Action::Wait));
     rig.report_all(&at_pace(1.0));
@@ -99,7 +99,7 @@ fn a_request_that_its_holders_cannot_pin_goes_to_a_worker_with_room_for_all_of_i
             rig.router.pool.report(rig.router.now, Slot(holders), empty.clone());
             action = match action {
                 Action::Start(route) if route.slot == Slot(holders) => Action::Start(route),
-                Action::Start(_) => rig.step(Input::Update(Update::Refused(Box::default()))),
+                Action::Start(_) => rig.step(Cue::Update(Update::Refused(Box::default()))),
                 _ => rig.wake(),
             };
         }
@@ -113,7 +113,7 @@ fn a_long_prompt_is_copied_once_its_holder_is_busy_with_reading() {
         let mut rig = Rig::new(2).with_prompt(260_000);
         let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &rig.router.keys));
         rig.router.pool.report(Time::ZERO, Slot(0), Load { reading, in_flight, ..at_pace(1.0) });
-        assert_eq!(rig.start(Input::Timer).slot, Slot(chosen));
+        assert_eq!(rig.start(Cue::Timer).slot, Slot(chosen));
     }
 }
 
@@ -123,7 +123,7 @@ fn newer_requests_leave_one_worker_to_a_prompt_that_fits_nowhere_unless_they_mus
     let using = |blocks| Load { memory: Occupancy::new(blocks, 10_000), ..at_pace(1.0) };
     rig.router.pool.report(Time::ZERO, Slot(0), using(1_000));
     rig.router.pool.report(Time::ZERO, Slot(1), using(2_000));
-    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    assert!(matches!(rig.step(Cue::Timer), Action::Wait));
     rig.router.keys.truncate(100);
     for (used, chosen) in [(2_000, 1), (10_000, 0)] {
         rig.router.pool.report(Time::ZERO, Slot(1), using(used));
@@ -145,14 +145,14 @@ fn is_long_prompt_placed_among_small_ones(workers: u32, priority: Priority) -> b
         let (share, extra_wait) = (Share { priority, ..Share::default() }, Duration::ZERO);
         let (rank, output) = (Rank(rank), 0..1);
         let demands = Demands { rank, share, extra_wait, output, is_streamed: false, needs: None };
-        Request::new(now, demands)
+        Driver::new(now, demands)
     };
     let (long_keys, mut pins) = (rig.router.keys.clone(), Vec::new());
     for turn in 0..100 {
         rig.router.now += SECOND / 4;
         let now = rig.router.now;
         rig.router.keys = BlockKey([2; 16]).chain(&[turn as u32; 1_600]).collect();
-        if let Action::Start(route) = new(now, turn).step(Input::Timer, &mut rig.router).action {
+        if let Action::Start(route) = new(now, turn).step(Cue::Timer, &mut rig.router) {
             pins.push((route.slot, now + 2 * SECOND));
         }
         for slot in (0..workers).map(Slot) {
@@ -168,7 +168,7 @@ fn is_long_prompt_placed_among_small_ones(workers: u32, priority: Priority) -> b
         if turn == 12 {
             rig.request = new(now, turn);
         }
-        match (turn >= 12).then(|| rig.step(Input::Timer)) {
+        match (turn >= 12).then(|| rig.step(Cue::Timer)) {
             Some(Action::Start(_)) => return true,
             Some(Action::Refuse(_)) => return false,
             _ => {}
@@ -223,7 +223,7 @@ fn a_large_order_gets_the_round_trips_that_it_needs_while_its_worker_answers_pro
         for slot in [Slot(0), Slot(1)] {
             rig.router.leases.echoed(slot, Time::ZERO, Time::ZERO + round_trip);
         }
-        let other = 1 - rig.start(Input::Timer).slot.0;
+        let other = 1 - rig.start(Cue::Timer).slot.0;
         if is_frozen {
             rig.router.workers = other..other + 1;
         }
@@ -241,7 +241,7 @@ fn a_router_that_is_cut_off_while_it_sheds_does_not_call_the_fleet_busy() {
         rig.router.workers = if now < cut { 0..2 } else { 0..0 };
         rig.report_now(&full());
         held.push((now, request(now, Duration::ZERO)));
-        held.retain_mut(|(sent, it)| match it.step(Input::Timer, &mut rig.router).action {
+        held.retain_mut(|(sent, it)| match it.step(Cue::Timer, &mut rig.router) {
             Action::Refuse(cause) => {
                 causes[usize::from(*sent >= cut)].push(cause);
                 false
@@ -262,7 +262,7 @@ fn an_answer_leaves_a_slightly_slow_worker_once_it_has_lost_half_its_deadline() 
     for (lost_s, moves) in [(4, false), (5, true)] {
         rig.router.now = Time::ZERO + lost_s * SECOND;
         rig.router.pool.report(rig.router.now, slow, at_pace(0.85));
-        let action = rig.step(Input::Update(Update::Lagging(5 * SECOND)));
+        let action = rig.step(Cue::Update(Update::Lagging(5 * SECOND)));
         assert_eq!(matches!(action, Action::Start(_)), moves);
     }
 }
@@ -274,11 +274,11 @@ fn a_woken_router_waits_for_reports_unless_that_alone_would_break_the_ten_second
         [(40_000, 9_750, 9_850), (40_000, 11_000, 11_500), (50_000, 9_750, 10_250)]
     {
         let mut rig = Rig::new(1).with_prompt(tokens);
-        rig.start(Input::Timer);
+        rig.start(Cue::Timer);
         rig.router.now = at(8_500);
-        rig.step(Input::Update(Update::Progress(Duration::ZERO)));
+        rig.step(Cue::Update(Update::Progress(Duration::ZERO)));
         (rig.router.now, rig.router.stall) = (at(woke), at(8_500)..at(woke));
-        assert!(matches!(rig.step(Input::Timer), Action::Wait));
+        assert!(matches!(rig.step(Cue::Timer), Action::Wait));
         assert_eq!(rig.request.deadline(), at(until));
     }
 }
@@ -299,10 +299,10 @@ fn a_prompt_keeps_half_of_the_deadline_and_time_for_its_own_compute_from_a_claim
 #[test]
 fn a_job_that_has_a_worker_claims_no_memory() {
     let mut rig = Rig::new(1).with_prompt(100_000);
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.report_all(&Load { memory: Occupancy::new(6_250, 10_000), ..at_pace(0.5) });
     for news in [Update::Lagging(10 * SECOND), Update::Overtaken(10 * SECOND)] {
-        assert!(matches!(rig.step(Input::Update(news)), Action::Wait));
+        assert!(matches!(rig.step(Cue::Update(news)), Action::Wait));
         assert_eq!(rig.router.pool.errands(Time::ZERO, &rig.router.leases), []);
     }
 }
@@ -311,12 +311,12 @@ fn a_job_that_has_a_worker_claims_no_memory() {
 fn a_stream_goes_back_to_its_slow_worker_and_stays_if_the_next_is_no_better() {
     let mut rig = Rig::new(2);
     let first = rig.begin_answer(true);
-    let lagging = || Input::Update(Update::Lagging(20 * SECOND));
+    let lagging = || Cue::Update(Update::Lagging(20 * SECOND));
     rig.router.pool.report(Time::ZERO, first, at_pace(0.5));
     let second = rig.start(lagging()).slot;
     rig.router.pool.report(Time::ZERO, second, at_pace(0.5));
     assert_eq!(rig.start(lagging()).slot, first);
-    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.step(Cue::Update(began(Duration::ZERO)));
     rig.router.pool.report(Time::ZERO, second, at_pace(1.0));
     assert!(matches!(rig.step(lagging()), Action::Wait));
 }
@@ -326,8 +326,8 @@ fn a_stream_goes_back_to_a_worker_that_was_silent_if_the_next_lags() {
     let mut rig = Rig::new(2);
     let first = rig.begin_answer(true);
     rig.router.now += 2 * SECOND;
-    assert_ne!(rig.start(Input::Timer).slot, first);
-    assert_eq!(rig.start(Input::Update(Update::Lagging(20 * SECOND))).slot, first);
+    assert_ne!(rig.start(Cue::Timer).slot, first);
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(20 * SECOND))).slot, first);
 }
 
 #[test]
@@ -340,12 +340,12 @@ fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_i
         (45_000, 4, 1, true),
     ] {
         let mut rig = Rig::new(2).with_prompt(tokens);
-        let slow = rig.start(Input::Timer).slot;
+        let slow = rig.start(Cue::Timer).slot;
         let echo = Time::ZERO + Duration::from_millis(echo_ms);
         rig.router.leases.echoed(Slot(1 - slow.0), Time::ZERO, echo);
         rig.router.now += 3 * SECOND;
         rig.router.pool.report(rig.router.now, slow, at_pace(0.5));
-        let action = rig.step(Input::Update(Update::Lagging(left_s * SECOND)));
+        let action = rig.step(Cue::Update(Update::Lagging(left_s * SECOND)));
         assert_eq!(matches!(action, Action::Start(_)), moves);
     }
 }
@@ -356,13 +356,13 @@ fn moved_in_vain(paces: [f32; 2], max_tokens: u32) -> (Rig, [Slot; 3]) {
         (Rig::new(3).with_prompt(240_000), Default::default());
     let (rank, output) = (Rank(1), 0..max_tokens);
     let demands = Demands { rank, share, extra_wait, output, is_streamed: false, needs };
-    rig.request = Request::new(rig.router.now, demands);
-    let first = rig.start(Input::Timer).slot;
+    rig.request = Driver::new(rig.router.now, demands);
+    let first = rig.start(Cue::Timer).slot;
     rig.router.pool.pong(Time::ZERO, first, Time::ZERO);
     rig.router.pool.report(Time::ZERO, first, at_pace(paces[0]));
-    let second = rig.start(Input::Update(Update::Lagging(16 * SECOND.div_f32(paces[0])))).slot;
+    let second = rig.start(Cue::Update(Update::Lagging(16 * SECOND.div_f32(paces[0])))).slot;
     rig.router.now += 3 * SECOND;
-    rig.step(Input::Update(Update::Progress(SECOND)));
+    rig.step(Cue::Update(Update::Progress(SECOND)));
     let shortage = Some(Shortage { share: paces[1], token_s: 0.05 });
     rig.router.pool.report(rig.router.now, second, Load { shortage, ..at_pace(paces[1]) });
     (rig, [first, second, Slot(3 - first.0 - second.0)])
@@ -372,7 +372,7 @@ fn moved_in_vain(paces: [f32; 2], max_tokens: u32) -> (Rig, [Slot; 3]) {
 fn a_prompt_that_has_moved_in_vain_moves_on_only_if_it_would_be_late() {
     for (pace, moves) in [(0.75, false), (0.5, true)] {
         let (mut rig, [.., third]) = moved_in_vain([pace; 2], 16);
-        let action = rig.step(Input::Update(Update::Lagging(15 * SECOND.div_f32(pace))));
+        let action = rig.step(Cue::Update(Update::Lagging(15 * SECOND.div_f32(pace))));
         assert_eq!(matches!(action, Action::Start(it) if it.slot == third), moves, "{pace}");
     }
 }
@@ -382,7 +382,7 @@ fn a_prompt_that_has_moved_in_vain_prefers_a_mild_shortage_to_a_worker_that_may_
     for (pace, goes_back) in [(0.5, true), (0.25, false)] {
         let (mut rig, [first, _, third]) = moved_in_vain([pace, 0.1], 16);
         rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
-        let next = rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot;
+        let next = rig.start(Cue::Update(Update::Lagging(150 * SECOND))).slot;
         assert_eq!(next, if goes_back { first } else { third });
     }
 }
@@ -390,38 +390,38 @@ fn a_prompt_that_has_moved_in_vain_prefers_a_mild_shortage_to_a_worker_that_may_
 #[test]
 fn a_long_unstreamed_answer_does_not_let_its_prompt_use_up_the_deadline() {
     let (mut rig, [.., third]) = moved_in_vain([0.75; 2], 300);
-    assert_eq!(rig.start(Input::Update(Update::Lagging(20 * SECOND))).slot, third);
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(20 * SECOND))).slot, third);
 }
 
 #[test]
 fn a_prompt_that_is_sure_to_be_late_on_both_its_workers_tries_a_third_that_may_stall() {
     let (mut rig, [first, _, third]) = moved_in_vain([0.5, 0.1], 16);
-    assert_eq!(rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot, third, "no jitter");
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(150 * SECOND))).slot, third, "no jitter");
 
     let (mut rig, _) = moved_in_vain([0.5, 0.1], 16);
     rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
-    assert_eq!(rig.start(Input::Update(Update::Lagging(150 * SECOND))).slot, first);
-    let action = rig.step(Input::Update(Update::Lagging(32 * SECOND)));
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(150 * SECOND))).slot, first);
+    let action = rig.step(Cue::Update(Update::Lagging(32 * SECOND)));
     assert!(matches!(action, Action::Start(it) if it.slot == third), "lost_bet_shuns_sound_worker");
 }
 
 #[test]
 fn a_prompt_that_has_moved_in_vain_moves_on_if_it_would_be_only_just_late() {
     let (mut rig, [.., third]) = moved_in_vain([0.65; 2], 1);
-    assert_eq!(rig.start(Input::Update(Update::Lagging(22 * SECOND))).slot, third);
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(22 * SECOND))).slot, third);
 }
 
 /// It expects to lose 7.0 s.
 #[test]
 fn a_prompt_does_not_stay_for_less_time_to_spare_than_passes_between_reports() {
     let (mut rig, [.., third]) = moved_in_vain([0.65; 2], 1);
-    assert_eq!(rig.start(Input::Update(Update::Lagging(20 * SECOND))).slot, third);
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(20 * SECOND))).slot, third);
 }
 
 #[test]
 fn a_long_unstreamed_answer_that_has_the_time_does_not_move_a_second_time() {
     let (mut rig, _) = moved_in_vain([0.79; 2], 100);
-    assert!(matches!(rig.step(Input::Update(Update::Lagging(19 * SECOND))), Action::Wait));
+    assert!(matches!(rig.step(Cue::Update(Update::Lagging(19 * SECOND))), Action::Wait));
 }
 
 #[test]
@@ -432,18 +432,18 @@ fn a_prompt_does_not_count_on_a_worker_that_has_frozen_since_it_left() {
     rig.router.leases.answered(first, rig.router.now - 2 * SECOND);
     rig.router.workers = 0..0;
     rig.router.leases.answered(third, rig.router.now);
-    assert_eq!(rig.start(Input::Update(Update::Lagging(75 * SECOND))).slot, third);
+    assert_eq!(rig.start(Cue::Update(Update::Lagging(75 * SECOND))).slot, third);
 }
 
 #[test]
 fn a_stream_tries_a_worker_again_long_after_it_came_back_from_there() {
-    let (mut rig, lagging) = (streaming(), || Input::Update(Update::Lagging(20 * SECOND)));
+    let (mut rig, lagging) = (streaming(), || Cue::Update(Update::Lagging(20 * SECOND)));
     let first = rig.begin_answer(true);
     rig.router.pool.report(Time::ZERO, first, at_pace(0.5));
     let second = rig.start(lagging()).slot;
     rig.router.pool.report(Time::ZERO, second, at_pace(0.1));
     assert_eq!(rig.start(lagging()).slot, first);
-    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.step(Cue::Update(began(Duration::ZERO)));
     rig.router.now += 60 * SECOND;
     rig.request.delivered(rig.router.now);
     rig.router.pool.report(rig.router.now, first, at_pace(0.5));
@@ -458,7 +458,7 @@ fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
         let slow = rig.begin_answer(true);
         let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &rig.router.keys));
         rig.router.pool.report(Time::ZERO, slow, Load { in_flight, ..at_pace(0.1) });
-        let action = rig.step(Input::Update(Update::Lagging(100 * SECOND)));
+        let action = rig.step(Cue::Update(Update::Lagging(100 * SECOND)));
         assert_eq!(matches!(action, Action::Start(_)), moves, "{tokens}");
     }
 }
@@ -467,7 +467,7 @@ fn streaming() -> Rig {
     let (mut rig, (share, extra_wait, needs)) = (Rig::new(2), Default::default());
     let (rank, output) = (Rank(1), 0..1000);
     let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
-    rig.request = Request::new(rig.router.now, demands);
+    rig.request = Driver::new(rig.router.now, demands);
     rig
 }
 
@@ -476,30 +476,29 @@ fn a_stream_whose_tokens_are_held_back_goes_back_to_a_silent_worker_only_once() 
     let mut rig = streaming();
     rig.begin_answer(false);
     rig.router.now += 2 * SECOND;
-    rig.start(Input::Timer);
+    rig.start(Cue::Timer);
     rig.router.now += SECOND;
     let next = Update::Tokens(vec![Seed([0; 32]).token(1)]);
-    assert_eq!(rig.request.hear_spare(rig.router.now, 0, Some(&next)), Spare::Promoted);
-    assert!(matches!(rig.step(Input::Update(next)), Action::Tokens(_)));
+    assert!(matches!(rig.hear_from(rig.request.open[0], next), Action::Tokens));
     rig.router.now += 2 * SECOND;
-    rig.start(Input::Timer);
-    assert_eq!(rig.request.spares(), 0);
+    rig.start(Cue::Timer);
+    assert_eq!(rig.spares(), 0);
 }
 
 #[test]
 fn a_silent_worker_goes_on_with_its_stream_unless_the_next_has_sent_a_token() {
     let next = Update::Tokens(vec![Seed([0; 32]).token(1)]);
-    for (has_begun, fate) in [(false, Spare::Promoted), (true, Spare::Dropped)] {
+    for has_begun in [false, true] {
         let mut rig = streaming();
         rig.begin_answer(true);
         rig.router.now += 2 * SECOND;
-        rig.start(Input::Timer);
-        assert_eq!(rig.request.spares(), 1);
+        rig.start(Cue::Timer);
+        let [silent, other] = rig.request.open[..] else { panic!("there is no spare") };
         if has_begun {
-            rig.step(Input::Update(began(Duration::ZERO)));
+            rig.step(Cue::Update(began(Duration::ZERO)));
         }
-        assert_eq!(rig.request.hear_spare(rig.router.now, 0, Some(&next)), fate);
-        assert_eq!(rig.request.spares(), 0);
+        assert_eq!(matches!(rig.hear_from(silent, next.clone()), Action::Tokens), !has_begun);
+        assert_eq!(rig.request.open, [if has_begun { other } else { silent }]);
     }
 }
 
@@ -508,8 +507,8 @@ fn an_unstreamed_answer_does_not_go_back_to_a_silent_worker() {
     let mut rig = Rig::new(2);
     rig.begin_answer(false);
     rig.router.now += 2 * SECOND;
-    rig.start(Input::Timer);
-    assert_eq!(rig.request.spares(), 0);
+    rig.start(Cue::Timer);
+    assert_eq!(rig.spares(), 0);
 }
 
 #[test]
@@ -519,7 +518,7 @@ fn a_move_is_not_priced_as_a_copy_from_the_silent_worker() {
     let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &rig.router.keys));
     rig.router.pool.report(Time::ZERO, silent, Load { in_flight, ..at_pace(1.0) });
     rig.router.now += 2 * SECOND;
-    let next = rig.start(Input::Timer).slot;
+    let next = rig.start(Cue::Timer).slot;
     let load = rig.router.pool.endpoints.read(next, |it| Some(it.load.clone())).unwrap();
     assert_eq!(load.inbound, Load::default().inbound);
     assert_ne!(load.compute, Load::default().compute);

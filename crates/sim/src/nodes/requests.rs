@@ -11,7 +11,7 @@ use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
 use quillpath_index::Lookup;
 use quillpath_routing::{
-    Action, Demands, Errand, Input, Pool, Query, Request, Spare, Stalls, Step, Surroundings,
+    AttemptId, Command, Demands, Errand, Input, Output, Pool, Query, Request, Stalls, Surroundings,
 };
 
 use super::View;
@@ -24,34 +24,19 @@ struct OpenRequest {
     pool: usize,
     prompt: Arc<Prompt>,
     request: Request,
-    attempt: Option<(JobId, Slot)>,
-    /// An earlier attempt, whose silent worker may yet go on.
-    spare: Option<(JobId, Slot)>,
+    /// One for each open attempt.
+    jobs: Vec<(AttemptId, JobId, Slot)>,
     attempts: u32,
     /// When its timer is set for. An earlier one makes a later one void.
     wake: Option<Time>,
 }
 
 impl OpenRequest {
-    fn ping(&self, ping: Option<Time>, post: &mut Post<'_>) {
-        if let Some(((_, slot), now)) = self.attempt.zip(ping) {
+    fn send(&self, id: AttemptId, order: Order, ping: Option<Time>, post: &mut Post<'_>) {
+        let &(_, job, slot) = self.jobs.iter().find(|it| it.0 == id).expect("it is open");
+        post.send(slot.0 as NodeId, Message::Order { pool: self.pool, job, order });
+        if let Some(now) = ping {
             post.send(slot.0 as NodeId, Message::Ping(self.pool, now));
-        }
-    }
-
-    fn drop_spare(&mut self, jobs: &mut HashMap<JobId, AskId>, post: &mut Post<'_>) {
-        if let Some((job, slot)) = self.spare.take() {
-            jobs.remove(&job);
-            post.send(
-                slot.0 as NodeId,
-                Message::Order { pool: self.pool, job, order: Order::Cancel },
-            );
-        }
-    }
-
-    fn order(&self, order: Order, post: &mut Post<'_>) {
-        if let Some((job, slot)) = self.attempt {
-            post.send(slot.0 as NodeId, Message::Order { pool: self.pool, job, order });
         }
     }
 }
@@ -98,7 +83,7 @@ pub struct Requests {
     view: View,
     stalls: Stalls,
     requests: HashMap<AskId, OpenRequest>,
-    jobs: HashMap<JobId, AskId>,
+    jobs: HashMap<JobId, (AskId, AttemptId)>,
     calls: (mpsc::Sender<AskId>, mpsc::Receiver<AskId>),
     rng: Rng,
 }
@@ -151,10 +136,10 @@ impl Requests {
                 let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
                 let request = Request::new(arrived, demands);
                 let (client, pool) = (from, self.rng.usize(..self.pools_in_use));
-                let (attempt, spare, attempts, wake) = Default::default();
+                let (jobs, attempts, wake) = Default::default();
                 self.requests.insert(
                     ask,
-                    OpenRequest { client, pool, prompt, request, attempt, spare, attempts, wake },
+                    OpenRequest { client, pool, prompt, request, jobs, attempts, wake },
                 );
                 self.step(ask, Input::Timer, post);
             }
@@ -165,14 +150,25 @@ impl Requests {
                 self.step(ask, Input::Timer, post);
             }
             Message::Pong(pool, sent) => self.pools[pool].pong(post.now, Slot(from as u32), sent),
-            Message::Leave(ask) => {
-                self.land(ask, post).inspect(|open| open.order(Order::Cancel, post));
+            Message::Leave(ask) if let Some(open) = self.requests.get_mut(&ask) => {
+                open.request.abandon();
+                self.obey(ask, post);
+                self.requests.remove(&ask);
             }
-            Message::Update(job, update)
-                if let Some(&ask) = self.jobs.get(&job)
-                    && self.is_current(ask, job, &update, post) =>
-            {
-                self.step(ask, Input::Update(update), post);
+            Message::Update(job, update) if let Some(&(ask, id)) = self.jobs.get(&job) => {
+                let (open, slot) = (&self.requests[&ask], Slot(from as u32));
+                self.pools[open.pool].heard(slot);
+                match update {
+                    Update::Refused(ref load) => {
+                        self.pools[open.pool].handed_back(post.now, slot, *load.clone())
+                    }
+                    Update::Began { sources, .. } => {
+                        let attempts = open.attempts;
+                        post.send(open.client, Message::Began { ask, sources, attempts });
+                    }
+                    _ => {}
+                }
+                self.step(ask, Input::Update(id, update), post);
             }
             _ => {}
         }
@@ -181,22 +177,6 @@ impl Requests {
                 self.step(ask, Input::Timer, post);
             }
         }
-    }
-
-    /// Whether an update is the current attempt's, once a spare that goes on has become that.
-    fn is_current(&mut self, ask: AskId, job: JobId, update: &Update, post: &mut Post<'_>) -> bool {
-        let open = self.requests.get_mut(&ask).expect("a job has its request");
-        if open.spare.is_none_or(|(spare, _)| spare != job) {
-            return true;
-        }
-        let fate = open.request.hear_spare(post.now, 0, Some(update));
-        if fate == Spare::Promoted {
-            std::mem::swap(&mut open.attempt, &mut open.spare);
-        }
-        if fate != Spare::Kept {
-            open.drop_spare(&mut self.jobs, post);
-        }
-        fate == Spare::Promoted
     }
 
     fn run_errands(&self, post: &mut Post<'_>) {
@@ -216,89 +196,81 @@ impl Requests {
     /// Fails over every request on a worker whose links have closed.
     pub fn lose(&mut self, slot: Slot, post: &mut Post<'_>) {
         self.pools.iter_mut().for_each(|pool| pool.leave(slot));
-        let is_lost = |open: &OpenRequest| open.attempt.is_some_and(|it| it.1 == slot);
-        let lost = self.requests.iter().filter(|(_, open)| is_lost(open));
-        let mut lost: Vec<_> = lost.map(|(&ask, _)| ask).collect();
-        lost.sort_unstable();
-        lost.into_iter().for_each(|ask| self.step(ask, Input::LinkLost, post));
+        let mut lost = Vec::new();
+        for (&ask, open) in &self.requests {
+            lost.extend(open.jobs.iter().filter(|it| it.2 == slot).map(|it| (ask, it.1, it.0)));
+        }
+        lost.sort_by_key(|it| it.0);
+        for (ask, job, id) in lost {
+            if self.jobs.contains_key(&job) {
+                self.step(ask, Input::LinkLost(id), post);
+            }
+        }
     }
 
     fn step(&mut self, ask: AskId, input: Input, post: &mut Post<'_>) {
         let open = self.requests.get_mut(&ask).expect("every caller has seen the request");
-        let (pool, client) = (&self.pools[open.pool], open.client);
-        if let (Input::Update(_), Some((_, slot))) = (&input, open.attempt) {
-            pool.heard(slot);
-        }
-        match (&input, open.attempt) {
-            (Input::Update(Update::Refused(load)), Some((_, slot))) => {
-                pool.handed_back(post.now, slot, *load.clone())
-            }
-            (&Input::Update(Update::Began { sources, .. }), _) => {
-                post.send(client, Message::Began { ask, sources, attempts: open.attempts });
-            }
-            _ => {}
-        }
-        let (view, stalls, prompt) = (&self.view, &self.stalls, &*open.prompt);
-        let Step { ended, action } =
-            open.request.step(input, &mut Context { now: post.now, view, stalls, pool, prompt });
-        if let Some(error) = ended {
-            self.attempt_errors += 1;
-            if open.spare.is_none() && open.request.spares() > 0 {
-                open.spare = open.attempt.take();
-            }
-            error.needs_cancel().then(|| open.order(Order::Cancel, post));
-            open.attempt.take().inspect(|(job, _)| _ = self.jobs.remove(job));
-        }
-        let is_refused = matches!(action, Action::Refuse(_));
-        match action {
-            Action::Start(route) => {
-                let job = JobId(self.rng.u64(..));
-                (open.attempt, open.attempts) = (Some((job, route.slot)), open.attempts + 1);
-                self.jobs.insert(job, ask);
-                let tokens = prompt.tokens_from(route.compute_from as usize);
-                let job = Job {
-                    namespace: prompt.namespace.clone(),
-                    prompt: route.outline(&prompt.keys, tokens),
-                    output: open.request.output(),
-                    batch: Default::default(),
-                    plan: route.plan,
-                    terms: route.terms,
-                };
-                open.order(Order::Run(Box::new(job)), post);
-                open.ping(route.ping, post);
-            }
-            Action::SendPrompt(from, ping) => {
-                open.order(Order::Tokens(prompt.tokens_from(from)), post);
-                open.ping(ping, post);
-            }
-            Action::SendPlan(plan) => open.order(Order::Plan(plan), post),
-            Action::Tokens(tokens) => {
+        let (view, stalls, pool) = (&self.view, &self.stalls, &self.pools[open.pool]);
+        let mut context = Context { now: post.now, view, stalls, pool, prompt: &open.prompt };
+        let output = open.request.step(input, &mut context);
+        self.obey(ask, post);
+        let open = self.requests.get_mut(&ask).expect("as above");
+        let is_over = open.request.is_finished() || matches!(output, Some(Output::Refuse(_)));
+        match output {
+            Some(Output::Tokens(tokens)) => {
                 open.request.delivered(post.now);
-                post.send(client, Message::Tokens(ask, tokens));
+                post.send(open.client, Message::Tokens(ask, tokens));
             }
-            Action::Refuse(_) => {
-                open.order(Order::Cancel, post);
-                post.send(client, Message::Refusal(ask));
-            }
-            Action::Wait | Action::Begin | Action::Relayed(_) => {}
-        }
-        if open.request.spares() == 0 {
-            open.drop_spare(&mut self.jobs, post);
+            Some(Output::Refuse(_)) => post.send(open.client, Message::Refusal(ask)),
+            Some(Output::Begin | Output::Relayed(_)) => unreachable!("no engine is simulated"),
+            None => {}
         }
         open.request.is_called(&Arc::new(Call(ask, self.calls.0.clone())).into());
         let due = open.request.wake_at().max(post.now);
-        if is_refused || open.request.is_finished() {
-            self.land(ask, post);
+        if is_over {
+            self.requests.remove(&ask);
         } else if open.wake.is_none_or(|wake| due < wake) {
             open.wake = Some(due);
             post.remind(due, Message::Place(ask));
         }
     }
 
-    fn land(&mut self, ask: AskId, post: &mut Post<'_>) -> Option<OpenRequest> {
-        let mut open = self.requests.remove(&ask)?;
-        open.drop_spare(&mut self.jobs, post);
-        open.attempt.inspect(|(job, _)| _ = self.jobs.remove(job));
-        Some(open)
+    /// Carries out all of a request's commands.
+    fn obey(&mut self, ask: AskId, post: &mut Post<'_>) {
+        let open = self.requests.get_mut(&ask).expect("every caller has seen the request");
+        while let Some(command) = open.request.next_command() {
+            match command {
+                Command::Start(id, route) => {
+                    let job = JobId(self.rng.u64(..));
+                    open.jobs.push((id, job, route.slot));
+                    open.attempts += 1;
+                    self.jobs.insert(job, (ask, id));
+                    let tokens = open.prompt.tokens_from(route.compute_from as usize);
+                    let job = Job {
+                        namespace: open.prompt.namespace.clone(),
+                        prompt: route.outline(&open.prompt.keys, tokens),
+                        output: open.request.output(),
+                        batch: Default::default(),
+                        plan: route.plan,
+                        terms: route.terms,
+                    };
+                    open.send(id, Order::Run(Box::new(job)), route.ping, post);
+                }
+                Command::SendPrompt(id, from, ping) => {
+                    open.send(id, Order::Tokens(open.prompt.tokens_from(from)), ping, post)
+                }
+                Command::SendPlan(id, plan) => open.send(id, Order::Plan(plan), None, post),
+                Command::Cancel(id) | Command::Forget(id) => {
+                    if let Command::Cancel(_) = command {
+                        open.send(id, Order::Cancel, None, post);
+                    }
+                    for (_, job, _) in open.jobs.extract_if(.., |it| it.0 == id) {
+                        self.jobs.remove(&job);
+                    }
+                }
+                Command::Count(_) => self.attempt_errors += 1,
+                Command::Choose(_) => {}
+            }
+        }
     }
 }

@@ -1,0 +1,262 @@
+//! A request's open attempts, and the commands with which its driver follows them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{DEADLINE, PROMISED_WAIT};
+use crate::Route;
+use quillpath_core::Time;
+use quillpath_core::wire::{PROGRESS_INTERVAL, Plan, Slot};
+
+/// Names one attempt among those of one request. It is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AttemptId(u32);
+
+/// What a driver is to do at the workers. Each `Start` is followed by one `Cancel` or `Forget`, and
+/// no command names the attempt after that.
+#[derive(Debug)]
+pub enum Command {
+    Start(AttemptId, Route),
+    /// Send the worker the prompt from this block on, and then any ping.
+    SendPrompt(AttemptId, usize, Option<Time>),
+    SendPlan(AttemptId, Plan),
+    /// What the client gets comes from this attempt, beginning with this step's output.
+    Choose(AttemptId),
+    /// Its worker may still have the job.
+    Cancel(AttemptId),
+    /// Its worker has ended the job.
+    Forget(AttemptId),
+    /// For the metrics.
+    Count(AttemptError),
+}
+
+/// Why a request looked beyond an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptError {
+    Refused,
+    Failed,
+    Silent,
+    Slow,
+    /// The deadline came first.
+    Late,
+    LinkLost,
+    Unread,
+}
+
+impl AttemptError {
+    pub const ALL: [Self; 7] = [
+        Self::Refused,
+        Self::Failed,
+        Self::Silent,
+        Self::Slow,
+        Self::Late,
+        Self::LinkLost,
+        Self::Unread,
+    ];
+
+    pub fn name(self) -> &'static str {
+        ["refused", "failed", "silent", "slow", "late", "link_lost", "unread"][self as usize]
+    }
+}
+
+/// What becomes of the lead when another attempt takes its place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    Ends,
+    Spare,
+}
+
+pub(super) struct Attempt {
+    pub id: AttemptId,
+    pub slot: Slot,
+    pub heard: Time,
+    /// The block from which the worker wants the prompt, while that waits for the window.
+    pub owed_from: Option<usize>,
+    /// It began before any overload was known, and is shed if one comes to light while it waits.
+    pub is_sheddable: bool,
+    /// A move from its worker must do without the blocks that are there.
+    pub is_doubted: bool,
+    /// The worker's count of the time that was the job's own.
+    pub own: Duration,
+    /// It is an unstreamed one at an engine, which shows nothing until it ends.
+    pub is_hidden: bool,
+    /// When its own time was last reported, if that showed such an answer to run.
+    pub seen_running: Option<Time>,
+    /// The time to decode each token, once the first has come, and how much of the next one's has
+    /// been set aside.
+    pub token_time: Option<Duration>,
+    pub decoded: Duration,
+    /// By when the worker should have all that was sent to it.
+    pub delivered_by: Time,
+}
+
+impl Attempt {
+    /// Takes a report of the job's own time, and returns by how much that has grown.
+    pub fn report(&mut self, now: Time, own: Duration) -> Duration {
+        let more = own.saturating_sub(self.own);
+        self.own += more;
+        // With less time than that, its bridge may be about to find that it waits.
+        let runs = own > PROMISED_WAIT - DEADLINE && more >= PROGRESS_INTERVAL * 3 / 4;
+        self.seen_running = (self.is_hidden && runs).then_some(now);
+        more
+    }
+
+    /// An unstreamed answer that may have begun is as far along as a stream with its head.
+    pub fn may_run(&self) -> bool {
+        self.is_hidden && !self.own.is_zero()
+    }
+}
+
+/// A place that has been booked for an attempt.
+pub(super) struct Booking {
+    pub route: Route,
+    pub at: Time,
+    pub delivered_by: Time,
+    pub is_sheddable: bool,
+    pub is_hidden: bool,
+}
+
+/// The *lead* is the attempt that the request's timers follow. The *spares* are earlier ones, whose
+/// workers have stalled and may yet answer. The first to answer is the lead from then on.
+#[derive(Default)]
+pub(super) struct Attempts {
+    /// Whoever takes it out must put it back or [end](Self::end) it.
+    pub lead: Option<Attempt>,
+    /// Oldest first.
+    spares: Vec<Attempt>,
+    chosen: Option<AttemptId>,
+    started: u32,
+    commands: VecDeque<Command>,
+}
+
+impl Attempts {
+    pub fn iter(&self) -> impl Iterator<Item = &Attempt> {
+        self.lead.iter().chain(&self.spares)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Attempt> {
+        self.lead.iter_mut().chain(&mut self.spares)
+    }
+
+    pub fn get_mut(&mut self, id: AttemptId) -> Option<&mut Attempt> {
+        self.iter_mut().find(|it| it.id == id)
+    }
+
+    pub fn spares(&self) -> &[Attempt] {
+        &self.spares
+    }
+
+    pub fn is_lead(&self, id: AttemptId) -> bool {
+        self.lead.as_ref().is_some_and(|it| it.id == id)
+    }
+
+    pub fn lead_slot(&self) -> Option<Slot> {
+        self.lead.as_ref().map(|it| it.slot)
+    }
+
+    pub fn command(&mut self, command: Command) {
+        self.commands.push_back(command);
+    }
+
+    pub fn next_command(&mut self) -> Option<Command> {
+        self.commands.pop_front()
+    }
+
+    /// Whether an attempt is about to start, for a client that has had nothing yet.
+    pub fn is_starting_afresh(&self) -> bool {
+        self.chosen.is_none() && self.commands.iter().any(|it| matches!(it, Command::Start(..)))
+    }
+
+    /// Starts the lead.
+    pub fn start(&mut self, booking: Booking) {
+        assert!(self.lead.is_none(), "the last lead would be left open");
+        let Booking { route, at, delivered_by, is_sheddable, is_hidden } = booking;
+        let id = AttemptId(self.started);
+        self.started += 1;
+        self.lead = Some(Attempt {
+            id,
+            slot: route.slot,
+            heard: at,
+            owed_from: None,
+            is_sheddable,
+            is_doubted: false,
+            own: Duration::ZERO,
+            is_hidden,
+            seen_running: None,
+            token_time: None,
+            decoded: Duration::ZERO,
+            delivered_by,
+        });
+        self.command(Command::Start(id, route));
+    }
+
+    /// Leaves the request without a lead.
+    pub fn give_up_lead(&mut self, error: AttemptError, fate: Fate) {
+        match (self.lead.take(), fate) {
+            (Some(lead), Fate::Ends) => self.end(lead, error),
+            (Some(lead), Fate::Spare) => {
+                self.command(Command::Count(error));
+                self.spares.push(lead);
+            }
+            (None, _) => {}
+        }
+    }
+
+    pub fn end(&mut self, attempt: Attempt, error: AttemptError) {
+        self.command(Command::Count(error));
+        match error {
+            AttemptError::Refused => self.command(Command::Forget(attempt.id)),
+            _ => self.cancel(attempt),
+        }
+    }
+
+    /// One whose `Start` the driver has yet to see is withdrawn.
+    fn cancel(&mut self, attempt: Attempt) {
+        let is_its_start = |it: &Command| matches!(it, Command::Start(id, _) if *id == attempt.id);
+        match self.commands.iter().position(is_its_start) {
+            Some(at) => _ = self.commands.remove(at),
+            None => self.command(Command::Cancel(attempt.id)),
+        }
+    }
+
+    fn take_spare(&mut self, id: AttemptId) -> Option<Attempt> {
+        self.spares.extract_if(.., |it| it.id == id).next()
+    }
+
+    /// Makes a spare the lead, and cancels any other lead.
+    pub fn promote(&mut self, id: AttemptId) {
+        let spare = self.take_spare(id);
+        std::mem::replace(&mut self.lead, spare).into_iter().for_each(|it| self.cancel(it));
+    }
+
+    pub fn cancel_spare(&mut self, id: AttemptId) {
+        self.take_spare(id).into_iter().for_each(|it| self.cancel(it));
+    }
+
+    pub fn cancel_spares(&mut self) {
+        while let Some(spare) = self.spares.pop() {
+            self.cancel(spare);
+        }
+    }
+
+    pub fn cancel_all(&mut self) {
+        self.lead.take().into_iter().for_each(|it| self.cancel(it));
+        self.cancel_spares();
+    }
+
+    /// The lead has given the client something.
+    pub fn choose_lead(&mut self) {
+        if let Some(lead) = &self.lead
+            && self.chosen != Some(lead.id)
+        {
+            self.chosen = Some(lead.id);
+            self.command(Command::Choose(lead.id));
+        }
+    }
+
+    /// The answer is complete, so the lead's worker has ended the job.
+    pub fn finish(&mut self) {
+        self.commands.extend(self.lead.take().map(|it| Command::Forget(it.id)));
+        self.cancel_spares();
+    }
+}
