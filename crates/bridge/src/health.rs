@@ -32,6 +32,10 @@ const PROBE: &[u32] = &[1];
 /// Adapters come and go while an engine runs.
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 
+#[derive(Debug, thiserror::Error)]
+#[error("it now serves {0}, not {1}")]
+struct OtherModel(String, String);
+
 impl State {
     /// What an idle engine is asked for, if nothing else would show that its credit is still good.
     fn keepsake_to_ask(&self) -> Option<Planted> {
@@ -50,6 +54,7 @@ impl State {
 }
 
 impl Bridge {
+    /// Returns if the engine has another model now, and is one of `--engines`.
     pub(super) async fn check_health(&self) {
         let (mut was_failing, mut listed_at) = (false, None::<Instant>);
         // The engine's own name for the model. SGLang answers to any, so --model may differ.
@@ -65,7 +70,7 @@ impl Bridge {
                     if listing.name == self.model.name {
                         first.clone_from(&listing.name);
                     }
-                    ensure!(listing.name == *first, "it now serves {}, not {first}", listing.name);
+                    ensure!(listing.name == *first, OtherModel(listing.name, first.clone()));
                     if was_failing || settings.is_none() {
                         settings = match self.engine.settings(listing.kind).await {
                             // An engine can serve without that page, so it is only asked again.
@@ -92,7 +97,11 @@ impl Bridge {
                 self.engine.check_health().await
             };
             if let Ok(result) = timeout(CALL_TIMEOUT, check).await {
+                let follows = self.args.is_listed() && self.args.model.is_none();
                 match (&result, std::mem::replace(&mut was_failing, result.is_err())) {
+                    (Err(error), _) if follows && error.is::<OtherModel>() => {
+                        return tracing::info!("the engine joins again: {error}");
+                    }
                     (Err(error), false) => {
                         tracing::warn!("the engine takes no requests: {error:#}")
                     }

@@ -1,7 +1,12 @@
-//! `quillpath bridge`: joins an unmodified engine, such as vLLM or SGLang, to the cluster as a worker.
+//! `quillpath bridge`: joins unmodified engines, such as vLLM or SGLang, to the cluster as workers.
+//!
+//! [`sources`] say which engines there are, and the [`crew`] keeps a [`post`] for each. A post makes a
+//! [`Bridge`] for each data-parallel rank of its engine, and that is one worker to the routers.
 
+mod admin;
 mod blocks;
 mod body;
+mod crew;
 mod ending;
 mod engine;
 mod events;
@@ -9,9 +14,11 @@ mod gauges;
 mod health;
 mod job;
 mod metrics;
+mod post;
 mod relay;
 mod salt_check;
 mod scrub;
+mod sources;
 mod state;
 mod template;
 #[cfg(test)]
@@ -21,39 +28,36 @@ mod tries;
 pub mod transfer;
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::Context;
-use axum::extract::Request;
-use axum::http::StatusCode;
-use axum::response::IntoResponse;
-use futures_util::future::{join_all, try_join_all};
-use quillpath_core::BlockKey;
-use quillpath_core::address::check_port;
-use quillpath_core::model::ModelSpec;
-use quillpath_core::offer::EngineKind;
-use quillpath_core::wire::Role;
-use tokio::time::{sleep, timeout};
-use tower_service::Service;
-
-use self::blocks::{Mover, Socket};
-use self::engine::Engine;
-use self::metrics::Metrics;
-use self::state::Bridge;
-use quillpath_node::admin::{self, Failure, Holding};
-use quillpath_node::args::HolderArgs;
+use anyhow::{Context, ensure};
+use quillpath_node::args::{HolderArgs, node_name};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
+
+use self::blocks::Socket;
+use self::crew::{Crew, Kit};
+pub use self::post::{Stage, Standing};
+pub use self::sources::{Source, Target};
+use self::state::Bridge;
+
+/// Stands for each engine's host in an endpoint.
+const HOST: &str = "{host}";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// The engine's OpenAI server, such as http://127.0.0.1:8000
-    #[arg(long, value_name = "URL", value_parser = engine_url)]
-    pub engine: hyper::Uri,
+    #[arg(long, value_name = "URL", required_unless_present = "engines")]
+    pub engine: Option<Target>,
+
+    /// Several engines, separated by commas. dns+http://NAME:PORT stands for one at each address of
+    /// that name. Each is a worker named NAME-HOST-PORT, and the other flags apply to all
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["engine", "engine_socket"])]
+    pub engines: Vec<Source>,
 
     /// Where the engine publishes its cache events, such as tcp://127.0.0.1:5557. Leave it out for
-    /// an engine that has none
+    /// an engine that has none. With --engines, give tcp://{host}:5557, or one for each entry
     #[arg(long, value_name = "ENDPOINT", value_parser = endpoint, requires = "engine_replay")]
     pub engine_events: Option<String>,
 
@@ -129,11 +133,58 @@ pub struct Args {
 }
 
 fn endpoint(text: &str) -> Result<String, &'static str> {
-    let parsed = text.parse::<zeromq::Endpoint>();
-    parsed.map(|_| text.to_owned()).or(Err("expected tcp://HOST:PORT or ipc://PATH"))
+    let parses = |it: &str| it.replace(HOST, "host").parse::<zeromq::Endpoint>().is_ok();
+    let is_sound = parses(text) || text.split(',').all(parses);
+    is_sound.then(|| text.to_owned()).ok_or("expected tcp://HOST:PORT or ipc://PATH")
 }
 
 impl Args {
+    /// Whether engines come from `--engines`.
+    fn is_listed(&self) -> bool {
+        !self.engines.is_empty()
+    }
+
+    /// Finds the mistakes that would otherwise show only once some engine joins.
+    pub fn check(&self) -> anyhow::Result<()> {
+        let has_dns = self.engines.iter().any(|it| matches!(it, Source::Dns(_)));
+        let mut seen = std::collections::HashSet::new();
+        for source in &self.engines {
+            let (Source::One(target) | Source::Dns(target)) = source;
+            let name = node_name(&target.name(&self.holder.node.name));
+            let name =
+                name.ok().with_context(|| format!("--name and {source} are too long together"))?;
+            ensure!(seen.insert(name), "--engines names {source} twice");
+            let own = self.of_engine(target);
+            for endpoint in own.engine_events.into_iter().chain(own.engine_replay) {
+                ensure!(seen.insert(endpoint.clone()), "{source} would share {endpoint}");
+            }
+        }
+        for given in self.engine_events.iter().chain(&self.engine_replay) {
+            let is_each = !has_dns && given.split(',').count() == self.engines.len();
+            ensure!(
+                !self.is_listed() || is_each || given.contains(HOST) && !given.contains(','),
+                "{given} must be one endpoint with {HOST}, or one for each URL of --engines"
+            );
+        }
+        Ok(())
+    }
+
+    fn of_engine(&self, target: &Target) -> Self {
+        let mut args = self.clone();
+        let place =
+            self.engines.iter().position(|it| matches!(it, Source::One(it) if it == target));
+        for endpoint in args.engine_events.iter_mut().chain(&mut args.engine_replay) {
+            let own = place.and_then(|at| endpoint.split(',').nth(at)).unwrap_or(endpoint);
+            *endpoint = own.replace(HOST, &target.host);
+        }
+        if self.is_listed() {
+            args.holder.node.name = target.name(&self.holder.node.name);
+            // A thousand engines must not each keep the whole list.
+            args.engines = vec![Source::One(target.clone())];
+        }
+        args
+    }
+
     /// Each data-parallel rank has a cache of its own, and adds its number to the event ports.
     fn of_rank(&self, rank: u16) -> anyhow::Result<Self> {
         let mut args = self.clone();
@@ -148,170 +199,21 @@ impl Args {
     }
 }
 
-fn engine_url(text: &str) -> anyhow::Result<hyper::Uri> {
-    let url: hyper::Uri = text.parse()?;
-    check_port(url.authority().map_or("", |it| it.as_str())).map_err(anyhow::Error::msg)?;
-    Ok(url)
-}
-
-/// What the admin API shows once the engine has loaded.
-struct Joined {
-    ranks: Vec<Arc<Bridge>>,
-    explain: axum::Router,
-}
-
 pub async fn run(args: Args) -> anyhow::Result<()> {
     serve(args, shutdown::requested()).await
 }
 
 async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    tokio::pin!(stop);
-    let engine = Engine::new(&args.engine, args.engine_key_file.as_deref())?;
+    args.check()?;
+    let key = args.engine_key_file.as_deref().map(engine::authorization).transpose()?;
     let network = Network::new(&args.holder.node.link)?;
-    let mut socket = match args.engine_socket.as_ref().zip(args.block_secret_file.as_ref()) {
+    let socket = match args.engine_socket.as_ref().zip(args.block_secret_file.as_ref()) {
         Some((path, secret_file)) => Some(Socket::bind(path, secret_file).await?),
         None => None,
     };
-    let (metrics, joined) = (Arc::new(Metrics::default()), Arc::new(OnceLock::new()));
-    serve_admin(&args, &metrics, &joined).await?;
-    let (name, kind, numbers) = tokio::select! {
-        found = await_engine(&engine, args.model.as_deref()) => found,
-        () = &mut stop => return Ok(()),
-    };
-    let model = network.keyed(ModelSpec::engine(&name));
-    let join = |(index, &rank)| {
-        let (mut args, mut engine) = (args.of_rank(rank)?, engine.clone());
-        if numbers.len() > 1 {
-            args.holder.node.name += &format!(".{rank}");
-            engine.rank = Some(index);
-        }
-        let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
-        // The plug-in declines an engine of several ranks, and the first one's bridge hears that.
-        let start = |socket| Mover::start(socket, &network, uplink.stores(), metrics.moves.clone());
-        let mover = socket.take().map(start);
-        if let Some(mover) = &mover {
-            uplink.declare_block_secret(mover.transfer.secret_id());
-            tokio::spawn(uplink.clone().report_unreached_stores());
-        }
-        Ok(Bridge::new(args, model.clone(), kind, engine, uplink, mover, metrics.clone()))
-    };
-    let ranks = (0..).zip(&numbers).map(join).collect::<anyhow::Result<Vec<_>>>()?;
-    let explain = explain_route(&args, model, ranks.clone());
-    let Joined { ranks, .. } = joined.get_or_init(|| Joined { ranks, explain });
-    let sample = async {
-        loop {
-            metrics.sample(ranks);
-            sleep(health::TICK).await;
-        }
-    };
-    let drain = async {
-        stop.await;
-        let finished = join_all(ranks.iter().map(|rank| rank.drain()));
-        let _ = timeout(Duration::from_secs(args.drain_s.into()), finished).await;
-    };
-    tokio::select! {
-        result = try_join_all(ranks.iter().map(Bridge::watch)) => result.map(drop),
-        () = sample => Ok(()),
-        () = drain => Ok(()),
-    }
-}
-
-/// Waits while the engine loads. Returns its model's name, its kind and its data-parallel ranks.
-async fn await_engine(engine: &Engine, given: Option<&str>) -> (String, EngineKind, Vec<u16>) {
-    let mut last_reason = String::new();
-    loop {
-        let ask = async {
-            let listing = engine.listing(given).await?;
-            engine.check_completions(&listing.name).await?;
-            let ranks = engine.ranks(listing.kind).await?;
-            anyhow::Ok((given.map_or(listing.name, str::to_owned), listing.kind, ranks))
-        };
-        match timeout(health::CALL_TIMEOUT, ask).await.context("no answer").flatten() {
-            Ok(found) => return found,
-            Err(error) => {
-                let reason = format!("{error:#}");
-                if std::mem::replace(&mut last_reason, reason.clone()) != reason {
-                    tracing::warn!("waiting for --engine: {reason}");
-                }
-            }
-        }
-        sleep(Duration::from_millis(250)).await;
-    }
-}
-
-impl Bridge {
-    async fn watch(self: &Arc<Self>) -> anyhow::Result<()> {
-        self.uplink.start(self.clone());
-        tokio::select! {
-            result = self.follow_events() => return result,
-            result = self.move_blocks() => return result,
-            () = self.check_health() => {}
-            () = self.read_gauges() => {}
-            () = self.check_salts() => {}
-            () = self.keep_time() => {}
-            () = self.stir() => {}
-            () = self.sound() => {}
-        }
-        Ok(())
-    }
-
-    async fn drain(&self) {
-        self.uplink.leave_at(async { self.state.lock().is_stopping = true }).await;
-        self.uplink.changed_urgently();
-        while !self.state.lock().jobs.is_empty() {
-            sleep(Duration::from_millis(20)).await;
-        }
-        self.uplink.flush().await;
-    }
-}
-
-fn explain_route(args: &Args, model: ModelSpec, ranks: Vec<Arc<Bridge>>) -> axum::Router {
-    let ledger = ranks[0].uplink.ledger().clone();
-    let holds = move |keys: &[BlockKey]| {
-        let holding = |rank: &Arc<Bridge>| {
-            let mirror = &rank.state.lock().mirror;
-            let held = keys.partition_point(|key| mirror.credits(key.short_hash()));
-            Holding::fast(&rank.args.holder.name(), held)
-        };
-        ranks.iter().flat_map(holding).collect()
-    };
-    admin::explain_route(model, ledger, args.tokenizer.clone(), holds)
-}
-
-fn test_hooks(joined: Arc<OnceLock<Joined>>) -> axum::Router {
-    let speed = async move |body: bytes::Bytes| {
-        let speed = admin::speed(&body)?;
-        let mover = joined.get().and_then(|joined| joined.ranks[0].mover.as_ref());
-        let mover = mover.ok_or_else(|| Failure::bad_request("this bridge moves no blocks"))?;
-        mover.transfer.set_speed(speed);
-        Ok::<_, Failure>(())
-    };
-    axum::Router::new().route("/test/speed", axum::routing::post(speed))
-}
-
-/// The bridge is live from the start, so that a supervisor lets it wait for its engine.
-async fn serve_admin(
-    args: &Args,
-    metrics: &Metrics,
-    joined: &Arc<OnceLock<Joined>>,
-) -> anyhow::Result<()> {
-    let mut registry = admin::registry();
-    metrics.register(&mut registry);
-    let (asked, watched) = (joined.clone(), joined.clone());
-    let explain = async move |request: Request| match asked.get() {
-        Some(joined) => joined.explain.clone().call(request).await.into_response(),
-        None => {
-            Failure(StatusCode::SERVICE_UNAVAILABLE, "the engine is loading".into()).into_response()
-        }
-    };
-    let is_ready = move || {
-        let serves = |it: &Arc<Bridge>| {
-            let state = it.state.lock();
-            it.takes_jobs(&state) && !state.queue.is_stalled() && it.uplink.is_ready()
-        };
-        watched.get().is_some_and(|joined| joined.ranks.iter().all(serves))
-    };
-    let routes = axum::Router::new().route("/explain", axum::routing::any(explain));
-    let routes = if args.test_hooks { routes.merge(test_hooks(joined.clone())) } else { routes };
-    admin::serve(&args.holder.node, registry, is_ready, routes).await
+    let crew = Arc::new(Crew::default());
+    admin::serve(&args, &crew).await?;
+    let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.iter().cloned());
+    let sets = sources::follow(&Vec::from_iter(sources));
+    crew.serve(Kit { args, network, key, socket }, sets, stop).await
 }

@@ -1,18 +1,16 @@
-//! What a bridge counts.
+//! What a bridge counts for each engine. A scrape reads the rest from the engines' state.
 
+use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
 use quillpath_core::wire::Update;
 use quillpath_engine::{Cause, Counts, SaltCheck};
+use quillpath_node::admin::Scrape;
 
-use super::state::{Bridge, State};
-
-type Label = [(&'static str, &'static str); 1];
+use super::post::Post;
+use super::state::State;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -25,26 +23,20 @@ pub struct Metrics {
     pub engine_errors: Counter,
     pub moves: BlockMetrics,
     output: Counter,
-    requests: Family<Label, Counter>,
+    relayed: Counter,
+    refused: Counter,
+    failed: Counter,
     predicted: Counter,
     cached: Counter,
-    mismatches: Family<Label, Counter>,
-    alarm: Family<Label, Gauge>,
-    up: Gauge,
-    blocks: Gauge,
-    jobs: Gauge,
-    running: Gauge,
-    waiting: Gauge,
-    salt_check: Family<Label, Gauge>,
-    speed: Gauge<f64, AtomicU64>,
-    latency: Gauge<f64, AtomicU64>,
-    memory: Gauge<f64, AtomicU64>,
+    /// In the order of [`Cause::ALL`].
+    mismatches: [Counter; Cause::ALL.len()],
 }
 
 /// These count the engine's own blocks, whatever their size.
 #[derive(Clone, Default)]
 pub struct BlockMetrics {
-    loaded: Family<Label, Counter>,
+    from_peers: Counter,
+    from_stores: Counter,
     pub saved: Counter,
     pub lent: Counter,
     pub unsaved: Counter,
@@ -52,88 +44,22 @@ pub struct BlockMetrics {
     pub slots_in_use: Gauge,
     pub open_saves: Gauge,
     pub declined: Gauge,
-    is_moving: Gauge,
 }
 
 impl BlockMetrics {
-    fn register(&self, registry: &mut Registry) {
-        registry.register("loaded_blocks", "Blocks that the engine loaded", self.loaded.clone());
-        for (name, help, counter) in [
-            ("saved_blocks", "Blocks that stores took", &self.saved),
-            ("lent_blocks", "Blocks that the engine gave out for peers", &self.lent),
-            ("unfinished_saves", "Prompts that stores did not get whole", &self.unsaved),
-            ("damaged_reads", "Reads in which a block failed its check", &self.damaged),
-        ] {
-            registry.register(name, help, counter.clone());
-        }
-        for (name, help, gauge) in [
-            ("moves_blocks", "1 while the engine's plug-in is in use", &self.is_moving),
-            ("plugin_declined", "1 while the engine's set-up is declined", &self.declined),
-            ("open_saves", "Prompts that are being saved or wait to be", &self.open_saves),
-            ("staged_blocks", "Blocks in the memory shared with the engine", &self.slots_in_use),
-        ] {
-            registry.register(name, help, gauge.clone());
-        }
-    }
-
     pub fn loaded(&self, from_peers: usize, from_stores: usize) {
-        for (source, blocks) in [("peer", from_peers), ("store", from_stores)] {
-            self.loaded.get_or_create(&[("source", source)]).inc_by(blocks as u64);
-        }
+        self.from_peers.inc_by(from_peers as u64);
+        self.from_stores.inc_by(from_stores as u64);
     }
 }
 
 impl Metrics {
-    pub fn register(&self, registry: &mut Registry) {
-        let registry = registry.sub_registry_with_prefix("bridge");
-        self.moves.register(registry);
-        for (name, help, counter) in [
-            ("live_batches", "Event batches that the engine published", &self.live_batches),
-            ("replayed_batches", "Event batches that only replay brought", &self.replayed_batches),
-            ("engine_restarts", "Restarts of the engine that probes found", &self.restarts),
-            ("event_losses", "Gaps in events that replay could not fill", &self.losses),
-            ("slices", "Prefixes of cold prompts that were computed ahead", &self.slices),
-            ("client_errors", "Requests that the engine found invalid", &self.client_errors),
-            ("engine_errors", "Requests on which the engine failed", &self.engine_errors),
-            ("output_tokens", "Tokens in the engine's answers", &self.output),
-            ("predicted_cached_tokens", "Tokens expected to hit", &self.predicted),
-            ("engine_cached_tokens", "Tokens that hit, by the engine's account", &self.cached),
-        ] {
-            registry.register(name, help, counter.clone());
-        }
-        for (name, help, gauge) in [
-            ("engine_up", "Whether the engine is serving", &self.up),
-            ("credited_blocks", "Blocks of 16 tokens that are proven cached", &self.blocks),
-            ("requests_open", "Requests waiting or being answered", &self.jobs),
-            ("engine_running", "Requests that the engine says it is running", &self.running),
-            ("engine_waiting", "Requests that wait within the engine", &self.waiting),
-        ] {
-            registry.register(name, help, gauge.clone());
-        }
-        registry.register("requests", "Requests, by how they ended", self.requests.clone());
-        registry.register("mismatches", "Predictions that were wrong", self.mismatches.clone());
-        registry.register(
-            "mismatch_alarm",
-            "1 while most predictions are wrong",
-            self.alarm.clone(),
-        );
-        registry.register("salt_check", "1 for what the trial showed", self.salt_check.clone());
-        for (name, help, gauge) in [
-            ("tokens_per_second", "The engine's prefill speed", &self.speed),
-            ("latency_seconds", "The engine's time to the first token of a hit", &self.latency),
-            ("engine_memory_ratio", "The share of KV memory that requests pin", &self.memory),
-        ] {
-            registry.register(name, help, gauge.clone());
-        }
-    }
-
     pub fn ended(&self, last: &Update) {
-        let outcome = match last {
-            Update::Refused(_) | Update::Declined(_) => "refused",
-            Update::Failed | Update::EngineError(_) => "failed",
-            _ => "relayed",
+        match last {
+            Update::Refused(_) | Update::Declined(_) => self.refused.inc(),
+            Update::Failed | Update::EngineError(_) => self.failed.inc(),
+            _ => self.relayed.inc(),
         };
-        self.requests.get_or_create(&[("outcome", outcome)]).inc();
     }
 
     pub fn answered(&self, ours: Counts, engine: Counts, output_tokens: u32) {
@@ -145,35 +71,114 @@ impl Metrics {
     }
 
     pub fn mismatched(&self, cause: Option<Cause>) {
-        if let Some(cause) = cause {
-            self.mismatches.get_or_create(&[("cause", cause.label())]).inc();
+        if let Some(at) = Cause::ALL.iter().position(|&it| Some(it) == cause) {
+            self.mismatches[at].inc();
         }
     }
+}
 
-    /// Counts are summed over the engine's data-parallel ranks, and the rest are their means.
-    pub(super) fn sample(&self, ranks: &[Arc<Bridge>]) {
-        let states: Vec<_> = ranks.iter().map(|rank| rank.state.lock()).collect();
-        let sum = |of: &dyn Fn(&State) -> f64| states.iter().map(|state| of(state)).sum::<f64>();
-        let any = |holds: &dyn Fn(&State) -> bool| states.iter().any(|state| holds(state));
-        let gauges = |state: &State| state.queue.gauges().unwrap_or_default();
-        let count = states.len() as f64;
-        let is_answering = ranks.iter().all(|rank| *rank.is_up.borrow());
-        self.up.set((is_answering && !any(&|it| it.queue.is_stalled())).into());
-        self.moves.is_moving.set(any(&|it| it.queue.moves_blocks()).into());
-        self.blocks.set(sum(&|it| it.mirror.credited_blocks() as f64) as i64);
-        self.jobs.set(sum(&|it| it.jobs.len() as f64) as i64);
-        self.running.set(sum(&|it| gauges(it).running.into()) as i64);
-        self.waiting.set(sum(&|it| gauges(it).waiting.into()) as i64);
-        self.speed.set(sum(&|it| it.queue.rate().into()) / count);
-        self.latency.set(sum(&|it| it.queue.latency().into()) / count);
-        self.memory.set(sum(&|it| gauges(it).memory_share.into()) / count);
-        for cause in Cause::ALL {
-            let is_raised = any(&|it| it.alarm.raised() == Some(cause));
-            self.alarm.get_or_create(&[("cause", cause.label())]).set(is_raised.into());
+type Label = (&'static str, &'static str);
+
+/// One engine's value of a metric, or its values by a label.
+enum Reading {
+    Count(u64),
+    Level(i64),
+    Mean(f64),
+    Counts(Vec<(Label, u64)>),
+    Levels(Vec<(Label, i64)>),
+}
+
+/// Counts are summed over the engine's data-parallel ranks, and the rest are their means.
+#[rustfmt::skip]
+fn read(post: &Post) -> Vec<(&'static str, &'static str, Reading)> {
+    use Reading::{Level, Mean};
+    let (it, moves, ranks) = (&post.metrics, &post.metrics.moves, post.ranks());
+    let sum = |of: &dyn Fn(&State) -> i64| ranks.iter().map(|it| of(&it.state.lock())).sum();
+    let mean = |of: &dyn Fn(&State) -> f64| {
+        ranks.iter().fold(0., |sum, it| sum + of(&it.state.lock()) / ranks.len() as f64)
+    };
+    let any = |holds: &dyn Fn(&State) -> bool| ranks.iter().any(|rank| holds(&rank.state.lock()));
+    let gauges = |state: &State| state.queue.gauges().unwrap_or_default();
+    let is_answering = !ranks.is_empty() && ranks.iter().all(|rank| *rank.is_up.borrow());
+    let count = |counter: &Counter| Reading::Count(counter.get());
+    let level = |gauge: &Gauge| Level(gauge.get());
+    let counts = |name, counters: &[(&'static str, &Counter)]| {
+        Reading::Counts(counters.iter().map(|(value, it)| ((name, *value), it.get())).collect())
+    };
+    let loaded = [("peer", &moves.from_peers), ("store", &moves.from_stores)];
+    let requests = [("relayed", &it.relayed), ("refused", &it.refused), ("failed", &it.failed)];
+    let mismatches = Vec::from_iter(Cause::ALL.map(Cause::label).into_iter().zip(&it.mismatches));
+    let alarms = Cause::ALL.map(|cause| {
+        (("cause", cause.label()), any(&|it| it.alarm.raised() == Some(cause)).into())
+    });
+    let checks = SaltCheck::ALL.map(|check| {
+        (("result", check.label()), any(&|it| it.isolation.check() == check).into())
+    });
+    vec![
+        ("loaded_blocks", "Blocks that the engine loaded", counts("source", &loaded)),
+        ("saved_blocks", "Blocks that stores took", count(&moves.saved)),
+        ("lent_blocks", "Blocks that the engine gave out for peers", count(&moves.lent)),
+        ("unfinished_saves", "Prompts that stores did not get whole", count(&moves.unsaved)),
+        ("damaged_reads", "Reads in which a block failed its check", count(&moves.damaged)),
+        ("moves_blocks", "1 while the engine's plug-in is in use", Level(any(&|it| it.queue.moves_blocks()).into())),
+        ("plugin_declined", "1 while the engine's set-up is declined", level(&moves.declined)),
+        ("open_saves", "Prompts that are being saved or wait to be", level(&moves.open_saves)),
+        ("staged_blocks", "Blocks in the memory shared with the engine", level(&moves.slots_in_use)),
+        ("live_batches", "Event batches that the engine published", count(&it.live_batches)),
+        ("replayed_batches", "Event batches that only replay brought", count(&it.replayed_batches)),
+        ("engine_restarts", "Restarts of the engine that probes found", count(&it.restarts)),
+        ("event_losses", "Gaps in events that replay could not fill", count(&it.losses)),
+        ("slices", "Prefixes of cold prompts that were computed ahead", count(&it.slices)),
+        ("client_errors", "Requests that the engine found invalid", count(&it.client_errors)),
+        ("engine_errors", "Requests on which the engine failed", count(&it.engine_errors)),
+        ("output_tokens", "Tokens in the engine's answers", count(&it.output)),
+        ("predicted_cached_tokens", "Tokens expected to hit", count(&it.predicted)),
+        ("engine_cached_tokens", "Tokens that hit, by the engine's account", count(&it.cached)),
+        ("engine_up", "Whether the engine is serving", Level((is_answering && !any(&|it| it.queue.is_stalled())).into())),
+        ("credited_blocks", "Blocks of 16 tokens that are proven cached", Level(sum(&|it| it.mirror.credited_blocks() as i64))),
+        ("requests_open", "Requests waiting or being answered", Level(sum(&|it| it.jobs.len() as i64))),
+        ("engine_running", "Requests that the engine says it is running", Level(sum(&|it| gauges(it).running.into()))),
+        ("engine_waiting", "Requests that wait within the engine", Level(sum(&|it| gauges(it).waiting.into()))),
+        ("requests", "Requests, by how they ended", counts("outcome", &requests)),
+        ("mismatches", "Predictions that were wrong", counts("cause", &mismatches)),
+        ("mismatch_alarm", "1 while most predictions are wrong", Reading::Levels(alarms.into())),
+        ("salt_check", "1 for what the trial showed", Reading::Levels(checks.into())),
+        ("tokens_per_second", "The engine's prefill speed", Mean(mean(&|it| it.queue.rate().into()))),
+        ("latency_seconds", "The engine's time to the first token of a hit", Mean(mean(&|it| it.queue.latency().into()))),
+        ("engine_memory_ratio", "The share of KV memory that requests pin", Mean(mean(&|it| gauges(it).memory_share.into()))),
+    ]
+}
+
+/// With `--engines`, each series has its engine's URL as a label.
+pub fn write(scrape: &mut Scrape, posts: &[Arc<Post>]) -> fmt::Result {
+    let url = |post: &Post| post.args.is_listed().then(|| post.engine.target.to_string());
+    let engines = Vec::from_iter(posts.iter().map(|post| (url(post), read(post))));
+    let Some((first_url, first)) = engines.first() else { return Ok(()) };
+    for (at, (name, help, reading)) in first.iter().enumerate() {
+        let (mut counts, mut levels, mut means) = (Vec::new(), Vec::new(), Vec::new());
+        for (url, readings) in &engines {
+            let engine = url.as_deref().map(|url| ("engine", url));
+            let labels = |own: Option<Label>| Vec::from_iter(own.into_iter().chain(engine));
+            match &readings[at].2 {
+                Reading::Count(count) => counts.push((labels(None), *count)),
+                Reading::Level(level) => levels.push((labels(None), *level)),
+                Reading::Mean(mean) => means.push((labels(None), *mean)),
+                Reading::Counts(all) => {
+                    counts.extend(all.iter().map(|it| (labels(Some(it.0)), it.1)))
+                }
+                Reading::Levels(all) => {
+                    levels.extend(all.iter().map(|it| (labels(Some(it.0)), it.1)))
+                }
+            }
         }
-        for check in SaltCheck::ALL {
-            let was_found = any(&|it| it.isolation.check() == check);
-            self.salt_check.get_or_create(&[("result", check.label())]).set(was_found.into());
+        match reading {
+            Reading::Count(count) if first_url.is_none() => scrape.counter(name, help, *count)?,
+            Reading::Level(level) if first_url.is_none() => scrape.gauge(name, help, *level)?,
+            Reading::Mean(mean) if first_url.is_none() => scrape.gauge(name, help, *mean)?,
+            Reading::Mean(_) => scrape.gauges(name, help, means)?,
+            Reading::Count(_) | Reading::Counts(_) => scrape.counters(name, help, counts)?,
+            Reading::Level(_) | Reading::Levels(_) => scrape.gauges(name, help, levels)?,
         }
     }
+    Ok(())
 }

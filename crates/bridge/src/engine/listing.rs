@@ -7,6 +7,8 @@ use quillpath_core::offer::EngineKind;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::NoEngine;
+
 /// Where servers put a model's window in `/v1/models`.
 const WINDOW_FIELDS: [&str; 5] =
     ["/max_model_len", "/meta/n_ctx", "/context_length", "/context_window", "/max_context_length"];
@@ -80,14 +82,15 @@ impl Card {
 impl Listing {
     /// From the body of `/v1/models`: the model of that name if it is listed, or else the first.
     pub fn parse(reply: &[u8], name: Option<&str>) -> anyhow::Result<Self> {
-        let cards = serde_json::from_slice::<List>(reply)?.data;
+        let unread = || NoEngine("it is no engine's OpenAI server: /v1/models is no list".into());
+        let cards = serde_json::from_slice::<List>(reply).map_err(|_| unread())?.data;
         let (models, adapters): (Vec<_>, Vec<_>) = cards.iter().partition(|it| it.parent.is_none());
         let first =
             models.first().copied().or(cards.first()).context("/v1/models lists no model")?;
         let named = cards.iter().find(|card| card.names().any(|it| Some(&**it) == name));
         ensure!(
             name.is_none() || named.is_some() || models.iter().all(|it| it.has_weights_of(first)),
-            "/v1/models lists several models, and --model is none of them"
+            NoEngine("/v1/models lists several models, and --model is none of them".into())
         );
         let model = named.unwrap_or(first);
         let own_name = name.filter(|_| named.is_some()).unwrap_or(&model.id).to_owned();

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response, StatusCode, Uri};
+use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -31,6 +31,7 @@ pub use self::counting::Part;
 pub use self::listing::Listing;
 use super::body::Usage;
 use super::gauges;
+use super::sources::Target;
 
 /// The longest unstreamed response, or event of a stream, that is relayed.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
@@ -40,6 +41,11 @@ const NO_LORA: &[u8] = b"LoRA is not enabled";
 #[derive(Debug, thiserror::Error)]
 #[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
 pub struct TooLong;
+
+/// What answers at the address is nothing that a bridge can serve, and waiting will not change that.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NoEngine(pub String);
 
 /// The engine has answered a request of the bridge's own with an error.
 #[derive(Debug, thiserror::Error)]
@@ -62,7 +68,7 @@ impl Unsuccessful {
 
 #[derive(Clone)]
 pub struct Engine {
-    base: String,
+    pub target: Target,
     authorization: Option<HeaderValue>,
     /// Which of its data-parallel ranks requests go to, counting from 0, if it has several.
     pub rank: Option<u16>,
@@ -82,17 +88,7 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn new(url: &Uri, key_file: Option<&Path>) -> anyhow::Result<Self> {
-        ensure!(
-            url.scheme_str() == Some("http"),
-            "--engine must be an http:// address, such as http://127.0.0.1:8000"
-        );
-        let authorization = key_file.map(|path| {
-            let key = std::fs::read_to_string(path)
-                .with_context(|| format!("cannot read --engine-key-file {}", path.display()))?;
-            HeaderValue::try_from(format!("Bearer {}", key.trim()))
-                .context("--engine-key-file must hold one line of text")
-        });
+    pub fn new(target: Target, authorization: Option<HeaderValue>) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         let client = Client::builder(TokioExecutor::new())
@@ -100,11 +96,9 @@ impl Engine {
             .pool_idle_timeout(std::time::Duration::from_secs(3))
             .pool_timer(TokioTimer::new())
             .build(connector);
-        let url = url.to_string();
-        let base = url.trim_end_matches('/').trim_end_matches("/v1").to_owned();
-        Ok(Self {
-            base,
-            authorization: authorization.transpose()?,
+        Self {
+            target,
+            authorization,
             rank: None,
             has_ranks: Arc::default(),
             has_no_lora: Arc::default(),
@@ -113,7 +107,12 @@ impl Engine {
             ignored: Arc::default(),
             unprinted: Arc::default(),
             client,
-        })
+        }
+    }
+
+    /// The same server, with nothing known of its model.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.target.clone(), self.authorization.clone())
     }
 
     /// Dropping the future or the response closes the connection, which stops the engine's work.
@@ -124,7 +123,7 @@ impl Engine {
         headers: &[(String, String)],
         body: Bytes,
     ) -> anyhow::Result<Response<Incoming>> {
-        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.base));
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.target));
         for (name, value) in headers {
             request = request.header(name, value);
         }
@@ -180,7 +179,16 @@ impl Engine {
 
     /// The model of that name if the engine lists it, or else its first, and their other names.
     pub async fn listing(&self, name: Option<&str>) -> anyhow::Result<Listing> {
-        let mut listing = Listing::parse(&self.show_life("/v1/models").await?, name)?;
+        let page = self.show_life("/v1/models").await.map_err(|error| {
+            let advice = match Unsuccessful::refusal(&error) {
+                Some(401 | 403) => "it needs the right --engine-key-file",
+                Some(_) => "it is no engine's OpenAI server",
+                None if is_garbled(&error) => "it does not speak plain HTTP",
+                None => return error,
+            };
+            error.context(NoEngine(advice.into()))
+        })?;
+        let mut listing = Listing::parse(&page, name)?;
         listing.has_no_lora = self.has_no_lora.load(Relaxed);
         Ok(listing)
     }
@@ -230,7 +238,9 @@ impl Engine {
             let status = response?.status();
             ensure!(
                 !matches!(status.as_u16(), 404 | 405 | 501),
-                "/v1/completions answered {status}. Engines that only embed or score are not served"
+                NoEngine(format!(
+                    "/v1/completions answered {status}. Engines that only embed or score are not served"
+                ))
             );
         }
         Ok(())
@@ -259,6 +269,18 @@ impl Engine {
         let reply = self.call(Method::POST, "/v1/completions", body.into()).await?;
         Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached))
     }
+}
+
+/// The header that carries the key in this file.
+pub fn authorization(key_file: &Path) -> anyhow::Result<HeaderValue> {
+    let key = std::fs::read_to_string(key_file)
+        .with_context(|| format!("cannot read --engine-key-file {}", key_file.display()))?;
+    HeaderValue::try_from(format!("Bearer {}", key.trim_start_matches('\u{feff}').trim()))
+        .context("--engine-key-file must hold one line of text")
+}
+
+fn is_garbled(error: &anyhow::Error) -> bool {
+    error.chain().any(|it| it.downcast_ref::<hyper::Error>().is_some_and(hyper::Error::is_parse))
 }
 
 pub async fn read_whole(body: Incoming) -> anyhow::Result<Bytes> {

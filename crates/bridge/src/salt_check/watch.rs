@@ -17,8 +17,7 @@ const RENEWALS: [Duration; 2] = [Duration::from_millis(100), Duration::from_mill
 impl Bridge {
     /// Keeps connections open that overlap in time, and sends nothing on them.
     pub(super) async fn watch_process(&self) {
-        let url = &self.args.engine;
-        let address = format!("{}:{}", url.host().unwrap_or(""), url.port_u16().unwrap_or(80));
+        let address = self.engine.target.address();
         // Each connection takes one of llama.cpp's threads.
         let is_needed = || self.state.lock().isolation.check() != SaltCheck::Ignored;
         let mut renewal = RENEWALS[1];

@@ -247,7 +247,7 @@ impl Rig {
         );
         let Command { args } = Command::parse_from(line.split(' ').chain(flags.iter().copied()));
         tokio::spawn(async { serve(args, std::future::pending()).await.unwrap() });
-        let admin = engine::Engine::new(&format!("http://{admin}").parse().unwrap(), None).unwrap();
+        let admin = engine::Engine::new(format!("http://{admin}").parse().unwrap(), None);
         let ids = AtomicU64::new(0);
         let rig = Self {
             stream,

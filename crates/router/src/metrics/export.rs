@@ -81,7 +81,7 @@ impl Metrics {
             "The share of the fleet that a tenant has used through this router in the last minute",
             tenants().flat_map(|(name, tenant)| {
                 let series = tenant.share_last_minute.labelled().into_iter();
-                series.map(move |(of, n)| ([("tenant", name), ("resource", of)], n.into()))
+                series.map(move |(of, n)| ([("tenant", name), ("resource", of)], f64::from(n)))
             }),
         )
     }

@@ -300,14 +300,14 @@ impl View {
         scrape.gauges(
             "saturation",
             "The whole cluster's demand over capacity, for the resource that is fullest",
-            models().map(|(name, model)| ([("model", name)], model.saturation.into())),
+            models().map(|(name, model)| ([("model", name)], f64::from(model.saturation))),
         )?;
         scrape.gauges(
             "resource_saturation",
             "The whole cluster's demand over capacity",
             models().flat_map(|(name, model)| {
                 let series = model.demand.labelled().into_iter();
-                series.map(move |(of, n)| ([("model", name), ("resource", of)], n.into()))
+                series.map(move |(of, n)| ([("model", name), ("resource", of)], f64::from(n)))
             }),
         )?;
         scrape.gauges(

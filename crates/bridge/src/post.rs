@@ -1,0 +1,218 @@
+//! One engine's time with a bridge: waiting for it, joining its ranks to the cluster, and draining.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use futures_util::future::{join_all, select_all};
+use parking_lot::Mutex;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::offer::EngineKind;
+use quillpath_core::wire::{Member, Role};
+use quillpath_node::link::Network;
+use quillpath_node::uplink::Uplink;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::Args;
+use super::blocks::{Mover, Socket};
+use super::engine::{Engine, NoEngine};
+use super::health::CALL_TIMEOUT;
+use super::metrics::Metrics;
+use super::state::Bridge;
+
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
+const REJOIN_PAUSE: Duration = Duration::from_secs(1);
+
+/// An entry of the admin API's `/engines`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub url: String,
+    pub name: String,
+    pub state: Stage,
+    /// The model that it has joined with.
+    pub model: Option<String>,
+    /// Why it has not joined.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It has yet to answer as an engine, as while it loads.
+    Awaited,
+    /// What answers at its address cannot be served. The bridge goes on asking.
+    Unfit,
+    /// It has joined, but is being tried, is down or drains.
+    Joined,
+    Serving,
+}
+
+pub struct Post {
+    pub args: Args,
+    pub metrics: Arc<Metrics>,
+    pub engine: Engine,
+    /// Empty until it has joined.
+    ranks: Mutex<Vec<Arc<Bridge>>>,
+    problem: Mutex<Option<(Stage, String)>>,
+    dismissed: CancellationToken,
+}
+
+impl Post {
+    pub fn new(args: Args, engine: Engine) -> Self {
+        let (metrics, ranks, problem, dismissed) = Default::default();
+        Self { args, metrics, engine, ranks, problem, dismissed }
+    }
+
+    pub fn ranks(&self) -> Vec<Arc<Bridge>> {
+        self.ranks.lock().clone()
+    }
+
+    pub fn dismiss(&self) {
+        self.dismissed.cancel();
+    }
+
+    pub fn is_serving(&self) -> bool {
+        let ranks = self.ranks();
+        !ranks.is_empty() && ranks.iter().all(|rank| rank.is_ready())
+    }
+
+    pub fn standing(&self) -> Standing {
+        let model = self.ranks().first().map(|rank| rank.model.name.clone());
+        let (stage, problem) = self.problem.lock().clone().unzip();
+        let state = match model {
+            Some(_) if self.is_serving() => Stage::Serving,
+            Some(_) => Stage::Joined,
+            None => stage.unwrap_or(Stage::Awaited),
+        };
+        let (url, name) = (self.engine.target.to_string(), self.args.holder.node.name.clone());
+        Standing { url, name, state, model, problem }
+    }
+
+    /// Returns once it has been dismissed and has drained. It fails only if the engine is its
+    /// bridge's only one, since a supervisor then shows the error.
+    pub async fn serve(&self, network: Network, mut socket: Option<Socket>) -> anyhow::Result<()> {
+        while let Some(found) = self.dismissed.run_until_cancelled(self.await_engine()).await {
+            let outcome = self.join(found, &network, socket.take()).await;
+            std::mem::take(&mut *self.ranks.lock()).iter().for_each(|rank| rank.uplink.close());
+            match outcome {
+                Err(error) if self.args.is_listed() => self.note_problem(Stage::Unfit, &error),
+                outcome => outcome?,
+            }
+            self.dismissed.run_until_cancelled(sleep(REJOIN_PAUSE)).await;
+        }
+        Ok(())
+    }
+
+    /// Waits while the engine loads. Returns its model's name, its kind and its data-parallel ranks.
+    async fn await_engine(&self) -> (String, EngineKind, Vec<u16>) {
+        let (engine, given) = (&self.engine, self.args.model.as_deref());
+        loop {
+            let ask = async {
+                let listing = engine.listing(given).await?;
+                engine.check_completions(&listing.name).await?;
+                let ranks = engine.ranks(listing.kind).await?;
+                anyhow::Ok((given.map_or(listing.name, str::to_owned), listing.kind, ranks))
+            };
+            match timeout(CALL_TIMEOUT, ask).await.context("no answer").flatten() {
+                Ok(found) => return found,
+                Err(error) if error.is::<NoEngine>() => self.note_problem(Stage::Unfit, &error),
+                Err(error) => self.note_problem(Stage::Awaited, &anyhow!("{}", error.root_cause())),
+            }
+            sleep(ASK_INTERVAL).await;
+        }
+    }
+
+    fn note_problem(&self, stage: Stage, error: &anyhow::Error) {
+        let (url, reason) = (&self.engine.target, format!("{error:#}"));
+        let problem = (stage, reason.clone());
+        if self.problem.lock().replace(problem.clone()) != Some(problem) {
+            match stage {
+                Stage::Unfit => tracing::error!("cannot serve {url}: {reason}"),
+                _ => tracing::warn!("waiting for {url}: {reason}"),
+            }
+        }
+    }
+
+    /// Serves the engine until it has drained, or must join anew.
+    async fn join(
+        &self,
+        (name, kind, numbers): (String, EngineKind, Vec<u16>),
+        network: &Network,
+        mut socket: Option<Socket>,
+    ) -> anyhow::Result<()> {
+        let model = network.keyed(ModelSpec::engine(&name));
+        // Routers take workers with one address for the ranks of one engine.
+        let address: Arc<str> = match self.args.is_listed() {
+            true => format!("{}/{}", network.advertised(), self.engine.target.address()).into(),
+            false => network.advertised(),
+        };
+        let engine = self.engine.afresh();
+        let start_rank = |(index, &rank)| {
+            let (mut args, mut engine) = (self.args.of_rank(rank)?, engine.clone());
+            if numbers.len() > 1 {
+                args.holder.node.name += &format!(".{rank}");
+                engine.rank = Some(index);
+            }
+            let member = Member { name: args.holder.name(), address: address.clone() };
+            let (routers, role) = (args.holder.routers.clone(), Role::Worker(model.clone()));
+            let uplink = Uplink::new(network.clone(), routers, member, role);
+            // The plug-in declines an engine of several ranks, and the first one's bridge hears that.
+            let moves = self.metrics.moves.clone();
+            let mover = socket.take().map(|it| Mover::start(it, network, uplink.stores(), moves));
+            if let Some(mover) = &mover {
+                uplink.declare_block_secret(mover.transfer.secret_id());
+                tokio::spawn(uplink.clone().report_unreached_stores());
+            }
+            Ok(Bridge::new(args, model.clone(), kind, engine, uplink, mover, self.metrics.clone()))
+        };
+        let ranks = (0..).zip(&numbers).map(start_rank).collect::<anyhow::Result<Vec<_>>>()?;
+        self.ranks.lock().clone_from(&ranks);
+        self.problem.lock().take();
+        let drain = async {
+            self.dismissed.cancelled().await;
+            let finished = join_all(ranks.iter().map(|rank| rank.drain()));
+            let _ = timeout(Duration::from_secs(self.args.drain_s.into()), finished).await;
+        };
+        let outcome = tokio::select! {
+            (outcome, ..) = select_all(ranks.iter().map(|rank| Box::pin(rank.watch()))) => outcome,
+            () = drain => Ok(()),
+        };
+        // Jobs have tasks of their own.
+        ranks.iter().for_each(|rank| rank.state.lock().jobs.clear());
+        outcome
+    }
+}
+
+impl Bridge {
+    /// Returns without an error once the engine serves another model, if the bridge is to follow it.
+    async fn watch(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.uplink.start(self.clone());
+        tokio::select! {
+            result = self.follow_events() => return result,
+            result = self.move_blocks() => return result,
+            () = self.check_health() => {}
+            () = self.read_gauges() => {}
+            () = self.check_salts() => {}
+            () = self.keep_time() => {}
+            () = self.stir() => {}
+            () = self.sound() => {}
+        }
+        Ok(())
+    }
+
+    async fn drain(&self) {
+        self.uplink.leave_at(async { self.state.lock().is_stopping = true }).await;
+        self.uplink.changed_urgently();
+        while !self.state.lock().jobs.is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+        self.uplink.flush().await;
+    }
+
+    fn is_ready(&self) -> bool {
+        let state = self.state.lock();
+        self.takes_jobs(&state) && !state.queue.is_stalled() && self.uplink.is_ready()
+    }
+}

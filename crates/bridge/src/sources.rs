@@ -1,0 +1,161 @@
+//! Which engines a bridge is to serve. The set may change while it runs.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures_util::stream::{self, BoxStream};
+use futures_util::{Stream, StreamExt};
+use hyper::Uri;
+use quillpath_core::address::check_port;
+use tokio::net::lookup_host;
+use tokio::time::sleep;
+
+const RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// One engine's server.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Target {
+    /// An IPv6 address has its brackets.
+    pub host: String,
+    pub port: u16,
+    /// What comes before the API's paths, behind a proxy.
+    prefix: String,
+}
+
+impl Target {
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    /// The name of its worker. It follows from the address, so it outlasts changes to the set.
+    pub fn name(&self, bridge: &str) -> String {
+        let name = format!("{bridge}-{}{}", self.address().replace(['[', ']'], ""), self.prefix);
+        name.replace(|it: char| !it.is_ascii_alphanumeric() && !"._".contains(it), "-")
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "http://{}{}", self.address(), self.prefix)
+    }
+}
+
+impl FromStr for Target {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        const EXPECTED: &str = "expected an http:// address, such as http://127.0.0.1:8000";
+        let url: Uri = text.parse().ok().context(EXPECTED)?;
+        let authority = url.authority().filter(|_| url.scheme_str() == Some("http"));
+        let authority = authority.filter(|it| !it.host().is_empty()).context(EXPECTED)?;
+        check_port(authority.as_str()).map_err(anyhow::Error::msg)?;
+        ensure!(url.query().is_none(), EXPECTED);
+        Ok(Self {
+            host: authority.host().to_ascii_lowercase(),
+            port: authority.port_u16().unwrap_or(80),
+            prefix: url.path().trim_end_matches('/').trim_end_matches("/v1").to_owned(),
+        })
+    }
+}
+
+/// One entry of `--engines`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Source {
+    One(Target),
+    /// An engine at each address of the host's name.
+    Dns(Target),
+}
+
+impl FromStr for Source {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        match text.trim().strip_prefix("dns+") {
+            Some(url) => url.parse().map(Self::Dns),
+            None => text.trim().parse().map(Self::One),
+        }
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::One(target) => target.fmt(f),
+            Self::Dns(target) => write!(f, "dns+{target}"),
+        }
+    }
+}
+
+impl Source {
+    /// Its engines, at the start and whenever they may have changed.
+    fn follow(self) -> BoxStream<'static, Vec<Target>> {
+        match self {
+            Self::One(target) => stream::iter([vec![target]]).boxed(),
+            Self::Dns(named) => stream::unfold((named, Duration::ZERO), async |(named, pause)| {
+                sleep(pause).await;
+                Some((resolve(&named).await, (named, RESOLVE_INTERVAL)))
+            })
+            .boxed(),
+        }
+    }
+}
+
+/// Waits until the name resolves, so a name server that is down changes nothing that is running.
+async fn resolve(named: &Target) -> Vec<Target> {
+    let mut has_warned = false;
+    loop {
+        match lookup_host(named.address()).await {
+            Ok(found) => {
+                let mut found = Vec::from_iter(found);
+                // An engine with addresses of both families must not join twice.
+                if found.iter().any(|it| it.is_ipv4()) {
+                    found.retain(|it| it.is_ipv4());
+                }
+                let host =
+                    |ip| if found[0].is_ipv4() { format!("{ip}") } else { format!("[{ip}]") };
+                return found
+                    .iter()
+                    .map(|it| Target { host: host(it.ip()), ..named.clone() })
+                    .collect();
+            }
+            Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                tracing::warn!("cannot resolve dns+{named}, and trying again: {error}");
+            }
+            Err(_) => {}
+        }
+        sleep(RESOLVE_INTERVAL).await;
+    }
+}
+
+/// The engines of all sources together, whenever they may have changed. It never ends.
+pub fn follow(sources: &[Source]) -> impl Stream<Item = BTreeSet<Target>> + use<> {
+    let mut latest = vec![Vec::new(); sources.len()];
+    let numbered = |(at, source): (usize, &Source)| source.clone().follow().map(move |it| (at, it));
+    let changes = stream::select_all(sources.iter().enumerate().map(numbered));
+    let together = changes.ready_chunks(sources.len().max(1)).map(move |changes| {
+        changes.into_iter().for_each(|(at, targets)| latest[at] = targets);
+        latest.iter().flatten().cloned().collect()
+    });
+    together.chain(stream::pending())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spellings_of_one_server_are_one_engine() {
+        for text in ["http://gpu:80", "http://GPU/", "http://gpu/v1/"] {
+            assert_eq!(text.parse::<Target>().unwrap().to_string(), "http://gpu:80");
+        }
+        let behind_proxy: Target = "http://[::1]:8000/a/v1".parse().unwrap();
+        assert_eq!(behind_proxy.to_string(), "http://[::1]:8000/a");
+        assert_eq!(behind_proxy.name("b"), "b---1-8000-a");
+        for slip in ["gpu:8000", "https://gpu", "http://gpu:8o00", "http://:80", "", "dns+gpu"] {
+            assert!(slip.parse::<Source>().is_err(), "{slip}");
+        }
+    }
+}
