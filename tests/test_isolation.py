@@ -1,10 +1,10 @@
 """An engine serves two tenants only while it is known to keep them apart."""
 
+import itertools
 import json
 import random
 import socket
 import struct
-import time
 
 import pytest
 from cluster import eventually
@@ -60,22 +60,59 @@ def test_llama_cpp_serves_one_tenant_even_if_a_stranger_happens_to_miss(nodes):
     assert statuses(router) == [403, 403]
 
 
-@pytest.mark.parametrize("chunk, delay", [(1024, 0), (2048, 0), (16, 1.5)])
-def test_an_unannounced_cache_that_ignores_salts_is_found_before_any_request(nodes, chunk, delay):
-    written = {}
+@pytest.mark.parametrize("owner", ["vllm", "sglang"])
+@pytest.mark.parametrize("honours_salts, result", [(True, "honoured"), (False, "ignored")])
+def test_an_engine_with_default_flags_is_judged_by_what_it_does(
+    nodes, owner, honours_salts, result
+):
+    settings = {"owner": owner, "honours_salts": honours_salts}
+    router, bridge = serve(nodes, nodes.engine(reports_hits=False, has_events=False, **settings))
+    eventually(lambda: verdict(bridge) == [result], "the verdict")
+    assert statuses(router) == [200 if honours_salts else 403] * 2
 
-    def second_cache(handler, body):
-        prompt, now = body["prompt"], time.monotonic()
-        if len(prompt) >= chunk and written.setdefault(tuple(prompt[:chunk]), now + delay) < now:
-            return handler.reply(usage(prompt, len(prompt) // chunk * chunk - 1))
 
-    router, _ = serve(nodes, nodes.engine(is_backed=None, on_probe=second_cache))
+def test_other_clients_hits_in_the_counters_prove_nothing(nodes):
+    """It has no cache for the trial, while another client hits whenever a trial's owner should."""
+    seen, other = set(), tokens(3000)
+
+    def beside(handler, body):
+        prompt = (body.get("cache_salt"), *body["prompt"])
+        handler.rank.hits += len(other) * (prompt in seen)
+        handler.rank.queries += len(other) * (prompt in seen)
+        seen.add(prompt)
+
+    engine = nodes.engine(reports_hits=False, honours_salts=False, capacity=0, on_probe=beside)
+    router, bridge = serve(nodes, engine)
+    eventually(lambda: verdict(bridge) == ["unproven"], "the verdict")
     assert statuses(router) == [403, 403]
 
 
+def test_counters_prove_an_engine_that_has_other_clients(nodes):
+    turns, other = itertools.count(), tokens(320)
+
+    def beside(handler, body):
+        if len(body["prompt"]) == 600 and next(turns) % 3:
+            handler.rank.prefill(other, None)
+
+    router, _ = serve(nodes, nodes.engine(reports_hits=False, on_probe=beside))
+    assert statuses(router) == [200, 200]
+
+
+@pytest.mark.parametrize(
+    "flag", ["--radix-cache-backend=flexkv", "--enable-hierarchical-cache", "--not-yet-invented"]
+)
+def test_any_flag_of_sglangs_may_add_a_store_unless_it_is_known_not_to(nodes, flag):
+    info = {"version": "1.0.1", "hicache_storage_backend": None}
+    info["launch_command"] = f"--model-path coder {flag}"
+    router, bridge = serve(nodes, nodes.engine(owner="sglang", server_info=lambda: info))
+    assert statuses(router) == [403, 403]
+    assert flag.split("=")[0] in bridge.log()
+
+
+@pytest.mark.parametrize("is_backed", [True, None], ids=["announced", "silent"])
 @pytest.mark.parametrize("owner", ["vllm", "sglang"])
-def test_an_engine_with_a_cache_behind_it_serves_one_tenant_unless_that_is_trusted(nodes, owner):
-    router, bridge = serve(nodes, nodes.engine(owner=owner, is_backed=True))
+def test_an_engine_that_may_be_backed_serves_one_tenant_unless_trusted(nodes, owner, is_backed):
+    router, bridge = serve(nodes, nodes.engine(owner=owner, is_backed=is_backed))
     assert statuses(router) == [403, 403]
     assert "--trust-engine-cache" in bridge.log()
     bridge.restart("--trust-engine-cache")

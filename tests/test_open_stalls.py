@@ -71,10 +71,9 @@ def test_credit_ends_when_an_engine_empties_its_cache_and_does_not_say(nodes, is
     promise(not credit(router, prompt))
 
 
-@known_bug("slow_steps_refuse_lone_engine")
-def test_a_salt_trial_gets_no_request_refused_at_an_engine_that_has_slowed_down(nodes):
-    """It does not say what lies behind it, so it is tried again with a long prompt."""
-    router, [engine] = bridged(nodes, 1, is_backed=None)
+@pytest.mark.parametrize("is_backed", [None, False])
+def test_a_salt_trial_gets_no_request_refused_at_an_engine_that_has_slowed_down(nodes, is_backed):
+    router, [engine] = bridged(nodes, 1, is_backed=is_backed)
     engine.pace, end = 300, time.monotonic() + 20
     while time.monotonic() < end:
         promise(has_answered(ask(router, ids(int(time.monotonic()), 100), stream=True), 4))

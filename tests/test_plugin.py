@@ -187,7 +187,6 @@ def test_blocks_from_an_image_on_stay_in_their_engine(start):
     "flag, name",
     [
         ("--stages=2", "pipeline parallelism"),
-        ("--old-plugin", "a plug-in of another release"),
         ("--weights=/dev", "without files of weights"),
         ("--development", "development mode"),
         ("--enable-lora", "adapters on a CPU"),
@@ -252,13 +251,20 @@ def test_a_new_engine_moves_blocks_while_its_predecessor_keeps_the_socket(start)
         assert ask(fleet.url, "engine-0", prompt).sources == sources(store=LOADED)
 
 
-def test_beside_a_second_connector_no_block_moves_and_the_engine_serves_one_tenant(start):
+@pytest.mark.parametrize(
+    "flag, name",
+    [
+        ("--second-connector", "a second KV connector"),
+        ("--old-plugin", "a plug-in of another release"),
+    ],
+)
+def test_an_engine_whose_plug_in_may_not_be_alone_serves_one_tenant(start, flag, name):
     with start([]) as fleet:
         (engine,), (bridge,) = fleet.engines.values(), fleet.bridges.values()
         engine.kill()
-        engine.argv.append("--second-connector")
+        engine.argv.append(flag)
         engine.start()
-        eventually(lambda: "a second KV connector" in bridge.log.read_text(), "the plug-in's word")
+        eventually(lambda: name in bridge.log.read_text(), "the plug-in's word")
         eventually(lambda: "--trust-engine-cache" in bridge.log.read_text(), "the trial")
         body, key = {"prompt": [1]}, {"authorization": "Bearer sk-acme"}
         eventually(lambda: request(f"{fleet.url}/v1/completions", body, key).status == 403, "403")

@@ -9,11 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster import binary, eventually
 from engine import Engine, Handler
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 from test_isolation import close_silent_connections, serve, statuses, tokens, usage, verdict
 
-#: In this window the bait has 2,400 tokens, however fast the engine seems.
-WINDOW = 2416
+TRUST = "--trust-engine-cache"
 
 
 class HiddenCache:
@@ -53,11 +52,19 @@ def freeze(engine, bridge):
     eventually(lambda: retrials(bridge) > before, "another trial")
 
 
-@pytest.mark.parametrize("is_backed", [None, False], ids=["unannounced", "denied"])
-def test_a_retrial_does_not_forget_that_a_cache_holds_other_tenants_prompts(nodes, is_backed):
+#: The operator has vouched for it wrongly, or the engine denies it.
+MISLED = pytest.mark.parametrize(
+    "is_backed, flags", [(None, [TRUST]), (False, [])], ids=["vouched for", "denied"]
+)
+
+
+@MISLED
+def test_a_retrial_does_not_forget_that_a_cache_holds_other_tenants_prompts(
+    nodes, is_backed, flags
+):
     cache, secret = HiddenCache(), tokens(1100)
     engine = nodes.engine(**cache.settings | {"is_backed": is_backed})
-    router, bridge = nodes.router(), nodes.bridge(engine)
+    router, bridge = nodes.router(), nodes.bridge(engine, *flags)
     nodes.ready()
     assert ask(router, secret, "acme").status == 200
     freeze(engine, bridge)
@@ -69,7 +76,7 @@ def test_a_retrial_does_not_forget_that_a_cache_holds_other_tenants_prompts(node
 @pytest.mark.parametrize("was_backed, status", [(None, 403), (False, 200)])
 def test_a_restart_empties_only_an_engine_with_nothing_behind_it(nodes, was_backed, status):
     engine = nodes.engine(is_backed=was_backed)
-    router, bridge = nodes.router(), nodes.bridge(engine)
+    router, bridge = nodes.router(), nodes.bridge(engine, TRUST)
     nodes.ready()
     assert statuses(router) == [200, 200]
     engine.stop()
@@ -95,45 +102,33 @@ def decoding(router, engine):
             is_over.set()
 
 
-def test_early_repeats_compute_only_half_of_the_bait_beside_clients_answers(nodes):
-    computed, held = [], {}
+def test_a_repeat_computes_only_short_prompts_beside_clients_answers(nodes):
+    lengths = []
 
     def count(handler, body):
-        """Under one salt, each of a trial's prompts begins with the last."""
-        salt, length = body.get("cache_salt"), len(body["prompt"])
-        if salt and engine.seen:
-            computed.append(length - held.get(salt, 0))
-        held[salt] = length
+        lengths.extend([len(body["prompt"])] * bool(body.get("cache_salt") and engine.seen))
 
-    engine = nodes.engine(is_backed=None, on_probe=count, window=WINDOW)
-    router, bridge = serve(nodes, engine, "--let-engine-idle")
+    engine = nodes.engine(is_backed=None, on_probe=count)
+    router, bridge = serve(nodes, engine, TRUST, "--let-engine-idle")
     with decoding(router, engine):
-        eventually(lambda: sum(it > 1200 for it in computed) == 2, "two repeats")
-    assert verdict(bridge) == ["honoured"] and sum(computed) < 2500, computed
+        eventually(lambda: len(lengths) >= 5, "a repeat")
+    assert verdict(bridge) == ["honoured"] and max(lengths) <= 1200, lengths
 
 
-@pytest.mark.parametrize("chunk", [256, 1200, 2400])
-def test_a_late_cache_is_found_by_the_first_repeat_beside_clients_answers(nodes, chunk):
-    cache, baits = HiddenCache(chunk), []
-
-    def look_up(handler, body):
-        baits.extend([body] * (cache.is_written and len(body["prompt"]) > 1200))
-        return cache.look_up(handler, body)
-
-    engine = nodes.engine(is_backed=None, on_probe=look_up, window=WINDOW)
+@pytest.mark.parametrize(
+    "change, result",
+    [
+        ({"honours_salts": False}, "ignored"),
+        ({"is_backed": True}, "backed"),
+        ({"is_backed": None}, "backed"),
+    ],
+)
+def test_a_busy_engine_that_is_replaced_with_no_sign_fails_the_next_repeat(nodes, change, result):
+    engine = nodes.engine(has_events=False)
     router, bridge = serve(nodes, engine, "--let-engine-idle")
-    cache.is_written = True
+    vars(engine).update(change)
     with decoding(router, engine):
-        eventually(lambda: verdict(bridge) == ["ignored"], "the leak to be found")
-    assert len(baits) == 1
-
-
-def test_a_busy_engine_that_is_replaced_with_no_sign_fails_the_next_repeat(nodes):
-    engine = nodes.engine(is_backed=None, has_events=False)
-    router, bridge = serve(nodes, engine, "--let-engine-idle")
-    engine.honours_salts = False
-    with decoding(router, engine):
-        eventually(lambda: verdict(bridge) == ["ignored"], "the first repeat", 11)
+        eventually(lambda: verdict(bridge) == [result], "the first repeat", 11)
 
 
 def test_a_request_that_waits_at_a_held_port_counts_as_given_to_the_next_process(nodes):
@@ -153,7 +148,7 @@ def test_a_request_that_waits_at_a_held_port_counts_as_given_to_the_next_process
 
 def test_a_leak_that_is_found_late_bars_a_names_next_holder(nodes):
     cache, secret = HiddenCache(), tokens(1100)
-    router, bridge = serve(nodes, nodes.engine(**cache.settings), "--tenant=acme")
+    router, bridge = serve(nodes, nodes.engine(**cache.settings), TRUST, "--tenant=acme")
     assert ask(router, secret, "acme").status == 200
     nodes.list_tenants("globex")
     eventually(lambda: ask(router, [1], "acme").status == 401, "the removal")
@@ -165,12 +160,12 @@ def test_a_leak_that_is_found_late_bars_a_names_next_holder(nodes):
     assert answer.status == 403
 
 
-def test_retrials_in_quick_succession_still_find_a_late_cache(nodes):
-    """Only the first trial's long prompt shows this cache."""
-    cache = HiddenCache(chunk=2048)
-    engine = nodes.engine(has_events=False, **cache.settings)
+@MISLED
+def test_retrials_in_quick_succession_still_find_a_late_cache(nodes, is_backed, flags):
+    cache = HiddenCache()
+    engine = nodes.engine(has_events=False, **cache.settings | {"is_backed": is_backed})
     proxy = nodes.proxy(engine.address)
-    _, bridge = serve(nodes, engine, f"--engine=http://{proxy.address}", "--let-engine-idle")
+    _, bridge = serve(nodes, engine, f"--engine=http://{proxy.address}", "--let-engine-idle", *flags)
     cache.is_written = True
     close_silent_connections(proxy)
     # With this flag, no trial comes by the clock.
@@ -217,7 +212,7 @@ def test_an_engine_that_does_not_tell_its_window_is_tried_within_it(nodes, windo
         def on_probe(self, handler, body):
             return len(body["prompt"]) >= window and handler.reply({}, 400)
 
-    router, _ = serve(nodes, nodes.engine(Untold, owner="other", has_events=False))
+    router, _ = serve(nodes, nodes.engine(Untold, owner="other", has_events=False), TRUST)
     assert statuses(router) == [200, 200]
 
 
@@ -271,7 +266,6 @@ def test_two_versions_never_share_a_cache_that_lies_behind_both(nodes):
     eventually(lambda: ask(router, tokens(40)).status == 200, "it to be trusted")
 
 
-@known_bug("late_cache_passes_salt_trial")
 @pytest.mark.parametrize(
     "chunk, is_prompt", [(256, False), (16_384, True)], ids=["late", "in long chunks"]
 )

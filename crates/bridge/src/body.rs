@@ -245,6 +245,12 @@ impl Usage {
         Some(Self { message, counts, completion_tokens })
     }
 
+    /// The hit that SGLang gives by tier, if it was asked to and there was one.
+    pub fn detailed_hit(&self) -> Option<u32> {
+        let tiers = self.message.pointer("/sglext/cached_tokens_details")?.as_object()?;
+        tiers.values().filter_map(Value::as_u64).fold(0, u64::saturating_add).try_into().ok()
+    }
+
     /// Whether this is the event that a stream has only for its usage.
     pub fn stands_alone(&self) -> bool {
         self.message["choices"].as_array().is_none_or(Vec::is_empty)

@@ -237,7 +237,7 @@ impl Bridge {
 
     /// Engines evict in order of use. One that has lost the keepsake has lost what came before it.
     /// If too little has come since to push that out, the engine has been emptied.
-    async fn check_memory(&self, Planted { salt, prompt, .. }: Planted) -> anyhow::Result<()> {
+    async fn check_memory(&self, Planted { salt, prompt }: Planted) -> anyhow::Result<()> {
         let stamp = self.state.lock().mirror.stamp();
         let hit = self.time_prefill(Some(&salt), &prompt).await.inspect_err(|error| {
             // The engine has come back with a smaller window.
@@ -280,9 +280,14 @@ impl Bridge {
         probe
     }
 
-    async fn own_prefill(&self, salt: Option<&str>, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+    pub(super) async fn own_prefill(
+        &self,
+        salt: Option<&str>,
+        prompt: &[u32],
+    ) -> anyhow::Result<Option<u32>> {
         let probe = self.count_own(prompt.len());
-        let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
+        let (model, kind) = (self.name_at_engine(), self.state.lock().listing.kind);
+        let hit = self.engine.probe(kind, &model, salt, prompt).await?;
         self.change(|state| {
             state.pulse.stepped(now());
             state.queue.probed(probe.sent);

@@ -106,8 +106,8 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     pub tenant: Option<String>,
 
-    /// Let tenants share an engine that has a cache behind it, such as LMCache, if it passes the
-    /// trial of salts. Give this only if that cache is known to honour cache_salt
+    /// Vouch that any cache behind the engine, such as LMCache, honours cache_salt. Without this,
+    /// tenants share only an engine that shows that it has none
     #[arg(long)]
     pub trust_engine_cache: bool,
 

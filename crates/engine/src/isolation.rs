@@ -17,7 +17,7 @@ pub enum SaltCheck {
     Ignored,
     /// The prompt was not seen to be cached when the stranger missed, so that proves nothing.
     Unproven,
-    /// There is a cache behind the engine, which no trial can show to keep salts apart.
+    /// A cache may lie behind the engine, and no trial can show that to keep salts apart.
     Backed,
 }
 

@@ -13,7 +13,6 @@ mod staging;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
@@ -55,8 +54,6 @@ pub struct Mover {
     pub transfer: Arc<Transfer>,
     stores: watch::Receiver<Vec<Member>>,
     plugin: Mutex<Option<Arc<Plugin>>>,
-    /// One of an earlier release is connected, and has been declined.
-    has_old_plugin: AtomicBool,
     permits: Mutex<HashMap<u64, Weak<Permit>>>,
     savers: [flume::Sender<Save>; SAVERS],
     metrics: BlockMetrics,
@@ -138,17 +135,13 @@ impl Mover {
                 });
                 sender
             });
-            let (plugin, has_old_plugin, permits) = Default::default();
-            Self { listener, transfer, stores, plugin, has_old_plugin, permits, savers, metrics }
+            let (plugin, permits) = Default::default();
+            Self { listener, transfer, stores, plugin, permits, savers, metrics }
         })
     }
 
     fn plugin(&self) -> Option<Arc<Plugin>> {
         self.plugin.lock().clone()
-    }
-
-    pub fn has_old_plugin(&self) -> bool {
-        self.has_old_plugin.load(Relaxed)
     }
 
     /// Staging memory does not know whose blocks it has held, so all of them go.

@@ -12,8 +12,6 @@ pub enum FromEngine {
     /// In place of `Hello`, or at any time after it.
     Declined {
         reason: String,
-        /// The first version did not say.
-        protocol: Option<u32>,
     },
     /// The engine has a request that carries a permit.
     Open {

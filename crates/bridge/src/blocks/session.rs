@@ -42,11 +42,8 @@ type Lines<'a> = FramedRead<ReadHalf<'a>, LinesCodec>;
 
 /// Why a plug-in's blocks are left alone.
 #[derive(Debug, thiserror::Error)]
-#[error("{reason}")]
-struct Declined {
-    reason: String,
-    is_old: bool,
-}
+#[error("{0}")]
+struct Declined(String);
 
 struct Session<'a> {
     bridge: &'a Bridge,
@@ -96,10 +93,9 @@ impl Bridge {
             while plugin.as_ref().is_some_and(|plugin| plugin.staging.in_use() > 0) {
                 sleep(TICK).await;
             }
-            if let Some(&Declined { is_old, .. }) = error.downcast_ref() {
+            if error.is::<Declined>() {
                 tracing::warn!("the engine's blocks stay in it; declined: {error}");
                 mover.metrics.declined.set(1);
-                mover.has_old_plugin.store(is_old, Relaxed);
                 // If this were closed, it would only connect again.
                 let kept =
                     async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await };
@@ -108,7 +104,6 @@ impl Bridge {
                     next = next_plugin(mover) => newcomer = Some(next),
                 }
                 mover.metrics.declined.set(0);
-                mover.has_old_plugin.store(false, Relaxed);
             } else if plugin.is_some() {
                 tracing::warn!("the engine's plug-in has gone: {error:#}");
                 // An engine without events may be back before any health check has missed it.
@@ -130,10 +125,8 @@ impl Bridge {
         let mut lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_LINE_BYTES));
         let FromEngine::Hello(hello) = next(&mut lines).await? else { bail!("it did not greet") };
         let (outbox, messages) = mpsc::unbounded_channel();
-        let is_old = hello.protocol < VERSION;
         let plugin = self.attach(hello, memory, outbox).await;
-        let plugin =
-            Arc::new(plugin.map_err(|error| Declined { reason: format!("{error:#}"), is_old })?);
+        let plugin = Arc::new(plugin.map_err(|error| Declined(format!("{error:#}")))?);
         let Hello { block_tokens, block_bytes, slots, .. } = plugin.hello;
         tracing::info!(block_tokens, block_bytes, slots, "moving the engine's blocks");
         *mover.plugin.lock() = Some(plugin.clone());
@@ -207,17 +200,9 @@ async fn receive_file(stream: &UnixStream) -> Result<File> {
 async fn next(lines: &mut Lines<'_>) -> Result<FromEngine> {
     let line = lines.next().await.context("it closed the socket")??;
     match serde_json::from_str(&line) {
-        Ok(FromEngine::Declined { reason, protocol }) => {
-            bail!(Declined { reason, is_old: protocol < Some(VERSION) })
-        }
+        Ok(FromEngine::Declined { reason }) => bail!(Declined(reason)),
         Ok(message) => Ok(message),
-        Err(error) => {
-            let reason = format!("a plug-in of another release ({error})");
-            let message: serde_json::Value = serde_json::from_str(&line).unwrap_or_default();
-            let is_old =
-                message["hello"]["protocol"].as_u64().is_some_and(|it| it < VERSION.into());
-            bail!(Declined { reason, is_old })
-        }
+        Err(error) => bail!(Declined(format!("a plug-in of another release ({error})"))),
     }
 }
 

@@ -254,20 +254,46 @@ impl Engine {
         prompt: &[u32],
         kv_transfer_params: Option<Value>,
     ) -> anyhow::Result<Option<u32>> {
-        #[derive(serde::Serialize)]
-        struct Prefill<'a> {
-            model: &'a str,
-            prompt: &'a [u32],
-            max_tokens: u32,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            cache_salt: Option<&'a str>,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            kv_transfer_params: Option<Value>,
-        }
-        let body = Prefill { model, prompt, max_tokens: 1, cache_salt: salt, kv_transfer_params };
+        let body = Prefill { kv_transfer_params, ..Prefill::new(model, salt, prompt) };
+        self.complete(body).await
+    }
+
+    /// The same for a prompt of the bridge's own, whose hit SGLang tells whatever its flags.
+    pub async fn probe(
+        &self,
+        kind: EngineKind,
+        model: &str,
+        salt: Option<&str>,
+        prompt: &[u32],
+    ) -> anyhow::Result<Option<u32>> {
+        let return_cached_tokens_details = kind.is_sglang().then_some(true);
+        self.complete(Prefill { return_cached_tokens_details, ..Prefill::new(model, salt, prompt) })
+            .await
+    }
+
+    async fn complete(&self, body: Prefill<'_>) -> anyhow::Result<Option<u32>> {
         let body = serde_json::to_vec(&body)?;
         let reply = self.call(Method::POST, "/v1/completions", body.into()).await?;
-        Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached))
+        Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached.or(usage.detailed_hit())))
+    }
+}
+
+#[derive(Default, serde::Serialize)]
+struct Prefill<'a> {
+    model: &'a str,
+    prompt: &'a [u32],
+    max_tokens: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cache_salt: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kv_transfer_params: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    return_cached_tokens_details: Option<bool>,
+}
+
+impl<'a> Prefill<'a> {
+    fn new(model: &'a str, cache_salt: Option<&'a str>, prompt: &'a [u32]) -> Self {
+        Self { model, prompt, max_tokens: 1, cache_salt, ..Self::default() }
     }
 }
 

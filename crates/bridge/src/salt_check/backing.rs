@@ -1,54 +1,44 @@
-//! What an engine says of caches behind its own.
+//! Whether an engine shows that no cache lies behind its own.
 //!
 //! A trial can show that such a cache leaks, but never that it does not: it may keep only longer
-//! chunks than the trial's, or be written later.
-
-use std::time::Duration;
+//! chunks than the trial's, or be written later. Nor can a list of the caches that we know. So only
+//! what an engine positively shows counts, and silence does not.
 
 use bytes::Bytes;
 use hyper::Method;
 use quillpath_core::offer::EngineKind;
 use serde_json::{Value, json};
-use tokio::time::sleep;
 
 use super::ATTEMPTS;
+use super::counters::Counters;
 use crate::Bridge;
 use crate::engine::Unsuccessful;
 
-/// In this time a plug-in that has just taken a step has greeted its bridge.
-const GREETING_TIME: Duration = Duration::from_millis(200);
+/// SGLang's flags that put no cache behind it. A final `*` stands for any ending.
+const PLAIN_FLAGS: &str = include_str!("sglang_flags.txt");
 
-/// vLLM counts here the tokens for which it has asked a KV connector.
-const QUERIES: &str = "vllm:external_prefix_cache_queries";
-/// SGLang's settings that put a store behind it.
-const STORES: [&str; 4] = [
-    "hicache_storage_backend",
-    "enable_lmcache",
-    "enable_flexkv",
-    "enable_unified_cache_external_linker",
-];
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Backing {
-    /// There is none, or only our plug-in, whose blocks are named by tenant.
-    Sound,
-    Foreign,
-    Unknown,
-    /// There is a plug-in of an earlier release, which cannot say whether it is alone.
-    OldPlugin,
+/// Why a cache may lie behind an engine.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Doubt {
+    #[error("it has a KV connector other than this release's plug-in")]
+    Connector,
+    #[error("its flag {0} is not known to add no cache")]
+    Flag(String),
+    #[error("it does not say what lies behind it")]
+    Silent,
 }
 
 impl Bridge {
-    /// The engine must have computed a prompt.
-    pub(super) async fn backing(&self, kind: EngineKind) -> anyhow::Result<Backing> {
+    /// None if nothing lies behind the engine, or only our plug-in, whose blocks are named by
+    /// tenant. The engine must have computed a prompt.
+    pub(super) async fn doubt_backing(&self, kind: EngineKind) -> anyhow::Result<Option<Doubt>> {
         if kind.is_sglang() {
             return Ok(of_sglang(&self.engine.settings(kind).await?));
         }
-        let metrics = self.engine.ask(Method::GET, "/metrics", Bytes::new()).await?;
-        Ok(match of_vllm(&String::from_utf8_lossy(&metrics)) {
-            Backing::Foreign if self.has_only_our_plugin().await? => Backing::Sound,
-            Backing::Foreign if self.has_old_plugin().await => Backing::OldPlugin,
-            backing => backing,
+        Ok(match Counters::read(&self.engine).await?.has_asked_connector() {
+            Some(true) if !self.has_only_our_plugin().await? => Some(Doubt::Connector),
+            Some(_) => None,
+            None => Some(Doubt::Silent),
         })
     }
 
@@ -69,32 +59,24 @@ impl Bridge {
         }
         Ok(false)
     }
-
-    async fn has_old_plugin(&self) -> bool {
-        let Some(mover) = &self.mover else { return false };
-        sleep(GREETING_TIME).await;
-        mover.has_old_plugin()
-    }
 }
 
-fn of_sglang(settings: &Value) -> Backing {
-    let is_set = |name: &&str| !matches!(settings[name], Value::Null | Value::Bool(false));
-    match settings.get(STORES[0]) {
-        _ if STORES.iter().any(is_set) => Backing::Foreign,
-        Some(_) => Backing::Sound,
-        None => Backing::Unknown,
-    }
-}
-
-fn of_vllm(metrics: &str) -> Backing {
-    let series = metrics.lines().filter_map(|line| line.strip_prefix(QUERIES));
-    let counts = series.filter(|rest| !rest.starts_with("_created"));
-    let is_used = counts.map(|rest| rest.rsplit(' ').next().map(str::parse) != Some(Ok(0.0)));
-    match is_used.max() {
-        Some(true) => Backing::Foreign,
-        Some(false) => Backing::Sound,
-        None => Backing::Unknown,
-    }
+/// SGLang has no store unless it is asked for one, and it shows all that it was asked for.
+fn of_sglang(settings: &Value) -> Option<Doubt> {
+    // One that a program has started shows a Python call instead.
+    let Some(command) = settings["launch_command"].as_str().filter(|it| it.starts_with("--"))
+    else {
+        return Some(Doubt::Silent);
+    };
+    let is_plain = |flag: &str| {
+        PLAIN_FLAGS.split_whitespace().any(|plain| match plain.strip_suffix('*') {
+            Some(family) => flag.starts_with(family),
+            None => flag == plain,
+        })
+    };
+    let words = command.split_whitespace().map(|it| it.trim_start_matches(['\'', '"']));
+    let mut flags = words.filter_map(|it| it.strip_prefix("--")?.split('=').next());
+    flags.find(|it| !is_plain(it)).map(|it| Doubt::Flag(format!("--{it}")))
 }
 
 #[cfg(test)]
@@ -102,17 +84,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_engines_own_word_rules_out_a_cache_behind_it() {
-        let page = |count| {
-            format!(
-                "# HELP {QUERIES}_total a\n{QUERIES}_total{{engine=\"0\"}} 0.0\n\
-                 {QUERIES}_total{{engine=\"1\"}} {count}\n{QUERIES}_created{{engine=\"0\"}} 1.7e+09"
-            )
-        };
-        let expected = [Backing::Sound, Backing::Foreign, Backing::Unknown];
-        assert_eq!([page("0.0"), page("6e+02"), String::new()].map(|it| of_vllm(&it)), expected);
-        let settings = |store: Value| json!({STORES[0]: store, "enable_lmcache": false});
-        let told = [settings(Value::Null), settings("file".into()), Value::Null];
-        assert_eq!(told.map(|it| of_sglang(&it)), expected);
+    fn sglang_must_have_been_started_with_plain_flags_only() {
+        let doubt = |command: &str| of_sglang(&json!({"launch_command": command}));
+        let plain = "--model-path m --tp=2 --random-seed -1 --speculative-num-steps 3";
+        assert_eq!(doubt(plain), None);
+        let others = "--enable-lmcache --enable-lm --radix-cache-backend --enable-flexkv --config \
+            --enable-hierarchical-cache --hicache-storage-backend --disaggregation-mode \
+            --enable-unified-cache-external-linker --forward-hooks --not-yet-invented";
+        for flag in others.split_whitespace() {
+            for spelt in [flag.to_owned(), format!("{flag}=a"), format!("'{flag}=a b'")] {
+                assert_eq!(doubt(&format!("{plain} {spelt}")), Some(Doubt::Flag(flag.into())));
+            }
+        }
+        assert_eq!(doubt("Engine(enable_lmcache=True)"), Some(Doubt::Silent));
+        assert_eq!(of_sglang(&json!({"hicache_storage_backend": null})), Some(Doubt::Silent));
     }
 }
