@@ -165,7 +165,9 @@ def test_retrials_in_quick_succession_still_find_a_late_cache(nodes, is_backed, 
     cache = HiddenCache()
     engine = nodes.engine(has_events=False, **cache.settings | {"is_backed": is_backed})
     proxy = nodes.proxy(engine.address)
-    _, bridge = serve(nodes, engine, f"--engine=http://{proxy.address}", "--let-engine-idle", *flags)
+    _, bridge = serve(
+        nodes, engine, f"--engine=http://{proxy.address}", "--let-engine-idle", *flags
+    )
     cache.is_written = True
     close_silent_connections(proxy)
     # With this flag, no trial comes by the clock.

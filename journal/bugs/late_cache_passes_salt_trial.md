@@ -17,8 +17,8 @@ Its socket could not say so in time, since it first reads the weights. An engine
 
 **Rejected.** Proving the other cache needs the owner to hit *there*, and vLLM can be made to forget its own copy only in development mode.
 
-**Left.** A cache that its engine does not announce, that ignores salts while the engine honours them, and that is over 2 s late, still leaks until the next trial. One with longer chunks than the bait
-is never found. `test_no_unannounced_cache_serves_one_tenant_from_anothers_prompt` shows both, and is expected to fail.
+**What that left.** A cache that its engine does not announce, that ignores salts while the engine honours them, and that is over 2 s late, still leaked until the next trial. One with longer chunks than the bait
+was never found. `test_no_unannounced_cache_serves_one_tenant_from_anothers_prompt` shows both.
 
 **Why no trial can close it.** Take two silent engines. S is sound. L is the same with a hidden cache that ignores salts, and holds a prompt only after a delay or from some length on. Whatever a bridge
 asks in a finite time, there is an L that answers exactly as S does: one whose delay is longer, or whose chunks are. So the bridge treats both alike up to the moment when it sends a second tenant's
@@ -30,3 +30,5 @@ and refusing only those would itself tell a tenant what another had sent. The on
 tenant with a key on sound engines. Of twelve scripts of independent tests that have engines, four broke on that: `restart_sees_part_of_engines`, `adapter_lost_with_bridge`, `silent_version_refuses_sessions`
 and `events_port_crashes_bridge`. It would do the same to vLLM with `--disable-log-stats` and to every other server that passes the trial, until the operator gave `--trust-engine-cache`, which restores the hole.
 So it was not kept. `--tenant` gives an operator that rule, and vLLM's and SGLang's own reports, which are on by default, rule the case out.
+
+**Closed.** That rule was adopted after all, since a leak is worse than a flag: see [When an engine may serve several tenants](../sharing-an-engine.md).

@@ -14,3 +14,5 @@ brings a new trial.
 
 **Cost.** Until the engine is upgraded, a second connector beside the old plug-in is found only by trial, with the limits in
 [late_cache_passes_salt_trial](late_cache_passes_salt_trial.md).
+
+**Undone.** No trial rules a second connector out, so such an engine [is `backed` again](../sharing-an-engine.md) until it is upgraded or vouched for. `test_an_engine_whose_plug_in_may_not_be_alone_serves_one_tenant` shows that.

@@ -1,4 +1,4 @@
-# A salt trial's long prompt gets requests refused at a very slow engine (open)
+# A salt trial's long prompt gets requests refused at a very slow engine
 
 **Found by** an independent test of the fixes for stalls (by a model). 9bb35fe, whose trial had 600 tokens, does not have it.
 
@@ -18,4 +18,6 @@ That passed the test, and the tester's case had nine answers of nine in both run
 A whole prompt skips all that such a cache holds, while slices must be computed up to the end of a chunk. In a full engine each would also wait for a seat.
 A leak is worse than a refusal, and shortening the prompt or putting it off has the same fault. An engine that says what lies behind it, as vLLM and SGLang do by default, gets the long prompt only if it has such a cache and that is trusted.
 
-**Test.** `test_a_salt_trial_gets_no_request_refused_at_an_engine_that_has_slowed_down` is expected to fail.
+**Fix.** The long prompt is gone. Such an engine now [serves one tenant unless it is vouched for](../sharing-an-engine.md), so there is no hidden cache to look for.
+
+**Test.** `test_a_salt_trial_gets_no_request_refused_at_an_engine_that_has_slowed_down`.
