@@ -173,7 +173,11 @@ class Echo(Front):
         body = json.loads(self.rfile.read(int(self.headers["content-length"])))
         if "messages" not in body:
             return self.pass_on(body)
-        choice = {"message": {"content": json.dumps(body)}, "finish_reason": "stop"}
+        said = {"content": json.dumps(body)}
+        if any(it["function"]["name"] == "final_answer" for it in body.get("tools", [])):
+            function = {"name": "final_answer", "arguments": json.dumps({"answer": body})}
+            said = {"tool_calls": [{"function": function}]}
+        choice = {"message": said, "finish_reason": "stop"}
         self.reply(json.dumps({"choices": [choice]}))
 
 

@@ -30,7 +30,8 @@ def answering(nodes, *deltas, finish="stop", tokens=3, owner="vllm", **ending):
         return handler.close_stream(usage)
 
     router = nodes.router()
-    nodes.bridge(nodes.engine(on_request=on_request, owner=owner))
+    router.engine = nodes.engine(on_request=on_request, owner=owner)
+    nodes.bridge(router.engine)
     nodes.ready()
     return router
 

@@ -15,6 +15,10 @@ const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::
 /// Jitter is up to half the wait, and at most this.
 const MAX_JITTER: Duration = Duration::from_secs(5);
 
+/// The codes of the refusals after which agents mend their history.
+pub const TOO_LONG: &str = "context_length_exceeded";
+pub const BAD_IMAGE: &str = "invalid_image";
+
 /// Whose clients a request comes from, which decides how errors are spelt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dialect {
@@ -88,7 +92,12 @@ impl ApiError {
             500.. => "server_error",
             _ => "invalid_request_error",
         };
-        json!({"message": self.message, "type": kind, "param": self.param, "code": self.code})
+        // Codex knows a refusal of images by these words.
+        let cue = match self.code {
+            BAD_IMAGE => "The image data you provided does not represent a valid image: ",
+            _ => "",
+        };
+        json!({"message": format!("{cue}{}", self.message), "type": kind, "param": self.param, "code": self.code})
     }
 
     fn for_anthropic(&self) -> Value {
@@ -102,8 +111,12 @@ impl ApiError {
             500.. => "api_error",
             _ => "invalid_request_error",
         };
-        // Claude Code shortens its history when it sees these words.
-        let cue = if self.code == "context_length_exceeded" { "prompt is too long: " } else { "" };
+        // Claude Code shortens its history, or takes images out of it, when it sees these words.
+        let cue = match self.code {
+            TOO_LONG => "prompt is too long: ",
+            BAD_IMAGE => "Could not process image: ",
+            _ => "",
+        };
         json!({"type": kind, "message": format!("{cue}{}", self.message)})
     }
 

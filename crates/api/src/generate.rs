@@ -17,11 +17,12 @@ use serde_json::json;
 use super::admission::account::Account;
 use super::admission::intake::Upload;
 use super::answer::output::Output;
+use super::answer::refusals::engine_error;
 use super::answer::relay;
 use super::answer::reply::{self, Writer};
 use super::answer::resume::Digest;
 use super::answer::stand_in::{EarlierText, StandIn};
-use super::answer::translate::{Asking, Translated, engine_error};
+use super::answer::translate::{Asking, Translated};
 use super::body::{self, Reply};
 use super::error::ApiError;
 use super::format::{Shape, Sink, Usage};
@@ -176,7 +177,7 @@ impl<B: Backend> Service<B> {
         match self.start(request, 0, &mut tally).await {
             Ok((answer, _)) if let Some((status @ 400.., _)) = answer.relay_head() => {
                 let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY);
-                tally.refuse(engine_error(status, b"the engine refused this prompt")).await
+                tally.refuse(engine_error(status, b"the engine refused this prompt", false)).await
             }
             Ok((answer, usage)) => {
                 tally.record(Outcome::Answered).await;
@@ -410,7 +411,10 @@ impl Admitted {
 async fn engine_failure(answer: &mut impl Answer, tally: &mut Tally) -> Result<(), ApiError> {
     match relay::head(answer)?.0 {
         status if status.is_success() => Ok(()),
-        status => Err(engine_error(status, &relay::collect(answer, tally).await?)),
+        status => {
+            let has_images = answer.exchange().is_some_and(|it| it.wording.has_images);
+            Err(engine_error(status, &relay::collect(answer, tally).await?, has_images))
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quillpath_core::Tenant;
 use quillpath_core::names::{Needs, Served};
 use quillpath_core::offer::{EngineKind, Manner};
-use quillpath_prompt::{BadRequest, Body, Dialect, Encoder};
+use quillpath_prompt::{BadRequest, Body, Dialect, Encoder, FinalAnswer};
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Wording {
@@ -18,6 +18,8 @@ pub struct Wording {
     pub continues_text: bool,
     /// The stop strings, if the engine is asked for a stream without them, which is then cut.
     pub cut_at: Vec<String>,
+    pub final_answer: Option<FinalAnswer>,
+    pub has_images: bool,
 }
 
 /// Each with the engines that it is for, unless it is for all.
@@ -50,6 +52,8 @@ impl Wordings {
             continues_text: body.continues_text(),
             repeated: body.repeated_prefill().unwrap_or_default(),
             cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
+            final_answer: body.final_answer(),
+            has_images: body.opaque_parts() > 0,
         };
         if !body.is_converted() {
             return (Self(vec![(None, write(body))]), Misfits::new());

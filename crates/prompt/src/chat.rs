@@ -6,10 +6,10 @@ use minijinja::Value;
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::BadRequest;
 use crate::body::{Body, Input};
 use crate::json::{self, Record};
 use crate::text::Text;
+use crate::{BadRequest, FinalAnswer};
 
 /// Claude Code opens its system prompt with such a line, which is different in every request.
 const BILLING_LINE: &str = "x-anthropic-billing-header";
@@ -28,6 +28,8 @@ pub(crate) struct Chat {
     pub variables: Record,
     /// Whether it came in another format, and so may be rearranged to suit the template.
     pub is_converted: bool,
+    /// The function that stands for a format, if the model may also call tools.
+    pub final_answer: Option<(FinalAnswer, Tool)>,
 }
 
 #[derive(Clone, Default)]
@@ -78,6 +80,10 @@ impl Body {
     pub fn check_no_call_is_forced(&self) -> Result<(), BadRequest> {
         let Input::Chat(chat) = &self.content.input else { return Ok(()) };
         match chat.tool_choice.as_ref().map(Value::as_str) {
+            _ if chat.final_answer.is_some() => Err(BadRequest::new(
+                "this model's engine cannot have both `tools` and a `format`, since its chat \
+                 template has no calls",
+            )),
             None | Some(Some("auto" | "none")) => Ok(()),
             _ => Err(BadRequest::field(
                 "tool_choice",

@@ -15,6 +15,7 @@ use crate::json::{self, Layout, Record};
 use crate::schemas::Unprinted;
 use crate::tags::Tags;
 use crate::text::{Text, utf8};
+use crate::turns::Turns;
 use crate::whole::{Check, opens_thought};
 
 /// The efforts of both APIs, from the least.
@@ -25,7 +26,6 @@ const SWITCHES: [&str; 2] = ["enable_thinking", "thinking"];
 const TOOLS: &str = "[The tools that you can call]";
 const RESULT: &str = "[The tool's result]";
 const PREAMBLE: &str = "[What you wrote before the call]";
-const ADDITION: &str = "[The user adds]";
 
 /// The default suits a template that the router does not have.
 #[derive(Default)]
@@ -34,8 +34,7 @@ pub(crate) struct Abilities {
     takes_reminders: bool,
     /// Whether it refuses two messages in a row from the user.
     needs_turns: bool,
-    /// Whether it refuses a message from the user straight after a tool's result.
-    needs_answers: bool,
+    turns: Turns,
     /// Whether it prints the opening system message only at times, or never.
     drops_system: bool,
     drops_calls: bool,
@@ -81,6 +80,7 @@ impl Abilities {
             needs_turns: render(&sample(&["user", "user"])).is_none(),
             takes_references: source.contains("tool_reference"),
             tags: Tags::probe(source, &render),
+            turns: Turns::probe(&render),
             unprinted: Unprinted::probe(&render),
             ..Self::default()
         };
@@ -117,7 +117,8 @@ impl Abilities {
         if self.drops_calls {
             return;
         }
-        self.needs_answers = render(&offering(&["user", "assistant", "tool", "user"])).is_none();
+        self.turns.needs_answers =
+            render(&offering(&["user", "assistant", "tool", "user"])).is_none();
         let parallel = offering(&["user", "assistant", "tool", "tool"]);
         self.needs_single_calls = !prints(&parallel, "called3");
         let mut later = offering(&["user", "assistant", "tool", "assistant", "user"]);
@@ -156,19 +157,19 @@ impl Abilities {
             && render(&Chat { variables, ..question.clone() }) == with(NO_EFFORT);
     }
 
-    pub fn fit<'a>(&self, chat: &'a Chat, dialect: Dialect) -> Cow<'a, Chat> {
-        let mut fitted = Cow::Borrowed(chat);
-        if !chat.is_converted {
+    pub fn fit<'a>(&self, mut fitted: Cow<'a, Chat>, dialect: Dialect) -> Cow<'a, Chat> {
+        if !fitted.is_converted {
             return fitted;
         }
-        let effort = self.effort(chat);
-        if effort != chat.reasoning_effort.as_deref() {
-            fitted.to_mut().reasoning_effort = effort.map(Text::from);
+        let thinks = fitted.reasoning_effort.as_deref().map(|it| it != NO_EFFORT);
+        let effort = self.effort(&fitted).map(Text::from);
+        if effort.as_deref() != fitted.reasoning_effort.as_deref() {
+            fitted.to_mut().reasoning_effort = effort.clone();
         }
-        if let Some(thinks) = chat.reasoning_effort.as_deref().map(|it| it != NO_EFFORT)
-            && SWITCHES.iter().all(|it| chat.variables.get(it).is_none())
+        if let Some(thinks) = thinks
+            && SWITCHES.iter().all(|it| fitted.variables.get(it).is_none())
             // Engines would take the effort that stands in for none as a wish to think.
-            && (self.has_thinking_switch || self.has_enable_switch && !thinks && effort != Some(NO_EFFORT))
+            && (self.has_thinking_switch || self.has_enable_switch && !thinks && effort.as_deref() != Some(NO_EFFORT))
         {
             for switch in SWITCHES {
                 fitted.to_mut().variables.set(switch.into(), thinks.into());
@@ -177,16 +178,17 @@ impl Abilities {
         if self.always_thinks {
             leave_thinking_alone(&mut fitted, self.knows_no_effort);
         }
+        self.turns.keep_whole(&mut fitted, self.takes_reminders);
         self.tags.guard(&mut fitted);
-        if chat.messages.iter().any(Message::has_references) {
+        if fitted.messages.iter().any(Message::has_references) {
             self.spell_out_references(fitted.to_mut(), dialect);
         }
-        if self.check.drops_tools && chat.tools.is_some() {
+        if self.check.drops_tools && fitted.tools.is_some() {
             describe_tools(fitted.to_mut());
         }
         self.unprinted.spell_out(&mut fitted);
         let has_calls = |it: &Message| !it.calls.is_empty() || it.is("tool");
-        if self.drops_calls && chat.messages.iter().any(has_calls) {
+        if self.drops_calls && fitted.messages.iter().any(has_calls) {
             self.spell_out_calls(fitted.to_mut());
         }
         let is_misplaced = |pair: &[Message]| {
@@ -197,11 +199,7 @@ impl Abilities {
             let messages = &mut fitted.to_mut().messages;
             *messages = self.in_turns(std::mem::take(messages));
         }
-        let is_unanswered = |pair: &[Message]| pair[0].is("tool") && pair[1].is("user");
-        if self.needs_answers && fitted.messages.windows(2).any(is_unanswered) {
-            add_to_results(fitted.to_mut());
-        }
-        if self.needs_single_calls && chat.messages.iter().any(|it| it.calls.len() > 1) {
+        if self.needs_single_calls && fitted.messages.iter().any(|it| it.calls.len() > 1) {
             one_call_a_message(fitted.to_mut());
         }
         match self.preambles {
@@ -351,23 +349,6 @@ fn move_text_to_results(chat: &mut Chat) {
     }
 }
 
-/// Puts what the user says after a result into that result, unless it has more than text.
-fn add_to_results(chat: &mut Chat) {
-    let is_text = |it: &Message| it.content.parts.iter().all(|part| matches!(part, Part::Text(_)));
-    let mut given = std::mem::take(&mut chat.messages).into_iter().peekable();
-    while let Some(mut message) = given.next() {
-        let has_room = message.is("tool") && is_text(&message);
-        let said = Vec::from_iter(from_fn(|| {
-            given.next_if(|it| has_room && it.is("user") && is_text(it))
-        }));
-        if !said.is_empty() {
-            let said = once(ADDITION.into()).chain(said.iter().flat_map(Message::texts));
-            message.content = lines(message.texts().chain(said)).into();
-        }
-        chat.messages.push(message);
-    }
-}
-
 /// Gives each of several calls a message of its own, just before its result.
 fn one_call_a_message(chat: &mut Chat) {
     let mut given = std::mem::take(&mut chat.messages).into_iter().peekable();
@@ -411,12 +392,12 @@ fn as_json(record: Record) -> Text {
     utf8(&json::write(&record.into(), Layout::python()).expect("it came from JSON")).into()
 }
 
-fn lines(texts: impl IntoIterator<Item = Text>) -> Text {
+pub(crate) fn lines(texts: impl IntoIterator<Item = Text>) -> Text {
     Text::join(&Vec::from_iter(texts.into_iter().filter(|text| !text.is_empty())), "\n")
 }
 
 /// A chat whose messages have these roles, and their positions in angle brackets as their text.
-fn sample(roles: &[&str]) -> Chat {
+pub(crate) fn sample(roles: &[&str]) -> Chat {
     let mut messages: Vec<Message> = Vec::new();
     for (position, &role) in roles.iter().enumerate() {
         let mut message = Message::new(role, Text::from(format!("<{position}>")));

@@ -137,7 +137,11 @@ impl Tokenizer {
     }
 
     fn arranged<'a>(&self, chat: &'a Chat, reader: Reader, dialect: Dialect) -> Cow<'a, Chat> {
-        dialect.adapt(match self.known_template(chat, reader) {
+        let chat = match chat.with_final_answer().filter(|_| reader == Reader::Engine) {
+            Some(extended) => Cow::Owned(extended),
+            None => Cow::Borrowed(chat),
+        };
+        dialect.adapt(match self.known_template(&chat, reader) {
             Some(template) => template.abilities.fit(chat, dialect),
             None => Abilities::default().fit(chat, dialect),
         })

@@ -3,17 +3,19 @@
 //! Chunks may mix the pieces of several calls, and text, but a block must be written in one run.
 //! So the first call is passed on as it comes, and whatever follows it waits for the end.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use hyper::StatusCode;
+use quillpath_prompt::{FinalAnswer, unique_call_id};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
+use serde_json::value::RawValue;
 
 use super::reply::Writer;
 use super::written::{self, Calls};
 use crate::error::ApiError;
-use crate::format::{Block, is_cut};
+use crate::format::{Block, Finish, is_cut};
 
 #[derive(Deserialize)]
 pub struct CallDelta {
@@ -86,11 +88,22 @@ pub struct Blocks {
     late_text: String,
     /// The ids of the calls that have been written.
     ids: HashSet<String>,
+    final_answer: Option<FinalAnswer>,
 }
 
 impl Blocks {
+    pub fn new(final_answer: Option<FinalAnswer>) -> Self {
+        Self { final_answer, ..Self::default() }
+    }
+
     pub fn text(&mut self, block: Block, text: &str, writer: &mut Writer) {
         match block {
+            // The client expects all text to be of its format, so any other counts as reasoning.
+            Block::Text if self.final_answer.is_some() => {
+                if self.open.is_some() || !text.trim().is_empty() {
+                    self.text(Block::Reasoning, text, writer);
+                }
+            }
             _ if text.is_empty() => {}
             _ if self.calls.is_empty() => {
                 if self.open.as_ref() != Some(&block) {
@@ -119,11 +132,13 @@ impl Blocks {
         let first = &self.calls[0];
         if first.arguments.len() > self.written && !self.is_held {
             if self.written == 0 {
-                self.is_held = first.is_unfit(writer);
+                let answer = self.final_answer.as_ref().filter(|it| it.name == first.name);
+                self.is_held =
+                    answer.map_or_else(|| first.is_unfit(writer), |it| it.argument.is_some());
                 if self.is_held {
                     return;
                 }
-                writer.block(first.block(&mut self.ids));
+                writer.block(answer.map_or_else(|| first.block(&mut self.ids), |_| Block::Text));
             }
             writer.delta(&first.arguments[self.written..]);
             self.written = first.arguments.len();
@@ -176,8 +191,10 @@ impl Blocks {
 
     /// Fails if the call that has been passed on turned out to be no JSON. That cannot be taken back,
     /// and some clients would run it with the part that they can read.
-    pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) -> Result<(), ApiError> {
+    pub fn end(&mut self, writer: &mut Writer, finish: &Finish) -> Result<(), ApiError> {
+        let has_run_out = *finish == Finish::Length;
         self.calls.iter_mut().for_each(Call::settle_rest);
+        let answer = self.answer(matches!(finish, Finish::Stop(_)))?;
         if self.written > 0 && !has_run_out && self.calls[0].is_unfit(writer) {
             let message = "the model wrote a call whose arguments are not valid JSON";
             return Err(ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message));
@@ -187,7 +204,12 @@ impl Blocks {
         }
         let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
         for (at, call) in self.calls.drain(..).enumerate().skip(usize::from(self.written > 0)) {
-            if !(call.is_echo && call.arguments.is_empty()) {
+            if self.final_answer.as_ref().is_some_and(|it| it.name == call.name) {
+                if let Some((_, text)) = answer.as_ref().filter(|(place, _)| *place == at) {
+                    writer.block(Block::Text);
+                    writer.delta(text);
+                }
+            } else if !(call.is_echo && call.arguments.is_empty()) {
                 writer.block(call.block(&mut self.ids));
                 if call.is_unfit(writer) {
                     writer.delta(&json!({"INVALID_JSON": call.arguments}).to_string());
@@ -207,6 +229,26 @@ impl Blocks {
             }
         }
         Ok(())
+    }
+
+    /// The place and text of the first call that is the final answer. Fails if a finished answer
+    /// lacks the client's format.
+    fn answer(&self, is_finished: bool) -> Result<Option<(usize, String)>, ApiError> {
+        let Some(FinalAnswer { name, argument }) = &self.final_answer else { return Ok(None) };
+        let found = self.calls.iter().enumerate().find(|(_, it)| it.name == *name);
+        let text = found.and_then(|(place, Call { arguments, .. })| {
+            let arguments = if arguments.is_empty() { "{}" } else { arguments };
+            let members: HashMap<String, &RawValue> = serde_json::from_str(arguments).ok()?;
+            let text = argument.map_or(Some(arguments), |it| Some(members.get(it)?.get()));
+            Some((place, text?.to_owned()))
+        });
+        if is_finished && text.is_none() && (found.is_some() || self.calls.is_empty()) {
+            let message = "the engine did not hold the model to the format or to a call";
+            return Err(ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message));
+        }
+        // What there is of a call that ran out.
+        let cut = found.filter(|_| argument.is_none()).map(|(at, it)| (at, it.arguments.clone()));
+        Ok(if is_finished { text } else { cut.or(text) })
     }
 }
 
@@ -240,7 +282,7 @@ impl Call {
     /// Clients match results to calls by id, so each call gets one of its own.
     fn block(&self, taken: &mut HashSet<String>) -> Block {
         let id = match !self.id.is_empty() && taken.insert(self.id.clone()) {
-            true => self.id.clone(),
+            true => unique_call_id(&self.id, fastrand::u64(..)),
             false => format!("call_{:016x}", fastrand::u64(..)),
         };
         Block::Call { id, name: self.name.clone() }

@@ -3,6 +3,7 @@
 pub mod batch;
 mod blocks;
 pub mod output;
+pub mod refusals;
 pub mod relay;
 pub mod reply;
 pub mod resume;

@@ -8,8 +8,8 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 
 use super::batch::Batching;
+use super::refusals::engine_error;
 use super::reply::{broken_off, next_piece};
-use super::translate::engine_error;
 use crate::body::{EVENT_STREAM, Reply, event_stream};
 use crate::error::{ApiError, Dialect, hint_retry};
 use crate::metering::tally::Tally;
@@ -79,7 +79,7 @@ pub async fn respond(
         match collect(&mut answer, &mut tally).await {
             Ok(body) => {
                 if Outcome::of(status) != Outcome::Answered {
-                    tally.note_cause(engine_error(status, &body).cause());
+                    tally.note_cause(engine_error(status, &body, false).cause());
                 }
                 tally.answer(Outcome::of(status), body).await
             }

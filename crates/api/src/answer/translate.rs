@@ -11,6 +11,7 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::blocks::{Blocks, CallDelta};
+use super::refusals::engine_error;
 use super::relay::{collect, next_relayed};
 use super::reply::{Source, Writer, broken_off};
 use super::written::Calls;
@@ -101,10 +102,10 @@ impl<A: Answer> Translated<A> {
     /// `usage` is the router's, which stands until the engine gives its own.
     pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
         let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
-        let Wording { repeated, continues_text, cut_at, .. } = wording;
+        let Wording { repeated, continues_text, cut_at, final_answer, .. } = wording;
         let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
         let is_stream = answer.relay_head().is_some_and(|(_, it)| it.starts_with(EVENT_STREAM));
-        let (doubted, buffer, blocks, finish) = Default::default();
+        let (doubted, buffer, finish) = Default::default();
         Self {
             answer: Some(answer),
             asking,
@@ -113,7 +114,7 @@ impl<A: Answer> Translated<A> {
             doubted,
             window,
             buffer,
-            blocks,
+            blocks: Blocks::new(final_answer),
             scanner,
             is_stream,
             finish,
@@ -146,7 +147,7 @@ impl<A: Answer> Translated<A> {
             ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message)
         })?;
         if chunk.error.is_some() {
-            return Err(engine_error(StatusCode::BAD_GATEWAY, json));
+            return Err(engine_error(StatusCode::BAD_GATEWAY, json, false));
         }
         for Choice { delta, finish_reason, stop_reason, written } in
             chunk.choices.into_iter().take(1)
@@ -277,28 +278,7 @@ impl<A: Answer> Source for Translated<A> {
             }
             finish => finish,
         };
-        self.blocks.end(writer, finish == Finish::Length)?;
+        self.blocks.end(writer, &finish)?;
         Ok(Some(Ending { finish, usage: self.usage }))
     }
-}
-
-/// An engine's error, for a client that expects another format.
-pub fn engine_error(status: StatusCode, body: &[u8]) -> ApiError {
-    let json: Value = serde_json::from_slice(body).unwrap_or_default();
-    let message = [&json["error"]["message"], &json["message"], &json["error"], &json["detail"]];
-    let message = message.into_iter().find_map(Value::as_str);
-    let message = message.map_or_else(|| String::from_utf8_lossy(body), Cow::from);
-    // Coding agents shorten their history when they see this error, and engines give it no code.
-    let is_too_long = ["context length", "context size"].iter().any(|it| message.contains(it));
-    let code = match status.is_client_error() {
-        true if is_too_long => "context_length_exceeded",
-        true => "invalid_request",
-        false => "engine_error",
-    };
-    // On these words Claude Code takes images out of its history. It would otherwise send them again
-    // on every turn.
-    let lacks_images = ["not a multimodal model", "only supports text input", "At most 0 image"];
-    let is_image = lacks_images.iter().any(|it| message.contains(it));
-    let opening = if is_image { "Could not process image: " } else { "" };
-    ApiError::new(status, code, format!("{opening}{message:.2000}"))
 }

@@ -26,11 +26,19 @@ impl Messages {
         out.put(r#","content":["#);
     }
 
+    /// It proves nothing and is never checked, but clients send back only thinking that has one.
+    fn signature(&self) -> String {
+        format!("{}{:04x}", self.envelope.id, self.index)
+    }
+
     fn write_block(&mut self, out: &mut Sink, block: &Block, text: &str) {
         match block {
             Block::Text => out.put(r#"{"type":"text","text":"#).json(text),
             Block::Reasoning => {
-                out.put(r#"{"type":"thinking","signature":"","thinking":"#).json(text)
+                // A stream has it at the block's end.
+                let signature = if text.is_empty() { String::new() } else { self.signature() };
+                out.put(r#"{"type":"thinking","signature":"#).json(&signature);
+                out.put(r#","thinking":"#).json(text)
             }
             Block::Call { id, name } => {
                 self.has_calls = true;
@@ -62,7 +70,8 @@ impl Messages {
             // Some clients keep only the thinking that has had this event.
             if block == Block::Reasoning {
                 out.event("content_block_delta").put(r#","index":"#).number(self.index);
-                out.put(r#","delta":{"type":"signature_delta","signature":""}"#).end_event();
+                out.put(r#","delta":{"type":"signature_delta","signature":"#);
+                out.json(&self.signature()).put("}").end_event();
             }
             out.event("content_block_stop").put(r#","index":"#).number(self.index).end_event();
             self.index += 1;
@@ -87,6 +96,7 @@ impl Format for Messages {
         self.opening(&mut out);
         for (at, (block, text)) in blocks.iter().enumerate() {
             self.write_block(out.put(if at == 0 { "" } else { "," }), block, text);
+            self.index += 1;
         }
         self.write_finish(out.put("],"), &ending.finish);
         write_usage(&mut out, ending.usage);

@@ -1,6 +1,6 @@
 //! OpenAI's Responses API.
 
-use quillpath_prompt::{ToolAlias, ToolKind};
+use quillpath_prompt::{ToolAlias, ToolKind, pack_reasoning};
 use serde_json::Value;
 
 use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, is_cut, unix_seconds};
@@ -44,7 +44,12 @@ impl Responses {
         out.put(r#","status":"#).json(status);
         match block {
             Block::Text => out.put(r#","type":"message","role":"assistant","content":["#),
-            Block::Reasoning => out.put(r#","type":"reasoning","summary":[],"content":["#),
+            Block::Reasoning => {
+                if status != "in_progress" {
+                    out.put(r#","encrypted_content":""#).put(&pack_reasoning(text)).put("\"");
+                }
+                out.put(r#","type":"reasoning","summary":[],"content":["#)
+            }
             Block::Call { id, name } => return self.write_call(out, id, name, text),
         };
         if status != "in_progress" {

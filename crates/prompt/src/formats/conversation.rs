@@ -1,5 +1,6 @@
 //! Collects a request's messages, in an order that engines and templates take.
 
+use super::echoes::restore_call_id;
 use super::pairing::pair_results;
 use crate::chat::{Chat, Content, Message, Part};
 use crate::text::Text;
@@ -47,6 +48,19 @@ impl Conversation {
         self.messages.push(message);
     }
 
+    /// Drops the reasoning from before the user's last question. What follows a result is none.
+    pub fn forget_earlier_turns(&mut self) {
+        let (mut start, mut follows_result) = (0, false);
+        for (place, message) in self.messages.iter().enumerate() {
+            match &*message.role {
+                "user" if !follows_result => start = place,
+                "user" | "system" => {}
+                role => follows_result = role == "tool",
+            }
+        }
+        self.messages[..start].iter_mut().for_each(|message| message.reasoning = None);
+    }
+
     fn show_images(&mut self) {
         if !self.images.is_empty() {
             self.messages.push(Message::new("user", Content::from_iter(self.images.drain(..))));
@@ -57,6 +71,9 @@ impl Conversation {
     pub fn finish(mut self, separator: &str, is_continued: bool) -> Chat {
         self.show_images();
         pair_results(&mut self.messages);
+        for Message { calls, tool_call_id, .. } in &mut self.messages {
+            calls.iter_mut().map(|it| &mut it.id).chain(tool_call_id).for_each(restore_call_id);
+        }
         if let Some(last) =
             self.messages.last_mut().filter(|it| it.is("assistant") && !is_continued)
         {

@@ -6,6 +6,7 @@
 
 pub(crate) mod anthropic;
 mod conversation;
+pub(crate) mod echoes;
 pub(crate) mod openai;
 mod pairing;
 pub(crate) mod responses;

@@ -99,16 +99,21 @@ fn only_codex_is_spared_a_refusal_of_its_search_and_its_grammars() {
 
 #[test]
 fn llama_cpp_is_asked_only_in_words_that_it_obeys() {
-    let (kind, body) = response(json!({
-        "tools": [function("a"), function("b")], "tool_choice": {"type": "function", "name": "b"},
-        "text": {"format": {"type": "json_object"}}, "reasoning": {"effort": "high"},
-    }));
-    let mut body = parse(kind, &body);
-    body.dialect = Dialect::LlamaCpp;
-    let chat = engine_json(&body);
+    let choosing = |choice| {
+        let (kind, body) = response(json!({
+            "tools": [function("a"), function("b")], "tool_choice": choice,
+            "text": {"format": {"type": "json_object"}}, "reasoning": {"effort": "high"},
+        }));
+        let mut body = parse(kind, &body);
+        body.dialect = Dialect::LlamaCpp;
+        engine_json(&body)
+    };
+    let chat = choosing(json!({"type": "function", "name": "b"}));
     assert_eq!(column(&chat["tools"], "/function/name"), json!(["b"]));
     assert_eq!(chat["tool_choice"], "required");
-    assert_eq!(chat["response_format"]["json_schema"]["schema"], json!({"type": "object"}));
+    assert_eq!(chat.get("response_format"), None);
+    let format = &choosing(json!("none"))["response_format"];
+    assert_eq!(format["json_schema"]["schema"], json!({"type": "object"}));
     assert_eq!(chat["chat_template_kwargs"]["reasoning_effort"], "high");
 
     let answered = response(json!({"input": [said("user", "a"), said("assistant", "b")]}));

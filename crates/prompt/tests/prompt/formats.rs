@@ -161,7 +161,9 @@ fn a_responses_request_becomes_a_chat() {
     assert_eq!(chat["tools"][1]["function"]["parameters"]["required"], json!(["input"]));
     assert_eq!(chat["tools"][2], Value::Null);
     assert_eq!(chat["tool_choice"]["function"]["name"], "patch");
-    assert_eq!(chat["response_format"]["json_schema"], json!({"name": "n", "schema": {}}));
+    assert_eq!(chat.get("response_format"), None);
+    let plain = sent(Kind::Responses, &json!({"input": "a", "text": body["text"]}));
+    assert_eq!(plain["response_format"]["json_schema"], json!({"name": "n", "schema": {}}));
     assert_eq!((&chat["max_tokens"], &chat["reasoning_effort"]), (&json!(9), &json!("low")));
 
     let parsed = parse(Kind::Responses, &body);

@@ -8,3 +8,4 @@ mod memo;
 mod real;
 mod requests;
 mod templates;
+mod turns;

@@ -67,11 +67,11 @@ pub(crate) fn translate(body: &Record, kind: Kind) -> Read<Translation> {
 
     let mut translation = Translation::new(chat, body, &[READ, HARMLESS])?;
     translation.settings = (translation.settings.with_fields(body, &["max_tokens"]))
-        .with_some("stop", body.get("stop_sequences").cloned())
-        .with_some("response_format", format);
+        .with_some("stop", body.get("stop_sequences").cloned());
     body.read("thinking", |it| thinking(it, &mut translation))?;
     let (choice, is_parallel) = body.read("tool_choice", tool_choice)?.unzip();
     reader.tools.offer(&mut translation, choice, is_parallel.flatten())?;
+    translation.set_format(format);
     Ok(translation)
 }
 

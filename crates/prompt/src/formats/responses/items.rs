@@ -7,6 +7,7 @@ use super::{NO_STATE, format};
 use crate::chat::{Call, Content, Message, Part};
 use crate::error::Fault;
 use crate::formats::conversation::Conversation;
+use crate::formats::echoes::unpack_reasoning;
 use crate::formats::{arguments, direct_caller, object_with, off, one_of, only, unsupported};
 use crate::json::read::{self, Read, each, object, string, text};
 use crate::json::{Parser, Record};
@@ -57,7 +58,6 @@ impl<'a> Reader<'a> {
         match item.read("type", string)?.unwrap_or(implied) {
             // A `phase` is OpenAI's label for an answer, and the order of items says as much.
             "message" => self.message(with(&["role", "content", "phase"])?, is_last),
-            // Encrypted reasoning comes from OpenAI's own models, and no other can read it.
             "reasoning" => self.reasoning(with(&["content", "summary", "encrypted_content"])?),
             "function_call" => {
                 // OpenAI's SDK adds `parsed_arguments` to what it returns.
@@ -150,7 +150,8 @@ impl<'a> Reader<'a> {
             let part = |part| object_with(part, &["type", "text"])?.need("text", text);
             Ok(item.read(name, |all| each::<_, Vec<_>>(all, part))?.filter(|all| !all.is_empty()))
         };
-        if let Some(texts) = texts("content")?.or(texts("summary")?) {
+        let packed = || Some(vec![unpack_reasoning(item.get("encrypted_content")?.as_str()?)?]);
+        if let Some(texts) = texts("content")?.or_else(packed).or(texts("summary")?) {
             let answer = self.answer(|it| it.reasoning.is_none() || !it.calls.is_empty());
             let (earlier, text) = (answer.reasoning.take(), Text::join(&texts, "\n\n"));
             answer.reasoning = Some(Text::join(earlier.iter().chain([&text]), ""));

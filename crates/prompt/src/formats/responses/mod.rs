@@ -59,18 +59,17 @@ pub(crate) fn translate(body: &Record, parser: &mut Parser) -> Read<(Translation
     let Reader { mut conversation, mut tools, effort, format, is_unfinished, .. } = reader;
     conversation.instructions.extend(verbosity.map(Into::into));
     if context == Some("current_turn") {
-        let earlier = conversation.messages.iter_mut().rev().skip_while(|it| !it.is("user"));
-        earlier.for_each(|message| message.reasoning = None);
+        conversation.forget_earlier_turns();
     }
     let chat = conversation.finish("\n\n", is_unfinished);
     let mut translation = Translation::new(chat, body, &[READ, HARMLESS, STATEFUL])?;
     translation.chat.reasoning_effort = effort;
     translation.settings = (translation.settings.with_fields(body, &["stop"]))
-        .with_some("max_tokens", body.get("max_output_tokens").cloned())
-        .with_some("response_format", format);
+        .with_some("max_tokens", body.get("max_output_tokens").cloned());
     let choice = body.read("tool_choice", |choice| tools.choose(choice))?;
     let aliases = tools.aliases();
     tools.offered.offer(&mut translation, choice, body.read("parallel_tool_calls", flag)?)?;
+    translation.set_format(format);
     Ok((translation, aliases))
 }
 

@@ -1,0 +1,130 @@
+//! Lets a model both call tools and end with JSON of the form that its client has asked for.
+//!
+//! At the providers a format binds only the final text. Engines bind the whole answer to it, so that
+//! no call is possible. They can all force a call, though, so the final text becomes one more
+//! function's arguments, and the model must call that function or another.
+
+use minijinja::Value;
+
+use crate::Body;
+use crate::body::Input;
+use crate::chat::{Chat, Tool};
+use crate::dialect::name_of;
+use crate::error::Fault;
+use crate::formats::Translation;
+use crate::json::{self, Record, list, typed};
+use crate::text::utf8;
+
+const DESCRIPTION: &str = "Gives the user your final answer, and ends your turn. Call it by itself, \
+    once you need no other tool.";
+const DEFINITIONS: [&str; 2] = ["$defs", "definitions"];
+
+/// The function whose call is to reach the client as the answer's text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalAnswer {
+    pub name: String,
+    /// The one argument that holds the text, if that is not all of them.
+    pub argument: Option<&'static str>,
+}
+
+impl Body {
+    pub fn final_answer(&self) -> Option<FinalAnswer> {
+        let Input::Chat(chat) = &self.content.input else { return None };
+        chat.final_answer.as_ref().map(|(it, _)| it.clone())
+    }
+}
+
+impl Chat {
+    /// A stand-in calls nothing, so only an engine gets this chat.
+    pub fn with_final_answer(&self) -> Option<Self> {
+        let (_, tool) = self.final_answer.as_ref()?;
+        let mut chat = Self { tool_choice: Some("required".into()), ..self.clone() };
+        chat.tools.get_or_insert_default().push(tool.clone());
+        Some(chat)
+    }
+}
+
+impl Translation {
+    /// Call this once the tools have been offered.
+    pub fn set_format(&mut self, format: Option<Record>) {
+        let schema = format.as_ref().and_then(schema_of);
+        let free_form = self.settings.get("structured_outputs").and_then(Record::of);
+        let has_rule = free_form.is_some_and(|it| it.get("structural_tag").is_none());
+        let is_free = self.chat.tool_choice.as_ref().is_none_or(|it| it.as_str() == Some("auto"));
+        if has_rule && self.chat.may_call() && is_free {
+            let problem = "would keep the model from calling any tool: use the API's own `format`";
+            self.loss.get_or_insert(Fault::new(problem).at("structured_outputs"));
+        }
+        if schema.is_some() && self.chat.continue_final_message {
+            let problem = "an answer that is continued cannot have a `format`, since engines would \
+                begin its JSON again";
+            self.loss.get_or_insert(Fault::new(problem));
+        }
+        match schema.filter(|_| self.chat.may_call()) {
+            None => format
+                .into_iter()
+                .for_each(|it| self.settings.set("response_format".into(), it.into())),
+            Some((schema, about)) if is_free => match function(&self.chat, schema, about) {
+                Ok(function) => self.chat.final_answer = Some(function),
+                Err(fault) => _ = self.loss.get_or_insert(fault),
+            },
+            // A forced call has no text to bind, and llama.cpp would let the format prevent it.
+            Some(_) => {}
+        }
+    }
+}
+
+/// Also gives its description. Plain text has none.
+fn schema_of(format: &Record) -> Option<(Record, Option<String>)> {
+    match format.get("type")?.as_str()? {
+        "json_object" => Some((typed("object"), None)),
+        _ => {
+            let given = Record::of(format.get("json_schema")?)?;
+            let about = given.get("description").and_then(Value::as_str).map(str::to_owned);
+            Some((given.get("schema").and_then(Record::of).cloned().unwrap_or_default(), about))
+        }
+    }
+}
+
+fn function(
+    chat: &Chat,
+    schema: Record,
+    about: Option<String>,
+) -> Result<(FinalAnswer, Tool), Fault> {
+    let taken = Vec::from_iter(chat.tools.iter().flatten().filter_map(|it| name_of(&it.function)));
+    let mut name = String::from("final_answer");
+    while taken.iter().any(|it| it.as_str() == Some(&name)) {
+        name.push('_');
+    }
+    // Many models write each argument between tags, which can be only those that are named.
+    let has_arguments = schema.get("type").and_then(Value::as_str) == Some("object")
+        && schema.get("properties").and_then(Record::of).is_some_and(|it| !it.fields().is_empty());
+    let argument = (!has_arguments).then_some("answer");
+    let parameters = match argument {
+        Some(argument) => wrapped(&schema, argument)?,
+        None => schema,
+    };
+    let description = [DESCRIPTION].into_iter().chain(about.as_deref());
+    let function = (Record::default().with("name", &*name))
+        .with("description", Vec::from_iter(description).join("\n\n"))
+        .with("parameters", parameters)
+        .with("strict", true);
+    Ok((FinalAnswer { name, argument }, Tool { function: function.into(), defer_loading: None }))
+}
+
+/// An object whose one member has `schema`. Definitions stay at the top, where references lead.
+fn wrapped(schema: &Record, member: &str) -> Result<Record, Fault> {
+    let text = json::compact(&schema.clone().into());
+    let is_defined = |path: &str| DEFINITIONS.iter().any(|it| path.starts_with(&format!("/{it}/")));
+    if !utf8(&text).split(r##""$ref":"#"##).skip(1).all(is_defined) {
+        return Err(Fault::new(
+            "beside tools, a `format` whose schema has no `properties` may refer only to its `$defs`",
+        ));
+    }
+    let names = schema.fields().iter().map(|(name, _)| &**name);
+    let own = Vec::from_iter(names.filter(|it| !DEFINITIONS.contains(it)));
+    let members = Record::default().with(member, Record::default().with_fields(schema, &own));
+    Ok((typed("object").with("properties", members).with("required", list([member])))
+        .with("additionalProperties", false)
+        .with_fields(schema, &DEFINITIONS))
+}
