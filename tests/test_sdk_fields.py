@@ -46,7 +46,7 @@ HARMLESS = {
     "It counts only calls of the provider's own tools": "max_tool_calls",
     "It asks for what happens anyway": """
         clear_at.never keep.all downsize allowed_callers.direct mode.standard context.auto
-        context.all_turns verbosity.medium custom.format.text""",
+        context.all_turns verbosity.medium custom.format.text json_schema.strict""",
     "Every deferred tool is shown at once, so there is nothing to search for": """
         tool_search tool_search_tool_bm25_20251119 tool_search_tool_regex_20251119""",
 }

@@ -64,7 +64,7 @@ impl Translation {
             None => format
                 .into_iter()
                 .for_each(|it| self.settings.set("response_format".into(), it.into())),
-            Some((schema, about)) if is_free => match function(&self.chat, schema, about) {
+            Some(given) if is_free => match function(&self.chat, &given) {
                 Ok(function) => self.chat.final_answer = Some(function),
                 Err(fault) => _ = self.loss.get_or_insert(fault),
             },
@@ -74,23 +74,16 @@ impl Translation {
     }
 }
 
-/// Also gives its description. Plain text has none.
-fn schema_of(format: &Record) -> Option<(Record, Option<String>)> {
+/// A format's `schema`, with its `name` and `description`. Plain text has none.
+fn schema_of(format: &Record) -> Option<Record> {
     match format.get("type")?.as_str()? {
-        "json_object" => Some((typed("object"), None)),
-        _ => {
-            let given = Record::of(format.get("json_schema")?)?;
-            let about = given.get("description").and_then(Value::as_str).map(str::to_owned);
-            Some((given.get("schema").and_then(Record::of).cloned().unwrap_or_default(), about))
-        }
+        "json_object" => Some(Record::default().with("schema", typed("object"))),
+        _ => Record::of(format.get("json_schema")?).cloned(),
     }
 }
 
-fn function(
-    chat: &Chat,
-    schema: Record,
-    about: Option<String>,
-) -> Result<(FinalAnswer, Tool), Fault> {
+fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool), Fault> {
+    let schema = given.get("schema").and_then(Record::of).cloned().unwrap_or_default();
     let taken = Vec::from_iter(chat.tools.iter().flatten().filter_map(|it| name_of(&it.function)));
     let mut name = String::from("final_answer");
     while taken.iter().any(|it| it.as_str() == Some(&name)) {
@@ -104,9 +97,11 @@ fn function(
         Some(argument) => wrapped(&schema, argument)?,
         None => schema,
     };
-    let description = [DESCRIPTION].into_iter().chain(about.as_deref());
+    let text = |field| given.get(field).and_then(Value::as_str);
+    let title = text("name").map(|it| format!("Its format is called `{it}`."));
+    let description = [Some(DESCRIPTION), title.as_deref(), text("description")];
     let function = (Record::default().with("name", &*name))
-        .with("description", Vec::from_iter(description).join("\n\n"))
+        .with("description", Vec::from_iter(description.into_iter().flatten()).join("\n\n"))
         .with("parameters", parameters)
         .with("strict", true);
     Ok((FinalAnswer { name, argument }, Tool { function: function.into(), defer_loading: None }))
