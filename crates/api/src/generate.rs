@@ -240,7 +240,7 @@ impl<B: Backend> Service<B> {
             namespace: asked.namespace.clone(),
             pass: head.pass(&self.api),
             share: self.api.tenants.share(&asked.namespace.tenant),
-            max_wait: self.api.tenants.max_wait(&asked.namespace.tenant),
+            max_wait: self.api.max_wait(&asked.namespace.tenant),
             needs: std::mem::take(&mut asked.needs),
             prompt: prompt.clone(),
             output,

@@ -10,6 +10,7 @@ mod alias;
 mod answer;
 mod backend;
 mod body;
+mod browsers;
 mod error;
 mod format;
 mod generate;
@@ -31,6 +32,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use quillpath_core::Tenant;
 use quillpath_core::ledger::Retired;
 use quillpath_prompt::{Encoder, Tokenizer};
 use tokio::net::TcpListener;
@@ -41,6 +43,7 @@ pub use admission::refusal::{Refusal, RefusalKind};
 pub use alias::Alias;
 pub use answer::stop::StopScanner;
 pub use backend::{Answer, Backend, Credit, Exchange, Piece, Request};
+pub use browsers::Origin;
 pub use format::Finish;
 pub use generate::UNREAD_UPDATES;
 pub use metering::meter::{JobMeter, Meter};
@@ -90,6 +93,9 @@ pub struct ApiArgs {
     #[arg(long, value_name = "NAME=MODEL")]
     pub model_alias: Vec<Alias>,
 
+    #[command(flatten)]
+    pub clients: ClientArgs,
+
     /// PEM certificate chain, to serve clients over HTTPS
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
@@ -125,6 +131,24 @@ pub struct ApiArgs {
     /// How long open answers may take to finish once the router is asked to stop
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     pub drain_s: u32,
+}
+
+/// The flags for clients that `up` has too.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClientArgs {
+    /// How long a request may wait for a token, unless its tenant has a max_wait_s
+    #[arg(long, value_name = "S", default_value_t = 10.0, value_parser = wait_seconds)]
+    pub max_wait_s: f32,
+
+    /// A web page that may call the API, such as https://chat.example, or * for any. May be repeated
+    #[arg(long, value_name = "ORIGIN", value_delimiter = ',')]
+    pub allow_origin: Vec<Origin>,
+}
+
+fn wait_seconds(text: &str) -> Result<f32, &'static str> {
+    let wait = text.parse().ok().and_then(|it| Duration::try_from_secs_f32(it).ok());
+    let wait = wait.filter(|it| tenants::MAX_WAITS.contains(it));
+    wait.map(|it| it.as_secs_f32()).ok_or("expected a number from 10 to 600")
 }
 
 fn model_tokenizer(text: &str) -> Result<(String, PathBuf), &'static str> {
@@ -171,6 +195,8 @@ pub struct Api {
     metering: Arc<Metering>,
     /// Without a tenants file any key is served, so only its address protects the port.
     takes_any_key: bool,
+    origins: Vec<Origin>,
+    max_wait: Duration,
     batching: Batching,
     default_encoder: Encoder,
     model_encoders: Vec<(String, Encoder)>,
@@ -216,6 +242,8 @@ impl Api {
             accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),
             metering: Metering::new(args.request_log.as_deref())?,
             takes_any_key: args.tenants.is_none(),
+            origins: args.clients.allow_origin.clone(),
+            max_wait: Duration::from_secs_f32(args.clients.max_wait_s),
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,
             model_encoders,
@@ -234,6 +262,11 @@ impl Api {
 
     pub fn tenants(&self) -> &Tenants {
         &self.tenants
+    }
+
+    /// How long the tenant's requests may wait for a first token.
+    fn max_wait(&self, tenant: &Tenant) -> Duration {
+        self.tenants.max_wait(tenant).unwrap_or(self.max_wait)
     }
 
     pub fn memo_bytes(&self) -> usize {

@@ -84,7 +84,7 @@ impl<B: Backend> Service<B> {
         body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<Received, ApiError> {
-        let extra = self.api.tenants.max_wait(tenant).saturating_sub(PROMISED_WAIT);
+        let extra = self.api.max_wait(tenant).saturating_sub(PROMISED_WAIT);
         let patience = Patience { since: Instant::now(), extra };
         if !body.is_within(TINY_BYTES)
             && let Err(refusal) = room.account.turns.enter(patience).await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use hyper::body::Incoming;
-use hyper::header::{ALLOW, CONNECTION, HeaderValue};
+use hyper::header::{ALLOW, CONNECTION, HeaderValue, UPGRADE};
 use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use quillpath_core::ledger::Sense;
@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::admission::intake::Upload;
 use super::body::{self, Reply};
+use super::browsers::Welcome;
 use super::error::{ApiError, Dialect};
 use super::format::Shape;
 use super::head::{Head, header_value};
@@ -48,6 +49,7 @@ enum Endpoint {
     CountTokens,
     Models(Option<String>),
     Health,
+    Preflight,
 }
 
 impl Endpoint {
@@ -84,9 +86,16 @@ impl<B: Backend> http::Handler for Service<B> {
         request: hyper::Request<Incoming>,
         connection: Arc<Connection>,
     ) -> impl Future<Output = Response<Reply>> + 'static {
-        let endpoint = match self.api.takes_any_key && http::is_from_another_site(&request) {
+        let welcome = Welcome::of(&request, &self.api.origins);
+        let is_foreign = || match welcome {
+            Some(_) => http::is_for_another_name(&request),
+            None => http::is_from_another_site(&request),
+        };
+        let endpoint = match self.api.takes_any_key && is_foreign() {
             true => Err(forbidden()),
             false if request.extensions().get::<http::TooLate>().is_some() => Err(stopping()),
+            false if welcome.as_ref().is_some_and(|it| it.is_preflight) => Ok(Endpoint::Preflight),
+            false if asks_for_websocket(&request) => Err(no_websockets()),
             false => Endpoint::at(request.uri().path(), request.method()),
         };
         let (parts, body) = request.into_parts();
@@ -110,6 +119,7 @@ impl<B: Backend> http::Handler for Service<B> {
             }
             tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
             head.sign(response.headers_mut());
+            welcome.into_iter().for_each(|it| it.add_to(response.headers_mut()));
             response
         }));
         let Some(closing) = closing else { return responding.left_future() };
@@ -128,8 +138,20 @@ fn stopping() -> ApiError {
 
 fn forbidden() -> ApiError {
     let message = "without --tenants, a router answers only at localhost or an IP address, and \
-                   not to pages of other sites";
+                   not to pages of other sites unless --allow-origin names them";
     ApiError::new(StatusCode::FORBIDDEN, "forbidden_origin", message)
+}
+
+fn asks_for_websocket(request: &hyper::Request<Incoming>) -> bool {
+    let upgrade = || request.headers().get(UPGRADE);
+    request.method() == Method::GET
+        && upgrade().is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"websocket"))
+}
+
+/// Codex falls back to HTTP at once on this status, and retries after any other.
+fn no_websockets() -> ApiError {
+    let message = "a router serves no WebSockets; send a POST request";
+    ApiError::new(StatusCode::UPGRADE_REQUIRED, "upgrade_required", message)
 }
 
 fn not_found(path: &str) -> ApiError {
@@ -183,6 +205,7 @@ impl<B: Backend> Service<B> {
                 }
                 Ok(body::json(json!({"input_tokens": tokens.ids.len()}).to_string()))
             }
+            Endpoint::Preflight => Ok(body::json("{}")),
             Endpoint::Models(name) => self.models(head, name.as_deref()),
             Endpoint::Health if self.backend.is_ready() && self.backend.names().has_workers() => {
                 Ok(body::json(r#"{"status":"ok"}"#))

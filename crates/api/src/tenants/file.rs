@@ -19,10 +19,9 @@ use toml::de::{DeTable, DeValue};
 
 use quillpath_node::args::positive;
 
-/// The wait that every tenant is promised, unless it is given a longer one.
-pub const DEFAULT_MAX_WAIT: Duration = Duration::from_secs(10);
-/// OpenAI's and Anthropic's SDKs give up on a request after ten minutes.
-const LONGEST_MAX_WAIT: Duration = Duration::from_secs(600);
+/// From the promised wait to the time after which OpenAI's and Anthropic's SDKs give up.
+pub const MAX_WAITS: std::ops::RangeInclusive<Duration> =
+    Duration::from_secs(10)..=Duration::from_secs(600);
 
 #[derive(Default, PartialEq)]
 pub struct Listing {
@@ -221,7 +220,7 @@ fn entry<'a, T>(
             "max_wait_s" => {
                 let wait = number(value.get_ref())
                     .map(Duration::from_secs_f32)
-                    .filter(|wait| (DEFAULT_MAX_WAIT..=LONGEST_MAX_WAIT).contains(wait))
+                    .filter(|wait| MAX_WAITS.contains(wait))
                     .ok_or_else(|| wrong("`max_wait_s` must be a number from 10 to 600"))?;
                 found.max_wait = Some(wait);
             }

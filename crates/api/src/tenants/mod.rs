@@ -23,7 +23,8 @@ use quillpath_routing::admission::Share;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use self::file::{DEFAULT_MAX_WAIT, Listing, hash};
+pub(crate) use self::file::MAX_WAITS;
+use self::file::{Listing, hash};
 use self::reading::Freshness;
 pub use self::rounds::Rounds;
 use quillpath_node::ledger::{SharedLedger, unix_time};
@@ -250,10 +251,9 @@ impl Tenants {
         listing.read().tenants.get(tenant.as_str()).map(|it| it.share).unwrap_or_default()
     }
 
-    /// How long the tenant's requests may wait for a first token.
-    pub fn max_wait(&self, tenant: &Tenant) -> Duration {
-        let listed = || self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.max_wait;
-        listed().unwrap_or(DEFAULT_MAX_WAIT)
+    /// The tenant's own `max_wait_s`.
+    pub fn max_wait(&self, tenant: &Tenant) -> Option<Duration> {
+        self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.max_wait
     }
 
     /// `None` if the tenant has no limit at all.

@@ -47,7 +47,7 @@ use tokio_util::task::TaskTracker;
 pub use self::connections::{Claim, Connection};
 pub use self::drain::TooLate;
 pub use self::linger::Lingering;
-pub use self::origin::is_from_another_site;
+pub use self::origin::{is_for_another_name, is_from_another_site};
 pub use self::streams::Claimed;
 
 use self::connections::Connections;

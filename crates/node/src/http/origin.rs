@@ -9,13 +9,22 @@ use hyper::http::uri::Authority;
 /// For a port that asks for no secret because it listens on loopback. Any web page can reach that
 /// too, either directly or by pointing its own name there.
 pub fn is_from_another_site<B>(request: &Request<B>) -> bool {
-    let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
-    let host = request.uri().authority().map(|it| it.as_str().as_bytes()).or(header(HOST));
-    let is_same_origin = header(ORIGIN).is_none_or(|origin| {
-        let site = origin.strip_prefix(b"http://").or(origin.strip_prefix(b"https://"));
-        site.is_some() && site == host
-    });
-    !(is_same_origin && host.is_none_or(is_literal))
+    let is_same_origin =
+        request.headers().get(ORIGIN).map(HeaderValue::as_bytes).is_none_or(|it| {
+            let site = it.strip_prefix(b"http://").or(it.strip_prefix(b"https://"));
+            site.is_some() && site == host(request)
+        });
+    !is_same_origin || is_for_another_name(request)
+}
+
+/// The second of those ways alone.
+pub fn is_for_another_name<B>(request: &Request<B>) -> bool {
+    !host(request).is_none_or(is_literal)
+}
+
+fn host<B>(request: &Request<B>) -> Option<&[u8]> {
+    let header = request.headers().get(HOST).map(HeaderValue::as_bytes);
+    request.uri().authority().map(|it| it.as_str().as_bytes()).or(header)
 }
 
 fn is_literal(host: &[u8]) -> bool {
