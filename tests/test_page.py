@@ -67,6 +67,15 @@ def test_it_shows_traffic_and_who_would_win_a_prompt(page, router):
     expect(page.locator("#verdict")).to_contain_text("token id -1")
 
 
+def test_it_names_the_setting_that_would_gain_most(page, nodes):
+    router = nodes.router()
+    page.goto(router.answers("/live").admin)
+    expect(page.locator("#health")).to_have_text("outage")
+    expect(page.locator("#advice")).to_be_hidden()
+    nodes.bridge(nodes.engine())
+    expect(page.locator("#advice")).to_contain_text("To gain most: Give routers --tokenizer")
+
+
 LONG = " ".join(map(str, range(300)))
 ASKED = f'"messages": [{{"role": "user", "content": "{LONG}"}}], "max_tokens": 1'
 # A browser that wrote this out again would put "1" first and drop the ".0".

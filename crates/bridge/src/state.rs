@@ -83,6 +83,8 @@ pub struct State {
     pub admitted: u64,
     /// Whether the engine has ever counted a request's hits. If so, no count means none.
     counts_hits: bool,
+    /// It has answered, and never with such a count.
+    was_uncounted: bool,
     /// Until the first probe, the salts that requests should carry are not known.
     pub has_probed: bool,
     pub is_stopping: bool,
@@ -131,6 +133,7 @@ impl State {
             streaming: HashSet::new(),
             admitted: 0,
             counts_hits: false,
+            was_uncounted: false,
             has_probed: !has_events,
             is_stopping: false,
             is_vouched: false,
@@ -188,6 +191,7 @@ impl State {
     /// The hits of a request by the engine's account. Older engines leave out a count of zero.
     pub fn hits(&mut self, reported: Option<u32>) -> Option<u32> {
         self.counts_hits |= reported.is_some();
+        self.was_uncounted = !self.counts_hits;
         reported.or(self.counts_hits.then_some(0))
     }
 }
@@ -318,6 +322,8 @@ impl Bridge {
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
+            hides_hits: state.listing.hides_hits || kind == EngineKind::Vllm && state.was_uncounted,
+            lacks_events: !state.mirror.has_events(),
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);

@@ -57,6 +57,10 @@ pub struct Offer {
     pub session_percent: Option<u8>,
     /// Its bridge saves its blocks to the store, and loads them from there and from peers.
     pub moves_blocks: bool,
+    /// Its answers are known to leave their hits out, and its bridge follows no events. These are
+    /// only for advice.
+    pub hides_hits: bool,
+    pub lacks_events: bool,
 }
 
 impl Offer {

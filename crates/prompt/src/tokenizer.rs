@@ -77,6 +77,11 @@ impl Tokenizer {
         Self::read(dir).with_context(|| format!("cannot load a tokenizer from {}", dir.display()))
     }
 
+    /// Whether no folder was given.
+    pub fn is_embedded(&self) -> bool {
+        self.origin == Origin::Embedded
+    }
+
     fn read(dir: &Path) -> anyhow::Result<Self> {
         let read = |name: &'static str| match fs::read_to_string(dir.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

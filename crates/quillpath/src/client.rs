@@ -16,7 +16,7 @@ pub struct RouterArgs {
 
     /// Use the routers that `quillpath up` started in this folder instead
     #[arg(long, conflicts_with = "admin")]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
 
     /// File with the admin API's bearer token [default: with --dir, the routers' own]
     #[arg(long, value_name = "FILE")]

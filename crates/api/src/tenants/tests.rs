@@ -98,8 +98,9 @@ async fn a_share_has_defaults_and_follows_the_file() {
 #[test]
 fn a_tenant_waits_ten_seconds_unless_it_is_given_longer() {
     let tenants = open(acme_with("key") + "\nmax_wait_s = 45.5").unwrap();
-    let waits = ["acme", "other"].map(|name| tenants.max_wait(&Tenant::new(name)).as_secs_f32());
-    assert_eq!(waits, [45.5, 10.0]);
+    let waits = ["acme", "other"]
+        .map(|name| tenants.max_wait(&Tenant::new(name)).map(|it| it.as_secs_f32()));
+    assert_eq!(waits, [Some(45.5), None]);
 }
 
 #[test]

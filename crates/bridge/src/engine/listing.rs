@@ -31,6 +31,8 @@ pub struct Listing {
     /// How many requests llama.cpp runs at once.
     pub slots: Option<u32>,
     pub cannot_force_calls: bool,
+    /// SGLang says that its answers leave their hits out.
+    pub hides_hits: bool,
     /// SGLang has refused an adapter because it takes none.
     pub(super) has_no_lora: bool,
 }
@@ -147,6 +149,7 @@ impl Listing {
             let longest = number("/max_req_input_len").or(by_window);
             self.cuts_prompts_at = longest.map(|it| it.saturating_sub(SGLANG_UNCOUNTED));
         }
+        self.hides_hits = settings["enable_cache_report"] == false;
         self.slots = number("/total_slots");
         self.cannot_force_calls = settings["chat_template_caps"]["supports_tool_calls"] == false;
         if self.kind.is_sglang()

@@ -18,6 +18,7 @@ use crate::{demo, names, process, status, tenant, up};
 #[command(after_help = "\
 Examples:
   quillpath demo
+  quillpath up --dir cluster --engines http://127.0.0.1:8000,http://127.0.0.1:8080
   quillpath up --dir cluster --routers 2 --workers 8 --stores 2 --profile light
   quillpath status --dir cluster
 
@@ -39,7 +40,7 @@ pub enum Command {
     /// Start a cluster on this host, or this host's part of a larger one
     #[command(after_help = up::EXAMPLES)]
     Up(Box<up::Args>),
-    /// Join a vLLM or SGLang engine to the cluster as a worker
+    /// Join vLLM, SGLang or llama.cpp engines to the cluster as workers
     #[command(after_help = "\
 Example:
   quillpath bridge --name gpu-0 --engine http://127.0.0.1:8000 \\

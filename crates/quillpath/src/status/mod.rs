@@ -10,6 +10,7 @@ use quillpath_router::monitor::Level;
 
 use self::report::Report;
 use crate::client::{RouterArgs, router_status};
+use crate::up::engines;
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -39,10 +40,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     // Every router describes the whole cluster, so one report is enough.
     let worst = statuses.iter().rev().max_by_key(|status| status.health.level);
-    let lines: Vec<_> = match args.json {
+    let mut lines: Vec<_> = match args.json {
         true => statuses.iter().map(serde_json::to_string).collect::<Result<_, _>>()?,
         false => Vec::from_iter(worst.map(|status| Report(status).to_string())),
     };
+    if let Some(dir) = args.routers.dir.as_deref().filter(|_| !args.json) {
+        lines.extend(engines::not_joined(&client, dir).await);
+    }
     match lines.iter().try_for_each(|text| writeln!(std::io::stdout(), "{text}")) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => {}
         written => written.context("cannot write the status")?,

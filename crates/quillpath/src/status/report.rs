@@ -29,6 +29,7 @@ impl Display for Report<'_> {
             format!("{level}: the {seconds:.0} s to {at}, seen from {name} (version {version})"),
         )?;
         health.problems.iter().try_for_each(|problem| line(f, "", format!("  {problem}")))?;
+        self.0.advice.iter().try_for_each(|advice| line(f, "To gain most", advice.clone()))?;
         writeln!(f)?;
         write_traffic(f, cluster)?;
         let counts = ["worker", "store"].map(|role| {

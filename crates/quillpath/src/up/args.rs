@@ -4,12 +4,16 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
+use clap::builder::ArgPredicate;
 use clap::value_parser;
 use quillpath_node::args::{ModelArgs, host_and_port, node_name, positive, store_size};
 
 pub const EXAMPLES: &str = "\
 Examples:
-  A whole cluster here, with clients on port 8000 and the live page on 8001:
+  In front of two running engines, with clients on port 9000 and the live page on 9001:
+    quillpath up --dir cluster --engines http://127.0.0.1:8000,http://127.0.0.1:8080
+
+  A cluster of stand-ins, with clients on port 8000 and the live page on 8001:
     quillpath up --dir cluster --routers 2 --workers 8 --stores 2 --profile light
 
   A router and a store on host a, then 100 workers on host b, with the secrets that a made:
@@ -23,20 +27,32 @@ pub struct Args {
     #[arg(long)]
     pub dir: PathBuf,
 
+    /// Running engines to serve in place of stand-ins, separated by commas. dns+http://NAME:PORT
+    /// stands for one at each address of that name. --port is then 9000, and --stores 0
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub engines: Vec<quillpath_bridge::Source>,
+
+    /// File with the engines' API key, if they have one
+    #[arg(long, value_name = "FILE", requires = "engines")]
+    pub engine_key_file: Option<PathBuf>,
+
     /// How many routers to start
     #[arg(long, value_name = "R", default_value_t = 1)]
     pub routers: u16,
 
     /// How many workers to start
     #[arg(long, value_name = "N", default_value_t = 4)]
+    #[arg(default_value_if("engines", ArgPredicate::IsPresent, "0"))]
     pub workers: u16,
 
     /// How many stores to start. Any further ones whose folders are in --dir are started too
     #[arg(long, value_name = "S", default_value_t = 1)]
+    #[arg(default_value_if("engines", ArgPredicate::IsPresent, "0"))]
     pub stores: u16,
 
     /// Router i serves clients on P+3i, admin on P+3i+1 and nodes on P+3i+2. 0 picks free ports
     #[arg(long, value_name = "P", default_value_t = 8000)]
+    #[arg(default_value_if("engines", ArgPredicate::IsPresent, "9000"))]
     pub port: u16,
 
     /// TOML file of tenants and their keys. Without one, clients are served on loopback only
@@ -50,6 +66,9 @@ pub struct Args {
     /// repeated, and the first that matches counts
     #[arg(long, value_name = "NAME=MODEL")]
     pub model_alias: Vec<quillpath_api::Alias>,
+
+    #[command(flatten)]
+    pub clients: quillpath_api::ClientArgs,
 
     /// Multiplies every pace of the workers
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
@@ -89,6 +108,10 @@ pub struct Args {
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     pub worker_arg: Vec<String>,
 
+    /// The same, for the bridge of --engines
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, requires = "engines")]
+    pub bridge_arg: Vec<String>,
+
     /// The same, for every store
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     pub store_arg: Vec<String>,
@@ -98,6 +121,10 @@ pub struct Args {
 }
 
 impl Args {
+    pub(super) fn bridges(&self) -> u16 {
+        (!self.engines.is_empty()).into()
+    }
+
     /// What the nodes' names begin with.
     pub(super) fn prefix(&self) -> String {
         let prefix = self.hosts.name_prefix.as_ref().or(self.hosts.advertise.as_ref());

@@ -18,6 +18,7 @@ pub enum Role {
     Router,
     Worker,
     Store,
+    Bridge,
 }
 
 impl Role {
@@ -26,6 +27,7 @@ impl Role {
             Self::Router => "router",
             Self::Worker => "worker",
             Self::Store => "store",
+            Self::Bridge => "bridge",
         }
     }
 }

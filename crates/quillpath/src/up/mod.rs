@@ -3,6 +3,7 @@
 mod args;
 mod capacity;
 mod children;
+pub mod engines;
 mod folder;
 mod plan;
 mod ports;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
 use quillpath_api::tenants::Tenants;
+use quillpath_bridge::Standing;
 use quillpath_load::AdminClient;
 use quillpath_node::args::ModelArgs;
 use quillpath_node::{admin, shutdown};
@@ -60,6 +62,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// Running nodes. Dropping this kills them.
 pub struct Cluster {
     nodes: Vec<Node>,
+    /// As they stood when the cluster was ready.
+    engines: Vec<Standing>,
     // Dropped in this order: the nodes end before their folder and ports are given up.
     children: Children,
     folder: Folder,
@@ -94,28 +98,32 @@ impl Cluster {
                 }
             }
         }
+        if let Some(Command::Bridge(bridge)) = nodes.last().map(parse_command_line).transpose()? {
+            bridge.check()?;
+        }
         let defines = args.hosts.join.is_empty();
         if defines {
             found(&mut nodes)?;
         }
 
-        let mut cluster = Self { nodes, children: Children::new()?, folder, _ports: ports };
+        let mut cluster =
+            Self { nodes, engines: Vec::new(), children: Children::new()?, folder, _ports: ports };
         for node in &mut cluster.nodes {
             cluster.children.spawn(node)?;
         }
         let limit = Duration::from_secs(args.ready_timeout.into());
-        tokio::select! {
+        cluster.engines = tokio::select! {
             biased;
             (node, status) = cluster.children.next_exit() => {
                 bail!("{} ended while starting ({status})\n{}", node.name, log_excerpt(&node.log))
             }
             ready = ready::wait(&cluster.nodes, &client, limit, defines) => ready?,
-        }
+        };
         cluster.folder.publish(&cluster.nodes)?;
         Ok(cluster)
     }
 
-    /// Routers first, then stores, then workers.
+    /// Routers first, then stores, then workers or the bridge.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
@@ -130,8 +138,10 @@ impl Cluster {
             Some(Ok(Command::Store(store))) => store.stop_limit(),
             _ => Duration::ZERO,
         };
-        let graces = [Duration::MAX, WORKER_GRACE, store_grace];
-        for (role, grace) in [Role::Router, Role::Worker, Role::Store].into_iter().zip(graces) {
+        let graces = [Duration::MAX, WORKER_GRACE, WORKER_GRACE, store_grace];
+        for (role, grace) in
+            [Role::Router, Role::Worker, Role::Bridge, Role::Store].into_iter().zip(graces)
+        {
             let alike = self.nodes.iter().filter(|node| node.role == role).collect();
             let ended = async { tokio::join!(self.children.drain(role), restarted::drain(alike)) };
             if tokio::time::timeout(grace, ended).await.is_err() {
@@ -147,6 +157,7 @@ impl Cluster {
                 lines.push(format!("  {name}: API {url}/v1, live page {admin}, nodes {address}"));
             }
         }
+        lines.extend(self.engines.iter().map(|it| format!("  {}", engines::describe(it))));
         lines.push(format!("{} lists them. Ctrl-C stops them.", self.folder.manifest().display()));
         lines.join("\n")
     }
@@ -156,7 +167,7 @@ impl Cluster {
 fn check(args: &Args) -> anyhow::Result<()> {
     let hosts = &args.hosts;
     ensure!(
-        [args.routers, args.workers, args.stores] != [0; 3],
+        [args.routers, args.workers, args.stores, args.bridges()] != [0; 4],
         "there is nothing to start: --routers, --workers and --stores are all 0"
     );
     ensure!(
@@ -167,9 +178,11 @@ fn check(args: &Args) -> anyhow::Result<()> {
         args.workers == 0 || hosts.join.is_empty() || hosts.block_secret_file.is_some(),
         "workers that --join need the --block-secret-file of the cluster's other workers"
     );
+    ensure!(args.workers == 0 || args.engines.is_empty(), "--engines starts no --workers");
     hosts.admin_token_file.as_deref().map(admin::read_token).transpose()?;
     Tenants::open(args.tenants.as_deref())?;
     Tokenizer::load(args.model.tokenizer.as_deref())?;
+    engines::check_ports(args)?;
     capacity::check_open_files(args)?;
     Ok(())
 }

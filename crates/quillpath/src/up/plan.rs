@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use quillpath_core::model::DEFAULT_NAME;
 
 use super::folder::Folder;
 use super::ports::{self, Ports};
@@ -35,8 +36,12 @@ pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(
     folder.check_prefix(&prefix)?;
     let mut nodes = Vec::new();
 
-    let counts =
-        [(Role::Router, args.routers), (Role::Store, args.stores), (Role::Worker, args.workers)];
+    let counts = [
+        (Role::Router, args.routers),
+        (Role::Store, args.stores),
+        (Role::Worker, args.workers),
+        (Role::Bridge, args.bridges()),
+    ];
     for (role, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
         let shared = role_flags(role, args, folder, &routers)?;
         let sizes =
@@ -93,7 +98,8 @@ pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(
 /// Three ports for each router, then two for each other node.
 fn take_ports(args: &Args, claim: &mut Ports) -> anyhow::Result<Vec<u16>> {
     let for_routers = 3 * usize::from(args.routers);
-    let for_others = 2 * (usize::from(args.workers) + usize::from(args.stores));
+    let for_others =
+        2 * (usize::from(args.workers) + usize::from(args.stores) + usize::from(args.bridges()));
     let mut ports = if args.port == 0 { Vec::new() } else { claim.fix(args.port, for_routers)? };
     let range = args.hosts.port_range.clone().unwrap_or_else(ports::default_range);
     ports.extend(claim.pick(range, for_routers + for_others - ports.len())?);
@@ -143,6 +149,8 @@ fn role_flags(
     argv.path("tokenizer", args.model.tokenizer.as_deref())?;
     if role != Role::Router {
         argv.flag("routers", routers.join(","));
+    }
+    if matches!(role, Role::Worker | Role::Store) {
         argv.flag("model", &args.model.model);
         argv.flag("profile", args.model.profile.as_str());
     }
@@ -150,6 +158,8 @@ fn role_flags(
         Role::Router => {
             argv.path("tenants", args.tenants.as_deref())?;
             args.model_alias.iter().for_each(|alias| argv.flag("model-alias", alias));
+            argv.flag("max-wait-s", args.clients.max_wait_s);
+            args.clients.allow_origin.iter().for_each(|it| argv.flag("allow-origin", it));
             &args.router_arg
         }
         Role::Worker => {
@@ -159,6 +169,12 @@ fn role_flags(
             argv.optional("decode-tokens-per-s", args.decode_tokens_per_s);
             argv.0.extend(args.test_hooks.then(|| "--test-hooks".into()));
             &args.worker_arg
+        }
+        Role::Bridge => {
+            args.engines.iter().for_each(|engine| argv.flag("engines", engine));
+            argv.path("engine-key-file", args.engine_key_file.as_deref())?;
+            argv.optional("model", Some(&args.model.model).filter(|it| *it != DEFAULT_NAME));
+            &args.bridge_arg
         }
         Role::Store => &args.store_arg,
     };

@@ -3,19 +3,21 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
+use quillpath_bridge::Standing;
 use quillpath_load::AdminClient;
 use quillpath_router::admin::Redefine;
 use tokio::time::{Instant, sleep};
 
 use super::children::log_excerpt;
-use super::{Node, Role};
+use super::{Node, Role, engines};
 use crate::client::router_status;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Returns once every node says that it is ready, and every router credits every other node.
+/// It gives the bridge's engines, of which at least one serves.
 ///
 /// With `defines`, the workers' model becomes what its name stands for. That outlasts this run and
 /// reaches other hosts, so it is done only once every node has shown that it can start.
@@ -24,7 +26,7 @@ pub async fn wait(
     client: &AdminClient,
     limit: Duration,
     defines: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<Standing>> {
     let began = Instant::now();
     let mut watch = Watch { began, limit, next_warning: began + WARNING_INTERVAL };
     let (routers, holders): (Vec<_>, Vec<_>) = nodes.iter().partition(|n| n.role == Role::Router);
@@ -38,11 +40,23 @@ pub async fn wait(
         let order = serde_json::to_string(&Redefine { like: worker.name.clone() })?;
         watch.until(worker, || client.post(&router.admin, "/redefine", &order)).await?;
     }
+    let bridge = holders.iter().find(|node| node.role == Role::Bridge);
+    let engines = match bridge {
+        Some(bridge) => engines::wait(client, bridge, limit).await?,
+        None => Vec::new(),
+    };
+    let others = holders.iter().filter(|node| node.role != Role::Bridge).map(|node| &*node.name);
+    let names = Vec::from_iter(others);
     // Routers come last: they can only know of nodes that are up.
     for node in holders.iter().chain(&routers) {
-        watch.until(node, || check(node, &holders, client)).await?;
+        watch.until(node, || check(node, &names, client)).await?;
     }
-    Ok(())
+    if bridge.is_some() {
+        for router in routers {
+            watch.until(router, || check_engines(router, client)).await?;
+        }
+    }
+    Ok(engines)
 }
 
 struct Watch {
@@ -72,15 +86,22 @@ impl Watch {
     }
 }
 
-async fn check(node: &Node, holders: &[&Node], client: &AdminClient) -> anyhow::Result<()> {
+async fn check(node: &Node, holders: &[&str], client: &AdminClient) -> anyhow::Result<()> {
     client.get(&node.admin, "/ready").await?;
     if node.role == Role::Router {
         let status = router_status(client, &node.admin).await?;
         let credited: HashSet<&str> =
             status.nodes.iter().filter(|known| known.credited).map(|known| &*known.name).collect();
-        if let Some(missing) = holders.iter().find(|holder| !credited.contains(&*holder.name)) {
-            bail!("it has not caught up with {}", missing.name);
+        if let Some(missing) = holders.iter().find(|holder| !credited.contains(*holder)) {
+            bail!("it has not caught up with {missing}");
         }
     }
+    Ok(())
+}
+
+/// A bridge is ready a moment before routers hear that its engine has passed its trial.
+async fn check_engines(router: &Node, client: &AdminClient) -> anyhow::Result<()> {
+    let models = router_status(client, &router.admin).await?.cluster.models;
+    ensure!(models.iter().any(|model| model.workers > 0), "it has no engine that serves");
     Ok(())
 }

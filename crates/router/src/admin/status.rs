@@ -19,6 +19,8 @@ pub struct Status {
     pub time: u64,
     pub ready: bool,
     pub health: Health,
+    /// The one setting that would gain most, as a sentence.
+    pub advice: Option<String>,
     pub models: Vec<String>,
     pub cluster: Cluster,
     /// This router's own part of the cluster's requests.
@@ -43,6 +45,7 @@ impl Parts {
     pub(super) fn status(&self, name: String) -> Status {
         let View { time, health, cluster, nodes, misconfigured } = self.monitor.view();
         let (gone, nodes) = nodes.into_iter().partition(|node| node.state.is_gone());
+        let has_tokenizer = |model: &str| !self.api.encoder(model).tokenizer().is_embedded();
         let index = self.directory.index();
         Status {
             name,
@@ -51,6 +54,7 @@ impl Parts {
             time,
             ready: self.monitor.is_ready(),
             health,
+            advice: self.monitor.advice(&cluster, has_tokenizer),
             models: cluster.models.iter().map(|model| model.name.clone()).collect(),
             cluster,
             traffic: self.metrics.traffic(LISTED_TENANTS),

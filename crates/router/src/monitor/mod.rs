@@ -2,6 +2,7 @@
 //!
 //! Nothing here is used to route, and none of it runs on a request's path.
 
+mod advice;
 mod cache_loss;
 mod health;
 mod models;

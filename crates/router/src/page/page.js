@@ -36,6 +36,8 @@ function show() {
   $("problems").hidden = !problems.length;
   $("problems").className = `card whole ${level}`;
   fill("problems", ...problems.map((problem) => element("li", "", problem)));
+  $("advice").hidden = !status.advice;
+  fill("advice", `To gain most: ${status.advice}`);
   fill("about", `The whole cluster in the 10 s to ${clock(status.time)}, seen from ${status.name} · version ${status.version}`);
   suggest("model", status.models);
   $("model-field").hidden = status.models.length < 2;

@@ -1,0 +1,90 @@
+//! What `up` does about `--engines`: it checks them, waits for them, and says how they stand.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use quillpath_bridge::{Source, Stage, Standing};
+use quillpath_load::{AdminClient, printable};
+use tokio::time::{Instant, sleep};
+
+use super::folder::nodes_in;
+use super::{Args, Node, Role};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Once one engine serves, those that answer get so long to follow. Any can join later.
+const STRAGGLERS: Duration = Duration::from_secs(10);
+
+/// A router that took the port of an engine which is still loading would pass for that engine.
+pub fn check_ports(args: &Args) -> anyhow::Result<()> {
+    let first = u32::from(args.port);
+    let ours = first..first + 3 * u32::from(args.routers);
+    for source in args.engines.iter().filter(|_| first > 0) {
+        let (Source::One(target) | Source::Dns(target)) = source;
+        let is_here = ["localhost", "127.0.0.1", "0.0.0.0"].contains(&&*target.host);
+        ensure!(
+            !(is_here && ours.contains(&target.port.into())),
+            "a router would take the port of {target}; choose another --port"
+        );
+    }
+    Ok(())
+}
+
+async fn standings(client: &AdminClient, bridge: &Node) -> anyhow::Result<Vec<Standing>> {
+    Ok(serde_json::from_slice(client.get(&bridge.admin, "/engines").await?.as_ref())?)
+}
+
+/// A line on each engine of the `up` in `dir` of which no router can know.
+pub async fn not_joined(client: &AdminClient, dir: &Path) -> Vec<String> {
+    let nodes = nodes_in(dir).map(|(nodes, _)| nodes).unwrap_or_default();
+    let Some(bridge) = nodes.iter().find(|it| it.role == Role::Bridge) else { return Vec::new() };
+    let engines = standings(client, bridge).await.unwrap_or_default();
+    engines.iter().filter(|it| it.model.is_none()).map(describe).collect()
+}
+
+/// One line on an engine.
+pub fn describe(Standing { url, state, model, problem, .. }: &Standing) -> String {
+    let (model, problem) =
+        (model.as_deref().unwrap_or(""), problem.as_deref().unwrap_or("no answer yet"));
+    printable(&match state {
+        Stage::Serving => format!("{url} serves {model}"),
+        Stage::Joined => format!("{url} has {model}, and is being tried or is down"),
+        Stage::Awaited => format!("{url} does not answer as an engine yet: {problem}"),
+        Stage::Unfit => format!("{url} cannot be served: {problem}"),
+    })
+}
+
+/// Returns once an engine serves, and the others do too or have shown why not.
+pub async fn wait(
+    client: &AdminClient,
+    bridge: &Node,
+    limit: Duration,
+) -> anyhow::Result<Vec<Standing>> {
+    let (began, mut first_served, mut told) = (Instant::now(), None, Vec::new());
+    loop {
+        let engines = standings(client, bridge).await.unwrap_or_default();
+        let is_settled = |it: &Standing| it.state == Stage::Serving || it.problem.is_some();
+        if engines.iter().any(|it| it.state == Stage::Serving) {
+            let waited = first_served.get_or_insert_with(Instant::now).elapsed();
+            if engines.iter().all(is_settled) || waited >= STRAGGLERS {
+                return Ok(engines);
+            }
+        } else if began.elapsed() >= limit
+            || !engines.is_empty() && engines.iter().all(|it| it.state == Stage::Unfit)
+        {
+            let lines = String::from_iter(engines.iter().map(|it| format!("\n  {}", describe(it))));
+            bail!(
+                "no engine serves after {:.0?}; see {}{lines}",
+                began.elapsed(),
+                bridge.log.display()
+            );
+        }
+        for line in engines.iter().filter(|it| it.problem.is_some()).map(describe) {
+            if !told.contains(&line) {
+                tracing::warn!("{line}");
+                told.push(line);
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

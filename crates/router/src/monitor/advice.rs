@@ -1,0 +1,72 @@
+//! The one setting that would gain a cluster of engines most.
+
+use foldhash::HashMap;
+use quillpath_api::RefusalKind;
+use quillpath_core::offer::{EngineKind, Offer};
+use quillpath_core::wire::Role;
+
+use super::{Cluster, Monitor};
+
+struct Advised<'a> {
+    name: &'a str,
+    model: &'a str,
+    offer: &'a Offer,
+    has_tokenizer: bool,
+}
+
+impl Monitor {
+    /// A whole sentence, unless there is no engine or nothing to gain.
+    pub fn advice(
+        &self,
+        cluster: &Cluster,
+        has_tokenizer: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        let (nodes, loads) = (self.directory.nodes(), HashMap::from_iter(self.dispatcher.loads()));
+        let engines = nodes.iter().filter_map(|node| {
+            let Role::Worker(model) = &node.role else { return None };
+            let (name, offer) = (&*node.member.name, loads.get(&node.slot)?.offer.as_deref()?);
+            Some(Advised {
+                name,
+                model: &model.name,
+                offer,
+                has_tokenizer: has_tokenizer(&model.name),
+            })
+        });
+        advise(cluster, &Vec::from_iter(engines))
+    }
+}
+
+/// Settings come in order of what their lack costs: answers, then exact prompts, then knowledge of
+/// the cache. Events name tokens, so they are of most use once routers have the tokeniser.
+fn advise(cluster: &Cluster, engines: &[Advised]) -> Option<String> {
+    let first = |lacks: &dyn Fn(&Advised) -> bool| {
+        engines.iter().filter(|it| lacks(it)).min_by_key(|it| it.name)
+    };
+    let is_late = [RefusalKind::Queues, RefusalKind::Setbacks]
+        .iter()
+        .any(|kind| cluster.recent.refusals.contains_key(kind.name()));
+    let has_settings =
+        |it: &Advised| it.offer.kind == EngineKind::Vllm || it.offer.kind.is_sglang();
+    if is_late && !engines.is_empty() {
+        Some("Give routers a longer --max-wait-s, so that requests wait for busy engines.".into())
+    } else if let Some(Advised { model, .. }) = first(&|it| !it.has_tokenizer) {
+        Some(format!(
+            "Give routers --tokenizer, a folder with the tokenizer.json of {model}, so that they \
+             count prompts exactly and fit them to its template."
+        ))
+    } else if let Some(Advised { name, offer, .. }) =
+        first(&|it| has_settings(it) && it.offer.hides_hits)
+    {
+        let flag = match offer.kind {
+            EngineKind::Vllm => "--enable-prompt-tokens-details",
+            _ => "--enable-cache-report",
+        };
+        Some(format!("Start the engine of {name} with {flag}, so that hits and misses are known."))
+    } else {
+        let name = first(&|it| has_settings(it) && it.offer.lacks_events)?.name;
+        Some(format!(
+            "Start the engine of {name} with --kv-events-config, and give its bridge \
+             --engine-events, so that routers hear of evictions."
+        ))
+    }
+}
