@@ -21,6 +21,9 @@ import check_tenants
 import traffic
 from record import Record, Recorder, Verdict
 
+# Runs without --quick have 20 workers and six clients, so only one of them runs at a time.
+full_size = pytest.mark.xdist_group("full-size")
+
 
 def harness(*arguments, may_breach=()):
     argv = [sys.executable, ROOT / "bench/faults/run", *arguments]
@@ -82,6 +85,7 @@ def shares_no_salt(folder):
 
 
 @pytest.mark.long
+@full_size
 @pytest.mark.xfail(reason="refusals_through_bridges", raises=Broken, strict=False)
 def test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route(tmp_path):
     """Whether it shows depends on the machine, so it may pass."""
@@ -99,6 +103,7 @@ def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_pat
 
 
 @pytest.mark.long
+@full_size
 @pytest.mark.xfail(reason="hit_lost_as_store_exits", raises=Broken, strict=False)
 def test_a_prompt_that_comes_just_as_a_store_exits_is_read_from_the_others(tmp_path):
     """It shows in about one round of three, so it may pass."""
