@@ -5,7 +5,7 @@ import threading
 from functools import partial
 
 import pytest
-from fleet import ask, known_bug, promise
+from fleet import ask
 from test_translation import QUESTION, READ, calling, endings
 
 END = 2
@@ -25,7 +25,7 @@ def response(text, stop=None, has_ids=False, has_reasoning=True):
     return {"choices": [choice], "usage": usage, "prompt_token_ids": [7] * 20 if has_ids else None}
 
 
-def vllm(nodes, text, stop=None, most_tokens=10_000):
+def vllm(nodes, text, stop=None, most_tokens=10_000, version="0.32.0"):
     """An engine whose model writes `text`, at a token for each byte."""
 
     def on_request(handler, body):
@@ -54,7 +54,10 @@ def vllm(nodes, text, stop=None, most_tokens=10_000):
         refusal = f"min_tokens must be less than or equal to max_tokens={most}, got more."
         return body.get("min_tokens", 0) > most and handler.reply({"message": refusal}, 400)
 
-    engine = nodes.engine(on_request=on_request, on_probe=on_probe)
+    def on_get(handler):
+        return handler.path == "/version" and handler.reply({"version": version})
+
+    engine = nodes.engine(on_request=on_request, on_probe=on_probe, on_get=on_get)
     engine.text, engine.questions = text, 0
     nodes.bridge(engine)
     return engine
@@ -119,22 +122,29 @@ def test_a_cut_call_is_noticed_in_a_chat_that_hides_its_reasoning(nodes, grammar
     assert reason(send(include_reasoning=False)) == "length"
 
 
-def test_a_whole_call_is_finished_although_its_ids_are_withheld(nodes):
-    router, _ = nodes.router(), vllm(nodes, CALL)
+@pytest.mark.parametrize("version", ["0.33.0", "0.100.1rc1", "1.0.0+cpu"])
+def test_a_whole_call_is_finished_although_its_ids_are_withheld(nodes, version):
+    """From 0.33 on, vLLM's finish reason is true."""
+    router, engine = nodes.router(), vllm(nodes, CALL, version=version)
     nodes.ready()
     send = partial(chat, router, response_format={"type": "json_object"}, include_reasoning=False)
     assert send().body == json.dumps(response(CALL, has_ids=True, has_reasoning=False)).replace(
         str([7] * 20), "null"
     )
-    assert reason(send(max_tokens=len(CALL) + 2)) == "tool_calls"
+    assert reason(send(max_tokens=len(CALL) + 1)) == "tool_calls"
+    assert reason(chat(router)) == "tool_calls" and engine.questions == 0
 
 
-@known_bug("cut_call_without_ids")
-def test_an_aborted_call_is_noticed_although_its_ids_are_withheld(nodes):
-    router, _ = nodes.router(), vllm(nodes, CUT)
+@pytest.mark.parametrize("version", ["0.32.0", "0.4.3", "dev"])
+def test_a_call_that_may_have_been_aborted_unseen_is_not_passed_on(nodes, version):
+    router, engine = nodes.router(), vllm(nodes, CUT, version=version)
     nodes.ready()
-    answer = chat(router, response_format={"type": "json_object"}, include_reasoning=False)
-    promise(answer.status == 503 or reason(answer) != "tool_calls", "the call looked finished")
+    send = partial(chat, router, response_format={"type": "json_object"}, include_reasoning=False)
+    answer = send()
+    assert answer.status == 400 and "Ask for a stream" in answer.body
+    assert send(stream=True).is_whole
+    engine.on_request = lambda *_: None
+    assert reason(send()) == "length", "an answer without calls is as good as ever"
 
 
 @pytest.mark.parametrize(("stop", "finish"), [(None, "length"), (END, "tool_calls")])
@@ -166,6 +176,42 @@ def test_sglang_is_seen_to_have_cut_a_call_although_it_names_no_stop(nodes):
     tools = [{"type": "function", "name": "delete"}]
     answer = ask(router, path="/v1/responses", input="Go.", tools=tools, stop=";")
     assert json.loads(answer.body)["status"] == "incomplete"
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_sglangs_ids_show_whether_a_stop_that_it_names_was_within_a_call(nodes, stream):
+    def on_request(handler, body):
+        ids, call = list(handler.engine.text.encode()), calling('{"path": "a"}')
+        last = {"finish_reason": "tool_calls", "matched_stop": handler.engine.stop_met}
+        if not body.get("stream"):
+            last["response_token_ids"] = ids if body.get("return_token_ids") else None
+            return handler.reply({"choices": [{"message": call, **last}]})
+        if body.get("return_token_ids"):
+            return handler.reply({}, 400)
+        handler.open_stream()
+        handler.data({"choices": [{"delta": call}]})
+        handler.data({"choices": [{"delta": {}, **last}]})
+        if body.get("return_output_ids_in_sglext"):
+            handler.data({"choices": [], "sglext": {"output_ids": [ids]}})
+        return handler.close_stream({"prompt_tokens": 20, "completion_tokens": len(ids)})
+
+    def on_probe(handler, body):
+        if handler.path == "/detokenize":
+            return handler.reply({"text": bytes(body["tokens"]).decode()})
+
+    router = nodes.router()
+    engine = nodes.engine(owner="sglang", on_request=on_request, on_probe=on_probe)
+    nodes.bridge(engine)
+    nodes.ready()
+    stops = {"stop": ["END"], "stop_token_ids": [ord(";")], "stream": stream}
+    for engine.text, engine.stop_met, ending in [
+        (CALL + "END", "END", FINISHED),
+        (CUT + "END", "END", RAN_OUT),
+        (CALL + ";", ord(";"), FINISHED),
+        (CUT + ";", ord(";"), RAN_OUT),
+        (CALL, END, FINISHED),
+    ]:
+        assert endings(router, **stops) == ending, engine.text
 
 
 @pytest.mark.parametrize("stream", [False, True])

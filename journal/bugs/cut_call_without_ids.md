@@ -1,4 +1,4 @@
-# A cut call looked finished where vLLM gives no usable ids (partly open)
+# A cut call looked finished where vLLM gives no usable ids
 
 **Found by** a reading of vLLM's source (by a model), as what [the check of ids](call_cut_at_engines_own_limit.md) left.
 
@@ -13,5 +13,14 @@ vLLM gives a beam that met the end token that token as its `stop_reason`, so one
 
 **Cost.** One refused chat at the engine for each such answer with a call. A call that ends on its very last token is doubted.
 
-**What cannot be fixed.** Below the limits, an aborted call and a whole one with the same arguments and count are the same bytes: logprobs are withheld with the ids. With `n` above 1 the count is a sum.
-[Gathering a stream](gathered_stream_garbles_answers.md) changed answers, and refusing would stop requests that are nearly always answered rightly. `test_an_aborted_call_is_noticed_although_its_ids_are_withheld` is expected to fail.
+**What that left.** Below the limits, an aborted call and a whole one with the same arguments and count are the same bytes: logprobs are withheld with the ids. With `n` above 1 the count is a sum.
+
+| Way to ask the engine | Why not |
+|---|---|
+| [Gathering a stream](gathered_stream_garbles_answers.md) | It changed answers |
+| Its counter of aborted requests | Aborts by its own front end are not counted, and others' would be taken for ours |
+| `ignore_eos`, with the end token as a stop token, which would then be named | A model's other end tokens are unknown, and it would run past them |
+| **Its version** | Chosen. From 0.33 on the finish reason is true, which was read in 0.33.0 to 0.36.0 |
+
+An older engine cannot tell, so such a response becomes a 400 that asks for a stream. It is refused only once it is seen to have a call, since under a grammar most have none.
+`test_a_call_that_may_have_been_aborted_unseen_is_not_passed_on` shows that.

@@ -6,8 +6,13 @@
 
 **Cause.** The trial of an end token is dropped after a second, and its guess is not remembered. So each call waits for a new trial, and one at its limit is taken to have run out.
 
-**Fix.** None was tried. The trial could finish in the background. 41aeeb1 stays, because without it a cut call was passed on as whole, which is worse.
+**Fix.** A trial now outlives the answers that wait for it, and they share it, so only those of its first second wait. An answer at its limit whose token is spelt like an end waits up to 30 s, since nothing else can tell.
+At most four trials wait in an engine, and four more for such tokens, or cut answers would fill its queue.
 
-**Test.** `test_a_whole_call_at_its_limit_is_finished_on_an_engine_that_is_always_full`, which is expected to fail.
+Reading newer sources showed that vLLM 0.33 to 0.36 say `tool_calls` only of an answer that stopped by itself. The bridge asks `/version`, and gives those no trial at all.
 
-**Cost.** This is a regression from 7e7d1f8. Calls took 2.2 to 3.2 s against 1.4 to 1.8 s, and one at its limit has to be asked for again. It lasts until one trial is answered within a second.
+**Considered.** Taking the token that the template prints after an answer needs no seat, but it need not be the one at which the engine stops.
+
+**Tests.** `tests/test_end_token.py`.
+
+**Cost.** One `GET /version` for each unstreamed answer with calls, until the end token is known.

@@ -21,6 +21,9 @@ and `#include <functional>` left a whole call open (`whole_call_with_tag_like_te
 **Python's syntax.** Calls are also whole if the text has each in a list such as `[f(a='b')]`, every bracket and string is closed, and the last call's name does not come again. Live vLLM with `pythonic` then ended a whole call with `tool_use`, whole and streamed, and a cut one as before.
 `test_a_stop_string_cuts_only_an_open_call_in_pythons_syntax` and `every_call_in_pythons_syntax_must_be_closed` show it.
 
-**What stays.** Without proof the call is still doubted. SGLang 0.5.23 and 1.0.1 refuse `return_token_ids` in a stream, and their [unstreamed answers](sglang_hides_stop_in_call.md) never had this fault.
-From an engine that gives no ids, a whole call before the sequence and a call that its parser has closed at the sequence can be the same bytes, so no rule reports both rightly. The doubt is the safe side, since a cut call would be run.
-`test_so_is_an_unstreamed_one_from_an_engine_that_gives_no_ids` and `test_so_is_the_last_call_in_a_stream_of_sglangs` are expected to fail.
+**SGLang's streams.** It refuses `return_token_ids` in a stream, from which we wrongly concluded that it has no ids there. 0.5.23 and 1.0.1 take `return_output_ids_in_sglext`, and send them in an event after the finish reason.
+The bridge turns that event into the text, and the router, which decides only at the stream's end, judges it then. That also catches a stop token within a call. It was read in the source and tried on a scripted engine only:
+`test_sglangs_ids_show_whether_a_stop_that_it_names_was_within_a_call`.
+
+**The limit.** From an engine that gives no ids, a whole call before the sequence and a call that its parser has closed at the sequence can be the same bytes, so no rule reports both rightly. The same goes for a form of calls
+that the router cannot read. The doubt is the safe side, since a cut call would be run. docs/engines.md says so, and `test_without_ids_a_call_before_a_stop_string_is_doubted_on_sglang_too` asserts it.

@@ -118,20 +118,20 @@ fn watch_calls(fields: &mut Object, is_converted: bool) -> serde_json::Result<Op
     {
         is_ours.then(|| set(fields, name, &true)).transpose()?;
     }
-    let tokens = Vec::new();
-    Ok(Some(CallWatch { evidence, hides_ids, hides_reasoning, max_tokens, stop_tokens, tokens }))
+    let fresh = CallWatch::default();
+    Ok(Some(CallWatch { evidence, hides_ids, hides_reasoning, max_tokens, stop_tokens, ..fresh }))
 }
 
-/// The same for a converted request on SGLang, which gives no ids in a stream.
+/// The same for a converted request on SGLang.
 fn watch_stops(fields: &mut Object) -> serde_json::Result<Option<CallWatch>> {
     let stops = field(fields, "stop").or_else(|| field(fields, "stop").map(|it| vec![it]));
     let stops: Vec<String> = stops.unwrap_or_default();
     let stop_tokens: Vec<u32> = field(fields, "stop_token_ids").unwrap_or_default();
-    let is_whole_with_tools = fields.contains_key("tools") && field(fields, "stream") != Some(true);
-    if !is_whole_with_tools || stops.is_empty() && stop_tokens.is_empty() {
+    if !fields.contains_key("tools") || stops.is_empty() && stop_tokens.is_empty() {
         return Ok(None);
     }
-    set(fields, "return_token_ids", &true)?;
+    let is_stream = field(fields, "stream") == Some(true);
+    set(fields, if is_stream { "return_output_ids_in_sglext" } else { "return_token_ids" }, &true)?;
     Ok(Some(CallWatch { evidence: Evidence::Text(stops), stop_tokens, ..CallWatch::default() }))
 }
 

@@ -29,6 +29,8 @@ struct Chunk<'a> {
     usage: Option<Counts>,
     error: Option<IgnoredAny>,
     timings: Option<Value>,
+    /// As in a [`Choice`], if the engine gave it only after the finish reason.
+    written: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -95,6 +97,8 @@ pub struct Translated<A> {
     finish: Option<Finish>,
     /// The model is known to have gone on after its last call, or to have closed it.
     is_past_calls: bool,
+    /// The engine has said which stop string it met.
+    names_stop: bool,
     usage: Usage,
 }
 
@@ -119,6 +123,7 @@ impl<A: Answer> Translated<A> {
             is_stream,
             finish,
             is_past_calls: false,
+            names_stop: false,
             usage,
         }
     }
@@ -139,6 +144,17 @@ impl<A: Answer> Translated<A> {
         let prompt_tokens = count("prompt_n")?.checked_add(cached_tokens)?;
         self.usage = Usage { prompt_tokens, cached_tokens, output_tokens, reasoning_tokens: 0 };
         Some(())
+    }
+
+    /// Learns from the model's own text whether a stop has cut a call.
+    fn judge_calls(&mut self, written: &str) {
+        let calls = self.blocks.judge(written);
+        // A stop token may be the model's own end, and SGLang may name no stop, so those cut a call
+        // only by proof.
+        if !self.names_stop && calls == Calls::Cut {
+            self.finish = Some(Finish::Length);
+        }
+        self.is_past_calls = calls == Calls::Whole;
     }
 
     fn read(&mut self, json: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
@@ -193,17 +209,12 @@ impl<A: Answer> Translated<A> {
             if let Some(reason) = finish_reason {
                 // An engine also stops at strings of its model's own.
                 let stop = self.asking.stop.iter().find(|stop| stop_reason == **stop).cloned();
-                if let Some(calls) = written.map(|it| self.blocks.judge(&it)) {
-                    // A stop token may be the model's own end, and SGLang may name no stop, so
-                    // those cut a call only by proof.
-                    if !stop_reason.is_string() && calls == Calls::Cut {
-                        self.finish = Some(Finish::Length);
-                    }
-                    self.is_past_calls = calls == Calls::Whole;
-                }
+                self.names_stop = stop_reason.is_string();
                 self.finish.get_or_insert(Finish::of(&reason, stop).ok_or_else(broken_off)?);
+                written.inspect(|it| self.judge_calls(it));
             }
         }
+        chunk.written.inspect(|it| self.judge_calls(it));
         if let Some(counts) = chunk.usage {
             let cached = counts.prompt_tokens_details.and_then(|it| it.cached_tokens);
             let reasoning = counts.completion_tokens_details.and_then(|it| it.reasoning_tokens);

@@ -1,17 +1,43 @@
-//! Asks vLLM what ends its answers. None of its pages says.
+//! Asks vLLM what ends its answers. Before 0.33, its response does not say that of one with calls.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::bail;
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
 use hyper::Method;
 use quillpath_engine::trial_salt;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Engine, read_whole};
 
 /// An engine that is full or paused may not reply for minutes.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long an answer waits for a trial if nothing else can show how it ended.
+const LONG_PATIENCE: Duration = Duration::from_secs(30);
+/// A trial goes on for so long after answers have stopped waiting for it.
+const TRIAL_TIME: Duration = Duration::from_secs(600);
+/// Cut answers end in any token, and each trial takes a place in the engine's queue.
+const MOST_TRIALS: usize = 4;
+/// The first release that reports calls only for an answer that stopped of itself.
+const TRUE_REASONS_SINCE: [u32; 2] = [0, 33];
+
+/// What is known of the token with which a model ends its answers.
+#[derive(Default)]
+pub struct EndToken {
+    known: Option<u32>,
+    /// Those that are under way, by their token.
+    trials: BTreeMap<u32, Trial>,
+}
+
+#[derive(Clone)]
+struct Trial {
+    began: Instant,
+    verdict: Shared<BoxFuture<'static, Option<bool>>>,
+}
 
 /// End tokens are spelt like `<|im_end|>` or `[EOS]`, or have no text.
 fn looks_like_an_end(text: &str) -> bool {
@@ -26,22 +52,69 @@ fn looks_like_an_end(text: &str) -> bool {
 }
 
 impl Engine {
-    /// Whether the model ends its answers with `token`, if the engine shows that in time.
-    pub async fn is_end_token(&self, model: &str, token: u32) -> Option<bool> {
-        if *self.end_token.lock() == Some(token) {
-            return Some(true);
-        }
-        // There is only one such token, but the engine may have been given another model.
-        let is_end = timeout(PATIENCE, self.stops_at(model, token)).await.ok()?.ok()?;
-        if is_end {
-            *self.end_token.lock() = Some(token);
-        }
-        Some(is_end)
+    /// Whether its finish reason for an answer with calls can be believed.
+    pub async fn gives_true_reasons(&self) -> bool {
+        let page = timeout(PATIENCE, self.ask(Method::GET, "/version", Bytes::new())).await;
+        let page = page.ok().and_then(Result::ok).unwrap_or_default();
+        let page: Value = serde_json::from_slice(&page).unwrap_or_default();
+        let numbers = page["version"].as_str().unwrap_or_default().split('.');
+        numbers.map_while(|it| it.parse::<u32>().ok()).ge(TRUE_REASONS_SINCE)
     }
 
-    /// A guess, which is not remembered.
-    pub async fn may_be_end_token(&self, model: &str, token: u32) -> anyhow::Result<bool> {
-        Ok(self.detokenize(model, vec![token]).await?.is_none_or(|it| looks_like_an_end(&it)))
+    /// Whether an answer with calls, whose last token is given, ended of itself. One that
+    /// `is_at_limit` seldom has.
+    pub async fn has_ended(
+        &self,
+        model: &str,
+        token: u32,
+        is_at_limit: bool,
+    ) -> anyhow::Result<bool> {
+        // There is only one such token, but the engine may have been given another model.
+        if self.end_token.lock().known == Some(token) || self.gives_true_reasons().await {
+            return Ok(true);
+        }
+        let trial = self.try_token(model, token, false);
+        if let Some(Trial { began, verdict }) = trial
+            && let Ok(Some(is_end)) = timeout_at(began + PATIENCE, verdict).await
+        {
+            return Ok(is_end);
+        }
+        if self.detokenize(model, vec![token]).await?.is_some_and(|it| !looks_like_an_end(&it)) {
+            return Ok(false);
+        }
+        if self.end_token.lock().known == Some(token) {
+            return Ok(true);
+        }
+        // Its spelling alone is too little to have a call run that may have been cut.
+        Ok(match self.try_token(model, token, true) {
+            Some(trial) if is_at_limit => {
+                timeout(LONG_PATIENCE, trial.verdict).await == Ok(Some(true))
+            }
+            _ => !is_at_limit,
+        })
+    }
+
+    /// Joins or begins a token's trial, unless too many are under way. One that `is_likely` to pass
+    /// has places of its own.
+    fn try_token(&self, model: &str, token: u32, is_likely: bool) -> Option<Trial> {
+        let trials = &mut self.end_token.lock().trials;
+        if !trials.contains_key(&token) && trials.len() < MOST_TRIALS * (1 + usize::from(is_likely))
+        {
+            let (engine, model) = (self.clone(), model.to_owned());
+            let task = tokio::spawn(async move {
+                let verdict = timeout(TRIAL_TIME, engine.stops_at(&model, token)).await;
+                let verdict = verdict.ok().and_then(Result::ok);
+                let mut end_token = engine.end_token.lock();
+                end_token.trials.remove(&token);
+                if verdict == Some(true) {
+                    end_token.known = Some(token);
+                }
+                verdict
+            });
+            let verdict = task.map(|it| it.ok().flatten()).boxed().shared();
+            trials.insert(token, Trial { began: Instant::now(), verdict });
+        }
+        trials.get(&token).cloned()
     }
 
     /// Has the model write only that token. It gets room for two, since vLLM 0.11 says `length` of

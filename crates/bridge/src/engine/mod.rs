@@ -28,6 +28,7 @@ use serde_json::Value;
 use tokio::sync::OnceCell;
 
 pub use self::counting::Part;
+use self::endings::EndToken;
 pub use self::listing::Listing;
 use super::body::Usage;
 use super::gauges;
@@ -78,8 +79,7 @@ pub struct Engine {
     has_no_lora: Arc<AtomicBool>,
     /// It has shown that it renders chats without answering them.
     renders: Arc<AtomicBool>,
-    /// The token with which its model ends an answer, once it has shown that.
-    end_token: Arc<Mutex<Option<u32>>>,
+    end_token: Arc<Mutex<EndToken>>,
     /// For each part of a chat that has been tried, whether its counts ignore that.
     ignored: Arc<Mutex<BTreeMap<Part, Arc<OnceCell<bool>>>>>,
     /// For each keyword of a tool's schema that has been tried, whether its template leaves that out.

@@ -1,15 +1,16 @@
 //! Finding out what ended an engine's answer that has calls.
 //!
-//! vLLM's parsers close a call that was cut, and its whole response then says `tool_calls` in place of
-//! the true reason. Only the answer's token ids show more, so the bridge asks for those, and takes
+//! vLLM's parsers close a call that was cut, and before 0.33 its whole response then says `tool_calls`
+//! in place of the true reason. Only the answer's token ids show more, so the bridge asks for those, and takes
 //! them out again. SGLang does the same to a call that a stop string has cut.
 
 use std::ops::Range;
 
+use anyhow::ensure;
 use bytes::Bytes;
 use serde::Deserialize;
-use serde_json::Value;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 
 use crate::body::Usage;
 use crate::job::{RelayJob, work_on};
@@ -17,12 +18,19 @@ use crate::job::{RelayJob, work_on};
 const NULL: &str = "null";
 const LENGTH: &str = r#""length""#;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "with a grammar and `include_reasoning: false`, vLLM before 0.33 does not show whether the \
+     model finished its tool call. Ask for a stream, or include the reasoning"
+)]
+pub struct UnknownEnding;
+
 /// What can show that a call was cut.
 #[derive(Clone, Default, PartialEq)]
 pub enum Evidence {
     #[default]
     Ids,
-    /// vLLM withholds the ids, so only an answer that has run out is noticed.
+    /// vLLM withholds the ids, so a count can show only that an answer has run out.
     Count,
     /// A beam that has met the end token has that as its `stop_reason`.
     Beam,
@@ -43,6 +51,8 @@ pub struct CallWatch {
     pub stop_tokens: Vec<u32>,
     /// Those of a stream's earlier events.
     pub tokens: Vec<u32>,
+    /// A stop string, or a stop token of the client's, has ended the stream's answer.
+    pub has_met_stop: bool,
 }
 
 #[derive(Deserialize)]
@@ -51,6 +61,13 @@ struct Response<'a> {
     choices: Vec<Choice<'a>>,
     #[serde(borrow)]
     prompt_token_ids: Option<&'a RawValue>,
+    sglext: Option<Extras>,
+}
+
+/// SGLang gives a stream's ids in an event of their own, after the finish reason.
+#[derive(Deserialize)]
+struct Extras {
+    output_ids: Option<Vec<Vec<u32>>>,
 }
 
 #[derive(Deserialize)]
@@ -59,9 +76,9 @@ struct Choice<'a> {
     message: Option<Message<'a>>,
     #[serde(borrow)]
     finish_reason: Option<&'a RawValue>,
-    #[serde(default)]
+    /// The second names are SGLang's.
+    #[serde(default, alias = "matched_stop")]
     stop_reason: Value,
-    /// The second name is SGLang's.
     #[serde(borrow, alias = "response_token_ids")]
     token_ids: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -82,6 +99,8 @@ struct Reading {
     prompt_tokens: usize,
     answers: Vec<Answer>,
     hidden: Vec<Range<usize>>,
+    /// The ids of an answer that an earlier event has ended.
+    late_tokens: Option<Vec<u32>>,
 }
 
 struct Answer {
@@ -95,13 +114,14 @@ struct Answer {
 
 impl Reading {
     fn of(json: &[u8], hides_ids: bool, hides_reasoning: bool) -> Option<Self> {
-        let Response { choices, prompt_token_ids } = serde_json::from_slice(json).ok()?;
+        let Response { choices, prompt_token_ids, sglext } = serde_json::from_slice(json).ok()?;
         let place = |value: &RawValue| {
             let start = value.get().as_ptr().addr() - json.as_ptr().addr();
             start..start + value.get().len()
         };
         let prompt_tokens = prompt_token_ids.map_or(0, |it| it.get().split(',').count());
         let mut hidden = Vec::from_iter(prompt_token_ids.filter(|_| hides_ids).map(place));
+        let late_tokens = sglext.filter(|_| choices.is_empty()).and_then(|it| it.output_ids?.pop());
         let mut answers = Vec::new();
         for Choice { message, finish_reason, stop_reason, token_ids, logprobs } in choices {
             let is_doubted =
@@ -117,7 +137,7 @@ impl Reading {
             let (tokens, reason) = (tokens.unwrap_or_default(), finish_reason.map(place));
             answers.push(Answer { tokens, stop_reason, reason, is_doubted });
         }
-        Some(Self { prompt_tokens, answers, hidden })
+        Some(Self { prompt_tokens, answers, hidden, late_tokens })
     }
 }
 
@@ -149,7 +169,15 @@ impl RelayJob {
     ) -> anyhow::Result<Bytes> {
         let CallWatch { hides_ids, hides_reasoning, .. } = *watch;
         let reading = work_on(json.clone(), move |it| Reading::of(&it, hides_ids, hides_reasoning));
-        let Reading { prompt_tokens, answers, hidden } = reading.await?.unwrap_or_default();
+        let Reading { prompt_tokens, answers, hidden, late_tokens } =
+            reading.await?.unwrap_or_default();
+        if let (Some(tokens), Evidence::Text(stops)) = (late_tokens, &watch.evidence) {
+            let written = match watch.has_met_stop {
+                true => self.stopped_text(tokens, stops, &watch.stop_tokens).await,
+                false => None,
+            };
+            return Ok(json!({"choices": [], "written": written}).to_string().into());
+        }
         let mut edits = Vec::from_iter(hidden.into_iter().map(|it| (it, NULL.to_owned())));
         let is_alone = answers.len() == 1;
         for Answer { tokens, stop_reason, reason, is_doubted } in answers {
@@ -158,6 +186,7 @@ impl RelayJob {
             let tokens = std::mem::take(&mut watch.tokens);
             let is_clients_stop =
                 stop_reason.is_string() || watch.stop_tokens.iter().any(|&it| stop_reason == it);
+            watch.has_met_stop = is_clients_stop;
             let with_text = |written: String| {
                 let reason = String::from_utf8_lossy(&json[place.clone()]);
                 format!(r#"{reason},"written":{}"#, Value::from(written))
@@ -167,14 +196,9 @@ impl RelayJob {
                     Some(LENGTH.to_owned())
                 }
                 Value::Null
-                    if is_doubted
-                        && is_alone
-                        && tokens.is_empty()
-                        && watch.evidence == Evidence::Count =>
+                    if is_doubted && tokens.is_empty() && watch.evidence == Evidence::Count =>
                 {
-                    self.has_run_out(json.clone(), watch.max_tokens)
-                        .await?
-                        .then(|| LENGTH.to_owned())
+                    self.cause_without_ids(json.clone(), is_alone, watch.max_tokens).await?
                 }
                 _ if tokens.is_empty() => None,
                 _ if let Evidence::Text(stops) = &watch.evidence => match is_doubted {
@@ -213,6 +237,21 @@ impl RelayJob {
         (has_met_token || stops.iter().any(|it| text.contains(it))).then_some(text)
     }
 
+    /// The finish reason of an answer with calls and no ids, if it was cut.
+    async fn cause_without_ids(
+        &self,
+        json: Bytes,
+        is_alone: bool,
+        max_tokens: Option<u32>,
+    ) -> anyhow::Result<Option<String>> {
+        if self.bridge.engine.gives_true_reasons().await {
+            return Ok(None);
+        }
+        // A whole call and one that the engine has aborted are the same bytes.
+        ensure!(is_alone && self.has_run_out(json, max_tokens).await?, UnknownEnding);
+        Ok(Some(LENGTH.to_owned()))
+    }
+
     /// Whether a response's only answer has all the tokens that it may have.
     async fn has_run_out(&self, json: Bytes, max_tokens: Option<u32>) -> anyhow::Result<bool> {
         let counts =
@@ -239,12 +278,7 @@ impl RelayJob {
         let (engine, model) = (&self.bridge.engine, self.bridge.name_at_engine());
         let Some(&last) = tokens.last() else { return Ok(None) };
         let is_at_limit = self.is_at_limit(prompt_tokens, tokens.len(), max_tokens);
-        let has_ended = match engine.is_end_token(&model, last).await {
-            Some(is_end) => is_end,
-            // Few answers end of themselves on their very last token.
-            None => !is_at_limit && engine.may_be_end_token(&model, last).await?,
-        };
-        if has_ended {
+        if engine.has_ended(&model, last, is_at_limit).await? {
             return Ok(None);
         }
         let has_run_out = is_at_limit

@@ -18,6 +18,7 @@ use quillpath_engine::Counts;
 use serde_json::json;
 use tokio::time::sleep;
 
+use self::calls::UnknownEnding;
 pub use self::calls::{CallWatch, Evidence};
 pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};
@@ -80,7 +81,9 @@ impl RelayJob {
         };
         let body = match receiving.await {
             // Every other engine would spend as long on it, to the same end.
-            Err(error) if error.is::<TooLong>() => return Ok(self.reject(400, &error.to_string())),
+            Err(error) if error.is::<TooLong>() || error.is::<UnknownEnding>() => {
+                return Ok(self.reject(400, &error.to_string()));
+            }
             body => body?,
         };
         let saving = self.saving(forecast);
