@@ -372,7 +372,8 @@ def test_text_that_a_resumed_stream_repeats_is_counted(nodes):
 def with_engine(nodes, *bridge_flags, router_flags=(), limit=1000, **settings):
     nodes.list_tenants(acme=f"output_tokens_per_minute = {limit}")
     router, engine = nodes.router(*router_flags), nodes.engine(**settings)
-    nodes.bridge(engine, *bridge_flags)
+    own_id = ["--tenant-id", tenancy.id_of(nodes, "acme")] * ("--tenant" in bridge_flags)
+    nodes.bridge(engine, *bridge_flags, *own_id)
     nodes.ready()
     return router, engine
 
@@ -708,7 +709,6 @@ def test_a_request_whose_place_is_given_away_has_ended_although_its_arbiter_is_p
     assert max(overlaps) < 0.4, overlaps
 
 
-@known_bug("new_holder_inherits_usage")
 def test_a_names_new_holder_has_a_minute_of_its_own(nodes):
     nodes.list_tenants(acme="requests_per_minute = 1")
     router, _ = nodes.router(), nodes.worker()
@@ -716,9 +716,7 @@ def test_a_names_new_holder_has_a_minute_of_its_own(nodes):
     assert [ask(router, [1], "acme", max_tokens=1).status for _ in range(2)] == [200, 429]
     nodes.tenants.write_text(nodes.tenants.read_text().replace("sk-acme-1", "sk-heir-1"))
     eventually(lambda: ask(router, [1], "acme").status == 401, "the hand-over")
-    status = ask(router, [1], "heir", max_tokens=1).status
-    assert status in (200, 429)
-    promise(status == 200, status)
+    assert ask(router, [1], "heir", max_tokens=1).status == 200
 
 
 def test_a_request_whose_key_moves_during_its_upload_is_billed_to_whom_it_is_served(nodes):

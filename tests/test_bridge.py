@@ -32,7 +32,8 @@ class Nodes:
         self.folder, self.stack = folder, stack
         self.bridges = {}
         entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in KEYS.items())
-        (folder / "tenants.toml").write_text("".join(entries))
+        self.tenants = folder / "tenants.toml"
+        self.tenants.write_text("".join(entries))
         clients, self.listen = free_address(), free_address()
         flags = [f"--http={clients}", f"--listen={self.listen}", f"--tenants={folder}/tenants.toml"]
         self.router = self.node("router", "router", *flags, *router_flags)

@@ -4,6 +4,7 @@ import pytest
 from cluster import eventually
 from engine import removed
 from fleet import ask, credit
+from tenancy import open_salt
 from test_isolation import tokens
 from test_stalls import bridged
 
@@ -14,12 +15,12 @@ def await_credit(router, prompt, count):
 
 def test_the_blocks_after_one_that_comes_back_are_credited_again(nodes):
     (router, [engine]), prompt = bridged(nodes, 1), tokens(640)
-    rank = engine.ranks[0]
-    rank.publish(rank.stored(prompt, None))
+    rank, salt = engine.ranks[0], open_salt(router, engine)
+    rank.publish(rank.stored(prompt, salt))
     await_credit(router, prompt, 640)
-    rank.publish(removed(rank.hashes(prompt, None)[9:10]))
+    rank.publish(removed(rank.hashes(prompt, salt)[9:10]))
     await_credit(router, prompt, 144)
-    rank.publish(rank.stored(prompt[:160], None, 9))
+    rank.publish(rank.stored(prompt[:160], salt, 9))
     await_credit(router, prompt, 640)
 
 

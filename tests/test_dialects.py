@@ -8,6 +8,7 @@ import anthropic
 import pytest
 from engine import MODEL, words
 from fleet import ask, promise
+from tenancy import id_of
 
 QUESTION = {"role": "user", "content": "Go."}
 TOOLS = [{"name": name, "input_schema": {"type": "object"}} for name in ("read", "write")]
@@ -187,7 +188,8 @@ def counting(nodes, pieces):
 
     nodes.list_tenants("acme")
     router = nodes.router()
-    nodes.bridge(nodes.engine(owner="llamacpp", on_request=on_request), "--tenant", "acme")
+    own = ["--tenant", "acme", "--tenant-id", id_of(nodes, "acme")]
+    nodes.bridge(nodes.engine(owner="llamacpp", on_request=on_request), *own)
     nodes.ready()
     return router
 

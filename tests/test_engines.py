@@ -12,6 +12,7 @@ from os.path import commonprefix
 import pytest
 from clients import bearer
 from cluster import eventually, request
+from tenancy import id_of
 from test_bridge import Nodes
 
 LLAMA = {"id": "m", "owned_by": "llamacpp", "meta": {"n_ctx_train": 32768}}
@@ -72,6 +73,9 @@ class Fleet(Nodes):
         address = f"--engine=http://127.0.0.1:{engine.server_port}"
         self.bridges[name] = self.node("bridge", name, address, f"--routers={self.listen}", *flags)
         return engine
+
+    def for_acme(self):
+        return ["--tenant=acme", f"--tenant-id={id_of(self, 'acme')}"]
 
     def chat(self, *texts, tenant="acme", **fields):
         messages = [{"role": "user", "content": text} for text in texts or ["Hello"]]
@@ -156,7 +160,7 @@ def test_a_router_gives_each_kind_of_engines_window(fleet, card, settings, windo
 
 
 def test_a_prompt_in_one_of_llama_cpps_slots_earns_no_credit_while_it_is_in_use(fleet):
-    engine = fleet.join("e", Engine([LLAMA], settings={"total_slots": 4}), "--tenant=acme")
+    engine = fleet.join("e", Engine([LLAMA], settings={"total_slots": 4}), *fleet.for_acme())
     fleet.await_ready()
     text = "opening " * 1000
 
@@ -211,7 +215,7 @@ def test_a_new_version_takes_whole_sessions_and_shares_no_cache(fleet):
 
 
 def test_an_engine_that_ignores_salts_serves_its_one_tenant(fleet):
-    leaky = fleet.join("leaky", Engine(heeds_salts=False), "--tenant=acme")
+    leaky = fleet.join("leaky", Engine(heeds_salts=False), *fleet.for_acme())
     fleet.await_ready()
     assert worker(fleet.chat(priority=-9)) == "leaky"
     stranger = fleet.chat(tenant="globex")

@@ -10,6 +10,7 @@ import pytest
 from cluster import eventually
 from engine import MODEL, removed
 from fleet import ask, credit, metric, pair
+from tenancy import open_salt
 
 GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x00NULL" + bytes(48)
 
@@ -157,7 +158,7 @@ def test_a_connectors_events_tell_the_open_tenant_nothing_of_anothers_prompt(nod
     rank = engine.ranks[0]
     copy = rank.stored(secret, None) | {"medium": "CPU"}
     del copy["extra_keys"]
-    rank.publish(copy, rank.stored(marker, None))
+    rank.publish(copy, rank.stored(marker, open_salt(router, engine)))
     eventually(lambda: credit(router, marker), "the events to arrive")
     assert not credit(router, secret)
 

@@ -1,6 +1,7 @@
 """The ledger of a cluster with very many tenants."""
 
 import json
+import re
 import shutil
 import time
 import zlib
@@ -12,35 +13,33 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import ask, status_of
-from tenancy import cached, list_keys, send
+from tenancy import cached, change, list_keys, purge, send
 
 TENANTS = 600_000
 
 
-def fill_ledger(folder, copies):
-    """Gives a stopped router's ledger so many copies of its one entry, and returns its length."""
-    ledger = json.loads((folder / "ledger.json").read_text())["contents"]
-    (book,) = ledger["books"].values()
+def with_purged_names(nodes, copies, closed=0):
+    """Gives a stopped router and worker, the router's ledger of so many names, and its length."""
+    list_keys(nodes, acme=["a"])
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready()
+    assert purge(router, "gone").returncode == 0
+    router.kill(), worker.kill()
+    path = nodes.folder / router.name / "ledger.json"
+    ledger = json.loads(path.read_text())["contents"]
+    (book,) = ledger["facts"].values()
     (entry,) = (it for shard in book["tenures"].values() for it in shard.values())
+    entry["closed"] = list(range(2**63, 2**63 + closed))
     for tag in range(2**63, 2**63 + copies):
         book["tenures"].setdefault(str(tag % 256), {})[str(tag)] = "ENTRY"
     text, entry = (json.dumps(it, separators=(",", ":")) for it in (ledger, entry))
     text = text.replace('"ENTRY"', entry)
-    checked = f'{{"crc32":{zlib.crc32(text.encode())},"contents":{text}}}'
-    (folder / "ledger.json").write_text(checked)
-    return len(text)
+    path.write_text(f'{{"crc32":{zlib.crc32(text.encode())},"contents":{text}}}')
+    return router, worker, path, len(text)
 
 
-def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
-    list_keys(nodes, acme=["a"])
-    router, worker = nodes.router(), nodes.worker()
-    nodes.ready()
-    cached(router, "a", prompt_of(1, 64))
-    path = nodes.folder / router.name / "ledger.json"
-    eventually(lambda: "holders" in path.read_text(), "the tenant's entry")
-    router.kill()
-    worker.kill()
-    length = fill_ledger(path.parent, TENANTS)
+def test_nodes_link_when_600_000_names_have_been_purged(nodes):
+    router, worker, path, length = with_purged_names(nodes, TENANTS)
     router.start().answers("/live")
     assert "damaged" not in router.log()
     path.unlink()
@@ -59,19 +58,35 @@ def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
 
 
 def test_a_router_reads_its_ledger_once_at_its_start(nodes):
-    list_keys(nodes, acme=["a"])
-    router, worker = nodes.router(), nodes.worker()
-    nodes.ready()
-    cached(router, "a", prompt_of(1, 64))
-    folder = nodes.folder / router.name
-    eventually(lambda: "holders" in (folder / "ledger.json").read_text(), "the tenant's entry")
-    router.kill(), worker.kill()
-    length = fill_ledger(folder, 20_000)
+    router, _, _, length = with_purged_names(nodes, 100_000)
     router.start().answers("/live")
     # It looks at the file every second.
     time.sleep(3)
     counts = Path(f"/proc/{router.process.pid}/io").read_text().split()
     assert length <= int(counts[counts.index("rchar:") + 1]) < 1.5 * length
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+def test_first_requests_and_edits_leave_the_ledger_as_it_is(nodes, has_file):
+    names = [f"t{number}" for number in range(200)]
+    if has_file:
+        list_keys(nodes, **{it: [it] for it in names})
+    router, _, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+
+    def others_than(purged):
+        """A confirmed purge shows that all before it is on the disks."""
+        assert purge(router, purged).returncode == 0
+        paths = [nodes.folder / it.name / "ledger.json" for it in (router, store)]
+        facts = [json.loads(it.read_text())["contents"]["facts"] for it in paths]
+        return [re.sub(r'"purges": [\[\]\d, ]*', "", json.dumps(it)) for it in facts]
+
+    before = others_than("nobody")
+    assert {cached(router, it, prompt_of(it, 65)) for it in names} == {0}
+    if has_file:
+        change(nodes, router, **{it: [f"new-{it}"] for it in names[:100]})
+        assert cached(router, "new-t0", prompt_of("t0", 65)) == 0
+    assert others_than("nobody") == before
 
 
 def test_many_tenants_first_requests_get_nobody_refused(nodes):
@@ -118,14 +133,8 @@ def test_one_tenants_first_request_holds_up_no_other_beside_a_large_file(nodes, 
 
 def test_a_ledger_that_is_larger_than_a_links_backlog_travels_both_ways(nodes):
     """It takes 160 MB on the wire, in few entries."""
-    list_keys(nodes, acme=["a", *(f"spare-{number}" for number in range(499))])
-    router, worker = nodes.router(), nodes.worker()
-    nodes.ready()
-    cached(router, "a", prompt_of(1, 64))
-    folder = nodes.folder / router.name
-    eventually(lambda: "holders" in (folder / "ledger.json").read_text(), "the tenant's entry")
-    router.kill(), worker.kill()
-    length = fill_ledger(folder, 16_000)
+    router, worker, path, length = with_purged_names(nodes, 16_000, closed=1000)
+    folder = path.parent
     router.start().answers("/live"), worker.start()
     nodes.ready()
     assert cached(router, "a", prompt_of(2, 65)) == 0
@@ -134,7 +143,6 @@ def test_a_ledger_that_is_larger_than_a_links_backlog_travels_both_ways(nodes):
     router.start()
     nodes.ready()
     assert cached(router, "a", prompt_of(2, 65)) == 64
-    path = folder / "ledger.json"
     eventually(lambda: path.exists() and path.stat().st_size > length * 0.99, "all of it", 60)
     router.kill()
     shutil.rmtree(folder)

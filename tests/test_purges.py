@@ -2,14 +2,15 @@
 
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import known_bug, metric, promise, status_of
-from tenancy import cached, list_keys, purge, send
+from fleet import credit, metric, status_of
+from tenancy import cached, id_of, list_keys, purge, send
 from test_store_damage import on_disk
 
 PROMPT = prompt_of(1, 1025)
@@ -156,7 +157,8 @@ def test_a_stream_can_be_resumed_after_a_purge(nodes):
 def test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out(nodes):
     list_keys(nodes, acme=["a"])
     router = nodes.router()
-    ignoring = nodes.bridge(nodes.engine(honours_salts=False), "--tenant", "acme")
+    own = ["--tenant", "acme", "--tenant-id", id_of(nodes, "acme")]
+    ignoring = nodes.bridge(nodes.engine(honours_salts=False), *own)
     nodes.ready()
     cached(router, "a", PROMPT)
     failed = purge(router, "acme")
@@ -175,18 +177,53 @@ def test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out(node
         assert (answer.status, answer.worker) == (200, honouring.name)
 
 
-@known_bug("full_restart_leaks_engine_cache")
 def test_a_purge_of_requests_without_a_key_outlasts_every_ledger(nodes):
     router, bridge = nodes.router(), nodes.bridge(nodes.engine())
     nodes.ready()
-    cached(router, "", PROMPT)
+    assert [cached(router, "", PROMPT) for _ in range(2)] == [0, WHOLE]
     assert purge(router, "default").returncode == 0
     router.kill()
     bridge.kill()
     router.start("--data", nodes.folder / "empty")
     bridge.start()
     nodes.ready()
-    promise(cached(router, "", PROMPT) == 0)
+    assert cached(router, "", PROMPT) == 0
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+def test_an_engines_cache_outlasts_its_bridge_and_the_routers_folder_in_turn(nodes, has_file):
+    if has_file:
+        list_keys(nodes, acme=["a"])
+    router, bridge = nodes.router(), nodes.bridge(nodes.engine())
+    nodes.ready()
+    assert cached(router, "a", PROMPT) == 0
+    router.kill()
+    router.start("--data", nodes.folder / "empty")
+    nodes.ready()
+    bridge.restart()
+    nodes.ready()
+    name = "acme" if has_file else "a"
+    eventually(lambda: sum(credit(router, PROMPT, name).values()) == WHOLE, "the old credit")
+    assert cached(router, "a", PROMPT) == WHOLE
+
+
+def test_a_router_that_was_cut_off_from_a_purge_gives_a_waiting_request_no_hit(nodes, pool):
+    list_keys(nodes, acme=["a"])
+    router, away = nodes.router(), nodes.router()
+    way = nodes.proxy(away.listen)
+    away.restart("--advertise", way.address)
+    nodes.bridge(nodes.engine(), "--routers", f"{router.listen},{way.address}")
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    eventually(lambda: cached(away, "a", PROMPT) == WHOLE, "a hit")
+    with way.cut():
+        eventually(lambda: purge(router, "acme").returncode == 0, "a confirmed purge", 60)
+        asked = pool.submit(send, away, "a", PROMPT)
+        time.sleep(0.3)
+    answer = asked.result()
+    assert answer.status in (429, 503) or '"cached_tokens":0' in answer.body.replace(" ", ""), (
+        answer
+    )
 
 
 def test_a_store_that_missed_a_purge_erases_its_part_after_a_change_of_secret(nodes):
@@ -231,7 +268,7 @@ def test_a_purge_outlasts_an_older_ledger_that_is_restored_under_a_running_store
     nodes.ready()
     cached(router, "a", PROMPT)
     path = nodes.folder / store.name / "ledger.json"
-    eventually(lambda: path.exists() and "holders" in path.read_text(), "the tenant's entry")
+    eventually(lambda: path.exists() and "drawn_at" in path.read_text(), "the first ledger")
     backup = path.read_text()
     assert purge(router, "acme").returncode == 0
     path.write_text(backup)

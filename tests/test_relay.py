@@ -4,6 +4,7 @@ import random
 
 from cluster import eventually
 from fleet import ask, metric, status_of
+from tenancy import open_salt
 
 
 def serve(nodes, engine, *flags):
@@ -58,7 +59,8 @@ def test_a_bridge_does_not_join_with_an_engine_that_only_embeds(nodes):
 
 def test_pages_of_one_token_cost_a_bridge_little_memory(nodes):
     engine, prompts, tokens = nodes.engine(owner="sglang"), 30, 32_000
-    _, bridge = serve(nodes, engine, "--let-engine-idle")
+    router, bridge = serve(nodes, engine, "--let-engine-idle")
+    salt = open_salt(router, engine)
 
     def peak_bytes():
         with open(f"/proc/{bridge.pid}/status") as lines:
@@ -66,7 +68,7 @@ def test_pages_of_one_token_cost_a_bridge_little_memory(nodes):
 
     before = peak_bytes()
     for number in range(prompts):
-        event = {"type": "BlockStored", "block_size": 1, "medium": "GPU"}
+        event = {"type": "BlockStored", "block_size": 1, "medium": "GPU", "cache_salt": salt}
         event["block_hashes"] = list(range(number * tokens, (number + 1) * tokens))
         engine.ranks[0].publish(event | {"token_ids": random.choices(range(9000), k=tokens)})
         blocks = (number + 1) * tokens / 16

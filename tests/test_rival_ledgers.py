@@ -1,4 +1,4 @@
-"""Nodes meet whose ledgers were begun apart, and have caches for the same keys."""
+"""Nodes meet whose ledgers were begun apart."""
 
 import shutil
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import credit, known_bug, metric, promise
+from fleet import credit, metric
 from tenancy import cached, list_keys, purge, send
 
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
@@ -53,7 +53,7 @@ def test_a_store_with_a_foreign_disk_leaves_caches_warm(nodes, disk, has_file):
 
 def test_a_first_store_with_a_foreign_disk_leaves_caches_warm(nodes):
     list_keys(nodes, acme=["a"])
-    promise(hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0) == WHOLE)
+    assert hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0) == WHOLE
 
 
 @pytest.mark.parametrize("has_file", [True, False])
@@ -82,11 +82,12 @@ def test_a_purge_and_a_hand_over_end_both_of_a_tenants_caches(nodes):
     assert [cached(router, "b", it) for it in prompts] == [0, 0]
 
 
-@known_bug("foreign_disk_empties_caches")
-def test_a_purge_in_another_cluster_with_the_same_secret_leaves_caches_warm(nodes):
+def test_a_purge_in_another_cluster_with_the_same_secret_counts_once(nodes):
+    """Its disk cannot be told from that of a late store, whose purges must hold."""
     list_keys(nodes, acme=["a"])
     disk = disk_of_an_earlier_cluster(nodes, is_purged=True)
-    promise(hit_after_joining(nodes, disk, stores=1) == WHOLE)
+    assert hit_after_joining(nodes, disk, stores=1) == 0
+    assert cached(nodes["router-0"], "a", prompt_of(2, 1025)) == WHOLE
 
 
 def test_a_store_that_is_late_after_a_restart_brings_its_caches_back(nodes):

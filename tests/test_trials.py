@@ -10,6 +10,7 @@ import pytest
 from cluster import binary, eventually
 from engine import Engine, Handler
 from fleet import ask, promise
+from tenancy import id_of
 from test_isolation import close_silent_connections, serve, statuses, tokens, usage, verdict
 
 TRUST = "--trust-engine-cache"
@@ -148,7 +149,9 @@ def test_a_request_that_waits_at_a_held_port_counts_as_given_to_the_next_process
 
 def test_a_leak_that_is_found_late_bars_a_names_next_holder(nodes):
     cache, secret = HiddenCache(), tokens(1100)
-    router, bridge = serve(nodes, nodes.engine(**cache.settings), TRUST, "--tenant=acme")
+    nodes.list_tenants("acme")
+    own = ["--tenant=acme", "--tenant-id", id_of(nodes, "acme")]
+    router, bridge = serve(nodes, nodes.engine(**cache.settings), TRUST, *own)
     assert ask(router, secret, "acme").status == 200
     nodes.list_tenants("globex")
     eventually(lambda: ask(router, [1], "acme").status == 401, "the removal")

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import json
 import os
+import tomllib
 from collections import Counter
 from itertools import product
 
 import web
 from faults import Faults, names
-from fleet import ADMIN, LEAVER, Node
+from fleet import ADMIN, HTTP, LEAVER, Node
 from prompts import BLOCK, Segment
 from record import Fault, Row
 from traffic import LONG_ANSWER
@@ -42,65 +43,117 @@ async def in_every_tier(faults: Faults) -> tuple[Segment, Node]:
     return segment, faults.fleet.nodes[attempts[-1].get("worker", "worker-0")]
 
 
-async def expect_gone(faults: Faults, segment: Segment) -> None:
+async def expect_gone(faults: Faults, *segments: Segment) -> None:
     faults.fleet.leavers_era += 1
-    question = faults.watch.question(Marker(LEAVER, segment))
-    for node in (node for node in faults.fleet.members if node.role != "engine"):
-        ranges = (await faults.watch.explain(node.name, question))["ranges"]
-        faults.audit("tenants", "a name's former blocks are gone", not ranges, (node.name, ranges))
-    attempts = await ask_everywhere(faults, segment)
+    nodes = [node.name for node in faults.fleet.members if node.role != "engine"]
+    for node, segment in product(nodes, segments):
+        question = faults.watch.question(Marker(LEAVER, segment))
+        ranges = (await faults.watch.explain(node, question))["ranges"]
+        faults.audit("tenants", "a name's former blocks are gone", not ranges, (node, ranges))
+    attempts = [it for segment in segments for it in await ask_everywhere(faults, segment)]
     is_served = all(attempt["end"] == "whole" for attempt in attempts)
     faults.audit("service", "a name's next holder is served", is_served)
 
 
-async def set_key(faults: Faults, is_listed: bool) -> None:
-    keys = faults.fleet.keys
-    keys[LEAVER] = f"sk-{os.urandom(12).hex()}"
-    faults.fleet.write_tenants({n: key for n, key in keys.items() if is_listed or n != LEAVER})
+async def command(faults: Faults, *words: str) -> tuple[bool, str]:
+    """Whether `quillpath` succeeded with these words, and what it printed."""
+    pipe = asyncio.subprocess.PIPE
+    run = asyncio.create_subprocess_exec(faults.fleet.program, *words, stdout=pipe, stderr=pipe)
+    out, error = await (process := await run).communicate()
+    return not process.returncode, (error if process.returncode else out).decode().strip()
+
+
+def at_router(faults: Faults) -> list[str]:
+    admin, token = (
+        f"{faults.fleet.of('router')[0].ip}:{ADMIN}",
+        faults.fleet.folder / "admin.secret",
+    )
+    return [f"--admin=http://{admin}", f"--admin-token-file={token}"]
+
+
+async def edit(faults: Faults, verb: str, *flags: str) -> None:
+    """Runs a `quillpath tenant` command, and notes what it leaves in the file."""
+    fleet = faults.fleet
+    is_done, said = await command(
+        faults, "tenant", verb, LEAVER, f"--tenants={fleet.tenants}", *flags
+    )
+    faults.audit("service", f"tenant {verb} succeeds", is_done, said)
+    if entry := tomllib.loads(fleet.tenants.read_text())["tenants"].get(LEAVER):
+        fleet.keys[LEAVER] = entry["keys"][-1]
+        fleet.leavers_id = "".join(f"{it} = {entry[it]!r}\n" for it in ("id", "id_check"))
     await asyncio.sleep(RELOAD_SECONDS)
 
 
 async def rotate_key(faults: Faults) -> None:
     """A new key is added, and then the old one is taken away."""
-    keys, new = faults.fleet.keys, f"sk-{os.urandom(12).hex()}"
-    for listed in (f"{keys[LEAVER]} {new}", new):
-        faults.fleet.write_tenants(keys | {LEAVER: listed})
-        await asyncio.sleep(RELOAD_SECONDS)
-    keys[LEAVER] = new
+    await edit(faults, "rotate", "--keep-old")
+    await edit(faults, "rotate", "--drop-old")
+
+
+async def hand_over_and_back(faults: Faults, segment: Segment) -> None:
+    """Someone else's key replaces the tenant's by hand. The check of tenants allows it no hit."""
+    fleet, key = faults.fleet, f"sk-{os.urandom(12).hex()}"
+    fleet.write_tenants(fleet.keys | {LEAVER: key})
+    await asyncio.sleep(RELOAD_SECONDS)
+    question = faults.watch.question(Marker(LEAVER, segment))
+    for router in names(fleet.of("router")):
+        ranges = (await faults.watch.explain(router, question))["ranges"]
+        faults.audit("tenants", "a name's next holder has no credit", not ranges, (router, ranges))
+    attempts = await ask_everywhere(faults, segment, key=key, era=key[-8:])
+    is_served = all(attempt["end"] == "whole" for attempt in attempts)
+    faults.audit("service", "a name's next holder is served", is_served)
+    fleet.write_tenants(fleet.keys)
+    await asyncio.sleep(RELOAD_SECONDS)
 
 
 async def replace_tenant(faults: Faults) -> None:
-    """A rotated key keeps the cache, and one that replaces all others does not. Then the name is
-    removed and given out again, while its worker and a store are frozen."""
+    """A rotation keeps the cache, and a hand-over neither shares nor erases it. Then the tenant is
+    removed while its worker and a store are frozen, and the name is given out again."""
     fleet, mix = faults.fleet, faults.traffic.mix
-    segment, _ = await in_every_tier(faults)
+    first, _ = await in_every_tier(faults)
     await rotate_key(faults)
-    computed = computed_of((await ask_everywhere(faults, segment))[0], segment)
-    faults.audit("tenants", "a new key keeps the cache", computed < segment[1] / 2, computed)
-    await set_key(faults, is_listed=True)
-    await expect_gone(faults, segment)
+    computed = computed_of((await ask_everywhere(faults, first))[0], first)
+    faults.audit("tenants", "a new key keeps the cache", computed < first[1] / 2, computed)
+    await hand_over_and_back(faults, first)
+    computed = computed_of((await ask_everywhere(faults, first))[0], first)
+    faults.audit("storage", "an edit erases nothing", computed < first[1] / 2, computed)
 
     segment, worker = await in_every_tier(faults)
     away = [worker, *fleet.of("store")[:1]]
     doomed = {"key": fleet.keys[LEAVER], "max_tokens": 3 * LONG_ANSWER, "is_doomed": True}
     stream = asyncio.create_task(faults.watch.ask(LEAVER, mix.fresh(500), spin=0, **doomed))
     await asyncio.sleep(2)
+    removal = ["tenant", "remove", LEAVER, f"--tenants={fleet.tenants}", *at_router(faults)]
     async with faults.paused(away, "pause"):
         with faults.during(Fault("remove a tenant")):
-            await set_key(faults, is_listed=False)
+            removing = asyncio.create_task(command(faults, *removal))
+            await asyncio.sleep(RELOAD_SECONDS)
         faults.audit("tenants", "a removed tenant's stream ends", stream.done())
-        await set_key(faults, is_listed=True)
-    await expect_gone(faults, segment)
+        for router in fleet.of("router"):
+            faults.audit(
+                "tenants", "a removed key is refused", not await takes(router, doomed["key"])
+            )
+        is_done, said = await removing
+    is_listed = LEAVER in tomllib.loads(fleet.tenants.read_text())["tenants"]
+    faults.audit("tenants", "an entry goes once that is confirmed", is_listed != is_done, said)
+    if is_listed:
+        await edit(faults, "remove", *at_router(faults))
+    await edit(faults, "add")
+    await expect_gone(faults, first, segment)
     await stream
 
 
+async def takes(router: Node, key: object) -> bool:
+    try:
+        await web.call(f"http://{router.ip}:{HTTP}/v1/models", str(key))
+    except web.BROKEN as error:
+        return "answered 401" not in str(error)
+    return True
+
+
 async def purge(faults: Faults) -> None:
-    fleet = faults.fleet
-    argv = [fleet.program, "purge", LEAVER, f"--admin=http://{fleet.of('router')[0].ip}:{ADMIN}"]
-    argv.append(f"--admin-token-file={fleet.folder / 'admin.secret'}")
-    process = await asyncio.create_subprocess_exec(*argv, stdout=asyncio.subprocess.PIPE)
-    said = (await process.communicate())[0]
-    faults.audit("service", "a purge succeeds", process.returncode == 0, said)
+    is_done, said = await command(faults, "purge", LEAVER, *at_router(faults))
+    faults.audit("service", "a purge succeeds", is_done, said)
 
 
 async def purge_tenant(faults: Faults) -> None:

@@ -47,11 +47,6 @@ async def shell(script: str) -> None:
         raise subprocess.CalledProcessError(process.returncode or 0, script)
 
 
-def tenant_entries(keys: dict[str, str]) -> list[str]:
-    """A tenant's keys are separated by spaces."""
-    return [f"[tenants.{name}]\nkeys = {own.split()}\n" for name, own in keys.items()]
-
-
 @dataclass
 class Node:
     role: str
@@ -126,6 +121,8 @@ class Fleet:
         self.store_blocks = STORED_PER_WORKER * counts["worker"] // max(1, counts["store"])
         self.keys = {tenant: f"sk-{os.urandom(12).hex()}" for tenant in [*TENANTS, HOG, LEAVER]}
         self.leavers_era = 0
+        self.leavers_id = ""
+        """The lines that `quillpath tenant` has last added to that tenant's entry."""
         self.secrets = {name: os.urandom(16).hex() for name in ("cluster", "block", "admin")}
         # Each role has one node more, which joins later.
         self.nodes: dict[str, Node] = {}
@@ -207,8 +204,13 @@ class Fleet:
             for node in self.of("worker")[::8] + self.of("store")[:1]:
                 await self.add_tap(node)
 
+    def tenant_entries(self, keys: dict[str, str]) -> list[str]:
+        ids = {LEAVER: self.leavers_id}
+        return [f"[tenants.{it}]\nkeys = {[key]}\n{ids.get(it, '')}" for it, key in keys.items()]
+
     def write_tenants(self, keys: dict[str, str], settings_of_last: str = "") -> None:
-        (self.folder / "tenants.new").write_text("".join(tenant_entries(keys)) + settings_of_last)
+        text = "".join(self.tenant_entries(keys)) + settings_of_last
+        (self.folder / "tenants.new").write_text(text)
         (self.folder / "tenants.new").replace(self.tenants)
 
     async def certify(self) -> None:

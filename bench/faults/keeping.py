@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 from changes import RELOAD_SECONDS, ask_everywhere, computed_of, in_every_tier, purge, rotate_key
 from check_credit import blocks
 from faults import Faults, names
-from fleet import DECODE_TOKENS_PER_S, LEAVER, tenant_entries
+from fleet import DECODE_TOKENS_PER_S, LEAVER
 from prompts import BLOCK
 from record import Fault
 from room import ask_all, cold_prompts, with_room
@@ -121,12 +121,13 @@ async def start_short_of_files(faults: Faults) -> None:
 
 
 async def rotate_after_return(faults: Faults) -> None:
-    """A tenant's entry is deleted by mistake and put back. Later its key is rotated."""
+    """A tenant's entry is deleted by mistake and put back, which erases nothing. Later its key is
+    rotated."""
     fleet = faults.fleet
+    segment, _ = await in_every_tier(faults)
     for keys in ({name: key for name, key in fleet.keys.items() if name != LEAVER}, fleet.keys):
         fleet.write_tenants(keys)
-        await asyncio.sleep(RELOAD_SECONDS)
-    segment, _ = await in_every_tier(faults)
+        await asyncio.sleep(4 * RELOAD_SECONDS)
     await rotate_key(faults)
     computed = computed_of((await ask_everywhere(faults, segment))[0], segment)
     faults.audit("storage", "a new key keeps the cache", computed < segment[1] / 2, computed)
@@ -143,7 +144,7 @@ async def rewrite_tenants_slowly(faults: Faults) -> None:
             await asyncio.sleep(2)
             with faults.during(Fault("rewrite the tenants")), fleet.tenants.open("w") as file:
                 # The tenants with streams come last, and so are missing for longest.
-                for entry in reversed(tenant_entries(fleet.keys)):
+                for entry in reversed(fleet.tenant_entries(fleet.keys)):
                     print(entry, end="", file=file, flush=True)
                     await asyncio.sleep(0.5)
             await asyncio.gather(streams, asyncio.sleep(RELOAD_SECONDS))

@@ -73,7 +73,8 @@ class Fleet:
         self.secret.write_text(secrets.token_hex())
         self.stores = {f"store-{n}": self.add_store(f"store-{n}") for n in range(stores)}
         self.tenants = logs / "tenants.toml"
-        self.tenants.write_text("".join(f'tenants.{n}.keys = ["{k}"]\n' for n, k in KEYS.items()))
+        entries = (f'tenants.{n}.keys = ["{k}"]\ntenants.{n}.id = "{n}"\n' for n, k in KEYS.items())
+        self.tenants.write_text("".join(entries))
         for number, command in enumerate(commands):
             self.add_engine(f"engine-{number}", command)
         for engine in self.engines.values():
@@ -99,7 +100,7 @@ class Fleet:
             flags += [f"--engine-events=tcp://127.0.0.1:{ports['{events}']}", "--bind-events"]
             flags += [f"--engine-replay=tcp://127.0.0.1:{ports['{replay}']}"]
         elif not plugin:
-            flags += ["--tenant=acme"]
+            flags += ["--tenant=acme", "--tenant-id=acme"]
         if plugin:
             flags += [f"--engine-socket={plugin}", f"--block-secret-file={self.secret}"]
         argv = [binary(), "bridge", f"--routers={self.listen}", *flags]

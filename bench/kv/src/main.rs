@@ -55,7 +55,7 @@ fn main() -> Result<()> {
             let prompt: u64 = prompt.parse()?;
             let mut random = fastrand::Rng::with_seed(prompt);
             let keys = (0..blocks).map(|_| BlockKey(random.u128(..).to_le_bytes())).collect();
-            let chain = Chain { layout, label, keys };
+            let chain = Chain { keys, ..Chain::of_prompt(layout, label, &[]) };
             let deadline = Instant::now() + Duration::from_millis(limit_ms);
             if order == "write" {
                 for (at, block) in source.chunks_mut(block_bytes).enumerate() {

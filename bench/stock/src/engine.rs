@@ -113,6 +113,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         args.model.spec(),
         Default::default(),
         args.model.tokenizer.clone(),
+        |_| Vec::new(),
         move |keys| Holding::fast(&"engine".into(), held.inspect(|worker, _| worker.held(keys))),
     );
     let routes = Router::new()

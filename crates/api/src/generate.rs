@@ -199,22 +199,12 @@ impl<B: Backend> Service<B> {
     ) -> Result<Admitted, ApiError> {
         let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
         let received = self.receive(head.tenant()?, body, room).await?;
-        // A cache that was begun before any worker had joined would rival the cluster's own.
+        // Until a worker has joined, this router may not have heard of the tenant's purges.
         let has_workers = self.backend.names().are_keyed;
         // Again, since the key may have been revoked, or the tenant purged, while the body came.
-        let (tenant, arrived) =
-            (head.tenant_now(&self.api.tenants, has_workers).await?, received.arrived);
-        tally.watch = Some(self.api.tenants.watch(&tenant));
-        let rivals = head.rivals(&self.api.tenants, &tenant);
-        let (mut asked, prompt) = if rivals.is_empty() {
-            self.prepare(shape, head, tenant, received, room).await?
-        } else {
-            // Boxed, so that other requests carry no room for it.
-            let best = self.prepare_for_best(shape, head, tenant, rivals, received, room);
-            let best = Box::pin(best).await?;
-            tally.watch = Some(self.api.tenants.watch(&best.0.namespace.tenant));
-            best
-        };
+        let (tenant, arrived) = (head.tenant_now(&self.api.tenants).await?, received.arrived);
+        tally.watch = Some(head.watch(&self.api.tenants, &tenant));
+        let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
         if !has_workers {
             return Err(ApiError::unavailable(NOT_JOINED));
         }

@@ -9,7 +9,7 @@ use quillpath_core::Tenant;
 
 use super::Api;
 use super::error::{ApiError, Dialect};
-use crate::tenants::Tenants;
+use crate::tenants::{Tenants, Unserved, Watch};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const TRACE_PARENT: HeaderName = HeaderName::from_static("traceparent");
@@ -27,7 +27,7 @@ const MAX_TRACE_HEADER_BYTES: usize = 512;
 
 /// Copied out, because a header's value pins the whole buffer that it was read into.
 pub struct Head {
-    pub tenant: Option<Tenant>,
+    pub tenant: Result<Tenant, Unserved>,
     key: Option<Arc<[u8]>>,
     pub dialect: Dialect,
     pub last_event_id: Option<Box<[u8]>>,
@@ -42,13 +42,12 @@ pub struct Head {
 #[derive(Clone)]
 pub struct Pass {
     api: Arc<Api>,
-    key: Option<Arc<[u8]>>,
 }
 
 impl Pass {
-    /// Whether the request's key still leads to the cache of `tenant`.
+    /// Whether the cache of `tenant` still stands.
     pub fn admits_to(&self, tenant: &Tenant) -> bool {
-        !self.api.tenants.has_lost(self.key.as_deref(), tenant)
+        !self.api.tenants.has_lost(tenant)
     }
 }
 
@@ -83,7 +82,7 @@ impl Head {
             trace.push((REQUEST_ID, header_value(format!("{answer_id:016x}"))));
         }
         Self {
-            tenant: None,
+            tenant: Err(Unserved::Unlisted),
             key: key.map(Arc::from),
             dialect,
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
@@ -97,14 +96,12 @@ impl Head {
     }
 
     pub async fn identify(&mut self, tenants: &Tenants) {
-        let key = self.key.as_deref();
-        loop {
-            tenants.fresh(key).await;
-            self.tenant = tenants.identify(key);
-            if self.tenant.is_some() || !tenants.lists(key).await {
-                return;
-            }
-        }
+        self.tenant = self.look_up(tenants).await;
+    }
+
+    async fn look_up(&self, tenants: &Tenants) -> Result<Tenant, Unserved> {
+        tenants.fresh(self.key.as_deref()).await;
+        tenants.identify(self.key.as_deref())
     }
 
     pub fn request_id(&self) -> &str {
@@ -126,42 +123,30 @@ impl Head {
     }
 
     pub fn tenant(&self) -> Result<&Tenant, ApiError> {
-        self.tenant.as_ref().ok_or_else(|| self.unauthorised())
+        self.tenant.as_ref().map_err(|&why| self.unauthorised(why))
     }
 
-    /// Unless the request `may_be_served`, no cache is begun for it.
-    pub async fn tenant_now(
-        &self,
-        tenants: &Tenants,
-        may_be_served: bool,
-    ) -> Result<Tenant, ApiError> {
-        let key = self.key.as_deref();
-        let find = if may_be_served { Tenants::enrol } else { Tenants::identify };
-        loop {
-            tenants.fresh(key).await;
-            tenants.informed(key).await;
-            if let Some(tenant) = find(tenants, key) {
-                return Ok(tenant);
-            }
-            if !tenants.lists(key).await {
-                return Err(self.unauthorised());
-            }
-        }
+    pub async fn tenant_now(&self, tenants: &Tenants) -> Result<Tenant, ApiError> {
+        self.look_up(tenants).await.map_err(|why| self.unauthorised(why))
     }
 
-    /// The other caches that the request's key reaches beside that of `tenant`.
-    pub fn rivals(&self, tenants: &Tenants, tenant: &Tenant) -> Vec<Tenant> {
-        tenants.rivals(self.key.as_deref(), tenant)
+    pub fn watch(&self, tenants: &Tenants, tenant: &Tenant) -> Watch {
+        tenants.watch(tenant, self.key.as_deref())
     }
 
     pub fn pass(&self, api: &Arc<Api>) -> Pass {
-        Pass { api: api.clone(), key: self.key.clone() }
+        Pass { api: api.clone() }
     }
 
-    fn unauthorised(&self) -> ApiError {
-        let message = match self.key {
-            Some(_) => "the API key belongs to no tenant",
-            None => "no API key; send one as `Authorization: Bearer KEY` or `x-api-key: KEY`",
+    fn unauthorised(&self, why: Unserved) -> ApiError {
+        let message = match (why, &self.key) {
+            (Unserved::Removed, _) => {
+                "the API key's tenant was removed; its entry in the tenants file needs a new id"
+            }
+            (Unserved::Unlisted, Some(_)) => "the API key belongs to no tenant",
+            (Unserved::Unlisted, None) => {
+                "no API key; send one as `Authorization: Bearer KEY` or `x-api-key: KEY`"
+            }
         };
         ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
     }

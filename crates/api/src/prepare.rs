@@ -70,7 +70,6 @@ impl Asked {
 }
 
 /// A body that has arrived.
-#[derive(Clone)]
 pub struct Received {
     bytes: Bytes,
     pub arrived: Time,
@@ -165,36 +164,6 @@ impl<B: Backend> Service<B> {
         }
         room.keep(kept_bytes(&asked, &prompt))?;
         Ok((asked, prompt))
-    }
-
-    /// Prepares a request for whichever of its tenant's caches has most of its prompt.
-    pub async fn prepare_for_best(
-        &self,
-        shape: Shape,
-        head: &Head,
-        preferred: Tenant,
-        rivals: Vec<Tenant>,
-        received: Received,
-        room: &mut Reservation,
-    ) -> Result<(Asked, Prompt), ApiError> {
-        let (backend, arrived) = (&self.backend, received.arrived);
-        let mut best = self.prepare(shape, head, preferred, received.clone(), room).await?;
-        let mut least =
-            backend.uncached_tokens(&best.0.model, &best.0.namespace, &best.1, arrived).await;
-        for rival in rivals {
-            let Ok((asked, prompt)) =
-                self.prepare(shape, head, rival, received.clone(), room).await
-            else {
-                continue;
-            };
-            let uncached =
-                backend.uncached_tokens(&asked.model, &asked.namespace, &prompt, arrived).await;
-            if uncached < least {
-                (best, least) = ((asked, prompt), uncached);
-            }
-        }
-        room.keep(kept_bytes(&best.0, &best.1))?;
-        Ok(best)
     }
 
     fn begin(

@@ -114,7 +114,7 @@ impl<B: Backend> http::Handler for Service<B> {
             if is_http1 && !body.is_read() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            if !is_http1 && let Some(tenant) = head.tenant.take() {
+            if !is_http1 && let Ok(tenant) = head.tenant.clone() {
                 response.extensions_mut().insert(tenant);
             }
             tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");

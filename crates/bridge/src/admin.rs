@@ -39,6 +39,16 @@ fn explain_route(args: &Args, crew: Arc<Crew>) -> Router {
         (args.tokenizer.clone(), Arc::new(Mutex::new((Weak::new(), Router::new()))));
     let route = move || {
         let (first, crew) = (ranks(&crew).into_iter().next()?, crew.clone());
+        let seen = crew.clone();
+        let seeds = move |tag| {
+            // An engine cannot erase, but nobody can reach what has been purged.
+            let of_rank = |rank: &Arc<Bridge>| {
+                let (retired, state) = (rank.uplink.ledger().get().retired(), rank.state.lock());
+                let own = state.seeds.iter().filter(|it| it.0.tag == tag && !retired.covers(it.0));
+                Vec::from_iter(own.map(|it| it.1))
+            };
+            ranks(&seen).iter().flat_map(of_rank).collect()
+        };
         let holds = move |keys: &[BlockKey]| {
             let holding = |rank: &Arc<Bridge>| {
                 let mirror = &rank.state.lock().mirror;
@@ -50,7 +60,7 @@ fn explain_route(args: &Args, crew: Arc<Crew>) -> Router {
         let (made_for, route) = &mut *kept.lock();
         if !made_for.ptr_eq(&Arc::downgrade(&first)) {
             let (model, ledger) = (first.model.clone(), first.uplink.ledger().clone());
-            *route = admin::explain_route(model, ledger, folder.clone(), holds);
+            *route = admin::explain_route(model, ledger, folder.clone(), seeds, holds);
             *made_for = Arc::downgrade(&first);
         }
         Some(route.clone())

@@ -221,7 +221,12 @@ impl RelayJob {
             let mut state = self.bridge.state.lock();
             let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
             let model = state.listing.name_for(model, adapter.as_deref());
-            (state.mirror.salt(namespace), model, state.listing.cuts_prompts_at, state.listing.kind)
+            (
+                Some(state.mirror.salt(namespace)),
+                model,
+                state.listing.cuts_prompts_at,
+                state.listing.kind,
+            )
         };
         let (is_vllm, is_sglang) = (kind == EngineKind::Vllm, kind.is_sglang());
         let (own_salt, transfer_params, is_notice, is_converted) =
@@ -281,26 +286,13 @@ impl RelayJob {
         }
     }
 
-    /// Waits for any trial that is under way, and for the ledger if it may know an earlier holder.
+    /// Waits for any trial that is under way.
     async fn admit(&self) -> Result<(), Barred> {
-        let (uplink, namespace) = (&self.bridge.uplink, &self.relay.namespace);
-        let worker = &self.bridge.args.holder.node.name;
         loop {
             if let isolation = &mut self.bridge.state.lock().isolation
                 && isolation.check() != SaltCheck::Pending
-                && (!isolation.ignores_salts() || isolation.holder().is_some() || uplink.is_ready())
             {
-                if !isolation.ignores_salts() {
-                    return isolation.admit(namespace);
-                }
-                let ledger = uplink.ledger().get();
-                isolation.recall(worker, &ledger);
-                isolation.recognise(&namespace.tenant, &ledger);
-                let outcome = isolation.admit(namespace);
-                if let Some(holder) = isolation.unrecorded(worker, &ledger) {
-                    uplink.ledger().change(|ledger| ledger.note_holder_at(worker, &holder));
-                }
-                return outcome;
+                return isolation.admit(&self.relay.namespace);
             }
             sleep(TICK / 10).await;
         }

@@ -106,6 +106,11 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     pub tenant: Option<String>,
 
+    /// That tenant's id, as `quillpath tenant list` prints it. An engine that ignores cache_salt
+    /// needs it, if the routers have a tenants file. Empty the engine's caches before changing it
+    #[arg(long, value_name = "ID", requires = "tenant")]
+    pub tenant_id: Option<String>,
+
     /// Vouch that any cache behind the engine, such as LMCache, honours cache_salt. Without this,
     /// tenants share only an engine that shows that it has none
     #[arg(long)]

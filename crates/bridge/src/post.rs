@@ -198,6 +198,7 @@ impl Bridge {
             () = self.keep_time() => {}
             () = self.stir() => {}
             () = self.sound() => {}
+            () = self.follow_ledger() => {}
         }
         Ok(())
     }

@@ -4,11 +4,12 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use quillpath_core::ledger::Retired;
+use quillpath_core::ledger::{Ledger, Retired};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Remains, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash};
+use quillpath_core::{Seeds, TenantId};
 use quillpath_engine::{
     Agreement, Alarm, Entry, Evidence, Isolation, Mirror, Pulse, Queue, SaltCheck, Stamp, Ticket,
     Turn,
@@ -27,6 +28,8 @@ use quillpath_node::uplink::{Holder, RouterId, RouterLink, Uplink};
 
 /// So many prompts of unfinished jobs are remembered, which is more than one step has.
 const MOST_WITHDRAWN: usize = 64;
+/// An engine does not say whose blocks it has, so `/explain` knows so many of the latest tenants.
+const LATEST_SEEDS: usize = 8192;
 
 /// One engine as a worker, or one of its data-parallel ranks.
 pub struct Bridge {
@@ -61,6 +64,7 @@ pub struct State {
     /// By the path of the requests.
     pub agreements: HashMap<String, Agreement>,
     pub isolation: Isolation,
+    pub seeds: Seeds,
     /// The pending trial is of an engine that had passed and is still up, so jobs wait for it.
     pub is_retried: bool,
     /// Every run of the engine has said that no cache lies behind it.
@@ -118,7 +122,11 @@ impl State {
             queue: Queue::default(),
             alarm: Alarm::default(),
             agreements: HashMap::new(),
-            isolation: Isolation::new(args.tenant.clone()),
+            isolation: Isolation::new(
+                args.tenant.clone(),
+                args.tenant_id.as_deref().map(TenantId::parse),
+            ),
+            seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
             was_never_backed: true,
             refused_tokens: None,
@@ -282,6 +290,24 @@ impl Bridge {
         }
     }
 
+    /// Keeps the salts, and the id of the engine's one tenant, in step with the ledger.
+    pub(super) async fn follow_ledger(&self) {
+        let mut changes = self.uplink.ledger().subscribe();
+        loop {
+            let ledger = changes.borrow_and_update().clone();
+            self.change(|state| self.heed(state, &ledger));
+            changes.changed().await.expect("the uplink has the ledger");
+        }
+    }
+
+    fn heed(&self, state: &mut State, ledger: &Ledger) {
+        state.isolation.follow(ledger);
+        let shares_cache = self.args.trust_engine_cache;
+        if ledger.nonce().is_some_and(|nonce| state.mirror.follow_nonce(nonce, shares_cache)) {
+            self.signals.gap.notify_one();
+        }
+    }
+
     /// Another process may now stand behind the engine's address, with other settings.
     pub fn engine_replaced(&self) {
         self.try_again(false);
@@ -318,7 +344,7 @@ impl Bridge {
             cannot_force_calls,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
             ignores_salts: state.isolation.ignores_salts(),
-            holder: state.isolation.holder().cloned(),
+            holder: Some(state.isolation.holder().clone()),
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
@@ -340,7 +366,9 @@ impl Bridge {
     fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
-        state.isolation.recognise(&relay.namespace.tenant, &self.uplink.ledger().get());
+        // Its router has sent the ledger before it, though that may not have been acted on yet.
+        self.heed(&mut state, &self.uplink.ledger().get());
+        state.seeds.note(relay.namespace.tenant.owner(), relay.namespace.tenant.seed(), |_| false);
         let reusable = if relay.can_hit { &relay.short_hashes[..] } else { &[] };
         let (held, relied_on) = state.mirror.expect(reusable);
         // The queue has jobs wait for the blocks that another is computing.

@@ -134,6 +134,10 @@ impl Eviction {
         self.accounts.iter().map(|(_, account)| account.owner)
     }
 
+    pub fn holdings(&self) -> impl Iterator<Item = (Owner, u64)> {
+        self.accounts.iter().filter_map(|(_, account)| Some((account.owner?, account.blocks)))
+    }
+
     pub fn oldest_of(&self, owner: Option<Owner>) -> Option<u32> {
         Some(self.next_of(&self.accounts[*self.by_owner.get(&owner)? as usize]).1)
     }

@@ -44,8 +44,8 @@ pub enum Barred {
     #[error("this model's engine does not keep salts or adapters apart, so it takes neither")]
     Salt,
     #[error(
-        "this model's engine may still cache the prompts of an earlier tenant of this name. \
-         Empty its caches, and restart its bridge under another --name"
+        "this model's engine ignores salts, and may cache the prompts of another tenant of this \
+         name. Empty its caches, and start its bridge with this tenant's --tenant-id"
     )]
     Predecessor,
     #[error(

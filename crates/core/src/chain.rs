@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::wire::{BlockName, ChunkWrite, Label, ShortKey};
-use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, ShortHash};
+use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Owner, ShortHash};
 
 const CHUNK_TOKENS: usize = CHUNK_BLOCKS * BLOCK_TOKENS;
 
@@ -73,6 +73,10 @@ impl Layout {
 pub struct Chain {
     pub layout: Layout,
     pub label: Label,
+    /// See [`ChunkWrite::seed`].
+    pub seed: u64,
+    /// See [`Tenant::seal`](crate::Tenant::seal).
+    pub seal: Generation,
     /// The key at the end of each block.
     #[serde(with = "crate::wire::packed")]
     pub keys: Vec<BlockKey>,
@@ -82,12 +86,15 @@ impl Chain {
     /// The whole engine blocks of a prompt with these keys.
     pub fn of_prompt(layout: Layout, label: Label, prompt: &[BlockKey]) -> Self {
         let blocks = prompt.chunks_exact(layout.keys_per_block());
-        Self { layout, label, keys: blocks.map(|keys| keys[keys.len() - 1]).collect() }
+        let seal = label.owner.map_or(Generation::FIRST, |it| it.generation);
+        let keys = blocks.map(|keys| keys[keys.len() - 1]).collect();
+        Self { layout, label, seed: 0, seal, keys }
     }
 
     /// What a block's digest and its name cover, apart from its key.
     pub fn scope(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self.layout, self.label.owner)).expect("these are plain numbers")
+        let owner = self.label.owner.map(|it| Owner { generation: self.seal, ..it });
+        postcard::to_stdvec(&(self.layout, owner)).expect("these are plain numbers")
     }
 
     /// Divides `blocks` where chunks end.
@@ -125,6 +132,7 @@ impl Chain {
         let keys = self.names(block, secret_id);
         let skip = (keys.len() - self.layout.keys_per_block()) as u8;
         let (first, last) = (self.home(block), self.keys[block].short_hash());
-        ChunkWrite { label: self.label, first, last, keys, skip, records: <_>::default() }
+        let Self { label, seed, .. } = *self;
+        ChunkWrite { label, first, last, keys, skip, records: <_>::default(), seed }
     }
 }

@@ -24,13 +24,16 @@ pub const CHUNK_BLOCKS: usize = 64;
 
 /// The unit of cache isolation, decided by the bearer key alone.
 ///
-/// Each holder of a name is another tenant, and so is a holder after each purge.
+/// Each id of a name is another tenant, and so is an id after each purge.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenant {
     name: Arc<str>,
     generation: Generation,
     /// What its block keys cover, besides the name.
     seed: u64,
+    /// What the names and digests of its engines' blocks cover. It is the generation as it was before
+    /// generations stood for their cluster, so that earlier releases' blocks still hit.
+    seal: Generation,
 }
 
 impl Tenant {
@@ -44,11 +47,19 @@ impl Tenant {
     }
 
     pub fn of(name: Arc<str>, generation: Generation) -> Self {
-        Self { name, generation, seed: generation.0 }
+        Self { name, generation, seed: generation.0, seal: generation }
     }
 
     pub fn seeded(self, seed: u64) -> Self {
         Self { seed, ..self }
+    }
+
+    pub fn sealed(self, seal: Generation) -> Self {
+        Self { seal, ..self }
+    }
+
+    pub fn seal(&self) -> Generation {
+        self.seal
     }
 
     pub fn seed(&self) -> u64 {

@@ -10,6 +10,7 @@ pub mod model;
 pub mod names;
 pub mod quota;
 pub mod scheduler;
+mod seeds;
 pub mod sha;
 mod tenant_id;
 mod time;
@@ -21,6 +22,7 @@ pub use key::{
     BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Namespace, Owner, ShortHash, Span, Tenant,
     TenantTag,
 };
+pub use seeds::Seeds;
 pub use sha::has_wide_vectors;
 pub use tenant_id::{Fingerprint, IdBasis, KeyHash, TenantId};
 pub use time::Time;

@@ -46,8 +46,8 @@ pub struct Offer {
     pub cannot_force_calls: bool,
     /// The name of the one tenant that it serves, if it does not serve all.
     pub only_tenant: Option<String>,
-    /// It has one cache for all that it serves. So it takes no salt, and no other holder of its
-    /// tenant's name than the one that it has served.
+    /// It has one cache for all that it serves. So it takes no salt, and no other id of its
+    /// tenant's name than that of `holder`.
     pub ignores_salts: bool,
     pub holder: Option<Tenant>,
     /// The operator's name for its weights.
@@ -74,7 +74,7 @@ impl Offer {
 
     pub fn keeps_apart(&self, Namespace { tenant, salt }: &Namespace) -> bool {
         !self.ignores_salts
-            || salt.is_empty() && self.holder.as_ref().is_none_or(|it| it.has_holder_of(tenant))
+            || salt.is_empty() && self.holder.as_ref().is_none_or(|it| it.has_id_of(tenant))
     }
 
     pub fn has_window(&self, tokens: u32) -> bool {

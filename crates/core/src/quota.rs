@@ -101,6 +101,12 @@ impl Replica {
         Self { clock: self.clock + age, ..self }
     }
 
+    /// Gives each tenant's usage another name, or drops it.
+    pub fn renamed(self, rename: impl Fn(&str) -> Option<Arc<str>>) -> Self {
+        let tenants = self.tenants.into_iter().filter_map(|it| Some((rename(&it.0)?, it.1)));
+        Self { tenants: tenants.collect(), ..self }
+    }
+
     /// One for each tenant, since those of all tenants may be too long for one message.
     pub fn parts(self) -> impl Iterator<Item = Self> {
         let Self { router, clock, tenants } = self;

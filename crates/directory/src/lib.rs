@@ -16,6 +16,7 @@ mod peers;
 mod purging;
 mod reader;
 mod session;
+mod stock;
 
 pub mod quota;
 #[cfg(test)]
@@ -282,9 +283,6 @@ impl Directory {
                 let linked = members.have_all_joined(now).then_some(workers);
                 let is_ready = self.peers.allow_serving(has_caught_up, linked);
                 self.ready.store(is_ready || age >= LONGEST_START, Ordering::Release);
-            }
-            if has_caught_up && members.iter().any(|it| self.leases.is_responsive(it.0, now)) {
-                self.ledger.note_in_touch();
             }
             let is_linking =
                 age < LONGEST_LINKING && workers >= CROWD && !members.have_all_joined(now);

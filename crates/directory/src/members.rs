@@ -9,12 +9,13 @@ use quillpath_core::ledger::{Applicant, Ledger, Outline, Vetting};
 use quillpath_core::wire::FleetSize;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{
-    Confirmations, Fleet, FromRouter, Incarnation, Member, Remains, Role, SecretId,
+    Confirmations, Fleet, FromRouter, Incarnation, Member, Remains, Role, SecretId, Stock,
 };
 use quillpath_index::stream::{Leases, MAX_SLOTS};
 use tokio_util::sync::CancellationToken;
 
 use super::Departure;
+use super::stock::StockTaker;
 use quillpath_node::ledger::in_parts;
 use quillpath_node::link::{Frame, Sender};
 
@@ -38,6 +39,8 @@ pub struct Node {
     /// The editions of the ledger that it has been sent, and has not yet confirmed.
     pub unconfirmed: VecDeque<u64>,
     pub remains: Remains,
+    /// Those who wait for its answers to [`FromRouter::TakeStock`], in order.
+    pub(super) stock_takers: VecDeque<StockTaker>,
     /// It has said that it is stopping.
     pub is_leaving: bool,
     /// It is a store that has handed its blocks over.
@@ -289,10 +292,12 @@ impl Members {
         }
     }
 
-    /// The workers that have yet to act on this `edition` of the ledger.
-    pub fn workers_behind(&self, edition: u64) -> impl Iterator<Item = Slot> {
-        let behind = self.iter().filter(move |(_, it)| it.role != Role::Store && it.lacks(edition));
-        behind.map(|(slot, _)| slot)
+    pub fn took_stock(&mut self, slot: Slot, part: Vec<Stock>) {
+        self.nodes.entry(slot).and_modify(|node| node.take_stock(part));
+    }
+
+    pub fn nodes_mut(&mut self) -> impl Iterator<Item = &mut Node> {
+        self.nodes.values_mut()
     }
 
     /// Which nodes have acted on this `edition` of the ledger. Later ones may keep coming.

@@ -9,7 +9,6 @@ use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Outline, TokenizerId, Verdict};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Confirmations, FromRouter, ToRouter};
-use quillpath_index::stream::LEASE;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -23,8 +22,6 @@ use quillpath_node::link::{Network, Receiver, STALL_LIMIT, Sender};
 
 /// How long an operator's command waits for the nodes to confirm it.
 pub(super) const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
-const HEARING_POLL: Duration = Duration::from_millis(5);
-const PARTING_TIME: Duration = Duration::from_millis(500);
 
 /// The tokeniser that this router has for each model.
 pub type Tokenizers = Box<dyn Fn(&str) -> TokenizerId + Send + Sync>;
@@ -105,27 +102,7 @@ impl Directory {
         Confirmations { is_saved: saved == Ok(true), ..self.members.lock().confirmations(edition) }
     }
 
-    /// Returns once each worker has answered the ledger's last change, and so has passed on all that
-    /// it knew before. One that has lost its lease does that before it gets another.
-    pub async fn hear_workers(&self) {
-        self.spread(&mut self.members.lock(), clock::now());
-        let edition = self.members.lock().edition;
-        let is_awaited = |slot| self.leases.is_responsive(slot, clock::now());
-        let heard = async {
-            while self.members.lock().workers_behind(edition).any(is_awaited) {
-                sleep(HEARING_POLL).await;
-            }
-        };
-        _ = timeout(LEASE, heard).await;
-    }
-
-    /// Call before the router exits, or its last changes may reach nobody.
-    pub async fn hand_ledger_on(&self) {
-        _ = timeout(PARTING_TIME, self.confirmations()).await;
-    }
-
-    /// A change after a quiet spell does not wait for the next chores, so that a worker knows a
-    /// tenant by the time that it has answered its first request.
+    /// A change after a quiet spell does not wait for the next chores.
     pub(super) async fn spread_promptly(self: Arc<Self>) {
         let mut changes = self.ledger.subscribe();
         while changes.changed().await.is_ok() {

@@ -9,13 +9,13 @@ use anyhow::{Result, bail};
 use futures_util::future::{BoxFuture, join_all};
 use quillpath_core::ledger::Ledger;
 use quillpath_core::wire::{Confirmations, FromRouter, Remains, ToRouter};
+use quillpath_core::{TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
 use super::names::CONFIRMATION_TIME;
 use super::{Directory, Receipt, SHORTEST_START};
-use quillpath_node::ledger::unix_time;
 use quillpath_node::link::{Network, Sender};
 
 /// What another router is given beyond its own wait.
@@ -26,8 +26,8 @@ const REPLY_TIME: Duration = Duration::from_secs(1);
 const RETRIES: [Duration; 3] =
     [Duration::from_millis(20), Duration::from_millis(100), Duration::from_millis(500)];
 
-/// Ends a purged name's requests at this router, and drops its memos.
-type Forget = Box<dyn Fn(Arc<str>) -> BoxFuture<'static, ()> + Send + Sync>;
+/// Ends the requests of purged names at this router, and drops all retired memos.
+type Forget = Box<dyn Fn(&[Arc<str>]) -> BoxFuture<'static, ()> + Send + Sync>;
 
 pub(super) struct Purging {
     network: Network,
@@ -51,7 +51,7 @@ impl Directory {
     pub fn take_purges(
         &self,
         network: Network,
-        forget: impl Fn(Arc<str>) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+        forget: impl Fn(&[Arc<str>]) -> BoxFuture<'static, ()> + Send + Sync + 'static,
     ) {
         let (forget, informed_at) = (Box::new(forget), Instant::now() + SHORTEST_START);
         self.purging.get_or_init(|| Purging { network, forget, informed_at });
@@ -59,10 +59,31 @@ impl Directory {
 
     /// Ends the caches of these tenants on every node.
     pub async fn purge(&self, names: Vec<Arc<str>>) -> PurgeReceipt {
+        let tags = Vec::from_iter(names.iter().map(|name| TenantTag::of(name)));
+        self.end_caches(names, tags, Ledger::purge_tag).await
+    }
+
+    /// The same for names that no router knows any more.
+    pub async fn prune(&self, tags: Vec<TenantTag>) -> PurgeReceipt {
+        self.end_caches(Vec::new(), tags, Ledger::purge_tag).await
+    }
+
+    /// Purges a name, and closes its id.
+    pub async fn remove(&self, name: Arc<str>, id: TenantId) -> PurgeReceipt {
+        let tags = vec![TenantTag::of(&name)];
+        self.end_caches(vec![name], tags, move |ledger, tag| ledger.remove(tag, id)).await
+    }
+
+    async fn end_caches(
+        &self,
+        names: Vec<Arc<str>>,
+        tags: Vec<TenantTag>,
+        end: impl Fn(&mut Ledger, TenantTag),
+    ) -> PurgeReceipt {
         let Purging { network, informed_at, .. } = self.purging.get().expect("it takes purges");
         sleep_until(*informed_at).await;
         let before = self.ledger.get();
-        self.ledger.change(|ledger| names.iter().for_each(|name| ledger.purge(name, unix_time())));
+        self.ledger.change(|ledger| tags.iter().for_each(|&tag| end(ledger, tag)));
         let news = self.ledger.get().news_for(&before).into();
         let order = ToRouter::Purge { names: names.clone(), news };
 
@@ -70,7 +91,7 @@ impl Directory {
         let asking = join_all(peers.map(|peer| confirmations_of(network, peer, &order)));
         let (own, mut all) = tokio::join!(self.confirm_purge(&names), asking);
         all.push(own);
-        sum_up(&names, all)
+        sum_up(&tags, all)
     }
 
     pub(super) async fn answer_purge(
@@ -87,8 +108,7 @@ impl Directory {
         let Some(Purging { forget, .. }) = self.purging.get() else {
             return Confirmations::default();
         };
-        let forgetting = join_all(names.iter().cloned().map(forget));
-        let mut confirmations = tokio::join!(forgetting, self.confirmations()).1;
+        let mut confirmations = tokio::join!(forget(names), self.confirmations()).1;
         confirmations.is_saved |= confirmations.has_store;
         confirmations
     }
@@ -131,10 +151,10 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 }
 
 /// A node's word to any one router is enough.
-fn sum_up(names: &[Arc<str>], all: Vec<Confirmations>) -> PurgeReceipt {
+fn sum_up(tags: &[TenantTag], all: Vec<Confirmations>) -> PurgeReceipt {
     let durable = all.iter().any(|it| it.is_saved);
     let mut confirmed: BTreeMap<_, _> = all.iter().flat_map(|it| it.confirmed.clone()).collect();
-    let keeps = |_: &_, it: &mut _| matches!(it, Remains::Cached(name) if names.contains(name));
+    let keeps = |_: &_, it: &mut _| matches!(it, Remains::Cached(name) if tags.contains(&TenantTag::of(name)));
     let cannot_forget: Vec<_> = confirmed.extract_if(.., keeps).map(|it| it.0).collect();
     let pending = all.into_iter().flat_map(|it| it.pending).chain(cannot_forget.clone());
     let mut pending: BTreeSet<_> = pending.filter(|name| !confirmed.contains_key(name)).collect();

@@ -144,6 +144,7 @@ impl Reception {
                 incarnation,
                 block_secret,
                 sender,
+                stock_takers: Default::default(),
                 unconfirmed: Default::default(),
                 remains: Default::default(),
                 is_leaving: false,
@@ -346,6 +347,7 @@ impl Session<'_> {
                 (Some(ToRouter::Ledger(news)), _) => {
                     self.directory.ledger.merge(&news.sent_by_clock(receiver.peer().ahead_ms))
                 }
+                (Some(ToRouter::Stock(part)), _) => members.lock().took_stock(slot, part),
                 (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),
                 _ => return,
             }

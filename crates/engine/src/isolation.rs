@@ -5,7 +5,7 @@
 
 pub use quillpath_core::catalog::Barred;
 use quillpath_core::ledger::Ledger;
-use quillpath_core::{Namespace, Tenant};
+use quillpath_core::{Namespace, Tenant, TenantId};
 
 /// What the trials have shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,8 +42,10 @@ impl SaltCheck {
 pub struct Isolation {
     check: SaltCheck,
     reserved_for: Option<String>,
-    /// The name's holder who was served, since a removed tenant's name can be given out again.
-    holder: Option<Tenant>,
+    /// A name can be given out again, so the operator gives the id too. Without one, the tenant is
+    /// that of a router which has no tenants file.
+    id: Option<TenantId>,
+    holder: Tenant,
     /// Whether the engine has been given what that holder could not have sent. A retrial does not
     /// end that, since a cache behind an engine outlives even its restart.
     is_mixed: bool,
@@ -55,15 +57,18 @@ pub struct Isolation {
 }
 
 impl Isolation {
-    pub fn new(reserved_for: Option<String>) -> Self {
-        Self {
+    pub fn new(reserved_for: Option<String>, id: Option<TenantId>) -> Self {
+        let mut isolation = Self {
             check: SaltCheck::Pending,
             reserved_for,
-            holder: None,
+            id,
+            holder: Tenant::new(Tenant::OPEN),
             is_mixed: false,
             was_out: false,
             relies_on_salt: false,
-        }
+        };
+        isolation.follow(&Ledger::default());
+        isolation
     }
 
     pub fn check(&self) -> SaltCheck {
@@ -112,37 +117,20 @@ impl Isolation {
         !matches!(self.check, SaltCheck::Honoured | SaltCheck::Pending)
     }
 
-    pub fn holder(&self) -> Option<&Tenant> {
-        self.holder.as_ref()
+    /// The only tenant that it may serve while it ignores salts.
+    pub fn holder(&self) -> &Tenant {
+        &self.holder
     }
 
-    /// Routers that were cut off from each other may have known one holder by two ids.
-    pub fn recognise(&mut self, tenant: &Tenant, ledger: &Ledger) {
-        if self.holder.as_ref().is_some_and(|it| it != tenant && ledger.is_one_holder(it, tenant)) {
-            self.holder = Some(tenant.clone());
-        }
-    }
-
-    /// An engine outlives its bridge, so the ledger says whom the bridge of this name served before.
-    pub fn recall(&mut self, worker: &str, ledger: &Ledger) {
-        if self.holder.is_none() && ledger.has_had_holder(self.one_tenant()) {
-            self.holder = ledger.holder_at(worker, self.one_tenant());
-        }
-    }
-
-    /// The holder that the ledger must be told of for that.
-    pub fn unrecorded(&self, worker: &str, ledger: &Ledger) -> Option<Tenant> {
-        let is_new = |it: &&Tenant| ledger.holder_at(worker, it.as_str()).is_none();
-        self.holder.as_ref().filter(is_new).cloned()
+    /// The ledger has the id of a cluster without a tenants file.
+    pub fn follow(&mut self, ledger: &Ledger) {
+        let name = self.one_tenant();
+        self.holder =
+            ledger.tenant(name.into(), self.id.unwrap_or_else(|| ledger.keyless_id(name)));
     }
 
     fn one_tenant(&self) -> &str {
-        self.reserved_for.as_deref().unwrap_or(super::mirror::OPEN_TENANT)
-    }
-
-    /// Whether this is the name's first holder to be served.
-    fn hold(&mut self, tenant: &Tenant) -> bool {
-        self.holder.get_or_insert_with(|| tenant.clone()).has_holder_of(tenant)
+        self.reserved_for.as_deref().unwrap_or(Tenant::OPEN)
     }
 
     /// Must be asked just before each request goes to the engine, once no trial is pending.
@@ -151,7 +139,7 @@ impl Isolation {
         if !serves_all && tenant.as_str() != self.one_tenant() {
             Err(Barred::Tenant(tenant.clone()))
         } else if self.check == SaltCheck::Honoured {
-            if !salt.is_empty() || tenant.as_str() != self.one_tenant() || !self.hold(tenant) {
+            if !salt.is_empty() || !self.holder.has_id_of(tenant) {
                 (self.is_mixed, self.was_out) = (true, false);
             }
             Ok(())
@@ -161,7 +149,7 @@ impl Isolation {
             Err(Barred::Version)
         } else if !salt.is_empty() {
             Err(Barred::Salt)
-        } else if !self.hold(tenant) {
+        } else if !self.holder.has_id_of(tenant) {
             Err(Barred::Predecessor)
         } else {
             Ok(())
@@ -186,7 +174,7 @@ mod tests {
                 _ => ([true, false, false, false], [false, true, false, false]),
             };
             for (name, expected) in [(None, keyless), (Some("acme".into()), reserved)] {
-                let mut isolation = Isolation::new(name);
+                let mut isolation = Isolation::new(name, None);
                 isolation.record(check);
                 assert_eq!(served(&mut isolation), expected);
             }
@@ -195,7 +183,7 @@ mod tests {
 
     #[test]
     fn a_trial_that_proves_nothing_leaves_a_pass_standing_only_for_the_same_engine() {
-        let mut isolation = Isolation::new(None);
+        let mut isolation = Isolation::new(None, None);
         isolation.record(SaltCheck::Honoured);
         isolation.record(SaltCheck::Unproven);
         assert_eq!(isolation.check(), SaltCheck::Honoured);
@@ -215,7 +203,7 @@ mod tests {
             &[Pending, Unproven],
             &[Pending, Honoured, Ignored],
         ] {
-            let mut isolation = Isolation::new(None);
+            let mut isolation = Isolation::new(None, None);
             isolation.record(Honoured);
             assert_eq!(served(&mut isolation), [true; 4]);
             checks.iter().for_each(|&check| isolation.record(check));
@@ -225,7 +213,7 @@ mod tests {
 
     #[test]
     fn a_cache_that_holds_only_its_one_tenants_prompts_goes_on_serving_that() {
-        let mut isolation = Isolation::new(None);
+        let mut isolation = Isolation::new(None, None);
         isolation.record(SaltCheck::Honoured);
         assert_eq!(isolation.admit(&Namespace::new("default", "")), Ok(()));
         isolation.record(SaltCheck::Ignored);
@@ -235,7 +223,7 @@ mod tests {
     #[test]
     fn only_an_outage_after_the_last_tenants_request_separates_two_processes() {
         for (is_before, is_after) in [(false, false), (true, false), (false, true)] {
-            let mut isolation = Isolation::new(None);
+            let mut isolation = Isolation::new(None, None);
             isolation.record(SaltCheck::Honoured);
             is_before.then(|| isolation.went_out());
             served(&mut isolation);
@@ -248,7 +236,7 @@ mod tests {
 
     #[test]
     fn a_later_pass_does_not_undo_a_leak() {
-        let mut isolation = Isolation::new(None);
+        let mut isolation = Isolation::new(None, None);
         [SaltCheck::Ignored, SaltCheck::Pending, SaltCheck::Honoured]
             .into_iter()
             .for_each(|check| isolation.record(check));

@@ -63,13 +63,23 @@ impl StateFile {
     }
 
     pub fn save(&self, value: &impl Serialize) -> Result<()> {
-        let write = || -> io::Result<()> {
+        self.write(|| {
             let contents = serde_json::value::to_raw_value(value)?;
             let checked = Checked { crc32: crc32fast::hash(contents.get().as_bytes()), contents };
-            let draft = self.path.with_extension("draft");
+            Ok(serde_json::to_vec(&checked)?)
+        })
+    }
+
+    pub fn copy_from(&self, other: &Path) -> Result<()> {
+        self.write(|| fs::read(other))
+    }
+
+    fn write(&self, bytes: impl FnOnce() -> io::Result<Vec<u8>>) -> Result<()> {
+        let write = || -> io::Result<()> {
+            let (bytes, draft) = (bytes()?, self.path.with_extension("draft"));
             create_folder(&self.folder)?;
             let mut file = File::create(&draft)?;
-            file.write_all(&serde_json::to_vec(&checked)?)?;
+            file.write_all(&bytes)?;
             file.sync_all()?;
             fs::rename(draft, &self.path)?;
             File::open(&self.folder)?.sync_all()

@@ -1,8 +1,10 @@
-//! `quillpath purge` and `quillpath redefine`, which change what a name stands for on every node.
+//! The commands that change what a name stands for on every node.
 
 use anyhow::{Context, ensure};
+use quillpath_core::wire::Stock;
+use quillpath_core::{TenantId, TenantTag};
 use quillpath_directory::{PurgeReceipt, Receipt};
-use quillpath_router::admin::{Purge, Purged, Redefine, Redefined};
+use quillpath_router::admin::{Leftovers, Prune, Purge, Purged, Redefine, Redefined, Remove};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -44,6 +46,35 @@ pub struct RedefineArgs {
 pub async fn purge(PurgeArgs { tenant, routers }: PurgeArgs) -> anyhow::Result<()> {
     let Purged { tenant: name, unlisted, receipt } =
         ask(&routers, "/purge", &Purge { tenant: tenant.clone() }).await?;
+    let note = if unlisted { ", which is not in the tenants file" } else { "" };
+    conclude(receipt, &format!("Purged {:?}{note}.", name.as_deref().unwrap_or(&tenant)))
+}
+
+/// Purges `name` and closes `id`. It succeeds only once that is confirmed.
+pub async fn remove(routers: &RouterArgs, name: &str, id: TenantId) -> anyhow::Result<()> {
+    let receipt =
+        ask(routers, "/remove", &Remove { tenant: name.into(), id: id.to_string() }).await?;
+    conclude(receipt, &format!("Purged {name:?}, and closed its id {id}."))
+}
+
+/// What the stores hold for names that a router's tenants file lacks, the largest first.
+pub async fn stored(routers: &RouterArgs) -> anyhow::Result<Vec<Stock>> {
+    let Leftovers { names, pending } = call(routers, "/leftovers", None).await?;
+    ensure!(pending.is_empty(), "no answer from {}", pending.join(", "));
+    Ok(names)
+}
+
+/// Purges names that [`stored`] gave.
+pub async fn prune(routers: &RouterArgs, tags: Vec<TenantTag>) -> anyhow::Result<()> {
+    for tags in tags.chunks(Prune::MOST_TAGS) {
+        let receipt = ask(routers, "/prune", &Prune { tags: tags.to_vec() }).await?;
+        conclude(receipt, &format!("Purged {} name(s).", tags.len()))?;
+    }
+    Ok(())
+}
+
+/// Prints `done` if the purge is confirmed.
+fn conclude(receipt: PurgeReceipt, done: &str) -> anyhow::Result<()> {
     let PurgeReceipt { receipt, cannot_forget, unowned } = receipt;
     ensure!(
         cannot_forget.is_empty(),
@@ -53,8 +84,7 @@ pub async fn purge(PurgeArgs { tenant, routers }: PurgeArgs) -> anyhow::Result<(
         cannot_forget.join(", ")
     );
     check(&receipt)?;
-    let note = if unlisted { ", which is not in the tenants file" } else { "" };
-    println!("Purged {:?}{note}.", name.as_deref().unwrap_or(&tenant));
+    println!("{done}");
     print_count(&receipt);
     if !unowned.is_empty() {
         println!(
@@ -74,16 +104,27 @@ pub async fn redefine(RedefineArgs { like, routers }: RedefineArgs) -> anyhow::R
     check(&receipt)
 }
 
-/// One router is enough, since it or the nodes tell the others.
 async fn ask<T: DeserializeOwned>(
     routers: &RouterArgs,
     path: &str,
     body: &impl Serialize,
 ) -> anyhow::Result<T> {
-    let ((client, admins), body) = (routers.connect()?, serde_json::to_string(body)?);
-    let mut failures = Vec::new();
+    call(routers, path, Some(serde_json::to_string(body)?)).await
+}
+
+/// One router is enough, since it or the nodes tell the others.
+async fn call<T: DeserializeOwned>(
+    routers: &RouterArgs,
+    path: &str,
+    body: Option<String>,
+) -> anyhow::Result<T> {
+    let ((client, admins), mut failures) = (routers.connect()?, Vec::new());
     for admin in &admins {
-        match client.post(admin, path, &body).await {
+        let reply = match &body {
+            Some(body) => client.post(admin, path, body).await,
+            None => client.get(admin, path).await,
+        };
+        match reply {
             Ok(reply) => {
                 return serde_json::from_slice(&reply).with_context(|| {
                     format!("{admin} took the request, but is not a router of this version of Quillpath, so its answer confirms nothing")

@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
-use quillpath_core::ledger::Ledger;
 use quillpath_core::model::ModelSpec;
 use sha2::{Digest, Sha256};
 
@@ -24,6 +23,7 @@ use quillpath_api::{Api, ApiArgs};
 use quillpath_directory::{Directory, DirectoryArgs};
 use quillpath_node::args::NodeArgs;
 use quillpath_node::clock;
+use quillpath_node::ledger::{bar_earlier_routers, unix_time};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
 
@@ -32,7 +32,7 @@ pub struct Args {
     #[command(flatten)]
     pub node: NodeArgs,
 
-    /// Folder in which to remember models' definitions, removed tenants and usage across restarts
+    /// Folder in which to remember models' definitions, purges and usage across restarts
     /// [default: one under ~/.local/state/quillpath]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
@@ -59,29 +59,26 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(folder) = &data {
         founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
     }
-    if args.api.tenants.is_none() {
-        ledger.change(Ledger::note_no_file);
-    }
-    let tenants = Tenants::open(args.api.tenants.as_deref())?;
-    let tenants = tenants.in_cluster(ledger.clone(), data.as_deref(), &network.advertised())?;
+    ledger.change(|ledger| ledger.found(fastrand::u64(..), unix_time()));
+    let tenants = Tenants::open(args.api.tenants.as_deref())?.in_cluster(ledger.clone());
+    data.iter().filter(|_| args.api.tenants.is_some()).for_each(|it| bar_earlier_routers(it));
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
     let (purged, known) = (api.clone(), ledger.clone());
-    directory.take_purges(network.clone(), move |name| {
-        purged.tenants().end_purged(&name);
+    directory.take_purges(network.clone(), move |names| {
+        purged.tenants().end_purged(names);
         let (memos, retired) = (purged.clone(), known.get().retired());
         tokio::task::spawn_blocking(move || memos.retire(&retired)).map(drop).boxed()
     });
     tokio::spawn(ledger.follow_retirements(move |retired| {
         let memos = memos.clone();
+        memos.tenants().end_removed();
         tokio::task::spawn_blocking(move || memos.retire(&retired));
     }));
     let mut registry = quillpath_node::admin::registry();
     let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
     directory.start(network.clone(), dispatcher.workers()).await?;
-    let (rounds, hearing) = (api.tenants().rounds.clone(), directory.clone());
-    tokio::spawn(async move { rounds.make(|| hearing.hear_workers()).await });
     // The file may get a limit at any moment, and the links must be there by then.
     let (may_have_limits, members) = (args.api.tenants.is_some(), directory.clone());
     let peers = move || match may_have_limits {
@@ -89,7 +86,8 @@ pub async fn run(args: Args) -> Result<()> {
         false => (Vec::new(), true),
     };
     let quotas = directory.quotas.clone();
-    let usage_file = data.as_deref().map(|folder| quotas.restore(folder)).transpose()?;
+    let named = |name: &str| api.tenants().named(name);
+    let usage_file = data.as_deref().map(|folder| quotas.restore(folder, named)).transpose()?;
     tokio::spawn(quotas.clone().link(network.clone(), peers));
 
     let metrics = Metrics::new(clock::now());
@@ -110,14 +108,8 @@ pub async fn run(args: Args) -> Result<()> {
     admin::serve(&args.node, parts, registry).await?;
     tracing::info!("serving clients on {}", api.address());
     let leaving = monitor.clone();
-    let stop = stop.map(|()| {
-        leaving.note_leaving();
-        api.tenants().leave();
-    });
+    let stop = stop.map(|()| leaving.note_leaving());
     monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
-    if args.api.tenants.is_some() {
-        directory.hand_ledger_on().await;
-    }
     Ok(())
 }
 

@@ -48,7 +48,7 @@ use quillpath_core::ledger::Retired;
 use quillpath_core::placement::Placement;
 use quillpath_core::scheduler::{Efficiency, FirstClaim, Meter};
 use quillpath_core::wire::{Event, Member, Paces, ToPeer};
-use quillpath_core::{BlockKey, Time};
+use quillpath_core::{BlockKey, Owner, Time};
 
 /// How soon routers should hear from the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -255,6 +255,11 @@ impl<K: Kernel> Worker<K> {
     /// How many of a prompt's leading blocks the fast memory holds.
     pub fn held(&self, keys: &[BlockKey]) -> usize {
         self.cache.held(keys)
+    }
+
+    /// Whether the fast memory has any block of `owner`'s.
+    pub fn holds(&self, owner: Owner) -> bool {
+        self.cache.holds(owner)
     }
 
     pub fn blocks(&self) -> usize {

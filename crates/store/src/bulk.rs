@@ -153,6 +153,7 @@ impl Shard {
         self.update(|state| {
             let at = state.arriving.iter().position(|it| it.file == file);
             state.arriving.swap_remove(at.expect("this write is among them"));
+            self.note_seed(state, block);
             if received.is_err() || !self.admit_file(state, block, file, is_provisional) {
                 // Lent memory that was read too late may have held any tenant's bytes.
                 let owner = owner.filter(|_| received.is_ok());

@@ -177,6 +177,7 @@ fn batch(shard: &Shard, runs: &mut impl Iterator<Item = RunRef>) -> Vec<(ChunkWr
         let state = shard.state.lock();
         if let Some((write, whole)) = state.catalog.write_of(run).zip(state.catalog.whole(run)) {
             bytes += whole.file.map_or(whole.run_bytes, |file| file.bytes as usize);
+            let write = ChunkWrite { seed: state.seeds.get(write.label.owner), ..write };
             batch.push((write, Piece::new(&state, whole)));
         }
         if bytes >= BYTES_PER_STEP {

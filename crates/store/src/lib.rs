@@ -15,6 +15,7 @@ mod log;
 mod loose;
 mod metrics;
 mod migrate;
+mod owners;
 mod peers;
 mod pending;
 mod reader;
@@ -131,7 +132,8 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let start = async {
         let shard = once_readable(&args.data, open).await?;
-        once_readable(&args.data, || uplink.ledger().keep_in_store(&args.data)).await?;
+        once_readable(&args.data, || uplink.ledger().keep_tenants_in(&args.data)).await?;
+        once_readable(&args.data, || shard.keep_seeds_in(&args.data)).await?;
         anyhow::Ok(shard)
     };
     let shard = tokio::select! {
@@ -144,9 +146,14 @@ pub async fn run(args: Args) -> Result<()> {
     let service = Service::new(shard.clone(), peers);
     let unlink = link_to_routers(&uplink, shard.clone())?;
 
-    let (name, held) = (args.holder.name(), shard.clone());
-    let explain =
-        admin::explain_route(spec, uplink.ledger().clone(), args.model.tokenizer, move |prompt| {
+    let (name, seen, held) = (args.holder.name(), shard.clone(), shard.clone());
+    let seeds = move |tag| seen.seeds_of(tag);
+    let explain = admin::explain_route(
+        spec,
+        uplink.ledger().clone(),
+        args.model.tokenizer,
+        seeds,
+        move |prompt| {
             let holding = |blocks: std::ops::Range<usize>| Holding {
                 node: name.clone(),
                 tier: Tier::Store,
@@ -154,7 +161,8 @@ pub async fn run(args: Args) -> Result<()> {
                 to_block: blocks.end,
             };
             held.ranges(prompt).into_iter().map(holding).collect()
-        });
+        },
+    );
     let linked = uplink.clone();
     admin::serve(&args.holder.node, registry, move || linked.is_ready(), explain).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");

@@ -16,9 +16,10 @@ use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use quillpath_catalog::{Admit, Catalog, Rejected, RunId, RunRef};
+use quillpath_core::Seeds;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event, Remains};
+use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event, Remains, Stock};
 use quillpath_core::{BlockKey, Owner};
 use tokio::sync::Notify;
 
@@ -58,6 +59,7 @@ pub struct Shard {
     pub(super) reopened: Notify,
     /// Chunks share these by their hashes. With only one, each block would wake every writer.
     pub(super) file_arrived: [Condvar; 64],
+    pub(super) seeds_changed: Notify,
     pub(super) folder: Arc<Folder>,
     pub(super) room: Room,
     /// For reading and writing engines' files.
@@ -70,6 +72,7 @@ pub struct Shard {
 
 pub(super) struct State {
     pub catalog: Catalog,
+    pub seeds: Seeds,
     pub pending: Pending,
     /// By the numbers of their segments.
     pub files: HashMap<u32, Records>,
@@ -145,6 +148,7 @@ impl Shard {
             folder: Arc::new(Folder::open(data, room)?),
             state: Mutex::new(State {
                 catalog: Catalog::on_disk(settings.blocks, room.per_block, settings.max_runs),
+                seeds: Seeds::new(1024),
                 pending: Pending::default(),
                 files: HashMap::default(),
                 gone: Gone::default(),
@@ -160,6 +164,7 @@ impl Shard {
             wake_writer: Condvar::new(),
             wake_checker: Condvar::new(),
             reopened: Notify::new(),
+            seeds_changed: Notify::new(),
             file_arrived: [const { Condvar::new() }; _],
             room,
             gate: Gate::new(),
@@ -245,6 +250,7 @@ impl Shard {
             return Err(Rejected::Malformed);
         }
         let written = admit(&mut state.catalog, &write)?;
+        self.note_seed(state, &write);
         let (mut new_blocks, mut records) = (write.blocks(), write.records);
         for old in written.replaced {
             new_blocks -= old.blocks.len();
@@ -339,9 +345,12 @@ impl Holder for Shard {
         if self.state.lock().catalog.has_unowned() { Remains::Unowned } else { Remains::Nothing }
     }
 
+    fn stock(&self) -> Vec<Stock> {
+        Shard::stock(self)
+    }
+
     fn retire(&self, retired: &Retired) {
-        let unowned = retired.has_purge()
-            && (self.settings.purges_unowned || retired.has_purged_every_heir());
+        let unowned = retired.has_purge() && self.settings.purges_unowned;
         let digest = retired.digest() ^ u64::from(unowned);
         let gone = Gone { retired: Arc::new(retired.clone()), unowned, digest };
         self.update(|state| {

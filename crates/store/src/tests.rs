@@ -68,7 +68,7 @@ impl Store {
 
     fn purge(&self, tenant: &str) {
         let mut ledger = Ledger::default();
-        ledger.purge(tenant, Duration::ZERO);
+        ledger.purge(tenant);
         self.0.retire(&ledger.retired());
     }
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quillpath_core::Time;
 use quillpath_core::wire::{
     FromPeer, FromStore, JobId, Member, Order, SecretId, ToPeer, ToStore, Update,
 };
+use quillpath_core::{Seeds, TenantTag, Time};
 use quillpath_stand_in::{Caller, News, Output, StandIn, Worker};
 use tokio::sync::Notify;
 
@@ -20,12 +20,15 @@ use quillpath_node::link::{Dialler, Listener, Network, Receiver, Sender};
 const PEER_LINKS: usize = 16;
 const CALLER_LINKS: usize = 64;
 const STORE_LINKS: usize = 1024;
+/// The seeds of so many of the latest tenants are kept, for jobs and writes that are under way.
+const LATEST_SEEDS: usize = 1024;
 
 /// Takes the updates for one source of jobs.
 pub type Reply = Box<dyn Fn(JobId, Update) + Send>;
 
 struct State {
     worker: Worker<StandIn>,
+    seeds: Seeds,
     routers: HashMap<Caller, Reply>,
     /// The peers that fetch from this worker, and when each last did.
     callers: HashMap<Caller, (Sender<FromPeer>, Time)>,
@@ -62,7 +65,12 @@ impl Host {
             };
             let (routers, callers) = Default::default();
             Self {
-                state: Mutex::new(State { worker, routers, callers }),
+                state: Mutex::new(State {
+                    worker,
+                    seeds: Seeds::new(LATEST_SEEDS),
+                    routers,
+                    callers,
+                }),
                 wake: Notify::new(),
                 peers: Dialler::new(network.clone(), PEER_LINKS, Box::new(from_peer)),
                 stores: Dialler::new(network.clone(), STORE_LINKS, Box::new(from_store)),
@@ -98,8 +106,19 @@ impl Host {
 
     /// `reply` is called for the first order from each `router`.
     pub fn order(&self, router: Caller, reply: impl FnOnce() -> Reply, id: JobId, order: Order) {
-        self.state.lock().routers.entry(router).or_insert_with(reply);
+        {
+            let State { worker, seeds, routers, .. } = &mut *self.state.lock();
+            routers.entry(router).or_insert_with(reply);
+            if let Order::Run(job) = &order {
+                let tenant = &job.namespace.tenant;
+                seeds.note(tenant.owner(), tenant.seed(), |it| worker.holds(it));
+            }
+        }
         self.change(|worker, now| worker.handle_order(now, (router, id), order));
+    }
+
+    pub fn seeds_of(&self, tag: TenantTag) -> Vec<u64> {
+        self.state.lock().seeds.of(tag).collect()
     }
 
     pub fn router_lost(&self, router: Caller) {
@@ -143,7 +162,7 @@ impl Host {
     }
 
     fn step(&self) -> (Option<Time>, News) {
-        let State { worker, routers, callers } = &mut *self.state.lock();
+        let State { worker, seeds, routers, callers } = &mut *self.state.lock();
         let now = clock::now();
         let due = worker.poll(now);
         for output in worker.take_outputs() {
@@ -154,7 +173,12 @@ impl Host {
                     }
                 }
                 Output::ToPeer(peer, request) => self.peers.send(now, peer, request),
-                Output::ToStore(store, request) => self.stores.send(now, store, request),
+                Output::ToStore(store, mut request) => {
+                    if let ToStore::Write { chunk, .. } = &mut request {
+                        chunk.seed = seeds.get(chunk.label.owner);
+                    }
+                    self.stores.send(now, store, request)
+                }
                 Output::FromPeer(caller, reply) => {
                     if let Some((sender, used)) = callers.get_mut(&caller) {
                         *used = now;

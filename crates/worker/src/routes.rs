@@ -24,11 +24,12 @@ fn parse<T: DeserializeOwned>(body: &Bytes) -> Result<T, Failure> {
 }
 
 pub fn routes(args: &Args, model: ModelSpec, host: &Arc<Host>, uplink: &Uplink) -> Router {
-    let (node, held, reset) = (args.holder.name(), host.clone(), host.clone());
+    let (node, [seen, held, reset]) = (args.holder.name(), [(); 3].map(|()| host.clone()));
     let routes = admin::explain_route(
         model,
         uplink.ledger().clone(),
         args.model.tokenizer.clone(),
+        move |tag| seen.seeds_of(tag),
         move |keys| Holding::fast(&node, held.inspect(|worker, _| worker.held(keys))),
     )
     .route("/reset_prefix_cache", post(async move || reset.change(|worker, _| worker.reset())));

@@ -98,19 +98,20 @@ impl Tally {
         service.observer.received();
         let metering = service.api.metering.clone();
         // Without a valid key there is nobody to bill, and anybody could fill the disk.
-        let entry = head.tenant.as_ref().filter(|_| metering.log.is_some()).map(|tenant| Entry {
-            id: head.request_id().to_owned(),
-            tenant: tenant.to_string(),
-            endpoint: [shape.path(), suffix].concat(),
-            session: head.session.clone(),
-            ..Entry::default()
-        });
+        let entry =
+            head.tenant.as_ref().ok().filter(|_| metering.log.is_some()).map(|tenant| Entry {
+                id: head.request_id().to_owned(),
+                tenant: tenant.to_string(),
+                endpoint: [shape.path(), suffix].concat(),
+                session: head.session.clone(),
+                ..Entry::default()
+            });
         Self {
             observer: service.observer.clone(),
             meter: entry.is_some().then(|| (Meter::default(), metering.unsettled.token())),
             metering,
             dialect: head.dialect,
-            tenant: head.tenant.clone(),
+            tenant: head.tenant.clone().ok(),
             job: None,
             has_begun: false,
             unserved: None,

@@ -8,10 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use quillpath_core::ledger::{Entries, KeyId, Keys, shard_of};
 use quillpath_core::quota::{Limits, Measure};
 use quillpath_core::scheduler::Priority;
-use quillpath_core::{Fingerprint, IdBasis, KeyHash, TenantId, TenantTag};
+use quillpath_core::{Fingerprint, IdBasis, KeyHash, TenantId};
 use quillpath_routing::admission::Share;
 use sha2::{Digest, Sha256};
 use toml::Spanned;
@@ -31,26 +30,8 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub fn entries(&self) -> Entries<'_> {
-        self.tenants.iter().map(|(name, settings)| (name, &settings.keys)).collect()
-    }
-
     pub fn entry(&self, key: &KeyHash) -> Option<(&Arc<str>, &Settings)> {
-        // While an edit is being taken in, `keys` still has those that it revokes.
-        (self.tenants.get_key_value(self.keys.get(key)?))
-            .filter(|(_, settings)| settings.keys.contains(&KeyId::from_hash(key)))
-    }
-
-    /// The names that come, go or have other keys in `new`.
-    pub fn changes_to(&self, new: &Self) -> Vec<Arc<str>> {
-        let has_changed = |(name, now): &(&Arc<str>, &Settings)| {
-            self.tenants.get(*name).is_none_or(|old| old.keys != now.keys)
-        };
-        let listed = new.tenants.iter().filter(has_changed).map(|it| it.0);
-        let gone = self.tenants.keys().filter(|&name| !new.tenants.contains_key(name));
-        let mut names = Vec::from_iter(listed.chain(gone).cloned());
-        names.sort_by_cached_key(|name| shard_of(TenantTag::of(name)));
-        names
+        self.tenants.get_key_value(self.keys.get(key)?)
     }
 }
 
@@ -74,7 +55,6 @@ pub fn sections(bytes: &[u8]) -> impl Iterator<Item = (Range<usize>, Section)> {
 pub struct Settings {
     pub id: TenantId,
     pub basis: IdBasis,
-    pub keys: Keys,
     /// The one that has its keys.
     pub section: Option<Section>,
     pub share: Share,
@@ -145,7 +125,6 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
                 })?;
                 let hash = hash(secret.as_bytes());
                 hashes.push(hash);
-                settings.keys.insert(KeyId::from_hash(&hash));
                 if listing.keys.insert(hash, tenant.clone()).is_some() {
                     return Err(fault(key, "this key is listed twice; a key names one tenant"));
                 }

@@ -1,9 +1,10 @@
-use quillpath_core::ledger::{TIME_TO_END_REQUESTS, TIME_TO_REMOVE};
+use quillpath_core::TenantId;
 use quillpath_core::scheduler::Priority;
 
 use tokio::time::sleep;
 
-use super::reading::{Edit, READING_INTERVAL};
+use super::absence::GRACE;
+use super::reading::{Edit, READING_INTERVAL, replace};
 use super::*;
 
 fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
@@ -16,15 +17,17 @@ fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
 fn only_listed_keys_are_served_from_a_file_saved_on_windows() {
     let tenants = open("\u{feff}[tenants.acme]\r\n\r\nkeys = [\"sk-1\", \"sk-2\"]\r\n").unwrap();
     assert_eq!(tenants.identify(Some(b"sk-2")).unwrap().as_str(), "acme");
-    assert_eq!(tenants.identify(Some(b"sk-3")), None);
-    assert_eq!(tenants.identify(None), None);
+    assert_eq!(tenants.identify(Some(b"sk-3")), Err(Unserved::Unlisted));
+    assert_eq!(tenants.identify(None), Err(Unserved::Unlisted));
 }
 
 #[test]
 fn without_a_file_the_tenant_is_the_start_of_the_keys_hash() {
     let tenants = Tenants::open(None).unwrap();
-    assert_eq!(tenants.identify(Some(b"abc")), Some(Tenant::new("ba7816bf8f01cfea")));
-    assert_eq!(tenants.identify(None), Some(Tenant::new("default")));
+    for (key, name) in [(Some(&b"abc"[..]), "ba7816bf8f01cfea"), (None, "default")] {
+        let tenant = tenants.identify(key).unwrap();
+        assert_eq!((tenant.as_str(), tenant.seed()), (name, 0));
+    }
 }
 
 #[test]
@@ -66,13 +69,9 @@ fn a_mistake_names_its_line_and_never_a_key() {
 
 /// Replaces the file's contents, as a reload does.
 async fn reload(tenants: &Tenants, text: &str) {
-    reload_from(tenants, text, tenants.ledger.get()).await;
-}
-
-async fn reload_from(tenants: &Tenants, text: &str, known: Arc<Ledger>) {
     let (path, listing) = tenants.file.as_ref().unwrap();
     let edit = Edit::of(&listing.read(), file::parse(path, Ok(text.into())).unwrap());
-    tenants.replace(listing, edit, known, Duration::ZERO).await;
+    replace(listing, edit);
 }
 
 const OTHER: &str = "[tenants.other]\nkeys = ['other']\n";
@@ -124,18 +123,9 @@ impl Router {
     fn listing(text: &str) -> Self {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
-        let tenants = Tenants::open(Some(file.path())).unwrap();
-        let tenants =
-            Arc::new(tenants.in_cluster(SharedLedger::default(), None, "router").unwrap());
+        let tenants = Arc::new(Tenants::open(Some(file.path())).unwrap());
         let following = tenants.clone();
         tokio::spawn(async move { following.follow().await });
-        let ledger = tenants.ledger.clone();
-        tokio::spawn(async move {
-            loop {
-                ledger.note_in_touch();
-                sleep(READING_INTERVAL).await;
-            }
-        });
         Self { file, tenants }
     }
 
@@ -145,12 +135,12 @@ impl Router {
     }
 
     fn begin(&self, key: &str) -> (Tenant, Watch) {
-        let tenant = self.tenants.enrol(Some(key.as_bytes())).unwrap();
-        (tenant.clone(), self.tenants.watch(&tenant))
+        let tenant = self.tenants.identify(Some(key.as_bytes())).unwrap();
+        (tenant.clone(), self.tenants.watch(&tenant, None))
     }
 
     fn takes(&self, key: &str) -> bool {
-        self.tenants.identify(Some(key.as_bytes())).is_some()
+        self.tenants.identify(Some(key.as_bytes())).is_ok()
     }
 
     fn has_erased(&self, tenant: &Tenant) -> bool {
@@ -161,28 +151,52 @@ impl Router {
 const SOON: Duration = Duration::from_millis(300);
 
 #[tokio::test(start_paused = true)]
-async fn removal_ends_requests_and_a_change_of_keys_does_not() {
+async fn an_absence_ends_requests_a_change_of_keys_does_not_and_neither_erases() {
     let router = Router::listing(&acme_with("first"));
     let ((acme, watch), (_, bystander)) = (router.begin("first"), router.begin("other"));
-    for keys in ["first', 'second", "second"] {
-        router.hold(&acme_with(keys), SOON).await;
-        assert_eq!(router.begin("second").0, acme);
-    }
-    router.hold(&acme_with("third"), SOON).await;
-    let (next, next_watch) = router.begin("third");
-    assert!(next != acme && router.has_erased(&acme) && !watch.is_cancelled());
+    router.hold(&acme_with("second"), 2 * GRACE).await;
+    let (next, next_watch) = router.begin("second");
+    assert!(!next.has_id_of(&acme) && !watch.is_cancelled());
 
-    router.hold(OTHER, TIME_TO_END_REQUESTS).await;
-    assert!(!router.takes("third") && !next_watch.is_cancelled());
+    router.hold(OTHER, GRACE).await;
+    assert!(!router.takes("second") && !next_watch.is_cancelled());
     sleep(SOON).await;
-    assert!(next_watch.is_cancelled());
-    sleep(TIME_TO_REMOVE - TIME_TO_END_REQUESTS - SOON).await;
-    assert!(!router.has_erased(&next));
-    sleep(SOON).await;
-    assert!(router.has_erased(&next) && !bystander.is_cancelled());
-    assert!(router.tenants.watch(&next).is_cancelled());
-    router.hold(&acme_with("fourth"), SOON).await;
-    assert!(!router.begin("fourth").1.is_cancelled());
+    assert!(next_watch.is_cancelled() && watch.is_cancelled());
+    sleep(100 * GRACE).await;
+    assert!(!router.has_erased(&acme) && !router.has_erased(&next) && !bystander.is_cancelled());
+    router.hold(&acme_with("second"), SOON).await;
+    let (back, watch) = router.begin("second");
+    assert!(back == next && !watch.is_cancelled());
+    assert!(router.tenants.ledger.get().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_absences_do_not_add_up_and_rewrites_do_not_put_an_ending_off() {
+    let with_third = |text: &str| format!("{text}\n[tenants.third]\nkeys = []");
+    let router = Router::listing(&with_third(&acme_with("key")));
+    let (_, watch) = router.begin("key");
+    for _ in 0..5 {
+        router.hold(OTHER, GRACE / 2).await;
+        router.hold(&with_third(&acme_with("key")), SOON).await;
+    }
+    assert!(!watch.is_cancelled());
+    for _ in 0..5 {
+        router.hold(&with_third(OTHER), SOON).await;
+        router.hold(OTHER, SOON).await;
+    }
+    assert!(watch.is_cancelled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_id_is_refused_and_its_requests_end_though_the_file_has_it() {
+    let router = Router::listing(&(acme_with("key") + "\nid = 'one'"));
+    let ((acme, watch), (_, bystander)) = (router.begin("key"), router.begin("other"));
+    router.tenants.ledger.change(|ledger| ledger.remove(acme.tag(), TenantId::parse("one")));
+    router.tenants.end_removed();
+    assert!(watch.is_cancelled() && !bystander.is_cancelled());
+    assert_eq!(router.tenants.identify(Some(b"key")), Err(Unserved::Removed));
+    router.hold(&(acme_with("key") + "\nid = 'two'"), SOON).await;
+    assert!(!router.begin("key").1.is_cancelled());
 }
 
 #[tokio::test(start_paused = true)]
@@ -190,7 +204,7 @@ async fn a_slow_rewrite_with_half_written_lines_ends_no_request() {
     let text = format!("[tenants.first]\nkeys = ['first']\n{}", acme_with("key"));
     let router = Router::listing(&text);
     let ((acme, watch), mut was_refused) = (router.begin("key"), false);
-    router.hold("", 2 * TIME_TO_REMOVE).await;
+    router.hold("", 6 * GRACE).await;
     for length in 0..=text.len() {
         router.hold(&text[..length], 3 * READING_INTERVAL).await;
         was_refused |= !router.takes("key");
@@ -208,7 +222,7 @@ async fn a_file_that_keeps_changing_or_has_no_tenant_revokes_keys() {
     let (other, watch) = router.begin("other");
     router.hold("# all have left", SOON).await;
     assert!(!router.takes("other"));
-    sleep(2 * TIME_TO_REMOVE).await;
+    sleep(6 * GRACE).await;
     assert!(watch.is_cancelled() && !router.has_erased(&other));
 }
 
@@ -232,70 +246,14 @@ async fn a_file_that_is_not_being_read_holds_requests_up_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_router_that_wakes_reads_its_file_before_it_acts_on_news() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, acme_with("old")).unwrap();
-    let ledger = SharedLedger::default();
-    let [awake, sleeper] = ["awake", "sleeper"].map(|name| {
-        Tenants::open(Some(file.path())).unwrap().in_cluster(ledger.clone(), None, name).unwrap()
-    });
-    reload(&awake, &acme_with("old', 'new")).await;
-    let first = awake.enrol(Some(b"new"));
-    std::fs::write(&file, acme_with("new")).unwrap();
-    sleep(Duration::from_secs(5)).await;
-
-    // The news that lay in its sockets comes in order.
-    _ = tokio::join!(tokio::time::timeout(SOON, sleeper.follow()), async {
-        sleep(Duration::from_millis(5)).await;
-        reload(&awake, &acme_with("new")).await;
-    });
-    assert_eq!([&awake, &sleeper].map(|it| it.enrol(Some(b"new"))), [first.clone(), first]);
-}
-
-#[tokio::test]
-async fn readings_that_are_overtaken_by_another_routers_revoke_no_key() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, acme_with("0")).unwrap();
-    let ledger = SharedLedger::default();
-    let [quick, slow] = ["quick", "slow"].map(|name| {
-        Tenants::open(Some(file.path())).unwrap().in_cluster(ledger.clone(), None, name).unwrap()
-    });
-    let first = quick.enrol(Some(b"0"));
-    let up_to =
-        |last| acme_with(&Vec::from_iter((0..=last).map(|it: u32| it.to_string())).join("', '"));
-    for edit in (1..60).step_by(3) {
-        let known = ledger.get();
-        reload(&quick, &up_to(edit + 1)).await;
-        reload_from(&slow, &up_to(edit), known).await;
-        reload(&quick, &up_to(edit + 2)).await;
-        reload(&slow, &up_to(edit + 2)).await;
-    }
-    reload(&quick, &acme_with("5")).await;
-    assert_eq!(quick.enrol(Some(b"5")), first);
-}
-
-#[tokio::test]
-async fn a_holder_that_begins_while_a_reading_is_parsed_is_ended_by_it() {
-    let tenants = open(acme_with("old', 'revoked")).unwrap();
-    let known = tenants.ledger.get();
-    let first = tenants.enrol(Some(b"old"));
-    reload_from(&tenants, &acme_with("old"), known).await;
-    assert_eq!(tenants.enrol(Some(b"old")), first);
-    reload(&tenants, &acme_with("revoked")).await;
-    assert_ne!(tenants.enrol(Some(b"revoked")), first);
-}
-
-#[tokio::test]
-async fn a_purge_takes_a_key_for_its_tenant_and_refuses_one_that_has_left() {
+#[test]
+fn a_purge_takes_a_key_for_its_tenant() {
     let names = |tenants: &Tenants, text| tenants.to_purge(text).map(|names| names.join(" ")).ok();
     let keyless = Tenants::open(None).unwrap();
     assert_eq!(names(&keyless, "abc").unwrap(), "ba7816bf8f01cfea");
     assert_eq!(names(&keyless, "0123456789abcdef").unwrap(), "0123456789abcdef 9f9f5111f7b27a78");
 
     let listed = open(acme_with("key")).unwrap();
-    listed.enrol(Some(b"key"));
     assert_eq!(names(&listed, "key").unwrap(), "acme");
-    reload(&listed, OTHER).await;
-    assert_eq!([names(&listed, "acme"), names(&listed, "key")], [Some("acme".into()), None]);
+    assert_eq!([names(&listed, "gone"), names(&listed, "gone ")], [Some("gone".into()), None]);
 }

@@ -20,7 +20,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::chain::Chain;
 use quillpath_core::wire::{Member, Plan, Relay, TokenSources};
-use quillpath_core::{BlockKey, Owner};
+use quillpath_core::{BlockKey, Tenant};
 use quillpath_engine::Ticket;
 use serde_json::{Value, json};
 use tokio::net::{UnixListener, UnixStream};
@@ -66,7 +66,7 @@ pub struct Permit {
     fewest_tokens: u32,
     ticket: Ticket,
     root: BlockKey,
-    owner: Owner,
+    tenant: Tenant,
     plan: Plan,
     found: Mutex<Found>,
 }
@@ -189,7 +189,7 @@ impl Bridge {
             fewest_tokens,
             ticket,
             root: relay.namespace.root(&self.model),
-            owner: relay.namespace.tenant.owner(),
+            tenant: relay.namespace.tenant.clone(),
             plan: relay.plan.clone(),
             found: Mutex::default(),
         });

@@ -215,7 +215,10 @@ mod tests {
         let others = [r#"["","",null,""]"#, r#"["","",null]"#];
         let [old, bare] = others.map(|it| Layout::new(it.as_bytes(), 16, 100).unwrap());
         let (label, keys) = (Label { owner: None, reused: false }, vec![BlockKey([1; 16])]);
-        plugin.remember(&Chain { layout: base, label, keys: keys.clone() }, &one_hash());
+        plugin.remember(
+            &Chain { keys: keys.clone(), ..Chain::of_prompt(base, label, &[]) },
+            &one_hash(),
+        );
         assert_eq!([base, old, bare].map(|it| plugin.hashes_of(it, &keys).len()), [1, 0, 0]);
     }
 

@@ -240,8 +240,9 @@ impl Session<'_> {
     /// A request whose job has ended, or that no job sent, gets no blocks and gives none.
     fn open(&mut self, name: String, permit: &str) -> Option<()> {
         let permit = self.mover.permits.lock().get(&permit.parse().ok()?)?.upgrade()?;
-        let label = Label { owner: Some(permit.owner), reused: false };
-        let chain = Chain { layout: self.plugin.layout, label, keys: Vec::new() };
+        let label = Label { owner: Some(permit.tenant.owner()), reused: false };
+        let (seed, seal) = (permit.tenant.seed(), permit.tenant.seal());
+        let chain = Chain { layout: self.plugin.layout, label, seed, seal, keys: Vec::new() };
         let (hashes, copied_to) = Default::default();
         self.requests.insert(name, Request { permit, chain, hashes, copied_to }).map(drop)
     }

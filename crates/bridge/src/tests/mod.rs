@@ -47,9 +47,25 @@ impl Rig {
 
     /// Publishes a block and waits for its credit, by when the router has all earlier events too.
     async fn store(&mut self, hash: u32) {
-        self.stream.publish(stored(hash, None)).await;
+        self.stream.publish(stored(hash, Some(&self.salt(&open())))).await;
         self.expect_credit(hash, 16).await;
     }
+}
+
+/// A recorded batch, as it would be had its request gone through a bridge.
+fn with_salt(mut payload: &[u8], salt: &str) -> Vec<u8> {
+    use rmpv::Value::{Array, Map};
+    let (mut batch, mut salted) = (rmpv::decode::read_value(&mut payload).unwrap(), Vec::new());
+    let Array(parts) = &mut batch else { panic!("{batch}") };
+    let Array(events) = &mut parts[1] else { panic!("{batch}") };
+    for event in events.iter_mut().filter(|it| it["parent_block_hash"].is_nil()) {
+        let Map(fields) = event else { panic!("{event}") };
+        if let Some((_, Array(keys))) = fields.iter_mut().find(|it| it.0 == "extra_keys".into()) {
+            keys[0] = Array(vec![salt.into()]);
+        }
+    }
+    rmpv::encode::write_value(&mut salted, &batch).unwrap();
+    salted
 }
 
 #[tokio::test]
@@ -85,10 +101,11 @@ async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
                 if line["step"] == "report_mode_full" {
                     request["vllm_xargs"] = json!({});
                 }
-                request["model"] = json!("m");
+                let salt = rig.salt(&namespace);
+                (request["model"], request["cache_salt"]) = (json!("m"), json!(salt));
                 assert_eq!(received, request);
                 for payload in batches.drain(..) {
-                    rig.stream.publish(payload.into()).await;
+                    rig.stream.publish(with_salt(&payload, &salt).into()).await;
                 }
                 respond.send(Json(&line["body"]).into_response()).unwrap();
                 let expected = (Some(200), line["body"].to_string(), ENDED);
@@ -230,7 +247,8 @@ async fn a_restart_ends_credit_even_if_the_new_numbers_overtake_the_old() {
     let mut rig = Rig::start(QUIET).await;
     rig.store(1).await;
     rig.stream.restart().await;
-    (2..6).for_each(|hash| rig.stream.publish_unheard(stored(hash, None)));
+    let salt = rig.salt(&open());
+    (2..6).for_each(|hash| rig.stream.publish_unheard(stored(hash, Some(&salt))));
     rig.expect_credit(2, 16).await;
     assert_eq!(rig.credit(&open(), &[1; 16]), 0);
 }
@@ -422,7 +440,7 @@ async fn a_wrong_template_raises_the_alarm() {
 async fn misses_raise_the_alarm_on_an_engine_that_leaves_out_a_count_of_zero() {
     let mut rig = Rig::start(QUIET).await;
     let block = json!({"type": "BlockStored", "block_hashes": [1], "block_size": 992,
-        "token_ids": vec![0; 992]});
+        "token_ids": vec![0; 992], "cache_salt": rig.salt(&open())});
     rig.stream.publish(batch(block)).await;
     rig.expect_credit(0, 16).await;
     let uncounted = || Json(json!({"usage": {"prompt_tokens": 1000}})).into_response();

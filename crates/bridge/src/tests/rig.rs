@@ -275,6 +275,13 @@ impl Rig {
         self.spy.0.lock().load.as_ref().is_some_and(|load| load.stalled)
     }
 
+    /// What the engine is sent. This rig's ledger has no nonce.
+    pub fn salt(&self, namespace: &Namespace) -> String {
+        let model = self.spy.0.lock().model.clone().unwrap();
+        quillpath_engine::Mirror::new(model, None, quillpath_engine::Evidence::Events, 0)
+            .salt(namespace)
+    }
+
     /// The tokens of a prompt that the router credits.
     pub fn credit(&self, namespace: &Namespace, tokens: &[u32]) -> usize {
         let slot = self.spy.0.lock().worker.as_ref().unwrap().0;

@@ -401,6 +401,15 @@ impl Catalog {
         self.eviction.oldest_of(None).is_some()
     }
 
+    pub fn holds(&self, owner: Owner) -> bool {
+        self.eviction.oldest_of(Some(owner)).is_some()
+    }
+
+    /// How much of the capacity each known owner takes, in blocks.
+    pub fn holdings(&self) -> impl Iterator<Item = (Owner, u64)> {
+        self.eviction.holdings()
+    }
+
     /// Removes about `runs` runs of the owners that are gone, and returns whether any may be left.
     pub fn purge(&mut self, is_gone: impl Fn(Option<Owner>) -> bool, runs: usize) -> bool {
         let Some(owner) = self.eviction.owners().find(|&owner| is_gone(owner)) else {
@@ -617,6 +626,7 @@ impl Catalog {
             keys,
             skip: held.start(),
             records,
+            seed: 0,
         })
     }
 }

@@ -1,29 +1,22 @@
-//! What names stand for: each tenant's holder, and each model's definition.
+//! What names stand for: each tenant's purges and removals, and each model's definition.
 //!
 //! These are the only facts in a cluster that cannot be recomputed. Every node keeps a copy and
 //! merges in what it hears. Merging only moves forward, and in any order gives the same result, so
 //! no consensus is needed, and a node that was down learns what it missed from any other.
 
 mod book;
-mod holder;
-mod legacy;
+mod earlier;
 mod listing;
 mod models;
-mod origins;
 mod outline;
 mod retired;
-mod rivals;
-mod roster;
 mod saved;
-mod seats;
 mod shards;
-mod sighting;
 mod table;
 mod tenancy;
 mod tenure;
 #[cfg(test)]
 mod tests;
-mod trail;
 mod vetting;
 
 use std::collections::BTreeMap;
@@ -32,16 +25,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::book::Book;
-pub use self::holder::{KeyId, Keys};
-pub use self::legacy::OldRoster;
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::models::{Models, TokenizerId};
 pub use self::outline::Outline;
 pub use self::retired::Retired;
-pub use self::roster::{Change, Entries, Movement, Roster, TIME_TO_END_REQUESTS, TIME_TO_REMOVE};
 pub use self::saved::Saved;
-pub use self::seats::Seat;
-pub use self::shards::shard_of;
 pub use self::vetting::{Applicant, Verdict, Vetting};
 use crate::model::ModelSpec;
 
@@ -61,6 +49,7 @@ pub struct Ledger {
     /// That of the node which has this copy.
     pub cluster: ClusterId,
     /// There are others if the secret has changed, or a folder has come from another cluster.
+    #[serde(rename = "facts")]
     books: BTreeMap<ClusterId, Book>,
     models: Models,
     /// Stands for this process in the purges that it makes.

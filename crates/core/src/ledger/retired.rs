@@ -3,11 +3,11 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ledger;
-use super::book::{Book, Heritage};
-use super::tenure::{Tenure, is_inherited};
-use crate::{Owner, Tenant, TenantTag};
+use super::book::Book;
+use super::tenure::MARK;
+use crate::Owner;
 
-/// Two are equal if they cover the same owners.
+/// Two are equal if they have the same purges and removals.
 #[derive(Clone, Debug, Default)]
 pub struct Retired(Ledger);
 
@@ -17,32 +17,22 @@ impl Ledger {
     }
 
     pub fn has_retirements(&self) -> bool {
-        let mut tenures = self.books.values().flat_map(|book| book.tenures.iter());
-        tenures.any(|(_, tenure)| tenure.has_endings())
+        self.name_count() > 0
     }
 
     /// A store keeps its blocks through a change of the secret, so another cluster's word counts,
-    /// but only against generations that this cluster cannot be using.
+    /// but only against generations that this cluster cannot be using. It may be using any that an
+    /// earlier release began.
     pub(super) fn covers(&self, Owner { tag, generation }: Owner) -> bool {
-        let is_unused = || match tag == TenantTag::of(Tenant::OPEN) {
-            true => is_inherited(generation) && !self.has_begun(),
-            false => is_inherited(generation) && !self.has_heritage(),
+        let may_be_in_use = || {
+            generation.is_counted()
+                || [MARK, self.tenure(tag).purge_bits(self.cluster)]
+                    .contains(&generation.purge_bits())
         };
         self.books.iter().any(|(&cluster, book)| {
-            book.tenures.get(tag).is_some_and(|tenure| {
-                (cluster == self.cluster || book.has_begun(tenure, generation) || is_unused())
-                    && tenure.has_ended(generation)
-            })
+            book.tenures.get(tag).is_some_and(|tenure| tenure.has_ended(generation, cluster))
+                && (cluster == self.cluster || !may_be_in_use())
         })
-    }
-
-    /// A router that has no tenants file calls it once it has read its folder.
-    pub fn note_no_file(&mut self) {
-        self.book_mut().ran_without_file = true;
-    }
-
-    fn has_heritage(&self) -> bool {
-        self.book().heritage != Heritage::None
     }
 }
 
@@ -56,21 +46,11 @@ impl Retired {
         self.0.book().has_purge
     }
 
-    /// Whether an operator has purged everyone who inherited a cache from an earlier release. Their
-    /// removal is not enough: it is also how a first tenants file that was the wrong one is put right.
-    pub fn has_purged_every_heir(&self) -> bool {
-        let book = self.0.book();
-        let has_heir = |it: &&Tenure| it.holders.iter().any(|it| it.inherited.is_some());
-        let mut heirs = book.tenures.iter().map(|(_, it)| it).filter(has_heir).peekable();
-        !book.ran_without_file && heirs.peek().is_some() && heirs.all(Tenure::is_purged)
-    }
-
     /// Changes whenever the covered owners do, and is the same in every process. It is 0 for none.
     pub fn digest(&self) -> u64 {
         let digests = self.0.books.iter().flat_map(|(cluster, book)| {
-            book.tenures.iter().filter(|(_, it)| it.has_endings()).map(move |(tag, tenure)| {
-                let bytes = postcard::to_stdvec(&(cluster, tag, tenure.endings()));
-                xxh3_64(&bytes.expect("these are plain numbers"))
+            book.tenures.iter().map(move |tenure| {
+                xxh3_64(&postcard::to_stdvec(&(cluster, tenure)).expect("these are plain numbers"))
             })
         });
         digests.fold(0, u64::wrapping_add)
@@ -83,21 +63,16 @@ impl Retired {
     }
 
     fn agrees_with(&self, other: &Self) -> bool {
-        let (no_book, no_tenure) = (Book::default(), Tenure::default());
+        let nothing = Book::default();
         self.0.books.iter().all(|(cluster, ours)| {
-            let theirs = &other.0.books.get(cluster).unwrap_or(&no_book).tenures;
-            (ours.tenures.differing_from(theirs))
-                .all(|(tag, it)| it.endings() == theirs.get(tag).unwrap_or(&no_tenure).endings())
+            let theirs = &other.0.books.get(cluster).unwrap_or(&nothing).tenures;
+            ours.tenures.differing_from(theirs).next().is_none()
         })
     }
 }
 
 impl PartialEq for Retired {
     fn eq(&self, other: &Self) -> bool {
-        let flags = |it: &Self| {
-            let own = (it.0.books.len() > 1).then(|| (it.0.has_heritage(), it.0.has_begun()));
-            (it.has_purge(), it.0.book().ran_without_file, own.unwrap_or_default())
-        };
-        flags(self) == flags(other) && self.agrees_with(other) && other.agrees_with(self)
+        self.has_purge() == other.has_purge() && self.agrees_with(other) && other.agrees_with(self)
     }
 }

@@ -4,24 +4,39 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::book::{Book, Heritage};
-use super::legacy::OldTenure;
+use super::book::Book;
+use super::earlier::{CountedTenure, HoldersBook};
 use super::{ClusterId, Ledger, Models};
-use crate::TenantTag;
+use crate::Owner;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Saved {
     cluster: Option<ClusterId>,
-    books: BTreeMap<ClusterId, Book>,
+    facts: Option<BTreeMap<ClusterId, Book>>,
     models: Models,
-    /// Releases 4998ff3 and 9bb35fe wrote this in place of the first two.
-    tenants: Option<BTreeMap<String, OldTenure>>,
+    /// Release 92908b1b wrote this in place of `facts`.
+    books: Option<BTreeMap<ClusterId, HoldersBook>>,
+    /// Releases 4998ff3 and 9bb35fe wrote this, and no `cluster`.
+    tenants: Option<BTreeMap<String, CountedTenure>>,
 }
 
 impl Saved {
-    pub fn drop_heritage(&mut self) {
-        self.tenants = None;
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    pub fn is_of_this_release(&self) -> bool {
+        self.facts.is_some()
+    }
+
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.books.is_some() || self.tenants.is_some()
+    }
+
+    /// The seeds of the caches that release 92908b1b had in use.
+    pub fn seeds(&self) -> impl Iterator<Item = (Owner, u64)> {
+        self.books.iter().flat_map(BTreeMap::values).flat_map(HoldersBook::seeds)
     }
 
     /// What a node of `cluster` believes of it. Another cluster's definitions would turn every
@@ -29,16 +44,10 @@ impl Saved {
     pub fn in_cluster(self, cluster: ClusterId) -> Ledger {
         let is_own = self.cluster.is_none_or(|it| it == cluster);
         let models = if is_own { self.models } else { Models::default() };
-        let mut ledger = Ledger { cluster, books: self.books, models, writer: 0 };
-        if let Some(tenants) = self.tenants {
-            let book = ledger.book_mut();
-            book.heritage = Heritage::Unclaimed;
-            book.origins.note_heritage();
-            for (name, old) in tenants {
-                book.has_purge |= old.purged;
-                book.tenures.update(TenantTag::of(&name), |tenure| tenure.former = old.former());
-            }
-        }
-        ledger
+        let mut books = self.facts.unwrap_or_default();
+        books.extend(self.books.iter().flatten().map(|(&cluster, old)| (cluster, old.facts())));
+        books.extend(self.tenants.map(|old| (cluster, CountedTenure::facts(&old))));
+        books.retain(|_, book| *book != Book::default());
+        Ledger { cluster, books, models, writer: 0 }
     }
 }

@@ -39,8 +39,7 @@ pub(super) type Digests = BTreeMap<u8, u64>;
 #[serde(transparent)]
 pub(super) struct Shards<V: Eq>(BTreeMap<u8, Arc<Shard<V>>>);
 
-/// Changes cost least if those to one shard are made together.
-pub fn shard_of(tag: TenantTag) -> u8 {
+fn shard_of(tag: TenantTag) -> u8 {
     tag.0 as u8
 }
 
@@ -95,10 +94,6 @@ impl<V: Clone + Default + Eq> Shards<V> {
 impl<V: Clone + Default + Eq + Serialize> Shards<V> {
     pub fn digests(&self) -> Digests {
         self.0.iter().map(|(&number, shard)| (number, shard.digest_and_size().0)).collect()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.0.values().map(|shard| shard.digest_and_size().1).sum()
     }
 
     pub fn drop_known(&mut self, known: &Digests) {

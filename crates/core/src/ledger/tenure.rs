@@ -1,154 +1,143 @@
-//! All that is known of one tenant's name: its holders and its purges.
+//! All that is known of one tenant's name: its purges, and the ids that have been closed.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::holder::Holder;
-use super::legacy::Former;
-use crate::{Generation, Tenant};
+use super::ClusterId;
+use crate::{Generation, Tenant, TenantId};
 
-/// A generation is this mark, which none of an earlier release has, then 23 bits of the hash of the
-/// name's purges, then 40 bits of the holder's id. They decide what is erased. What is shared
-/// follows from the tenant's seed, which covers both in full.
-const MARK: u64 = 1 << 63;
-const HOLDER_BITS: u64 = (1 << 40) - 1;
+/// A generation is this mark, then 23 bits that stand for the name's purges, then 40 bits of the
+/// id. They decide what is erased. What is shared follows from the tenant's seed, which covers both
+/// in full. Releases before 92908b1b counted generations from zero, so theirs lack the mark.
+pub(super) const MARK: u64 = 1 << 63;
+const ID_BITS: u64 = (1 << 40) - 1;
 
 pub(super) fn hash(value: &impl Serialize) -> u64 {
     hash_and_size(value).0
 }
 
-/// The size is that on the wire.
+/// The size is about that on the wire.
 pub(super) fn hash_and_size(value: &impl Serialize) -> (u64, usize) {
     let bytes = postcard::to_stdvec(value).expect("plain data can be encoded");
     (bytemuck::pod_read_unaligned(&Sha256::digest(&bytes)[..8]), bytes.len())
 }
 
-/// The id of the holder whose blocks an earlier release kept under `generation`.
-pub(super) fn heir_of(generation: Generation) -> u64 {
-    hash(&("heir", generation))
+/// What stands for an id in seeds, in generations and among the closed.
+pub(super) fn number_of(id: TenantId) -> u64 {
+    id.inherited.map_or(id.number, |generation| hash(&("heir", generation)))
 }
 
-pub(super) fn is_inherited(generation: Generation) -> bool {
-    generation.0 & MARK == 0
-}
+impl Generation {
+    /// Such a generation is also the seed of its blocks' keys.
+    pub fn is_counted(self) -> bool {
+        self.0 & MARK == 0
+    }
 
-pub(super) fn is_of_holder(generation: Generation, id: u64) -> bool {
-    holder_bits(generation) == id & HOLDER_BITS
-}
+    /// What the generations of one id have in common.
+    fn id_bits(self) -> u64 {
+        let id = TenantId { number: self.0, inherited: self.is_counted().then_some(self) };
+        number_of(id) & ID_BITS
+    }
 
-/// What the generations of one holder have in common.
-fn holder_bits(generation: Generation) -> u64 {
-    HOLDER_BITS & if is_inherited(generation) { heir_of(generation) } else { generation.0 }
+    pub(super) fn purge_bits(self) -> u64 {
+        self.0 & !ID_BITS
+    }
 }
 
 impl Tenant {
     /// Whether the two differ at most by purges.
-    pub fn has_holder_of(&self, other: &Self) -> bool {
+    pub fn has_id_of(&self, other: &Self) -> bool {
         self.as_str() == other.as_str()
-            && holder_bits(self.generation()) == holder_bits(other.generation())
+            && self.generation().id_bits() == other.generation().id_bits()
+    }
+
+    /// What its limits are counted under: its name and its id.
+    pub fn account(&self) -> Arc<str> {
+        format!("{:010x} {self}", self.generation().id_bits()).into()
     }
 }
 
+/// Every part only grows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tenure {
-    /// Only those that have sent a request, in order of id.
-    pub holders: Vec<Holder>,
-    /// How many purges each router's process has made. A cache belongs to one such set, so every
-    /// purge ends every cache that was begun without knowing of it, and no clock is asked.
-    purges: BTreeMap<u64, u64>,
-    pub former: Option<Box<Former>>,
-    /// The holder whose prompts each engine that ignores salts has had, by a hash of its worker's name.
-    #[serde(default)]
-    pub engines: BTreeMap<u64, Generation>,
+    /// How many purges each router's process has made, in order of process. A cache belongs to one
+    /// such set, so every purge ends every cache that was begun without knowing of it, and no clock
+    /// is asked.
+    pub purges: Vec<(u64, u64)>,
+    /// The [numbers](number_of) of the ids that have been removed, in order.
+    pub closed: Vec<u64>,
+    /// An earlier release has ended the generations that it counted below this.
+    pub floor: Generation,
 }
 
 impl Tenure {
     pub fn merge(&mut self, other: &Self) {
-        other.holders.iter().for_each(|holder| self.enter(holder));
-        self.merge_purges(other);
-        for (&engine, &theirs) in &other.engines {
-            let ours = self.engines.entry(engine).or_insert(theirs);
-            *ours = theirs.min(*ours);
-        }
-        self.former = self.former.take().max(other.former.clone());
+        self.purges.extend(&other.purges);
+        self.purges.sort_by_key(|&(writer, count)| (writer, std::cmp::Reverse(count)));
+        self.purges.dedup_by_key(|it| it.0);
+        self.closed.extend(&other.closed);
+        self.closed.sort();
+        self.closed.dedup();
+        self.floor = self.floor.max(other.floor);
     }
 
-    pub fn merge_purges(&mut self, other: &Self) {
-        for (&writer, &count) in &other.purges {
-            let ours = self.purges.entry(writer).or_default();
-            *ours = count.max(*ours);
-        }
-    }
-
-    pub fn enter(&mut self, holder: &Holder) {
-        match self.holders.binary_search_by_key(&holder.id, |it| it.id) {
-            Ok(at) => self.holders[at].merge(holder),
-            Err(at) => self.holders.insert(at, holder.clone()),
+    pub fn purge(&mut self, writer: u64, cluster: ClusterId) {
+        let old = self.purge_bits(cluster);
+        while self.purge_bits(cluster) == old {
+            let count = self.purges.iter().find(|it| it.0 == writer).map_or(0, |it| it.1);
+            self.merge(&Self { purges: vec![(writer, count + 1)], ..Self::default() });
         }
     }
 
-    pub fn purge(&mut self, writer: u64) {
-        let old = self.purge_bits();
-        while self.purge_bits() == old {
-            *self.purges.entry(writer).or_default() += 1;
-        }
+    pub fn close(&mut self, number: u64) {
+        self.merge(&Self { closed: vec![number], ..Self::default() });
     }
 
-    pub fn is_purged(&self) -> bool {
+    pub fn is_closed(&self, id: TenantId) -> bool {
+        !self.closed.is_empty() && self.has_closed(number_of(id) & ID_BITS)
+    }
+
+    fn has_closed(&self, id_bits: u64) -> bool {
+        self.closed.iter().any(|number| number & ID_BITS == id_bits)
+    }
+
+    fn is_purged(&self) -> bool {
         !self.purges.is_empty()
     }
 
-    fn purge_bits(&self) -> u64 {
-        MARK | if self.is_purged() { hash(&self.purges) & !HOLDER_BITS } else { 0 }
+    /// Before a name's first purge they stand for the cluster, so that a store can tell the blocks
+    /// of an earlier secret.
+    pub fn purge_bits(&self, cluster: ClusterId) -> u64 {
+        MARK | !ID_BITS & if self.is_purged() { hash(&self.purges) } else { cluster.0 }
     }
 
-    /// An earlier release has ended the generations below it.
-    pub fn floor(&self) -> Generation {
-        self.former.as_ref().map_or(Generation::FIRST, |former| former.floor)
-    }
-
-    fn is_over(&self, holder: &Holder) -> bool {
-        holder.is_dead() || holder.inherited.is_some_and(|it| it < self.floor())
-    }
-
-    pub fn living(&self) -> impl Iterator<Item = &Holder> {
-        self.holders.iter().filter(|holder| !self.is_over(holder))
-    }
-
-    pub fn holder_in(&self, generation: Generation) -> Option<&Holder> {
-        let bits = (!self.holders.is_empty()).then(|| holder_bits(generation))?;
-        self.holders.iter().find(|holder| holder.id & HOLDER_BITS == bits)
-    }
-
-    pub fn tenant(&self, name: Arc<str>, holder: &Holder) -> Tenant {
-        match holder.inherited {
-            Some(generation) if !self.is_purged() => Tenant::of(name, generation),
-            _ => Tenant::of(name, Generation(self.purge_bits() | holder.id & HOLDER_BITS))
-                .seeded(MARK | hash(&(holder.id, &self.purges))),
+    pub fn seed(&self, id: TenantId) -> u64 {
+        match id.inherited {
+            Some(generation) if !self.is_purged() && generation >= self.floor => generation.0,
+            _ => MARK | hash(&(number_of(id), &self.purges)),
         }
     }
 
+    pub fn generation(&self, id: TenantId, cluster: ClusterId) -> Generation {
+        Generation(self.purge_bits(cluster) | number_of(id) & ID_BITS)
+    }
+
+    /// The generation that earlier releases gave, whose `seed` this is.
+    pub fn seal(&self, id: TenantId, seed: u64) -> Generation {
+        let counted = Some(Generation(seed)).filter(|it| it.is_counted());
+        counted.unwrap_or_else(|| self.generation(id, ClusterId::default()))
+    }
+
     /// Whether blocks of this generation must go.
-    pub fn has_ended(&self, generation: Generation) -> bool {
-        let is_unclaimed =
-            || is_inherited(generation) && self.holders.iter().any(|it| it.is_tombstone);
-        generation < self.floor()
-            || self.is_purged() && generation.0 & !HOLDER_BITS != self.purge_bits()
-            || self.holder_in(generation).map_or_else(is_unclaimed, Holder::is_dead)
+    pub fn has_ended(&self, generation: Generation, cluster: ClusterId) -> bool {
+        generation < self.floor
+            || self.is_purged() && generation.purge_bits() != self.purge_bits(cluster)
+            || self.is_removed(generation)
     }
 
-    /// All that [`has_ended`](Self::has_ended) depends on.
-    pub fn endings(&self) -> (Generation, u64, Vec<u64>) {
-        let dead = self.holders.iter().filter(|holder| holder.is_dead());
-        (self.floor(), self.purge_bits(), dead.map(|holder| holder.id).collect())
-    }
-
-    pub fn has_endings(&self) -> bool {
-        self.floor() != Generation::FIRST
-            || self.is_purged()
-            || self.holders.iter().any(Holder::is_dead)
+    pub fn is_removed(&self, generation: Generation) -> bool {
+        !self.closed.is_empty() && self.has_closed(generation.id_bits())
     }
 }

@@ -151,13 +151,15 @@ pub struct ChunkWrite {
     pub skip: u8,
     /// Those of the blocks after `skip`.
     pub records: Bytes,
+    /// That of the owner's block keys, which a store needs for `/explain`. Zero if it is not known.
+    pub seed: u64,
 }
 
 impl ChunkWrite {
     /// `keys` must not be empty.
     pub fn new(label: Label, keys: &[BlockKey], skip: u8, records: Bytes) -> Self {
         let (first, last) = (keys[0].short_hash(), keys[keys.len() - 1].short_hash());
-        Self { label, first, last, keys: ShortKey::of(keys), skip, records }
+        Self { label, first, last, keys: ShortKey::of(keys), skip, records, seed: 0 }
     }
 
     /// The blocks whose records it carries.

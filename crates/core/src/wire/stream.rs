@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::codec::known_items;
 use super::{JobId, Load, Order, Update, packed};
+use crate::TenantTag;
 use crate::ledger::{Ledger, Outline};
 use crate::model::ModelSpec;
 use crate::wire::FleetSize;
@@ -184,6 +185,14 @@ pub enum Remains {
     Cached(Arc<str>),
 }
 
+/// What a store holds for the name with this tag. A block counts as a stand-in's does.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stock {
+    pub tag: TenantTag,
+    pub blocks: u64,
+    pub bytes: u64,
+}
+
 /// How far one router has got with a change to the ledger.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Confirmations {
@@ -242,6 +251,8 @@ pub enum ToRouter {
     Withdrawn,
     /// From another router, which gets what it may lack, and then [`FromRouter::Outline`].
     Outline(Box<Outline>),
+    /// Part of the answer to [`FromRouter::TakeStock`]. An empty one ends it.
+    Stock(Vec<Stock>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -282,4 +293,6 @@ pub enum FromRouter {
         steps: u8,
     },
     Outline(Box<Outline>),
+    /// Asks a store what it holds for each name.
+    TakeStock,
 }

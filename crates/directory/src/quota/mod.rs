@@ -148,7 +148,7 @@ impl Quotas {
         limits: Limits,
         estimate: Amounts,
     ) -> Option<Decision> {
-        let tenant: Arc<str> = tenant.as_str().into();
+        let tenant = tenant.account();
         let (began, mut first_asked) = (clock::now(), None);
         let deadline = began + DECISION_TIME;
         // What is used during a later short stall is concurrent with this request. To wait for that

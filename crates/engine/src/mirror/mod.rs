@@ -25,7 +25,7 @@ use sha2::{Digest, Sha256};
 use self::cache::Cache;
 pub use self::event::BadBatch;
 use self::salt::Salts;
-pub use self::salt::{OPEN_TENANT, trial_salt};
+pub use self::salt::trial_salt;
 pub use self::served::Stamp;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Event;
@@ -103,6 +103,8 @@ pub struct Mirror {
     last_loss: Option<Time>,
     /// Whether the engine may hold blocks under today's salts that the mirror has not seen.
     needs_era: bool,
+    /// The engine's past was read under other salts.
+    must_reread: bool,
     /// Whether routers have been told of the cache.
     shown: bool,
     events: Vec<Event>,
@@ -123,6 +125,7 @@ impl Mirror {
             doubted: None,
             last_loss: None,
             needs_era: false,
+            must_reread: false,
             shown: false,
             events: Vec::new(),
             random: fastrand::Rng::with_seed(seed),
@@ -135,9 +138,22 @@ impl Mirror {
         self
     }
 
-    /// The `cache_salt` to send the engine, if any.
-    pub fn salt(&mut self, namespace: &Namespace) -> Option<String> {
+    /// The `cache_salt` to send the engine.
+    pub fn salt(&mut self, namespace: &Namespace) -> String {
         self.salts.for_engine(namespace)
+    }
+
+    /// Takes the ledger's nonce. Once salts are in use, another would turn the engine cold, so it
+    /// is followed only if the engine `shares_cache` with others. Returns whether the salts changed.
+    pub fn follow_nonce(&mut self, nonce: u64, shares_cache: bool) -> bool {
+        let is_change = (shares_cache || !self.salts.used) && self.salts.follow(nonce);
+        if is_change {
+            // An earlier bridge may have used this nonce.
+            self.must_reread = !self.salts.used;
+            self.cache.clear();
+            self.collect();
+        }
+        is_change
     }
 
     pub fn has_events(&self) -> bool {
@@ -229,6 +245,10 @@ impl Mirror {
 
     /// Takes the reply to a probe. It is whole if it reached the engine's last batch.
     pub fn replayed(&mut self, probe: Probe, reply: &[Batch], is_whole: bool) -> Verdict {
+        if std::mem::take(&mut self.must_reread) && self.next > 0 {
+            self.start_at(0);
+            return Verdict::Incomplete;
+        }
         let verdict = match self.reconcile(probe, reply) {
             Verdict::Current { .. } if !is_whole => Verdict::Incomplete,
             verdict => verdict,
@@ -237,7 +257,6 @@ impl Mirror {
         match verdict {
             Verdict::Current { .. } => {
                 self.proven = Some(probe.sent);
-                self.salts.end_history();
                 self.cache.mend();
                 self.cache.trim();
                 self.collect();

@@ -31,7 +31,16 @@ fn with(event: Value, name: &str, value: impl Into<Value>) -> Value {
     Value::Map(fields)
 }
 
+/// That of requests without a key, until the era changes.
+fn open_salt() -> String {
+    Mirror::new(model(), None, Evidence::Events, 1).salt(&Namespace::new("default", ""))
+}
+
 fn stored(hashes: &[u64], parent: Option<u64>, tokens: &[u32]) -> Value {
+    with(unsalted(hashes, parent, tokens), "cache_salt", open_salt())
+}
+
+fn unsalted(hashes: &[u64], parent: Option<u64>, tokens: &[u32]) -> Value {
     map(vec![
         ("type", "BlockStored".into()),
         ("block_hashes", list(hashes)),
@@ -191,14 +200,13 @@ fn eviction_from_one_tier_leaves_the_other_and_unknown_tiers_earn_nothing() {
 #[test]
 fn a_connectors_event_without_a_salt_gives_the_open_tenant_no_credit() {
     let (mut rig, prompt) = (Rig::new(), tokens(32));
-    rig.mirror.salt(&Namespace::new("acme", ""));
-    rig.publish(with(stored(&[7, 8], None, &prompt), "medium", "CPU"));
-    rig.publish(stored(&[5, 6], None, &prompt));
+    rig.publish(with(unsalted(&[7, 8], None, &prompt), "medium", "CPU"));
+    rig.publish(unsalted(&[5, 6], None, &prompt));
     assert_eq!(rig.credit(&prompt), 0);
 
     // Nor does one that goes on from an opening which the open tenant has sent too.
     rig.publish(with(stored(&[1], None, &prompt[..16]), "medium", "GPU"));
-    rig.publish(with(stored(&[2], Some(1), &prompt[16..]), "medium", "CPU"));
+    rig.publish(with(unsalted(&[2], Some(1), &prompt[16..]), "medium", "CPU"));
     assert_eq!(rig.credit(&prompt), 16);
 }
 
@@ -206,38 +214,53 @@ fn a_connectors_event_without_a_salt_gives_the_open_tenant_no_credit() {
 fn array_events_signed_hashes_and_digests_are_read() {
     let (mut rig, prompt) = (Rig::new(), tokens(32));
     let digest = Value::Array(vec![Value::Binary(vec![7; 32])]);
-    let array = |hashes, parent, tokens| {
-        Value::Array(vec![
-            "BlockStored".into(),
-            hashes,
-            parent,
-            list(tokens),
-            16.into(),
-            Value::Nil,
-        ])
+    let array = |hashes, parent, tokens, trailer: &[Value]| {
+        let fields = ["BlockStored".into(), hashes, parent, list(tokens), 16.into(), Value::Nil];
+        Value::Array([&fields, trailer].concat())
     };
-    rig.publish(array(list(&[-5]), Value::Nil, &prompt[..16]));
-    rig.publish(array(digest.clone(), (-5).into(), &prompt[16..]));
+    let trailer = ["GPU".into(), map(vec![("cache_salt", open_salt().into())])];
+    rig.publish(array(list(&[-5]), Value::Nil, &prompt[..16], &trailer));
+    rig.publish(array(digest.clone(), (-5).into(), &prompt[16..], &[]));
     assert_eq!(rig.credit(&prompt), 32);
     rig.publish(Value::Array(vec!["BlockRemoved".into(), digest, "GPU".into()]));
     assert_eq!(rig.credit(&prompt), 16);
 
-    // This release does not report salts, so once some are in use a chain could be anyone's.
+    // This release does not report salts, so a chain could be anyone's.
     rig.publish(list(&["AllBlocksCleared"]));
-    rig.mirror.salt(&Namespace::new("acme", ""));
-    rig.publish(array(list(&[-5]), Value::Nil, &prompt[..16]));
+    rig.publish(array(list(&[-5]), Value::Nil, &prompt[..16], &[]));
     assert_eq!(rig.credit(&prompt), 0);
 }
 
 #[test]
-fn a_restarted_bridge_credits_no_past_chain_whose_salt_is_not_reported() {
-    let (mut rig, prompt) = (Rig::new(), tokens(16));
-    let fields = ["BlockStored".into(), list(&[1]), Value::Nil, list(&prompt), 16.into()];
-    rig.mirror.salt(&Namespace::new("acme", ""));
-    rig.publish(Value::Array(fields.into()));
-    rig.mirror = Mirror::new(model(), None, Evidence::Events, 2);
-    assert_eq!(rig.probe(), Verdict::Current { recovered: 1 });
-    assert_eq!(rig.credit(&prompt), 0);
+fn a_restarted_bridge_credits_only_the_past_of_the_ledgers_nonce() {
+    let (mut rig, prompt, open) = (Rig::new(), tokens(16), Namespace::new("default", ""));
+    rig.mirror.follow_nonce(7, false);
+    rig.probe();
+    let salt = rig.mirror.salt(&open);
+    rig.publish(salted(unsalted(&[1], None, &prompt), &salt));
+    for (nonce, credit) in [(7, 16), (8, 0)] {
+        // It reads the engine's past before it has heard from a router.
+        (rig.mirror, rig.index) = (Rig::new().mirror, Index::new(1 << 30));
+        rig.probe();
+        assert!(rig.mirror.follow_nonce(nonce, false));
+        assert_eq!(rig.probe(), Verdict::Incomplete);
+        assert_eq!(rig.probe(), Verdict::Current { recovered: 1 });
+        assert_eq!(rig.credit(&prompt), credit);
+        assert_eq!(rig.mirror.salt(&open) == salt, credit > 0);
+    }
+}
+
+#[test]
+fn salts_that_are_in_use_change_with_the_nonce_only_beside_a_shared_cache() {
+    for shares_cache in [false, true] {
+        let (mut rig, prompt, open) = (Rig::new(), tokens(16), Namespace::new("default", ""));
+        let salt = rig.mirror.salt(&open);
+        rig.publish(stored(&[1], None, &prompt));
+        assert_eq!(rig.mirror.follow_nonce(7, shares_cache), shares_cache);
+        assert_eq!(rig.probe(), Verdict::Current { recovered: 0 });
+        assert_eq!(rig.mirror.salt(&open) != salt, shares_cache);
+        assert_eq!(rig.credit(&prompt), if shares_cache { 0 } else { 16 });
+    }
 }
 
 #[test]
@@ -245,11 +268,11 @@ fn a_salt_that_vllm_would_reject_is_spelt_as_a_hash() {
     let (mut rig, prompt) = (Rig::new(), tokens(16));
     for (hash, own) in [(1, "team/repo".to_owned()), (3, "x".repeat(129))] {
         let open = Namespace::new("default", &own);
-        rig.publish(salted(stored(&[hash], None, &prompt), &own));
+        rig.publish(salted(unsalted(&[hash], None, &prompt), &own));
         assert_eq!(rig.credit_in(&open, &prompt), 0);
-        let salt = rig.mirror.salt(&open).unwrap();
+        let salt = rig.mirror.salt(&open);
         assert!(salt.len() <= 128 && !salt.contains('/'));
-        rig.publish(salted(stored(&[hash + 1], None, &prompt), &salt));
+        rig.publish(salted(unsalted(&[hash + 1], None, &prompt), &salt));
         assert_eq!(rig.credit_in(&open, &prompt), 16);
     }
 }
@@ -272,14 +295,14 @@ fn adapters_media_and_windowed_groups_earn_no_credit() {
 fn the_owner_is_credited_and_no_stranger_can_spell_its_salt() {
     let (mut rig, prompt) = (Rig::new(), tokens(32));
     let owner = Namespace::new("acme", "");
-    let salt = rig.mirror.salt(&owner).unwrap();
-    rig.publish(salted(stored(&[1], None, &prompt[..16]), &salt));
-    rig.publish(with(stored(&[2], Some(1), &prompt[16..]), "cache_salt", &*salt));
+    let salt = rig.mirror.salt(&owner);
+    rig.publish(salted(unsalted(&[1], None, &prompt[..16]), &salt));
+    rig.publish(with(unsalted(&[2], Some(1), &prompt[16..]), "cache_salt", &*salt));
     assert_eq!(rig.credit_in(&owner, &prompt), 32);
     for (tenant, own_salt) in [("acme", &*salt), ("other", ""), ("default", ""), ("default", &salt)]
     {
         let stranger = Namespace::new(tenant, own_salt);
-        assert_ne!(rig.mirror.salt(&stranger).as_ref(), Some(&salt));
+        assert_ne!(rig.mirror.salt(&stranger), salt);
         assert_eq!(rig.credit_in(&stranger, &prompt), 0);
     }
 }
@@ -349,16 +372,16 @@ fn after_a_gap_beyond_replay_new_salts_bring_the_cache_back_into_view() {
     rig.publish(stored(&[1], None, &prompt));
     lose(&mut rig);
     assert_eq!(rig.credit(&prompt), 0);
-    let salt = rig.mirror.salt(&open).unwrap();
-    rig.publish(salted(stored(&[2], None, &prompt), &salt));
+    let salt = rig.mirror.salt(&open);
+    rig.publish(salted(unsalted(&[2], None, &prompt), &salt));
     assert_eq!(rig.credit(&prompt), 16);
 
     // A run of losses does not wipe the engine's cache again and again.
     lose(&mut rig);
-    assert_eq!((rig.credit(&prompt), rig.mirror.salt(&open)), (0, Some(salt.clone())));
+    assert_eq!((rig.credit(&prompt), rig.mirror.salt(&open)), (0, salt.clone()));
     rig.clock += 11_000;
     rig.probe();
-    assert_ne!(rig.mirror.salt(&open), Some(salt));
+    assert_ne!(rig.mirror.salt(&open), salt);
 }
 
 fn name(prefix: &[u32]) -> u64 {

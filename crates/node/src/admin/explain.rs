@@ -1,5 +1,6 @@
 //! `POST /explain`: who holds a prompt's blocks.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use axum::body::Bytes;
@@ -10,7 +11,7 @@ use axum::routing::{MethodRouter, post};
 use axum::{Json, Router};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Census;
-use quillpath_core::{BlockKey, MAX_PROMPT_TOKENS, Namespace};
+use quillpath_core::{BlockKey, MAX_PROMPT_TOKENS, Namespace, TenantTag};
 use quillpath_prompt::{Body, Kind, Tokenizer};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -182,11 +183,13 @@ impl Explained for Holdings {
     }
 }
 
-/// The `/explain` of a worker or store. `holds` says which of a prompt's blocks it really has.
+/// The `/explain` of a worker or store. `seeds` gives those that it has seen for a name, and `holds`
+/// says which of a prompt's blocks it really has.
 pub fn explain_route(
     spec: ModelSpec,
     ledger: SharedLedger,
     folder: Option<std::path::PathBuf>,
+    seeds: impl Fn(TenantTag) -> Vec<u64> + Send + Sync + 'static,
     holds: impl Fn(&[BlockKey]) -> Vec<Holding> + Send + Sync + 'static,
 ) -> Router {
     // Nothing else on these nodes needs a tokeniser, and a thousand of them may share a machine.
@@ -206,8 +209,9 @@ pub fn explain_route(
                 .map_err(|error| Failure(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
         })?;
         let mut holders = Vec::new();
-        for tenant in ledger.get().tenants(question.namespace.tenant.as_str()) {
-            question.namespace.tenant = tenant;
+        let keyless = ledger.get().keyless(question.namespace.tenant.as_str().into());
+        for seed in BTreeSet::from_iter(seeds(keyless.tag()).into_iter().chain([keyless.seed()])) {
+            question.namespace.tenant = keyless.clone().seeded(seed);
             holders.extend(holds(&question.keys(&spec, &tokens)));
         }
         Ok(Holdings { holders })

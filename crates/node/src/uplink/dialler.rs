@@ -47,6 +47,7 @@ const TRIAL: Duration = Duration::from_secs(1);
 const WAKING: Duration = Duration::from_millis(250);
 /// Once the job link has closed, the time for the reason to arrive on the stream link.
 const LAST_WORDS: Duration = Duration::from_millis(100);
+const STOCK_PART: usize = 8192;
 const RETIRING_POLL: Duration = Duration::from_millis(20);
 
 pub struct Dialler {
@@ -315,6 +316,11 @@ impl Dialler {
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
                 FromRouter::Ledger(news) => {
                     self.note(&news.sent_by_clock(receiver.peer().ahead_ms), sender)
+                }
+                FromRouter::TakeStock => {
+                    let stock = self.holder.stock();
+                    let parts = Vec::from_iter(stock.chunks(STOCK_PART).map(<[_]>::to_vec));
+                    sender.send_parts(parts.into_iter().chain([Vec::new()]).map(ToRouter::Stock));
                 }
                 FromRouter::Warning(problem) => warn!("this node is misconfigured: {problem}"),
                 FromRouter::CaughtUp => self.shared.links.send_modify(|links| {

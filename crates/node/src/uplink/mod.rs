@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use quillpath_core::TenantTag;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
-    Event, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, ToRouter, Update,
+    Event, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock, ToRouter,
+    Update,
 };
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -53,6 +54,11 @@ pub trait Holder: Send + Sync + 'static {
     /// What [`retire`](Self::retire) has to leave.
     fn remains(&self) -> Remains {
         Remains::Nothing
+    }
+
+    /// What it has on disk. A name may come several times.
+    fn stock(&self) -> Vec<Stock> {
+        Vec::new()
     }
 }
 

@@ -1,5 +1,6 @@
 //! `quillpath status`: what the live page shows, in a terminal.
 
+mod leftovers;
 mod report;
 
 use std::io::{ErrorKind, Write};
@@ -8,6 +9,7 @@ use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use quillpath_router::monitor::Level;
 
+use self::leftovers::leftovers;
 use self::report::Report;
 use crate::client::{RouterArgs, router_status};
 use crate::up::engines;
@@ -32,7 +34,9 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (client, routers) = args.routers.connect()?;
     let (mut statuses, mut problems) = (Vec::new(), Vec::new());
-    for answer in join_all(routers.iter().map(|admin| router_status(&client, admin))).await {
+    let answers = join_all(routers.iter().map(|admin| router_status(&client, admin))).await;
+    let answering = routers.iter().zip(&answers).find(|it| it.1.is_ok()).map(|it| it.0);
+    for answer in answers {
         match answer {
             Ok(status) => statuses.push(status),
             Err(error) => problems.push(format!("{error:#}")),
@@ -46,6 +50,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     if let Some(dir) = args.routers.dir.as_deref().filter(|_| !args.json) {
         lines.extend(engines::not_joined(&client, dir).await);
+    }
+    if let Some(admin) = answering.filter(|_| !args.json) {
+        lines.extend(leftovers(&client, admin).await);
     }
     match lines.iter().try_for_each(|text| writeln!(std::io::stdout(), "{text}")) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => {}

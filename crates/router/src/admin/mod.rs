@@ -21,7 +21,7 @@ use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Load, TokenSources};
 use quillpath_core::{BlockKey, Namespace};
 
-pub use names::{Purge, Purged, Redefine, Redefined};
+pub use names::{Leftovers, Prune, Purge, Purged, Redefine, Redefined, Remove};
 pub use status::{IndexStatus, Status};
 
 use super::metrics::Metrics;

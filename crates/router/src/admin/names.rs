@@ -1,11 +1,14 @@
-//! `POST /purge` and `POST /redefine`: the operator's changes to the ledger.
+//! The operator's changes to the ledger: `/purge`, `/remove`, `/prune` and `/redefine`.
 
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
+use foldhash::HashSet;
+use quillpath_core::wire::Stock;
+use quillpath_core::{TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
 
 use super::Parts;
@@ -31,6 +34,32 @@ pub struct Purged {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct Remove {
+    pub tenant: String,
+    /// The id in force, as `quillpath tenant list` prints it.
+    pub id: String,
+}
+
+/// What the stores hold for names that the router's tenants file lacks.
+#[derive(Serialize, Deserialize)]
+pub struct Leftovers {
+    /// The largest first.
+    pub names: Vec<Stock>,
+    /// The stores that did not answer.
+    pub pending: Vec<Arc<str>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Prune {
+    pub tags: Vec<TenantTag>,
+}
+
+impl Prune {
+    /// The most in one request, which every node must confirm in its time.
+    pub const MOST_TAGS: usize = 10_000;
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct Redefine {
     /// The worker whose definition is the right one.
     pub like: String,
@@ -45,9 +74,12 @@ pub struct Redefined {
 }
 
 pub(super) fn routes(parts: &Arc<Parts>) -> Router {
-    let (purging, redefining) = (parts.clone(), parts.clone());
+    let [purging, removing, listing, pruning, redefining] = [(); 5].map(|()| parts.clone());
     Router::new()
         .route("/purge", post(async move |body| purging.purge(body).await.map(Json)))
+        .route("/remove", post(async move |body| removing.remove(body).await.map(Json)))
+        .route("/leftovers", get(async move || Json(listing.leftovers().await)))
+        .route("/prune", post(async move |body| pruning.prune(body).await.map(Json)))
         .route("/redefine", post(async move |body| redefining.redefine(body).await.map(Json)))
 }
 
@@ -64,6 +96,48 @@ impl Parts {
         let tenant = (!unlisted && names.len() == 1).then(|| names[0].clone());
         tracing::info!(tenant = tenant.as_deref(), "purging a tenant");
         Ok(Purged { tenant, unlisted, receipt: self.directory.purge(names).await })
+    }
+
+    /// It does not ask its own file, which may lag or be ahead.
+    async fn remove(&self, body: Bytes) -> Result<PurgeReceipt, Failure> {
+        let Remove { tenant, id } = serde_json::from_slice(&body).map_err(Failure::bad_request)?;
+        if id.trim().is_empty() {
+            return Err(Failure::bad_request("`id` is blank"));
+        }
+        let id = TenantId::parse(&id);
+        tracing::info!(%id, "removing a tenant");
+        Ok(self.directory.remove(tenant.into(), id).await)
+    }
+
+    /// `None` without a tenants file, where every name is in use.
+    async fn listed_tags(&self) -> Option<HashSet<TenantTag>> {
+        self.api.tenants().fresh(None).await;
+        let api = self.api.clone();
+        tokio::task::spawn_blocking(move || api.tenants().tags()).await.ok()?
+    }
+
+    async fn leftovers(&self) -> Leftovers {
+        let Some(listed) = self.listed_tags().await else {
+            return Leftovers { names: Vec::new(), pending: Vec::new() };
+        };
+        let (mut names, pending) = self.directory.stock().await;
+        names.retain(|it| !listed.contains(&it.tag));
+        Leftovers { names, pending }
+    }
+
+    async fn prune(&self, body: Bytes) -> Result<PurgeReceipt, Failure> {
+        let Prune { tags } = serde_json::from_slice(&body).map_err(Failure::bad_request)?;
+        if tags.len() > Prune::MOST_TAGS {
+            return Err(Failure::bad_request(format!("give at most {} tags", Prune::MOST_TAGS)));
+        }
+        let conflict = |problem: &str| Failure(StatusCode::CONFLICT, problem.into());
+        let listed = self.listed_tags().await;
+        let listed = listed.ok_or_else(|| conflict("this router has no tenants file"))?;
+        if tags.iter().any(|tag| listed.contains(tag)) {
+            return Err(conflict("this router's tenants file has one of those names"));
+        }
+        tracing::info!(names = tags.len(), "pruning names that the tenants file lacks");
+        Ok(self.directory.prune(tags).await)
     }
 
     async fn redefine(&self, body: Bytes) -> Result<Redefined, Failure> {

@@ -72,6 +72,10 @@ impl Eviction {
         }
     }
 
+    pub fn holds(&self, owner: Owner) -> bool {
+        self.tenants.contains_key(&owner)
+    }
+
     pub fn added(&mut self, owner: Owner, blocks: usize) {
         self.tenants.entry(owner).or_default().blocks += blocks;
         self.newest = Some(owner);

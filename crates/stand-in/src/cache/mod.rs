@@ -149,6 +149,10 @@ impl Cache {
         self.eviction.review(self.clock.now(), &mut self.runs, self.blocks);
     }
 
+    pub fn holds(&self, owner: Owner) -> bool {
+        self.eviction.holds(owner)
+    }
+
     /// Whose blocks are arriving, and so need the room.
     pub fn note_demand(&mut self, owner: Owner) {
         self.eviction.newest = Some(owner);

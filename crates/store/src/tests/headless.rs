@@ -141,7 +141,7 @@ fn a_purge_erases_files_that_were_put_back_under_a_running_store() {
     // The second time, the files have the numbers of ones that this store has erased.
     for _ in 0..2 {
         copy(&engine_files(backup.path()), backup.path(), dir.path());
-        ledger.purge("acme", Duration::ZERO);
+        ledger.purge("acme");
         node.store.0.retire(&ledger.retired());
         assert!(!node.work());
         assert!(node.work_after(DOUBT));

@@ -278,7 +278,7 @@ impl Run {
         let held = self.node().files().into_iter().map(|it| folder.files.path(it));
         let opened: Vec<_> = held.chain(files(self.dir.path())).flat_map(fs::File::open).collect();
         drop(folder);
-        self.ledger.purge(&self.tenant(6 * tenant), Duration::ZERO);
+        self.ledger.purge(&self.tenant(6 * tenant));
         self.generations[tenant] += 1;
         theirs().for_each(|at| self.renew(at));
         let retired = self.ledger.retired();
@@ -323,7 +323,7 @@ impl Run {
 
     /// A purge comes first, so that no wait that it would meet runs out unseen.
     fn end_doubt(&mut self) {
-        self.ledger.purge("a stranger", Duration::ZERO);
+        self.ledger.purge("a stranger");
         let retired = self.ledger.retired();
         self.node().store.0.retire(&retired);
         self.finish_purge();

@@ -112,7 +112,7 @@ impl Scene {
 
     /// Returns whether it is confirmed.
     fn purge(&mut self, looks_first: bool) -> bool {
-        self.ledger.purge("acme", Duration::ZERO);
+        self.ledger.purge("acme");
         let retired = self.ledger.retired();
         self.node().store.0.retire(&retired);
         let is_confirmed = self.work(looks_first);

@@ -84,7 +84,7 @@ fn each_purge_erases_its_tenants_files_that_were_put_back_at_once() {
     node.save("globex", 50);
     for _ in 0..2 {
         copy(&engine_files(backup.path()), backup.path(), dir.path());
-        ledger.purge("acme", Duration::ZERO);
+        ledger.purge("acme");
         node.store.0.retire(&ledger.retired());
         assert!(node.work());
         assert_eq!((engine_files(dir.path()).len(), node.files().len()), (1, 1));
@@ -268,7 +268,7 @@ fn the_run_at_a_cut_keeps_its_tag_also_behind_the_gap_of_an_earlier_purge() {
     for kept in [1, 20, 2_000] {
         let (dir, mut ledger) = (tempdir().unwrap(), Ledger::default());
         let mut purge = |node: &mut Stepped, tenant| {
-            ledger.purge(tenant, Duration::ZERO);
+            ledger.purge(tenant);
             node.store.0.retire(&ledger.retired());
             node.work()
         };
@@ -312,7 +312,7 @@ fn held_after_copy(pause: Duration, cut: fn(&[[usize; 2]]) -> [usize; 2]) -> usi
     let mut files = paths.each_ref().map(|it| fs::File::create(it).unwrap());
     let mut write = |at: usize, bytes: &[u8]| std::io::Write::write_all(&mut files[at], bytes);
     (0..2).for_each(|at| write(at, &whole[at][..cuts[at]]).unwrap());
-    tenants[..2].iter().for_each(|it| ledger.purge(it, Duration::ZERO));
+    tenants[..2].iter().for_each(|it| ledger.purge(it));
     let start = || {
         let mut node = Stepped::open(dir.path(), 100_000);
         node.store.0.retire(&ledger.retired());
@@ -364,7 +364,7 @@ fn the_first_bytes_of_a_head_whose_records_are_missing_hold_up_no_purge() {
 fn the_second_half_of_a_purged_last_head_holds_up_no_purge() {
     let (dir, mut ledger) = (tempdir().unwrap(), Ledger::default());
     let mut purge = |node: &mut Stepped| {
-        ledger.purge("acme", Duration::ZERO);
+        ledger.purge("acme");
         node.store.0.retire(&ledger.retired());
         node.work()
     };

@@ -77,7 +77,7 @@ fn a_restart_drops_runs_without_files_and_erases_files_without_runs() {
     drop(store);
     fs::remove_file(&files[5]).unwrap();
     let (store, mut ledger) = (rig.store("a", 100), Ledger::default());
-    ledger.purge("t", Duration::ZERO);
+    ledger.purge("t");
     store.holder().retire(&ledger.retired());
     wait_until(|| !store.holder().is_retiring());
     assert!(rig.files("a").is_empty());
@@ -230,7 +230,7 @@ fn a_purge_waits_for_a_block_that_is_still_arriving() {
         !rig.files("a").is_empty()
     });
     let mut ledger = Ledger::default();
-    ledger.purge("gone", Duration::ZERO);
+    ledger.purge("gone");
     store.holder().retire(&ledger.retired());
     std::thread::sleep(Duration::from_millis(200));
     assert!(store.holder().is_retiring() || rig.files("a").is_empty());

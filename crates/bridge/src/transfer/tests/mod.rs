@@ -130,7 +130,7 @@ fn a_purge_erases_one_tenants_files_and_refuses_its_later_writes() {
     let opened: Vec<_> = rig.files("a").iter().map(|it| fs::File::open(it).unwrap()).collect();
     write(&client, &kept);
     let mut ledger = Ledger::default();
-    ledger.purge("gone", std::time::Duration::ZERO);
+    ledger.purge("gone");
     store.holder().retire(&ledger.retired());
     wait_until(|| !store.holder().is_retiring());
     for file in &opened {

@@ -138,7 +138,7 @@ fn a_folder_of_files_that_is_away_costs_no_block() {
 
 fn purge(store: &Node, tenant: &str) {
     let mut ledger = Ledger::default();
-    ledger.purge(tenant, Duration::ZERO);
+    ledger.purge(tenant);
     store.holder().retire(&ledger.retired());
 }
 

@@ -1,52 +1,39 @@
 //! A node's copy of the cluster's [`Ledger`], and the file in which routers and stores keep it.
 
+mod folder;
+
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures_util::TryFutureExt;
-use parking_lot::Mutex;
 use quillpath_core::ledger::{ClusterId, Ledger, Retired, Saved};
 use quillpath_core::model::ModelSpec;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::folder::FILE;
+pub use self::folder::{
+    bar_earlier_routers, merge_folders, note_heritage_in, owners_file, read_owners,
+};
 use crate::link::Network;
 use crate::state::{Stamp, StateFile, on_own_thread};
 
-const FILE: &str = "ledger.json";
-/// Routers of releases 4998ff3 and 9bb35fe kept their tenants' keys here. It is now an empty folder,
-/// at which they refuse to start: they would give each name's first cache to whoever has the name.
-pub const OLD_ROSTER_FILE: &str = "tenants.json";
 /// Work that was under way when its tenant was retired may add to a cache afterwards. By this time
 /// its router has cancelled it, or has lost its link.
 const STRAGGLERS: Duration = Duration::from_secs(12);
-/// A router is out of touch this long after it last said otherwise, as after a pause.
-const TOUCH: Duration = Duration::from_millis(500);
-/// A file is written whole, so the next write waits for some times as long as each tenant takes.
-const REST_PER_TENANT: Duration = Duration::from_micros(20);
+/// A file is written whole, so the next write waits for some times as long as each name takes.
+const REST_PER_NAME: Duration = Duration::from_micros(20);
 const LONGEST_REST: Duration = Duration::from_secs(1);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 const FILE_CHECK: Duration = Duration::from_secs(1);
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct SharedLedger {
     current: watch::Sender<Arc<Ledger>>,
     /// What the file holds, if there is one.
     saved: Arc<OnceLock<watch::Receiver<Arc<Ledger>>>>,
-    started: Instant,
-    is_store: Arc<AtomicBool>,
-    /// When this router last had every node that answers, and at least one.
-    in_touch_at: Arc<Mutex<Option<Instant>>>,
-}
-
-impl Default for SharedLedger {
-    fn default() -> Self {
-        let (current, saved, is_store, in_touch_at) = Default::default();
-        Self { current, saved, started: Instant::now(), is_store, in_touch_at }
-    }
 }
 
 impl SharedLedger {
@@ -73,26 +60,8 @@ impl SharedLedger {
         if !news.is_empty() {
             self.change(|ledger| {
                 news.correct_dates(ledger, unix_time());
-                ledger.learn(&news, self.weight());
+                ledger.merge(&news);
             });
-        }
-    }
-
-    /// The nodes have told this router of every other that they reach. Call several times a second.
-    pub fn note_in_touch(&self) {
-        *self.in_touch_at.lock() = Some(Instant::now());
-    }
-
-    pub fn is_in_touch(&self) -> bool {
-        self.in_touch_at.lock().is_some_and(|at| at.elapsed() < TOUCH)
-    }
-
-    /// How much this node's word counts between rival caches. A store serves no requests, so it
-    /// cannot tell which are in use.
-    fn weight(&self) -> u64 {
-        match self.is_store.load(Ordering::Relaxed) {
-            true => 0,
-            false => 1 + self.started.elapsed().as_millis() as u64,
         }
     }
 
@@ -133,26 +102,15 @@ impl SharedLedger {
         self.keep(folder, Ledger::without_models)
     }
 
-    /// As [`keep_tenants_in`](Self::keep_tenants_in), for a node that keeps blocks there too.
-    pub fn keep_in_store(&self, folder: &Path) -> Result<()> {
-        self.keep_tenants_in(folder)?;
-        self.is_store.store(true, Ordering::Relaxed);
-        self.change(Ledger::note_store);
-        Ok(())
-    }
-
     fn keep(&self, folder: &Path, believed: fn(Ledger) -> Ledger) -> Result<()> {
         let file = StateFile::new(folder, FILE);
         // First, so that a file which is replaced meanwhile is read again, and no other is.
         let stamp = file.stamp();
-        let mut found: Saved = file.load()?;
-        // Their `up` replaces the ledger before its router refuses the folder.
-        if is_upgraded(folder) {
-            found.drop_heritage();
-        }
-        let found = believed(found.in_cluster(self.get().cluster));
+        let (found, is_current) = folder::read(folder, self.get().cluster)?;
+        let found = believed(found);
         self.merge(&found);
-        let (saved, watcher) = watch::channel(Arc::new(found));
+        let (saved, watcher) =
+            watch::channel(if is_current { found.into() } else { Arc::default() });
         self.saved.set(watcher).expect("a ledger has one file");
         tokio::spawn(keep_saved(self.subscribe(), file, stamp, saved));
         Ok(())
@@ -193,9 +151,9 @@ async fn keep_saved(
         match saving.unwrap_or_else(|error| Err(error.into())) {
             Ok(new) => {
                 (is_failing, stamp) = (false, new);
-                let tenants = ledger.tenant_count();
+                let names = ledger.name_count();
                 saved.send_replace(ledger);
-                rest_after_saving(tenants).await;
+                sleep(LONGEST_REST.min(REST_PER_NAME * names as u32)).await;
             }
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
@@ -218,23 +176,6 @@ fn look_at(
     let found = (stamp != last).then(|| file.peek::<Saved>()).flatten();
     let found = found.map(|it| it.in_cluster(ours.cluster));
     (stamp, found.filter(|it| it.news_for(ours).is_empty()))
-}
-
-pub async fn rest_after_saving(tenants: usize) {
-    sleep(LONGEST_REST.min(REST_PER_TENANT * tenants as u32)).await;
-}
-
-pub fn is_upgraded(folder: &Path) -> bool {
-    folder.join(OLD_ROSTER_FILE).is_dir()
-}
-
-/// Notes that a store's folder has blocks of a release that kept no ledger. Call before they are
-/// converted, since nothing shows it afterwards.
-pub fn note_heritage_in(folder: &Path) -> Result<()> {
-    match folder.join(FILE).try_exists()? {
-        true => Ok(()),
-        false => StateFile::new(folder, FILE).save(&serde_json::json!({"tenants": {}})),
-    }
 }
 
 /// A ledger as it is sent: in at least one part, with this node's time.

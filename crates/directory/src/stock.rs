@@ -1,0 +1,63 @@
+//! What the stores hold for each name, which they are asked only when an operator asks.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures_util::future::join_all;
+use quillpath_core::TenantTag;
+use quillpath_core::wire::{FromRouter, Role, Stock};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::Directory;
+use super::members::Node;
+use super::names::CONFIRMATION_TIME;
+
+/// Takes the parts of one store's answer. An empty part ends it.
+pub(super) type StockTaker = mpsc::UnboundedSender<Vec<Stock>>;
+
+impl Node {
+    pub(super) fn take_stock(&mut self, part: Vec<Stock>) {
+        let is_last = part.is_empty();
+        self.stock_takers.front().inspect(|taker| _ = taker.send(part));
+        if is_last {
+            self.stock_takers.pop_front();
+        }
+    }
+}
+
+impl Directory {
+    /// The sums over the linked stores, largest first, and the stores that did not answer.
+    pub async fn stock(&self) -> (Vec<Stock>, Vec<Arc<str>>) {
+        let ask = |store: &mut Node| {
+            let (taker, mut parts) = mpsc::unbounded_channel();
+            store.stock_takers.push_back(taker);
+            _ = store.sender.send(&FromRouter::TakeStock);
+            let gather = async move {
+                let mut all = Vec::new();
+                loop {
+                    match parts.recv().await? {
+                        part if part.is_empty() => return Some(all),
+                        part => all.extend(part),
+                    }
+                }
+            };
+            let name = store.member.name.clone();
+            async move { timeout(CONFIRMATION_TIME, gather).await.ok().flatten().ok_or(name) }
+        };
+        let asked = {
+            let mut members = self.members.lock();
+            Vec::from_iter(members.nodes_mut().filter(|it| it.role == Role::Store).map(ask))
+        };
+        let (mut sums, mut silent) = (HashMap::<TenantTag, Stock>::default(), Vec::new());
+        for answer in join_all(asked).await {
+            for stock in answer.map_err(|name| silent.push(name)).unwrap_or_default() {
+                let sum = sums.entry(stock.tag).or_insert(Stock { blocks: 0, bytes: 0, ..stock });
+                (sum.blocks, sum.bytes) = (sum.blocks + stock.blocks, sum.bytes + stock.bytes);
+            }
+        }
+        let mut sums = Vec::from_iter(sums.into_values());
+        sums.sort_unstable_by_key(|it| (std::cmp::Reverse(it.bytes), it.tag));
+        (sums, silent)
+    }
+}

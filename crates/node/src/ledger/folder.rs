@@ -1,0 +1,84 @@
+//! The files in which a node keeps what it knows of tenants, as any release has left them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use quillpath_core::Owner;
+use quillpath_core::ledger::{ClusterId, Ledger, Saved};
+
+use crate::state::StateFile;
+
+pub(super) const FILE: &str = "ledger.json";
+/// An earlier release's ledger, which `quillpath tenant migrate` reads. It is never written over.
+const OLD_FILE: &str = "ledger.old.json";
+const OWNERS_FILE: &str = "owners.json";
+
+/// What `folder` says to a node of `cluster`, and whether its file is of this release.
+pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, bool)> {
+    let (found, old) =
+        (StateFile::new(folder, FILE).load::<Saved>()?, StateFile::new(folder, OLD_FILE));
+    let (is_current, is_earlier) = (found.is_of_this_release(), found.is_of_earlier_release());
+    let mut ledger = found.in_cluster(cluster);
+    if is_earlier && old.stamp().is_none() {
+        old.copy_from(&folder.join(FILE))?;
+    } else if !is_current {
+        ledger.merge(&old.load::<Saved>()?.in_cluster(cluster).without_models());
+    }
+    Ok((ledger, is_current))
+}
+
+/// Notes that a store's folder has blocks of a release that kept no ledger. Call before they are
+/// converted, since nothing shows it afterwards.
+pub fn note_heritage_in(folder: &Path) -> Result<()> {
+    match folder.join(FILE).try_exists()? || folder.join(OLD_FILE).try_exists()? {
+        true => Ok(()),
+        false => StateFile::new(folder, OLD_FILE).save(&serde_json::json!({"tenants": {}})),
+    }
+}
+
+/// Routers of releases 4998ff3 and 9bb35fe kept their tenants' keys in `tenants.json`. This puts an
+/// empty folder there, at which they refuse to start: they would give each name's first cache to
+/// whoever has the name.
+pub fn bar_earlier_routers(folder: &Path) {
+    let path = folder.join("tenants.json");
+    if path.is_file() {
+        _ = fs::rename(&path, folder.join("tenants.old.json"));
+    }
+    _ = fs::create_dir(path);
+}
+
+/// A store's list of its blocks' owners, each with its seed.
+pub fn owners_file(folder: &Path) -> StateFile {
+    StateFile::new(folder, OWNERS_FILE)
+}
+
+/// Until a store has such a list, an earlier release's ledger stands in for it.
+pub fn read_owners(folder: &Path) -> Result<Vec<(Owner, u64)>> {
+    if owners_file(folder).stamp().is_some() {
+        return owners_file(folder).load();
+    }
+    let old =
+        [OLD_FILE, FILE].into_iter().find_map(|it| StateFile::new(folder, it).peek::<Saved>());
+    Ok(old.iter().flat_map(Saved::seeds).collect())
+}
+
+/// Adds what a backup of a store knows to a stopped store's `folder`, which keeps its own purges.
+pub fn merge_folders(backup: &Path, folder: &Path) -> Result<()> {
+    let peek = |folder, name| StateFile::new(folder, name).peek::<Saved>();
+    let owners = BTreeMap::from_iter(read_owners(backup)?.into_iter().chain(read_owners(folder)?));
+    let places = [(folder, OLD_FILE), (folder, FILE), (backup, OLD_FILE), (backup, FILE)];
+    let found = Vec::from_iter(places.into_iter().filter_map(|it| Some((it, peek(it.0, it.1)?))));
+    let old = found.iter().find(|it| it.1.is_of_earlier_release()).map(|it| it.0);
+    if let Some((from, name)) = old.filter(|&it| it != (folder, OLD_FILE)) {
+        StateFile::new(folder, OLD_FILE).copy_from(&from.join(name))?;
+    }
+    // The oldest formats name no cluster. If none does, the store imports its old file as it starts.
+    if let Some(cluster) = found.iter().find_map(|it| it.1.cluster()) {
+        let mut all = Saved::default().in_cluster(cluster);
+        found.into_iter().for_each(|it| all.merge(&it.1.in_cluster(cluster).without_models()));
+        StateFile::new(folder, FILE).save(&all)?;
+    }
+    owners_file(folder).save(&Vec::from_iter(owners)).context("cannot keep the blocks' owners")
+}

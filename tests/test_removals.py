@@ -1,0 +1,157 @@
+"""Only a command erases a tenant, and what it has confirmed stays true."""
+
+import shutil
+
+import pytest
+from clients import prompt_of, quillpath
+from cluster import eventually, request
+from fleet import metric
+from tenancy import cached, change, id_of, list_keys, purge, send, show, takes, with_id
+from test_purges import begin_stream
+from test_store_damage import on_disk
+
+PROMPT, WHOLE = prompt_of(1, 1025), 1024
+BLOCKS = WHOLE // 16
+
+
+def is_confirmed(receipt):
+    return receipt["durable"] and not receipt["pending"]
+
+
+def remove(nodes, router, name):
+    """The file keeps the entry, as one that lags does."""
+    assert is_confirmed(router.call("/remove", {"tenant": name, "id": id_of(nodes, name)}).json())
+
+
+def prune(router):
+    tags = [it["tag"] for it in router.call("/leftovers").json()["names"]]
+    assert is_confirmed(router.call("/prune", {"tags": tags}).json())
+    return len(tags)
+
+
+def filled(nodes, *flags):
+    list_keys(nodes, acme=["a"], other=["o"])
+    router, worker, store = nodes.router(*flags), nodes.worker(*flags), nodes.store(*flags)
+    nodes.ready()
+    assert [cached(router, key, PROMPT) for key in "ao"] == [0, 0]
+    for name in ["acme", "other"]:
+        eventually(lambda it=name: on_disk(store, it, [PROMPT]), "the save")
+    return router, worker, store
+
+
+def test_a_removal_ends_streams_and_refuses_keys_at_a_router_whose_file_lags(nodes, pool):
+    list_keys(nodes, acme=["a"], other=["o"])
+    near, far, _ = nodes.router(), nodes.router(), nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    cached(near, "a", PROMPT)
+    stream, bystander = begin_stream(pool, far, "a", 1000), begin_stream(pool, far, "o", 60)
+    remove(nodes, near, "acme")
+    refused = send(far, "a", PROMPT)
+    assert refused.status == 401 and "was removed" in refused.body, refused
+    assert "event: error" in stream.result().body and bystander.result().is_whole
+    change(nodes, far, acme=with_id("next", "a"))
+    assert [cached(far, "a", PROMPT) for _ in range(2)] == [0, WHOLE]
+
+
+@pytest.mark.parametrize("survivor", ["router", "worker", "store"])
+def test_a_removal_reaches_a_late_store_from_any_one_node_that_knew(nodes, survivor, fast_clock):
+    router, worker, late = filled(nodes)
+    late.stop()
+    store = nodes.store()
+    nodes.ready()
+    remove(nodes, router, "acme")
+    for node in [router, worker, store]:
+        if node.role != survivor:
+            node.kill()
+            shutil.rmtree(nodes.folder / node.name, ignore_errors=True)
+            node.start(env=fast_clock)
+    nodes.ready()
+    assert on_disk(late, "acme", [PROMPT]) and not takes(router, "a")
+    late.start()
+    nodes.ready()
+    eventually(lambda: not on_disk(late, "acme", [PROMPT]), "the erasure")
+    assert on_disk(late, "other", [PROMPT])
+
+
+def test_a_router_that_was_cut_off_from_a_removal_ends_its_streams_when_it_hears(nodes, pool):
+    list_keys(nodes, acme=["a"])
+    near, far = nodes.router(), nodes.router()
+    way = nodes.proxy(far.listen)
+    far.restart("--advertise", way.address)
+    nodes.worker("--routers", f"{near.listen},{way.address}", "--decode-tokens-per-s", 20)
+    nodes.ready()
+    stream = begin_stream(pool, far, "a", 2000)
+    with way.cut():
+        receipt = near.call("/remove", {"tenant": "acme", "id": id_of(nodes, "acme")}).json()
+        assert not is_confirmed(receipt)
+    assert "event: error" in stream.result().body
+    eventually(lambda: not takes(far, "a"), "the key to be refused")
+
+
+def test_a_removal_erases_the_ids_that_the_name_had_before(nodes):
+    router, _, store = filled(nodes)
+    change(nodes, router, acme=["b"], other=["o"])
+    cached(router, "b", PROMPT)
+    eventually(lambda: metric(store, "store_blocks ") == 3 * BLOCKS, "the third save")
+    remove(nodes, router, "acme")
+    assert metric(store, "store_blocks ") == BLOCKS and not on_disk(store, "acme", [PROMPT])
+
+
+def test_a_deleted_entry_keeps_its_blocks_which_status_counts_until_they_are_pruned(nodes):
+    def status():
+        return quillpath("status", "--admin", router.admin).stdout
+
+    router, worker, store = filled(nodes)
+    assert "tenant prune" not in status()
+    text = nodes.tenants.read_text()
+    router.kill()
+    list_keys(nodes, other=["o"])
+    router.start("--data", nodes.folder / "empty")
+    nodes.ready()
+    assert f"hold {BLOCKS} blocks" in status() and "of 1 name" in status()
+    (left,) = router.call("/leftovers").json()["names"]
+
+    show(router, nodes.tenants, text)
+    assert cached(router, "a", PROMPT) == WHOLE
+    assert request(router.admin + "/prune", {"tags": [left["tag"]]}).status == 409
+
+    change(nodes, router, other=["o"])
+    assert prune(router) == 1 and "tenant prune" not in status()
+    assert not on_disk(store, "acme", [PROMPT]) and metric(worker, "worker_blocks ") == BLOCKS
+    show(router, nodes.tenants, text)
+    assert [cached(router, key, PROMPT) for key in "ao"] == [0, WHOLE]
+
+
+def test_a_store_that_does_not_answer_is_named_among_the_leftovers(nodes):
+    router, _, store = filled(nodes)
+    with store.paused():
+        assert router.call("/leftovers").json()["pending"] == [store.name]
+
+
+def test_nothing_is_left_over_without_a_tenants_file(nodes):
+    router, _, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    eventually(lambda: metric(store, "store_blocks "), "the save")
+    assert not router.call("/leftovers").json()["names"]
+    assert request(router.admin + "/prune", {"tags": [1]}).status == 409
+
+
+@pytest.mark.parametrize("how", ["a removal that the store missed", "a prune afterwards"])
+def test_blocks_of_an_earlier_secret_are_erased(nodes, how):
+    secret = nodes.folder / "secret"
+    secret.write_text("the first secret of this cluster")
+    router, worker, store = filled(nodes, "--cluster-secret-file", secret)
+    store.stop()
+    if "removal" in how:
+        remove(nodes, router, "acme")
+    router.stop(), worker.stop()
+    secret.write_text("the second secret of this cluster")
+    list_keys(nodes, other=["o"])
+    for node in nodes.nodes:
+        node.start()
+    nodes.ready()
+    # A store confirms this only once it has acted on the whole ledger.
+    assert purge(router, "a-stranger").returncode == 0
+    assert prune(router) == ("prune" in how)
+    assert not on_disk(store, "acme", [PROMPT]) and on_disk(store, "other", [PROMPT])
