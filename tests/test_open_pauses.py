@@ -1,11 +1,10 @@
-"""Known bugs that end engines' answers after a pause or a cut."""
+"""Known bugs that end engines' answers after a pause."""
 
 import signal
-import threading
 import time
 
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 from test_open_waits import unsteady
 from test_places import frozen
 from test_stalls import bridged, has_answered, ids
@@ -38,22 +37,3 @@ def test_a_new_request_waits_for_a_bridge_that_wakes_after_its_router(nodes, poo
         time.sleep(3)
     assert answer.result().status in (200, 503), answer.result()
     promise(has_answered(answer.result(), 4), answer.result().body)
-
-
-@known_bug("cut_ends_engine_streams")
-def test_an_engines_stream_outlasts_a_cut_after_which_only_new_connections_pass(nodes, pool):
-    """The old ones are as if in the back-off of a kernel that cannot limit it."""
-    router, seen = nodes.router(), []
-    link = nodes.proxy(router.listen)
-    nodes.bridge(nodes.engine(token_time=0.1), "--routers", link.address)
-    nodes.ready()
-    note = {"stream": True, "on_event": seen.append}
-    answer = pool.submit(ask, router, ids(1, 300), max_tokens=120, **note)
-    eventually(lambda: seen, "its tokens")
-    old = link.flowing
-    nodes.callback(old.set)
-    old.clear()
-    time.sleep(7)
-    link.flowing = threading.Event()
-    link.flowing.set()
-    promise(answer.result().is_whole, answer.result().body[-200:])

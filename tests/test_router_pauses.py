@@ -8,7 +8,7 @@ import httpx2
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, metric, promise
+from fleet import ask, metric, promise
 
 
 @pytest.mark.parametrize("kind", ["long prompt", "engine's unstreamed answer"])
@@ -163,9 +163,7 @@ def test_another_routers_welcome_ends_no_link_to_a_paused_one(nodes, pool):
     assert answer.result().is_whole, answer.result().body[-200:]
 
 
-@pytest.mark.parametrize(
-    "seconds", [11, pytest.param(14, marks=known_bug("long_pause_cuts_engine_streams"))]
-)
+@pytest.mark.parametrize("seconds", [11, 14])
 def test_an_engines_running_stream_outlasts_a_long_pause_of_its_router(nodes, pool, seconds):
     router, seen = nodes.router(), []
     nodes.bridge(nodes.engine(token_time=0.2))

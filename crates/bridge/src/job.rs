@@ -147,9 +147,8 @@ impl RelayJob {
         }
         self.bridge.metrics.ended(&last);
         // The wait for the link is no silence.
-        let tenant = self.relay.namespace.tenant.tag();
         let own = self.bridge.state.lock().queue.own_time(now(), self.ticket);
-        let mut sending = pin!(self.router.send_in_turn(tenant, self.id, last));
+        let mut sending = pin!(self.router.send_in_turn(self.id, last));
         while timeout(PROGRESS_INTERVAL, &mut sending).await.is_err() {
             self.router.send(self.id, Update::Progress(own));
         }

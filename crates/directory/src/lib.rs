@@ -143,14 +143,34 @@ pub trait Watcher: Send + Sync + 'static {
         false
     }
 
+    /// Comes after the worker's last update on this link, and before [`left`](Self::left).
+    fn link_ended(&self, _slot: Slot, _end: LinkEnd) {}
+
     /// The worker's link has closed, or has been silent for long. The slot may be used again.
     fn left(&self, slot: Slot);
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct LinkEnd {
+    /// The worker or a proxy closed it. Otherwise this end gave it up.
+    pub was_hung_up: bool,
+    pub round_trip: Duration,
+}
+
 #[derive(Clone, Debug)]
-pub struct WorkerLink(Sender<FromRouter>);
+pub struct WorkerLink(Sender<FromRouter>, Incarnation);
 
 impl WorkerLink {
+    /// The run of the worker that it leads to.
+    pub fn incarnation(&self) -> Incarnation {
+        self.1
+    }
+
+    /// Must be sent to a bridge before all else. See [`FromRouter::Resume`].
+    pub fn resume(&self, taken: Vec<(JobId, u64)>) {
+        _ = self.0.send(&FromRouter::Resume(taken));
+    }
+
     pub fn send(&self, id: JobId, order: Order) -> Result<(), Closed> {
         self.0.send(&FromRouter::Job(id, order))
     }

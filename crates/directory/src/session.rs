@@ -18,7 +18,7 @@ use tracing::{debug, info};
 use super::courier::Courier;
 use super::indexer::{Input, Queue};
 use super::members::Node;
-use super::{Directory, Watcher, WorkerLink, pace};
+use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
 use quillpath_node::link::{Peer, Receiver, STALL_LIMIT, Sender, Urgency};
 
@@ -28,7 +28,7 @@ const PROBE_PHASES: u32 = 375;
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
 const QUEUED_STORE_PARTS: usize = 16;
-/// Once the stream link has closed, the router's waking time for a worker's last updates to be read.
+/// Once a node has closed its stream link, the time for its last updates to be read.
 const LAST_WORDS: Duration = Duration::from_millis(250);
 
 type Link = (Sender<FromRouter>, Receiver<ToRouter>);
@@ -184,7 +184,7 @@ impl Reception {
         let queue = directory.choose_queue(&role);
         let watcher = match role.clone() {
             Role::Worker(model) => (self.watcher)
-                .joined(slot, member, model, WorkerLink(orders.clone()))
+                .joined(slot, member, model, WorkerLink(orders.clone(), incarnation))
                 .map(|()| Some(&self.watcher)),
             Role::Store => Ok(None),
         };
@@ -205,18 +205,24 @@ impl Reception {
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));
                 let courier = watcher.map(|_| &*self.courier);
-                let session = Session { directory, queue, courier, slot, parts };
+                // The job link took three round trips to open.
+                let round_trips = [(clock::now() - welcomed) / 3; _];
+                let mut session = Session { directory, queue, courier, slot, parts, round_trips };
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
                 directory.followed.leave(slot);
                 sender.close();
-                let unfinished = !ends_within(LAST_WORDS, &mut passing).await;
+                let patience = if sender.was_hung_up() { LAST_WORDS } else { Duration::ZERO };
+                let unfinished = timeout(patience, &mut passing).await.is_err();
                 orders.close();
                 if unfinished {
                     passing.await;
                 }
                 if let Some(courier) = courier {
+                    let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
+                    let round_trip = session.round_trips.into_iter().min().unwrap_or_default();
+                    self.watcher.link_ended(slot, LinkEnd { was_hung_up, round_trip });
                     courier.left(slot).await;
                 }
                 info!("{name} has left");
@@ -229,20 +235,6 @@ impl Reception {
         directory.members.lock().remove(slot, clock::now());
         queue.push(slot, Input::Left);
     }
-}
-
-/// Whether `work` ends before the router has been awake for so long. A pause, or a lack of CPU,
-/// counts for a hundredth of that each time, so the wait is bounded even then.
-async fn ends_within(limit: Duration, mut work: impl Future + Unpin) -> bool {
-    let (step, mut awake) = (limit / 10, Duration::ZERO);
-    while awake < limit {
-        let began = Instant::now();
-        if timeout(step, &mut work).await.is_ok() {
-            return true;
-        }
-        awake += if began.elapsed() < 2 * step { step } else { limit / 100 };
-    }
-    false
 }
 
 /// Reads a job link to its end, and then closes the stream link.
@@ -306,11 +298,13 @@ struct Session<'a> {
     courier: Option<&'a Courier>,
     slot: Slot,
     parts: Arc<Semaphore>,
+    /// The latest. An echo may wait for a report, so only the shortest says much.
+    round_trips: [Duration; 8],
 }
 
 impl Session<'_> {
     async fn serve(
-        &self,
+        &mut self,
         sender: &Sender<FromRouter>,
         mut receiver: Receiver<ToRouter>,
         epoch: Instant,
@@ -355,12 +349,15 @@ impl Session<'_> {
         }
     }
 
-    async fn queue(&self, report: Report) {
+    async fn queue(&mut self, report: Report) {
         match report.body {
             ReportBody::Batch(_) if self.queue.is_full() => {}
             ReportBody::Batch(_) => self.queue.push(self.slot, Input::Report(report, None)),
             ReportBody::Echo(sent) => {
-                self.directory.leases.echoed(self.slot, sent, clock::now());
+                let now = clock::now();
+                self.round_trips.rotate_right(1);
+                self.round_trips[0] = now - sent;
+                self.directory.leases.echoed(self.slot, sent, now);
                 self.queue.push(self.slot, Input::Report(report, None));
             }
             ReportBody::Snapshot { .. } => {

@@ -45,9 +45,7 @@ impl Stream<'_> {
         }
         let held = Some(Bytes::from(std::mem::take(&mut self.held))).filter(|it| !it.is_empty());
         for bytes in held.into_iter().chain(event) {
-            job.router
-                .send_in_turn(job.relay.namespace.tenant.tag(), job.id, Update::RelayBody(bytes))
-                .await;
+            job.router.send_in_turn(job.id, Update::RelayBody(bytes)).await;
         }
     }
 

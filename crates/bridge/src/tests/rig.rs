@@ -149,6 +149,7 @@ impl Watcher for Spy {
         model: ModelSpec,
         link: WorkerLink,
     ) -> Result<(), String> {
+        link.resume(Vec::new());
         let seen = &mut *self.0.lock();
         (seen.worker, seen.model) = (Some((slot, link)), Some(model));
         Ok(())

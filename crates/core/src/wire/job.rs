@@ -120,9 +120,26 @@ pub enum Update {
     /// The prompt tokens that have been computed for the job so far, which count even if its worker
     /// dies. Each replaces the last. It is for the router's accounts, and no input to the request.
     Computed(u32),
+    /// The bridge does not have a job that its router wants to [resume](super::FromRouter::Resume).
+    Lost,
 }
 
 impl Update {
+    /// Whether both ends count it, so that it arrives once and in order even if a bridge's link
+    /// breaks. The others are repeated, or no longer matter. A router cannot count what it does not
+    /// know, so a new one that is numbered needs a [`Feature`](super::Feature).
+    pub fn is_numbered(&self) -> bool {
+        use Update::{Computed, NeedTokens, RelayBody, RelayHead, RelayUsage};
+        matches!(self, NeedTokens | Computed(_) | RelayHead { .. } | RelayBody(_) | RelayUsage(_))
+            || self.is_last()
+    }
+
+    /// Whether it ends a bridge's job.
+    pub fn is_last(&self) -> bool {
+        use Update::{Declined, EngineError, Failed, Refused, RelayEnd};
+        matches!(self, Refused(_) | RelayEnd(_) | EngineError(_) | Declined(_) | Failed)
+    }
+
     /// The bytes of an engine's response that it carries.
     pub fn weight(&self) -> usize {
         match self {

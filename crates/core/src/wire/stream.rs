@@ -295,4 +295,8 @@ pub enum FromRouter {
     Outline(Box<Outline>),
     /// Asks a store what it holds for each name.
     TakeStock,
+    /// The first message on a bridge's job link: the jobs from earlier links that this run of the
+    /// router still wants, and how many [numbered](Update::is_numbered) updates it has taken of each.
+    /// All others are cancelled.
+    Resume(Vec<(JobId, u64)>),
 }

@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 use std::mem::{MaybeUninit, take};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{fmt, io};
@@ -82,6 +83,7 @@ struct Shared {
     reader: AtomicWaker,
     /// The outbox has emptied, a receipt has come, or the link has closed.
     drained: Notify,
+    was_hung_up: AtomicBool,
 }
 
 impl Shared {
@@ -394,6 +396,11 @@ impl<T> Sender<T> {
         self.handle.0.close(false);
     }
 
+    /// Whether the receiver has found the link closed or reset by the other end, or by a proxy.
+    pub fn was_hung_up(&self) -> bool {
+        self.handle.0.was_hung_up.load(Ordering::Acquire)
+    }
+
     pub fn is_closed(&self) -> bool {
         self.handle.0.outbox.lock().closed
     }
@@ -473,6 +480,16 @@ impl<T: DeserializeOwned> Receiver<T> {
         let outcome = ready!(Pin::new(&mut self.read).poll_read(cx, &mut scratch));
         self.buffer.drain(..take(&mut self.consumed));
         self.buffer.extend_from_slice(scratch.filled());
-        Poll::Ready(outcome.is_ok() && !scratch.filled().is_empty())
+        let has_more = outcome.is_ok() && !scratch.filled().is_empty();
+        if !has_more && outcome.as_ref().err().is_none_or(is_hang_up) {
+            self.shared.was_hung_up.store(true, Ordering::Release);
+        }
+        Poll::Ready(has_more)
     }
+}
+
+/// Whether the other host has said no. After any other error it may only be out of reach.
+pub fn is_hang_up(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
 }

@@ -35,7 +35,9 @@ pub use quillpath_core::wire::Urgency;
 
 pub use self::backoff::resending_time;
 pub use self::bulk::{Bulk, BulkHandler, BulkPool};
-pub use self::channel::{Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
+pub use self::channel::{
+    Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender, is_hang_up,
+};
 pub use self::dialler::Dialler;
 pub use self::handshake::Peer;
 use self::handshake::{Credentials, Proved, Side};

@@ -14,16 +14,17 @@ use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Retired};
-use quillpath_core::wire::{Fleet, FromRouter, Incarnation, ToRouter};
+use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Order, Role, ToRouter};
 use quillpath_index::stream::Roster;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tracing::{info, warn};
 
 use super::reporter::Reporter;
-use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared};
+use super::ties::Whereabouts;
+use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared, Way};
 use crate::clock;
 use crate::ledger::in_parts;
-use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, resending_time};
+use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, is_hang_up, resending_time};
 
 const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
 /// A router that starts counts on every live node to dial it within this time.
@@ -38,9 +39,11 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
 /// still end, and after it a stream has just the time to go on over another link.
 const DEAD_AFTER: Duration = Duration::from_millis(7500);
-/// Otherwise it is given up after so long. Its router may only be paused, and no other link can
-/// finish engines' streams.
+/// Otherwise it is given up after so long. Its router may only be paused, and a new link costs a
+/// snapshot, and a stand-in its jobs.
 const LONGEST_SILENCE: Duration = Duration::from_secs(12);
+/// After so long a silence, one link may come back long before the other.
+const DOUBT_AFTER: Duration = Duration::from_millis(1500);
 /// The time that one trial of a new connection gets, which is how often TCP would ask at first.
 const TRIAL: Duration = Duration::from_secs(1);
 /// The time in which a router that wakes from a pause speaks on its old links.
@@ -117,6 +120,9 @@ impl Dialler {
                     (pause, last_error) = (SHORTEST_REDIAL, String::new());
                 }
                 Err(error) => {
+                    if error.chain().filter_map(|it| it.downcast_ref()).any(is_hang_up) {
+                        self.shared.ties.answered(&address, None);
+                    }
                     let error = format!("{error:#}");
                     if error != last_error {
                         warn!("no link to a router, and trying again: {error}");
@@ -125,7 +131,9 @@ impl Dialler {
                 }
             }
             self.shared.untried.lock().remove(&address);
-            sleep(jittered(pause)).await;
+            // Its router waits only briefly before it gives those jobs up.
+            let has_jobs = self.shared.ties.wait_for(&address);
+            sleep(jittered(if has_jobs { SHORTEST_REDIAL } else { pause })).await;
         }
     }
 
@@ -151,6 +159,9 @@ impl Dialler {
         else {
             bail!("{dialled} gave no welcome: is it a router's --listen address?");
         };
+        // A balancer may have led to another router than the one whose jobs are waiting.
+        shared.ties.answered(dialled, Some(incarnation)).into_iter().for_each(|it| self.target(it));
+        let at = Whereabouts { dialled: dialled.clone(), advertised: address.clone() };
         let (jobs, orders) = shared.network.dial(dialled).await?;
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
         let first = shared.links.send_if_modified(|links| {
@@ -185,7 +196,6 @@ impl Dialler {
         let _ = jobs.send(&ToRouter::Jobs(ticket));
         shared.farewells.lock().iter().for_each(|farewell| _ = jobs.send(farewell));
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
-        let router = RouterLink { id, sender: jobs };
         self.reporter.add(id, sender.clone());
         let log_recovery = async {
             let is_back = |link: &LinkedRouter| is_this(link) && link.caught_up;
@@ -198,16 +208,16 @@ impl Dialler {
         let outcome = tokio::select! {
             never = log_recovery => never,
             outcome = self.pass_ledger_on(&sender, told) => outcome,
-            outcome = self.take_orders(&router, orders) => outcome,
-            outcome = self.serve(dialled, (id, incarnation), &sender, receiver) => outcome,
+            outcome = self.take_orders((id, incarnation), at, &jobs, orders) => outcome,
+            outcome = self.serve(dialled, (id, incarnation), [&sender, &jobs], receiver) => outcome,
         };
         sender.close();
-        router.sender.close();
-        self.reporter.remove(router.id);
+        jobs.close();
+        self.reporter.remove(id);
+        self.let_go((id, incarnation));
         self.roster.lock().lost(incarnation);
         let caught_up = shared.links.borrow().iter().any(|link| is_this(link) && link.caught_up);
         shared.links.send_modify(|links| links.retain(|link| !is_this(link)));
-        self.holder.router_lost(router.id);
 
         let Err(reason) = outcome;
         if caught_up {
@@ -254,32 +264,80 @@ impl Dialler {
         }
     }
 
+    fn is_bridge(&self) -> bool {
+        matches!(&self.shared.role, Role::Worker(model) if model.is_engine())
+    }
+
+    /// The link has ended. A bridge's jobs wait for another.
+    fn let_go(&self, (link, router): (RouterId, Incarnation)) {
+        if !self.is_bridge() {
+            return self.holder.router_lost(link);
+        }
+        let (lapse, holder) = (self.shared.ties.loosen(router, link), self.holder.clone());
+        self.shared
+            .spawn(async move { lapse.await.into_iter().for_each(|it| holder.router_lost(it)) });
+    }
+
     async fn take_orders(
         &self,
-        router: &RouterLink,
+        (link, incarnation): (RouterId, Incarnation),
+        at: Whereabouts,
+        jobs: &Sender<ToRouter>,
         mut orders: Receiver<FromRouter>,
     ) -> Result<Infallible> {
-        loop {
-            match orders.recv().await {
-                Some(FromRouter::Job(id, order)) => self.holder.order(router, id, order),
-                Some(FromRouter::Ping(sent)) => _ = router.sender.send(&ToRouter::Pong(sent)),
-                _ => break,
+        if !self.is_bridge() {
+            self.obey(&RouterLink { id: link, way: Way::Link(jobs.clone()) }, jobs, orders).await;
+        } else if let Some(FromRouter::Resume(taken)) = orders.recv().await {
+            let (id, tie) = self.shared.ties.take_up(incarnation, link, at);
+            let router = RouterLink { id, way: Way::Tie(tie.clone()) };
+            for job in tie.resume(jobs.clone(), &taken) {
+                self.holder.order(&router, job, Order::Cancel);
+            }
+            tokio::select! {
+                () = self.obey(&router, jobs, orders) => {}
+                never = tie.take_receipts(jobs) => match never {},
             }
         }
         sleep(LAST_WORDS).await;
         bail!("it closed the job link")
     }
 
+    async fn obey(
+        &self,
+        router: &RouterLink,
+        jobs: &Sender<ToRouter>,
+        mut orders: Receiver<FromRouter>,
+    ) {
+        loop {
+            match orders.recv().await {
+                Some(FromRouter::Job(id, order)) => {
+                    match (&router.way, &order) {
+                        (Way::Tie(tie), Order::Relay(it)) => {
+                            tie.open(id, it.namespace.tenant.tag())
+                        }
+                        (Way::Tie(tie), Order::Cancel) => tie.cancel(id),
+                        _ => {}
+                    }
+                    self.holder.order(router, id, order)
+                }
+                Some(FromRouter::Ping(sent)) => _ = jobs.send(&ToRouter::Pong(sent)),
+                _ => return,
+            }
+        }
+    }
+
     async fn serve(
         self: &Arc<Self>,
         dialled: &str,
         (router, incarnation): (RouterId, Incarnation),
-        sender: &Sender<ToRouter>,
+        [sender, jobs]: [&Sender<ToRouter>; 2],
         mut receiver: Receiver<FromRouter>,
     ) -> Result<Infallible> {
         let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
+        // Since both links were last known to pass. With jobs at stake, the job link must show that.
+        let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
         let mut links = self.shared.links.subscribe();
         let mut next_vouch = Time::ZERO;
         loop {
@@ -288,17 +346,31 @@ impl Dialler {
                 message = receiver.recv() => message.context("it closed the link")?,
                 _ = checks.tick() => {
                     anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
+                    let has_jobs = self.shared.ties.has_jobs(incarnation);
+                    if has_jobs && silence == DOUBT_AFTER && receipt.is_terminated() {
+                        receipt.set(jobs.delivered().fuse());
+                    }
                     let grace = resending_time() + WAKING;
-                    if silence + grace >= DEAD_AFTER && new_path.is_terminated() {
+                    if doubt + grace >= DEAD_AFTER && new_path.is_terminated() {
+                        // Those jobs lose nothing by a new link, and have little time left.
+                        let grace = if has_jobs { WAKING } else { grace };
                         new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
                     }
-                    silence += CHECK_INTERVAL;
+                    (silence, doubt) = (silence + CHECK_INTERVAL, doubt + CHECK_INTERVAL);
+                    continue;
+                }
+                () = &mut receipt => {
+                    doubt = silence;
+                    new_path.set(Fuse::terminated());
                     continue;
                 }
                 () = &mut new_path => bail!("it went silent, though new connections pass"),
             };
             silence = Duration::ZERO;
-            new_path.set(Fuse::terminated());
+            if receipt.is_terminated() {
+                doubt = Duration::ZERO;
+                new_path.set(Fuse::terminated());
+            }
             match message {
                 FromRouter::Probe(sent) => {
                     self.reporter.probed(router, sent);

@@ -3,6 +3,8 @@
 mod dialler;
 mod reach;
 mod reporter;
+mod tie;
+mod ties;
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -10,7 +12,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::TenantTag;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
     Event, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock, ToRouter,
@@ -21,6 +22,8 @@ use tokio_util::sync::CancellationToken;
 
 use self::dialler::Dialler;
 use self::reporter::Reporter;
+use self::tie::Tie;
+use self::ties::Ties;
 use crate::ledger::SharedLedger;
 use crate::link::{Network, Sender};
 
@@ -39,7 +42,7 @@ pub trait Holder: Send + Sync + 'static {
 
     fn order(&self, _router: &RouterLink, _id: JobId, _order: Order) {}
 
-    /// The link has closed, so the router's jobs are cancelled.
+    /// The router's jobs are cancelled. A stand-in's go with their link, and a bridge's outlive it.
     fn router_lost(&self, _router: RouterId) {}
 
     /// Drops the blocks of tenants that were removed or purged. Called before the first link, if
@@ -62,14 +65,21 @@ pub trait Holder: Send + Sync + 'static {
     }
 }
 
-/// Names one connection to a router. It is never used again.
+/// Names one connection to a router, or all that a bridge's jobs go on over. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RouterId(pub u64);
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct RouterLink {
     id: RouterId,
-    sender: Sender<ToRouter>,
+    way: Way,
+}
+
+#[derive(Clone)]
+enum Way {
+    /// Any other worker can go on with a stand-in's answer, so its updates are not kept.
+    Link(Sender<ToRouter>),
+    Tie(Arc<Tie>),
 }
 
 impl RouterLink {
@@ -77,17 +87,19 @@ impl RouterLink {
         self.id
     }
 
-    /// If the link has closed the update is dropped, and [`Holder::router_lost`] follows.
+    /// If it cannot reach the router, [`Holder::router_lost`] follows.
     pub fn send(&self, id: JobId, update: Update) {
-        let _ = self.sender.send(&ToRouter::Job(id, update));
+        match &self.way {
+            Way::Link(link) => _ = link.send(&ToRouter::Job(id, update)),
+            Way::Tie(tie) => tie.send(id, update),
+        }
     }
 
-    /// Like [`send`](Self::send), but waits until the link has room. Dropping the future withdraws
-    /// the update.
-    pub async fn send_in_turn(&self, tenant: TenantTag, id: JobId, update: Update) {
-        let weight = size_of::<Update>() + update.weight();
-        if let Some(waiting) = self.sender.send_in_turn(tenant, ToRouter::Job(id, update), weight) {
-            waiting.left().await;
+    /// Like [`send`](Self::send), but a bridge waits until there is room for its engine's bytes.
+    pub async fn send_in_turn(&self, id: JobId, update: Update) {
+        match &self.way {
+            Way::Link(_) => self.send(id, update),
+            Way::Tie(tie) => tie.send_in_turn(id, update).await,
         }
     }
 }
@@ -113,6 +125,7 @@ struct Shared {
     started: AtomicBool,
     /// What the node has said of its stopping, which routers that it links to later are told too.
     farewells: Mutex<Vec<ToRouter>>,
+    ties: Arc<Ties>,
     closed: CancellationToken,
 }
 
@@ -155,6 +168,7 @@ impl Uplink {
             links: watch::Sender::default(),
             started: AtomicBool::new(false),
             farewells: Mutex::default(),
+            ties: Arc::default(),
             closed: CancellationToken::new(),
         }))
     }
@@ -194,6 +208,7 @@ impl Uplink {
     /// Ends every link and lets go of the holder, in a process that goes on without it.
     pub fn close(&self) {
         self.0.closed.cancel();
+        self.0.ties.end_all();
         self.0.links.send_replace(Vec::new()).iter().for_each(|link| link.jobs.close());
     }
 
@@ -232,15 +247,13 @@ impl Uplink {
         self.0.batches_to_drop.fetch_add(count, Ordering::AcqRel);
     }
 
-    /// Waits until every router has all job updates, or its link has ended. What is only with the
+    /// Waits until every router has all job updates, or has been given up. What is only with the
     /// kernel may be lost when the process exits. Call before that.
     pub async fn flush(&self) {
+        self.0.ties.settle().await;
         let senders: Vec<_> = self.0.links.borrow().iter().map(|link| link.jobs.clone()).collect();
         let delivered = futures_util::future::join_all(senders.iter().map(Sender::delivered));
-        match &self.0.role {
-            Role::Worker(model) if model.is_engine() => _ = delivered.await,
-            // Another worker can finish a stand-in's answers.
-            _ => _ = tokio::time::timeout(Duration::from_secs(1), delivered).await,
-        }
+        // Another worker can finish a stand-in's answers.
+        _ = tokio::time::timeout(Duration::from_secs(1), delivered).await;
     }
 }

@@ -16,6 +16,7 @@ use quillpath_routing::{
 };
 
 use super::Shared;
+use super::inbox::News;
 use super::models::{InUse, Model};
 use super::workers::OpenJob;
 use quillpath_api::{Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Wording};
@@ -160,11 +161,12 @@ impl Driver {
         }
         let input = poll_fn(|task| {
             for (id, job) in &mut self.context.jobs {
-                if let Poll::Ready(update) = job.updates.poll_next(task) {
-                    return Poll::Ready(match update {
-                        Some(update) => Input::Update(*id, update),
-                        None if job.worker.is_linked() => Input::Overrun(*id),
-                        None => Input::LinkLost(*id),
+                if let Poll::Ready(news) = job.updates.poll_next(task) {
+                    return Poll::Ready(match news {
+                        Some(News::Update(update)) => Input::Update(*id, update),
+                        Some(News::Relinked(slot)) => Input::Relinked(*id, slot),
+                        None if job.worker.is_lost() => Input::LinkLost(*id),
+                        None => Input::Overrun(*id),
                     });
                 }
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
-use quillpath_core::wire::Update;
+use quillpath_core::wire::{Slot, Update};
 use tokio::sync::{Semaphore, mpsc};
 
 use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
@@ -12,17 +12,28 @@ use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
 /// An engine's stream cannot begin again, so only its tenant's memory bounds what it leaves unread.
 type Memory = Option<Arc<Mutex<Backlog>>>;
 
-pub struct Inbox(mpsc::Sender<Update>, Memory);
+pub enum News {
+    Update(Update),
+    /// The job's bridge has linked again.
+    Relinked(Slot),
+}
+
+pub struct Inbox {
+    sender: mpsc::Sender<News>,
+    memory: Memory,
+    /// The [numbered](Update::is_numbered) updates that it has been given.
+    pub taken: u64,
+}
 
 /// It ends when its inbox is dropped.
-pub struct Updates(mpsc::Receiver<Update>, Memory);
+pub struct Updates(mpsc::Receiver<News>, Memory);
 
 pub fn open(request: &Request) -> (Inbox, Updates) {
     let is_engine = request.model.is_engine();
     let memory = is_engine.then(|| Arc::new(Mutex::new(request.unread.backlog())));
     let (sender, receiver) =
         mpsc::channel(if is_engine { Semaphore::MAX_PERMITS } else { UNREAD_UPDATES });
-    (Inbox(sender, memory.clone()), Updates(receiver, memory))
+    (Inbox { sender, memory: memory.clone(), taken: 0 }, Updates(receiver, memory))
 }
 
 /// A whole response is counted when it is taken, which is at once.
@@ -35,18 +46,23 @@ fn bytes_of(update: &Update) -> usize {
 
 impl Inbox {
     /// Returns false if the client has left too much unread.
-    pub fn put(&self, update: Update) -> bool {
-        self.1.as_ref().is_none_or(|memory| memory.lock().add(bytes_of(&update)))
-            && self.0.try_send(update).is_ok()
+    pub fn put(&mut self, update: Update) -> bool {
+        self.taken += u64::from(update.is_numbered());
+        self.memory.as_ref().is_none_or(|memory| memory.lock().add(bytes_of(&update)))
+            && self.sender.try_send(News::Update(update)).is_ok()
+    }
+
+    pub fn relinked(&self, slot: Slot) {
+        _ = self.sender.try_send(News::Relinked(slot));
     }
 }
 
 impl Updates {
-    pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<Update>> {
-        let update = ready!(self.0.poll_recv(task));
-        if let Some((memory, update)) = self.1.as_ref().zip(update.as_ref()) {
+    pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<News>> {
+        let news = ready!(self.0.poll_recv(task));
+        if let (Some(memory), Some(News::Update(update))) = (&self.1, &news) {
             memory.lock().remove(bytes_of(update));
         }
-        Poll::Ready(update)
+        Poll::Ready(news)
     }
 }

@@ -4,6 +4,7 @@ mod driver;
 mod inbox;
 mod models;
 mod naming;
+mod relinking;
 mod workers;
 
 use std::sync::Arc;
@@ -121,6 +122,7 @@ async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
     loop {
         tokio::time::sleep(Stalls::TICK).await;
         shared.stalls.tick(clock::now());
+        shared.workers.give_up_absent(clock::now());
         shared.workers.run_errands(shared.directory.leases());
         held.set(shared.held() as i64);
     }

@@ -1,4 +1,7 @@
 //! The workers that are linked to this router, and the jobs that it has on each.
+//!
+//! A bridge's jobs outlive its link. They go on if the same run of that bridge links again
+//! [in time](super::relinking).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Report;
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{JobId, Load, Member, Order, Update};
+use quillpath_core::wire::{Incarnation, JobId, Load, Member, Order, Update};
 use quillpath_core::{TenantTag, Time};
 use quillpath_index::stream::Leases;
 use quillpath_routing::Errand;
@@ -16,8 +19,9 @@ use quillpath_routing::Errand;
 use super::inbox::{self, Inbox, Updates};
 use super::models::{Model, Models};
 use super::naming::Naming;
+use super::relinking::{Beat, Patience};
 use quillpath_api::{Exchange, JobMeter, Request};
-use quillpath_directory::{Watcher, WorkerLink};
+use quillpath_directory::{LinkEnd, Watcher, WorkerLink};
 use quillpath_node::clock;
 use quillpath_node::ledger::SharedLedger;
 use quillpath_node::link::InLine;
@@ -25,18 +29,56 @@ use quillpath_node::link::InLine;
 pub struct Worker {
     pub name: Arc<str>,
     model: Arc<Model>,
-    link: WorkerLink,
+    incarnation: Incarnation,
     /// What the census was last told.
     report: Mutex<Report>,
-    /// `None` once the worker has left.
-    jobs: Mutex<Option<HashMap<JobId, Inbox>>>,
+    jobs: Mutex<Jobs>,
     /// Of the jobs whose computed tokens it has yet to report. These outlast a cancellation.
     meters: Mutex<HashMap<JobId, JobMeter>>,
 }
 
+#[derive(Default)]
+struct Jobs {
+    link: Option<WorkerLink>,
+    open: HashMap<JobId, Inbox>,
+    beat: Beat,
+    /// It runs while there is no link.
+    patience: Patience,
+    is_lost: bool,
+}
+
 impl Worker {
-    pub fn is_linked(&self) -> bool {
-        self.jobs.lock().is_some()
+    pub fn is_lost(&self) -> bool {
+        self.jobs.lock().is_lost
+    }
+
+    fn link(&self) -> Option<WorkerLink> {
+        self.jobs.lock().link.clone()
+    }
+
+    /// Takes a link, and has a bridge go on with the jobs that are still open.
+    fn take_link(&self, slot: Slot, link: WorkerLink) {
+        let jobs = &mut *self.jobs.lock();
+        if self.model.spec.is_engine() {
+            link.resume(jobs.open.iter().map(|(&id, inbox)| (id, inbox.taken)).collect());
+            jobs.open.values().for_each(|inbox| inbox.relinked(slot));
+            jobs.beat.start(clock::now());
+        }
+        jobs.link = Some(link);
+    }
+
+    /// Returns whether it has jobs that could go on over another link.
+    fn drop_link(&self) -> bool {
+        let jobs = &mut *self.jobs.lock();
+        jobs.link = None;
+        // Nothing more will be heard of those that were cancelled.
+        self.meters.lock().retain(|id, _| jobs.open.contains_key(id));
+        self.model.spec.is_engine() && !jobs.open.is_empty()
+    }
+
+    fn give_up(&self) {
+        *self.jobs.lock() = Jobs { is_lost: true, ..Jobs::default() };
+        self.meters.lock().clear();
     }
 }
 
@@ -44,13 +86,16 @@ pub struct Workers {
     pub models: Models,
     pub naming: Naming,
     by_slot: RwLock<HashMap<Slot, Arc<Worker>>>,
+    /// Bridges that have jobs and no link, by name.
+    absent: Mutex<HashMap<Arc<str>, Arc<Worker>>>,
     jobs_begun: AtomicU64,
 }
 
 impl Workers {
     pub fn new(ledger: &SharedLedger) -> Self {
         let (models, naming) = (Models::new(ledger.clone()), Naming::new(ledger.clone()));
-        Self { models, naming, by_slot: RwLock::default(), jobs_begun: AtomicU64::new(0) }
+        let (by_slot, absent, jobs_begun) = Default::default();
+        Self { models, naming, by_slot, absent, jobs_begun }
     }
 
     /// Sends the order that starts a job, unless the slot no longer holds a worker of `model`.
@@ -64,21 +109,33 @@ impl Workers {
         let worker = self.get(slot).filter(|worker| Arc::ptr_eq(&worker.model, model))?;
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
         let (inbox, updates) = inbox::open(request);
-        worker.jobs.lock().as_mut()?.insert(id, inbox);
-        worker.meters.lock().extend(request.meter.as_ref().map(|meter| (id, meter.open_job())));
-        let (tenant, in_line) = (request.namespace.tenant.tag(), Vec::new());
-        let mut job =
-            OpenJob { worker, id, tenant, updates, in_line, is_over: false, exchange: None };
-        job.send(order);
-        Some(job)
+        let link = {
+            let jobs = &mut *worker.jobs.lock();
+            let link = jobs.link.clone()?;
+            if jobs.open.is_empty() {
+                jobs.beat.start(clock::now());
+            }
+            jobs.open.insert(id, inbox);
+            worker.meters.lock().extend(request.meter.as_ref().map(|meter| (id, meter.open_job())));
+            link
+        };
+        let tenant = request.namespace.tenant.tag();
+        let in_line = Vec::from_iter(link.send_in_turn(tenant, id, order));
+        Some(OpenJob { worker, id, tenant, updates, in_line, is_over: false, exchange: None })
+    }
+
+    /// Ends the jobs of bridges that have not linked again in time. Call at every tick.
+    pub fn give_up_absent(&self, now: Time) {
+        let is_due = |_: &_, it: &mut Arc<Worker>| it.jobs.lock().patience.has_run_out(now);
+        self.absent.lock().extract_if(is_due).for_each(|(_, worker)| worker.give_up());
     }
 
     pub fn run_errands(&self, leases: &Leases) {
         let now = clock::now();
         for (slot, errand) in self.models.all().iter().flat_map(|it| it.pool.errands(now, leases)) {
-            _ = self.get(slot).map(|worker| match errand {
-                Errand::Ping => worker.link.ping(now),
-                Errand::Claim(claim) => worker.link.send(JobId(0), Order::Claim(claim)),
+            _ = self.get(slot).and_then(|worker| worker.link()).map(|link| match errand {
+                Errand::Ping => link.ping(now),
+                Errand::Claim(claim) => link.send(JobId(0), Order::Claim(claim)),
             });
         }
     }
@@ -98,10 +155,19 @@ impl Watcher for Workers {
     ) -> Result<(), String> {
         let name = member.name.clone();
         let model = self.models.enrol(spec, |pool| pool.join(slot, member))?;
-        let (jobs, meters) = (Mutex::new(Some(HashMap::default())), Mutex::default());
         self.naming.change(|census| census.join(slot, name.clone(), model.spec.clone()));
-        let worker = Worker { name, model, link, report: Mutex::default(), jobs, meters };
-        self.by_slot.write().insert(slot, worker.into());
+        let (incarnation, mut former) = (link.incarnation(), self.absent.lock().remove(&name));
+        let is_same =
+            |it: &mut Arc<Worker>| it.incarnation == incarnation && Arc::ptr_eq(&it.model, &model);
+        let worker = former.take_if(is_same).unwrap_or_else(|| {
+            let (report, jobs, meters) = Default::default();
+            Arc::new(Worker { name, model, incarnation, report, jobs, meters })
+        });
+        // It has restarted, and has none of those jobs.
+        former.inspect(|it| it.give_up());
+        *worker.report.lock() = Report::default();
+        worker.take_link(slot, link);
+        self.by_slot.write().insert(slot, worker);
         Ok(())
     }
 
@@ -136,6 +202,7 @@ impl Watcher for Workers {
         match update {
             Update::Computed(tokens) => {
                 worker.meters.lock().entry(id).and_modify(|meter| meter.set(tokens));
+                _ = worker.jobs.lock().open.get_mut(&id).map(|job| job.taken += 1);
                 return;
             }
             Update::Cancelled { computed } => {
@@ -150,16 +217,25 @@ impl Watcher for Workers {
             }
             _ => {}
         }
-        if let Some(jobs) = &mut *worker.jobs.lock()
-            && jobs.get(&id).is_some_and(|job| !job.put(update))
-        {
-            jobs.remove(&id);
-            _ = worker.link.send(id, Order::Cancel);
+        let jobs = &mut *worker.jobs.lock();
+        if let Update::Progress(_) = update {
+            jobs.beat.hear(clock::now());
+        }
+        if jobs.open.get_mut(&id).is_some_and(|job| !job.put(update)) {
+            jobs.open.remove(&id);
+            _ = jobs.link.as_ref().map(|link| link.send(id, Order::Cancel));
         }
     }
 
     fn pong(&self, slot: Slot, sent: Time) {
         self.get(slot).inspect(|worker| worker.model.pool.pong(clock::now(), slot, sent));
+    }
+
+    fn link_ended(&self, slot: Slot, end: LinkEnd) {
+        if let Some(worker) = self.get(slot) {
+            let jobs = &mut *worker.jobs.lock();
+            jobs.patience = jobs.beat.patience(clock::now(), end);
+        }
     }
 
     fn left(&self, slot: Slot) {
@@ -168,8 +244,10 @@ impl Watcher for Workers {
             worker.model.pool.leave(slot);
             self.naming.change(|census| census.leave(slot));
             self.by_slot.write().remove(&slot);
-            *worker.jobs.lock() = None;
-            worker.meters.lock().clear();
+            match worker.drop_link() {
+                true => _ = self.absent.lock().insert(worker.name.clone(), worker),
+                false => worker.give_up(),
+            }
         }
     }
 }
@@ -195,12 +273,13 @@ impl OpenJob {
     }
 
     pub fn ping(&self, ping: Option<Time>) {
-        _ = ping.map(|now| self.worker.link.ping(now));
+        _ = ping.and_then(|now| Some(self.worker.link()?.ping(now)));
     }
 
-    /// If the link has closed, the updates end.
+    /// It may be lost with the link. A bridge then goes on without it.
     pub fn send(&mut self, order: Order) {
-        self.in_line.extend(self.worker.link.send_in_turn(self.tenant, self.id, order));
+        let link = self.worker.link();
+        self.in_line.extend(link.and_then(|it| it.send_in_turn(self.tenant, self.id, order)));
     }
 
     /// The oldest of its orders that wait for the link.
@@ -221,11 +300,12 @@ impl Drop for OpenJob {
     fn drop(&mut self) {
         // First, so that the cancellation does not overtake its job.
         self.in_line.clear();
-        let was_open = self.worker.jobs.lock().as_mut().and_then(|it| it.remove(&self.id));
-        if self.is_over {
-            self.worker.meters.lock().remove(&self.id);
-        } else if was_open.is_some() {
-            _ = self.worker.link.send(self.id, Order::Cancel);
+        let jobs = &mut *self.worker.jobs.lock();
+        let was_open = jobs.open.remove(&self.id).is_some();
+        match jobs.link.as_ref().filter(|_| !self.is_over) {
+            Some(link) => _ = was_open.then(|| link.send(self.id, Order::Cancel)),
+            // A next link will not name the job, which cancels it.
+            None => _ = self.worker.meters.lock().remove(&self.id),
         }
     }
 }

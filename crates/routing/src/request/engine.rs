@@ -42,6 +42,7 @@ impl Request {
     pub(super) fn take_from_spare(&mut self, now: Time, id: AttemptId, input: &Input) {
         let Some(spare) = self.attempts.get_mut(id) else { return };
         match input {
+            Input::Relinked(_, slot) => spare.slot = *slot,
             Input::Update(_, Update::Progress(own)) => {
                 let more = spare.report(now, *own);
                 self.allow(now, more);

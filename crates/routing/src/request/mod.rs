@@ -82,6 +82,8 @@ pub trait Surroundings {
 pub enum Input {
     Timer,
     Update(AttemptId, Update),
+    /// Its bridge has linked again, in this slot, and goes on where it was.
+    Relinked(AttemptId, Slot),
     LinkLost(AttemptId),
     /// The client left so much unread that the attempt was dropped.
     Overrun(AttemptId),
@@ -91,7 +93,10 @@ impl Input {
     fn attempt(&self) -> Option<AttemptId> {
         match *self {
             Self::Timer => None,
-            Self::Update(id, _) | Self::LinkLost(id) | Self::Overrun(id) => Some(id),
+            Self::Update(id, _)
+            | Self::Relinked(id, _)
+            | Self::LinkLost(id)
+            | Self::Overrun(id) => Some(id),
         }
     }
 }
@@ -270,6 +275,7 @@ impl Request {
     pub fn may_route(&self, input: &Input) -> bool {
         use Update::{Began, Progress, RelayBody, RelayEnd, RelayHead, RelayUsage, Tokens};
         match input {
+            Input::Relinked(..) => false,
             Input::Update(_, Progress(_) | Began { .. } | Tokens(_)) => false,
             Input::Update(_, RelayHead { .. } | RelayBody(_) | RelayUsage(_) | RelayEnd(_)) => {
                 false
@@ -324,8 +330,14 @@ impl Request {
         }
         match input {
             Input::Timer => self.take_timer(now, router),
+            Input::LinkLost(_) | Input::Update(_, Update::Lost) => {
+                self.retry(AttemptError::LinkLost, router)
+            }
             Input::Update(_, update) => self.take_update(update, router),
-            Input::LinkLost(_) => self.retry(AttemptError::LinkLost, router),
+            Input::Relinked(_, slot) => {
+                self.attempts.lead.iter_mut().for_each(|it| (it.slot, it.heard) = (slot, now));
+                None
+            }
             Input::Overrun(_) => self.retry(AttemptError::Unread, router),
         }
     }

@@ -1,4 +1,4 @@
-"""Known bugs of links whose packets are first slow and then lost, each in a network of its own."""
+"""Links whose packets are first slow and then lost, each in a network of its own."""
 
 import os
 import subprocess
@@ -10,7 +10,6 @@ from pathlib import Path
 
 from cluster import ROOT, eventually
 from fleet import Fleet, ask, pair, promise
-from test_open_waits import unsteady
 from test_round_trips import ip
 from test_stalls import bridged, has_answered, ids
 
@@ -26,12 +25,10 @@ def streams_outlast(*steps):
     return status == 0
 
 
-@unsteady("delay_before_cut_ends_streams")
 def test_streams_outlast_a_cut_that_follows_a_short_delay():
     promise(streams_outlast("2.5:0.8", "7:cut"))
 
 
-@unsteady("brief_loss_after_longer_route_kills_links")
 def test_streams_outlast_a_brief_cut_long_after_their_route_grew_longer():
     promise(streams_outlast("12:0.6", "2:cut"))
 
@@ -50,7 +47,9 @@ def play(nodes, pool, steps):
     for name, value in {"route_localnet": "1", "accept_local": "1", "rp_filter": "0"}.items():
         for scope in "all", "slow":
             Path("/proc/sys/net/ipv4/conf", scope, name).write_text(value)
-    ip("link set slow up mtu 65000 txqueuelen 10000", "route add default dev slow table 7")
+    ip("link set slow up mtu 65000 txqueuelen 10000")
+    # With no source address, no new connection could be made even while nothing is cut.
+    ip("route add default dev slow table 7 src 127.0.0.1")
     ip("rule add pref 9 table local", "rule del pref 0")
     port = pair(router.listen)[1]
     ip(*(f"rule add pref 1 iif lo {end} {port} table 7" for end in ("sport", "dport")))

@@ -1,0 +1,106 @@
+//! How long a router waits for a bridge whose link has ended, before it gives that bridge's jobs up.
+//!
+//! A link that a proxy closes looks just like one whose bridge has died. But a live bridge dials again
+//! at once, so the wait is no longer than that takes, unless something shows that it may be held up.
+
+use std::time::Duration;
+
+use quillpath_core::Time;
+use quillpath_directory::LinkEnd;
+use quillpath_node::link::STALL_LIMIT;
+use quillpath_routing::Stalls;
+
+/// The time to dial again: this, and the round trips of two handshakes.
+const REDIALLING: Duration = Duration::from_millis(300);
+const ROUND_TRIPS: u32 = 10;
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A bridge reports on each job twice a second, so a longer gap shows a cut or a pause.
+const GAP: Duration = Duration::from_millis(900);
+/// For so long after one, the bridge's dial may still be waiting for TCP to try again.
+const RECOVERY: Duration = Duration::from_secs(2);
+
+/// When a bridge's reports of progress have come.
+#[derive(Default)]
+pub struct Beat {
+    heard: Time,
+    recovered_at: Time,
+}
+
+impl Beat {
+    /// It had no jobs to report on until now.
+    pub fn start(&mut self, now: Time) {
+        self.heard = now;
+    }
+
+    pub fn hear(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.heard, now) > GAP {
+            self.recovered_at = now + RECOVERY;
+        }
+    }
+
+    pub fn patience(&self, now: Time, end: LinkEnd) -> Patience {
+        let silence = now - self.heard;
+        let hindrance = match end.was_hung_up {
+            // A link that the kernel gives up early gets the time that any silent one does.
+            false => STALL_LIMIT.saturating_sub(silence),
+            true if silence > GAP || now < self.recovered_at => RECOVERY,
+            true => Duration::ZERO,
+        };
+        let left = REDIALLING + ROUND_TRIPS * end.round_trip.min(LONGEST_ROUND_TRIP) + hindrance;
+        Patience { left, looked: now }
+    }
+}
+
+/// It counts only the time in which the router could have taken a link.
+#[derive(Default)]
+pub struct Patience {
+    left: Duration,
+    looked: Time,
+}
+
+impl Patience {
+    /// Call at every [`Stalls::TICK`]. A late one counts for a little, so the wait is always bounded.
+    pub fn has_run_out(&mut self, now: Time) -> bool {
+        let passed = now - std::mem::replace(&mut self.looked, now);
+        let spent = if passed < 2 * Stalls::TICK { passed } else { Stalls::TICK / 5 };
+        self.left = self.left.saturating_sub(spent);
+        self.left.is_zero()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(millis: u64) -> Time {
+        Time::ZERO + Duration::from_millis(millis)
+    }
+
+    /// The ticks for which a bridge is waited for, if it reported at these times and its link ends.
+    fn ticks(reports: &[u64], ended: u64, was_hung_up: bool, tick_ms: u64) -> u64 {
+        let mut beat = Beat::default();
+        reports.iter().for_each(|&at| beat.hear(ms(at)));
+        let end = LinkEnd { was_hung_up, round_trip: Duration::ZERO };
+        let mut patience = beat.patience(ms(ended), end);
+        (1..).find(|tick| patience.has_run_out(ms(ended + tick * tick_ms))).unwrap()
+    }
+
+    #[test]
+    fn a_bridge_gets_only_the_time_to_dial_unless_it_may_be_held_up() {
+        assert_eq!(ticks(&[500, 1000], 1400, true, 100), 3);
+        assert_eq!(ticks(&[500, 1000], 3000, true, 100), 23);
+        assert_eq!(ticks(&[500, 3000], 3000, true, 100), 23);
+        assert_eq!(ticks(&[2000, 2500, 3000, 3500, 4000], 4000, true, 100), 3);
+    }
+
+    #[test]
+    fn a_silent_bridge_gets_ten_seconds_whenever_its_link_is_given_up() {
+        assert_eq!(ticks(&[500], 1500, false, 100), 93);
+        assert_eq!(ticks(&[500], 11_000, false, 100), 3);
+    }
+
+    #[test]
+    fn a_routers_pauses_count_for_little() {
+        assert_eq!(ticks(&[500], 500, true, 5000), 15);
+    }
+}
