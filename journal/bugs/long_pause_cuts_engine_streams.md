@@ -1,4 +1,4 @@
-# A router's long pause cuts engines' streams (open from about 12 s)
+# A router's long pause cut engines' streams
 
 **Found by** an independent test of the fixes to waits (by a model).
 
@@ -14,6 +14,6 @@ The test's pause was shortened to 10.6 s for margin. A second reader (a model) c
 
 **Cost.** A node keeps a frozen router's jobs for 2 s longer.
 
-**Left.** Any limit cuts the streams of a longer pause, and without one a router that never wakes would hold its jobs' memory for good. Taking a job over to a new link needs a new message, and was not tried.
+**Closed later.** Any such limit cut the streams of a longer pause. [A job now outlives its link](../relinking.md), and a bridge keeps it for about 30 s of its router's silence.
 
-**Test.** `test_an_engines_running_stream_outlasts_a_long_pause_of_its_router`, which is expected to fail with a pause of 14 s.
+**Test.** `test_an_engines_running_stream_outlasts_a_long_pause_of_its_router`, with pauses of 11 and 14 s.

@@ -19,4 +19,4 @@ The second used up the 0.25 s in which a closed link's last updates are read. Th
 
 **Failed at first.** Counting 25 timers of 10 ms. Each pause still took one or more.
 
-**The limit.** What does not fit in the router's socket, about 1,200 events on one link here, is lost after such a pause, since the kernel ends a link that takes no byte for 10 s. So is any stream that had not ended.
+**Replaced.** What did not fit in the router's socket, about 1,200 events on one link here, was still lost, and so was any stream that had not ended. [A job now outlives its link](../relinking.md), and the bridge sends those again.

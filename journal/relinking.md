@@ -1,0 +1,45 @@
+# A job outlives its link
+
+**The problem.** A job belonged to one TCP connection. Any worker can go on with a stand-in's answer, but no engine can be asked to repeat a stream, so whatever ended a link cut every stream on it. Four known bugs were of this kind: [a long pause](bugs/long_pause_cuts_engine_streams.md), [a cut on an older kernel](bugs/cut_ends_engine_streams.md), [a cut after a delay](bugs/delay_before_cut_ends_streams.md) and [a brief loss](bugs/brief_loss_after_longer_route_kills_links.md). Each earlier fix had tuned a timer to keep the old connection alive, and two of the four came from such fixes. A proxy that merely closed its connections cut all streams too.
+
+## The design
+
+Both ends count each job's updates, so a token carries no number. The bridge keeps them, and twice a second asks for the receipt that links already had. A new link begins with one message from the router: the jobs that it still wants, and how many updates it has taken of each. The bridge sends the rest, cancels every job that is not named, and answers `Lost` for one that it does not have.
+
+That one message covers three cases: lost updates, lost cancels and lost orders. Jobs are filed under both processes' incarnations, so a restarted node has nothing to adopt. Usage is charged once because the updates that carry it arrive once.
+
+| Option | Verdict |
+|---|---|
+| One count for the whole link, as in TCP | Large updates wait in a fair line and are passed by others, so the order on the wire is not known when they are sent. A cancelled job's bytes would have to be kept too |
+| Acknowledgements by job from the router | A message that grows with the jobs, and a timer in the router. A receipt is four bytes |
+| One bound on the bytes for each router | A tenant with large responses would fill it and hold up others' tokens, outside the link's fair line. So each job has 2 MiB |
+| Failing a job at that bound | Waiting loses nothing, and is what a full link already caused |
+| The same for stand-ins | They have more than a hundred times the tokens, and any other worker can finish their answers |
+
+## Telling a dead bridge from a broken link
+
+A killed bridge and a proxy's reset look the same to a router: both connections close. The aim was to fail a dead bridge's jobs as fast as before, and that cannot be met exactly.
+
+| Option | Verdict |
+|---|---|
+| Wait until each request's deadline | A dead bridge's requests would fail over 2 s late, and its streams end 9 s late |
+| The bridge says goodbye before it closes a link | A proxy says nothing, and a goodbye to a paused router lies behind the bytes that it has not read |
+| The router dials the bridge's address | Most bridges listen on nothing, and routers need no route to them |
+| Ask another engine at once, and keep the first attempt as a spare | No delay, but every reset would compute and charge each prompt twice |
+| Wait only as long as a live bridge needs to dial | Chosen: 0.3 s and ten round trips |
+
+That wait is longer in two cases. After a gap in the bridge's reports it has 2 s more. In the test of a brief loss, the router got the old link's reset as soon as the network healed, while the bridge's SYN waited for TCP's next try. And a link that the router's own kernel gives up early keeps the ten seconds that any silent link has.
+
+In the other direction, a bridge keeps a silent router's jobs for 20 s after the link's end. Once the router's address answers without that router, it keeps them for 1 s.
+
+## What went wrong on the way
+
+- **The round trip was first read from the latest echo.** An echo waits for the node's next report, for up to 0.5 s in a large fleet, so ten of them could have been 5 s. It is now the shortest of the last eight.
+- **Two of the four tests still failed, and the fault was theirs.** Their network's route had no source address, so a new connection left from 0.0.0.0 and was never answered, even with nothing cut. With an address, 92908b1b still cut 48 of 48 streams, and this design none of 48. The longest gaps were 8.0 s for a cut of 7 s, and 3.1 s for one of 2 s.
+- **A node has two links, and judged its router by one.** After a cut, the stream link can come back while the job link still backs off. A bridge with jobs now wants a receipt on the job link too before it stops looking for a new path.
+
+## What went, and what stayed
+
+The router no longer counts its waking time to read a closed link's last updates, and a stopping bridge no longer waits on one link without a limit. A bridge with jobs does not wait for TCP to resend once new connections pass.
+
+The limit on TCP's back-off and the 12 s of silence stay. They spare stand-ins their jobs, and every node a snapshot.
