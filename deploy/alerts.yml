@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: Workers have another model definition or block secret than the cluster.
           action: Run `quillpath status`, which names them.
+      - alert: QuillpathTenantsFileBad
+        expr: max(quillpath_tenants_file_bad) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A router cannot use its tenants file. New keys do not work, and it would not restart.
+          action: Run `quillpath status`, which names the line.
       - alert: QuillpathNodesDown
         expr: avg(up{job="quillpath"}) < 0.97
         for: 5m

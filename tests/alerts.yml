@@ -19,6 +19,7 @@ tests:
       - {series: 'quillpath_refusals_total{cause="tenant_limit"}', values: 0+500x20}
       - {series: quillpath_health, values: 0x18 1 2}
       - {series: quillpath_misconfigured_workers, values: 0x20}
+      - {series: quillpath_tenants_file_bad, values: 0x20}
       - {series: 'quillpath_saturation{model="m"}', values: 0.7x17 1.2 1.2 0.7}
       - {series: 'quillpath_bridge_engine_up{instance="serving"}', values: 1x20}
       - {series: 'quillpath_bridge_engine_up{instance="loading"}', values: _x14 0x6}
@@ -49,6 +50,7 @@ tests:
       - {series: 'quillpath_refusals_total{cause="queues"}', values: 0+1x20}
       - {series: quillpath_health, values: 2x20}
       - {series: quillpath_misconfigured_workers, values: 1x20}
+      - {series: quillpath_tenants_file_bad, values: 1x20}
       - {series: 'quillpath_saturation{model="m"}', values: 0.9x20}
       - {series: 'quillpath_bridge_engine_up{instance="never"}', values: 0x20}
       - {series: 'quillpath_bridge_engine_up{instance="died"}', values: 1x17 0 0 0}
@@ -71,6 +73,7 @@ tests:
           - {labels: '{alertname="QuillpathOutage"}', value: 1}
           - {labels: '{alertname="QuillpathEngineDown"}', value: 1}
           - {labels: '{alertname="QuillpathEngineDied"}', value: 1}
+          - {labels: '{alertname="QuillpathTenantsFileBad"}', value: 1}
           - {labels: '{alertname="QuillpathWorkersMisconfigured"}', value: 1}
           - {labels: '{alertname="QuillpathEngineNotIsolating"}', value: 1}
           - {labels: '{alertname="QuillpathSaturated"}', value: 1}

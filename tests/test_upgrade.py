@@ -1,52 +1,80 @@
-"""A cluster's folder from an earlier release opens with every block.
+"""A cluster's folder from an earlier release opens with every block, for the same tenants.
 
-To add one to RELEASES, run this with its binary as QUILLPATH_BIN:
-
-    PYTHONPATH=bench .venv/bin/python tests/test_upgrade.py tests/releases/VERSION.tar.gz
+releases/record.py made the archives, and says what is in them.
 """
 
-import os
+import shlex
 import shutil
-import signal
 import subprocess
-import sys
-import tarfile
-import time
+import tomllib
 from pathlib import Path
 
 import pytest
 from clients import KEYS, complete, expected, quillpath, sources, text_of
 from cluster import binary, eventually, up
-from fleet import credit, known_bug, metric, promise
+from fleet import ask, credit, known_bug, metric, promise
+from releases.record import AFTER, BEFORE, FLAGS, REQUESTS, TRUNK, add_engine, ask_engine, purge
+from tenancy import cached, list_keys
 
-RELEASES = ["0.1.0", "674b11b", "4998ff3", "9bb35fe"]
-FLAGS = ["--workers", 1, "--stores", 2, "--store-blocks", 10_000, "--profile", "light"]
+RELEASES = ["0.1.0", "674b11b", "4998ff3", "9bb35fe", "92908b1b"]
 # A slow worker leaves the stores time to win their race against it, even on a busy machine.
 SLOW = ["--speed", 0.1]
-TRUNK = list(range(6 * 1024))
-# Whole chunks on both stores, a branch within a chunk, and another tenant with a salt.
-REQUESTS = [
-    (TRUNK, {}),
-    (TRUNK[:1504] + [7] * 320, {}),
-    (TRUNK[:480], {"tenant": "globex", "cache_salt": "pepper"}),
-]
+
+
+def archive(release):
+    return Path(__file__).parent / f"releases/{release}.tar.gz"
+
+
+def unpack(release, folder):
+    """Returns the tenants file that the release last used."""
+    shutil.unpack_archive(archive(release), folder)
+    if not (file := folder / "tenants.toml").exists():
+        file.write_text("".join(f'tenants.{it}.keys = ["{key}"]\n' for it, key in KEYS.items()))
+    return file
+
+
+def tenant(*arguments):
+    done = quillpath("tenant", *arguments)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.strip()
+
+
+def migrated(release, folder, *within):
+    file = unpack(release, folder)
+    tenant("migrate", "--tenants", file, *(f"--from={folder / it}" for it in within or ["."]))
+    return file
 
 
 def is_empty(router):
     return router.call("/status").json()["index"]["worker_blocks"] == 0
 
 
-def purge(cluster, tenant):
-    subprocess.run([binary(), "purge", tenant, "--dir", cluster.folder], check=True)
+def start(nodes, *stores):
+    """The router has none of its old folder, so only the stores know what happened before."""
+    secret = nodes.folder / "cluster.secret"
+    flags = ["--cluster-secret-file", secret] * secret.exists()
+    router = nodes.router(*flags, "--data", nodes.folder / "empty")
+    nodes.worker(*flags, *SLOW)
+    for folder in stores:
+        nodes.store(*flags, "--data", nodes.folder / folder)
+    nodes.ready()
+    return router
+
+
+def held(router, prompt, tenant="acme"):
+    """The tokens with which some node is credited."""
+    ranges = (range(it["from_block"], it["to_block"]) for it in router.holders(tenant, prompt))
+    return 16 * len(set().union(*ranges))
+
+
+def blocks(stores):
+    return sum(metric(store, "store_blocks ") for store in stores)
 
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release, tmp_path):
-    archive = Path(__file__).parent / f"releases/{release}.tar.gz"
-    shutil.unpack_archive(archive, tmp_path)
-    saved = tmp_path / "tenants.toml"
-    flags, keys = (["--tenants", saved], None) if saved.exists() else ([], KEYS)
-    with up(*FLAGS, *SLOW, *flags, tenants=keys, unpack=archive) as cluster:
+    file = migrated(release, tmp_path)
+    with up(*FLAGS, *SLOW, "--tenants", file, unpack=archive(release)) as cluster:
         purge(cluster, "a-stranger")
         for store in cluster.stores:
             assert "quillpath_store_disk_failures_total 0\n" in store.call("/metrics").text
@@ -67,158 +95,152 @@ def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release,
 
 
 @pytest.mark.parametrize("release", RELEASES)
-def test_old_blocks_stay_with_their_keys_through_restarts_and_reach_no_later_holder(release, nodes):
-    shutil.unpack_archive(Path(__file__).parent / f"releases/{release}.tar.gz", nodes.folder)
-    nodes.list_tenants(*KEYS)
-    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
-    # The router has none of its old folder, so only the stores say that there was a release before.
-    router = nodes.router(*secret)
-    stores = [nodes.store(*secret, "--data", nodes.folder / f"stores/store-{it}") for it in "01"]
-    nodes.worker(*secret)
-    nodes.ready()
-    assert sum(credit(router, TRUNK, "acme").values()) == len(TRUNK)
+def test_old_blocks_follow_a_rotation_through_restarts_and_reach_no_stranger(release, nodes):
+    file = migrated(release, nodes.folder, "stores/store-0")
+    router = start(nodes, "stores/store-0", "stores/store-1")
+    assert held(router, TRUNK) == len(TRUNK)
 
-    for key, kept in [(KEYS["acme"], len(TRUNK)), ("sk-newcomer", 0)]:
-        for store in stores:
-            ledger = nodes.folder / "stores" / store.name / "ledger.json"
-            eventually(lambda it=ledger: "Claimed" in it.read_text(), "the store's new ledger")
+    key = tenant("rotate", "acme", "--tenants", file)
+    rotated = file.read_text()
+    beside_the_id, without_it = rotated.replace(key, "sk-new"), 'tenants.acme.keys = ["sk-new"]'
+    for number, text in enumerate([beside_the_id, without_it, rotated]):
         for node in nodes.nodes:
             node.kill()
-        nodes.tenants.write_text(f'[tenants.acme]\nkeys = ["{key}"]')
-        router.start("--data", nodes.folder / key)
+        file.write_text(text)
+        router.start("--data", nodes.folder / f"empty-{number}")
         for node in nodes.nodes[1:]:
             node.start()
         nodes.ready()
-        assert sum(credit(router, TRUNK, "acme").values()) == kept
+        assert held(router, TRUNK) == len(TRUNK) * (text == rotated)
+    assert cached(router, key, TRUNK) > 0
 
 
-def test_an_old_store_that_joins_late_gives_a_later_holder_nothing(nodes):
-    shutil.unpack_archive(Path(__file__).parent / "releases/9bb35fe.tar.gz", nodes.folder / "old")
-    nodes.list_tenants(*KEYS)
-    secret = ["--cluster-secret-file", nodes.folder / "old/cluster.secret"]
-    router, _ = nodes.router(*secret), nodes.worker(*secret)
+@pytest.mark.parametrize("release", ["9bb35fe-edits", "92908b1b-edits"])
+@pytest.mark.parametrize("folders", [["router-0"], ["store-0", "store-1"]], ids="+".join)
+def test_earlier_rotations_purges_and_hand_overs_hold(release, folders, nodes):
+    """The first store missed them all, and still has what they erased."""
+    file = migrated(release, nodes.folder, *folders)
+    keys = {
+        it: [*entry["keys"], None][0]
+        for it, entry in tomllib.loads(file.read_text())["tenants"].items()
+    }
+    keys["shut"] = tenant("rotate", "shut", "--tenants", file)
+    router = start(nodes, "store-0", "store-1")
+    for name, key in keys.items():
+        wanted = [len(BEFORE) * (name in ["rotated", "shut"]), len(AFTER) * (name != "idle")]
+        assert [held(router, prompt, key) for prompt in (BEFORE, AFTER)] == wanted, name
+        assert [cached(router, key, it) > 0 for it in (BEFORE, AFTER)] == [it > 0 for it in wanted]
+
+
+@pytest.mark.parametrize("release", ["9bb35fe-keyless", "92908b1b-keyless"])
+@pytest.mark.parametrize("keeps_router", [True, False])
+def test_a_cluster_with_no_tenants_file_needs_no_step(release, keeps_router, tmp_path):
+    shutil.unpack_archive(archive(release), tmp_path / "old")
+    if not keeps_router:
+        shutil.rmtree(tmp_path / "old/routers")
+    folder = shutil.make_archive(tmp_path / "folder", "tar", tmp_path / "old")
+    with up(*FLAGS, *SLOW, unpack=folder) as cluster:
+        router = cluster.routers[0]
+        keys = ["plain", "purged", "default", "stranger"]
+        assert [held(router, AFTER, key) for key in keys] == [len(AFTER)] * 3 + [0]
+        assert cached(router, "purged", AFTER) > 0
+        assert cached(router, "purged", BEFORE) == 0
+
+
+def test_an_engines_stored_blocks_serve_their_tenant_and_no_stranger(nodes):
+    file = migrated("92908b1b-engine", nodes.folder, "store-0")
+    key = tenant("rotate", "acme", "--tenants", file)
+    router, _ = nodes.router(), nodes.store()
+    add_engine(nodes)
+    loaded = ask_engine(router, key)
+    file.write_text(file.read_text().replace(key, "sk-new"))
+    eventually(lambda: ask(router, [1], headers={"x-api-key": key}).status == 401, "the edit")
+    computed = ask_engine(router, "sk-new")
+    assert [sources(it)["store"] for it in (loaded, computed)] == [2048, 0]
+    assert sources(computed)["computed"] > 2048 and loaded.text == computed.text != ""
+
+
+def contents(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_a_forgotten_migration_stops_the_start_and_prints_the_command(release, tmp_path):
+    folder = tmp_path / "it's old"
+    file = unpack(release, folder)
+    # An entry that has got an id in another way is no sign of a migration.
+    tenant("add", "initech", "--tenants", file)
+    commands = [["up", "--dir", folder, "--port", 0, *FLAGS]]
+    if (router := folder / "routers/router-0").exists():
+        addresses = [f"--{it}=127.0.0.1:0" for it in ["http", "admin", "listen"]]
+        commands += [["router", "--name", "router-0", "--data", router, *addresses]]
+    before = contents(folder)
+    for command in commands:
+        argv = [binary(), *map(str, command), "--tenants", file]
+        done = subprocess.run(argv, capture_output=True, text=True, timeout=30)
+        assert done.returncode == 1 and contents(folder) == before
+    _, _, *arguments = shlex.split(done.stderr.splitlines()[-1])
+    assert tenant(*arguments).startswith("Tenants that keep their caches: 2.")
+
+    after = file.read_text()
+    assert "only once" in quillpath("tenant", *arguments).stderr and file.read_text() == after
+    with up(*FLAGS, "--tenants", file, unpack=archive(release)) as cluster:
+        assert held(cluster.routers[0], TRUNK) == len(TRUNK)
+
+
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_stores_that_were_opened_first_give_nothing_out_until_the_migration(release, nodes):
+    file = unpack(release, nodes.folder)
+    router = start(nodes, "stores/store-0", "stores/store-1")
+    assert not credit(router, TRUNK, "acme")
+    assert "migrate --tenants" in router.call("/status").text
+    tenant("migrate", "--tenants", file, "--from", nodes.folder / "stores/store-1")
+    eventually(lambda: held(router, TRUNK) == len(TRUNK), "the credit")
+    assert "migrate --tenants" not in router.call("/status").text
+
+
+@pytest.mark.parametrize("release", RELEASES[2:])
+def test_a_name_that_has_other_keys_than_the_routers_last_read_gets_no_cache(release, nodes):
+    file = unpack(release, nodes.folder)
+    list_keys(nodes, acme=["sk-new"], globex=[KEYS["globex"]])
+    assert '"acme"' in tenant("migrate", "--tenants", file, "--from", nodes.folder)
+    assert not credit(start(nodes, "stores/store-0", "stores/store-1"), TRUNK, "acme")
+
+
+def test_blocks_that_name_no_owner_outlast_purges_and_removals_of_other_tenants(nodes):
+    file = migrated("674b11b", nodes.folder)
+    tenant("add", "stranger", "--tenants", file)
+    router = start(nodes, "stores/store-0", "stores/store-1")
+    assert quillpath("purge", "globex", "--admin", router.admin).returncode == 0
+    tenant("remove", "stranger", "--tenants", file, "--admin", router.admin)
+    assert held(router, TRUNK) == len(TRUNK)
+    assert not credit(router, TRUNK[:480], "globex", cache_salt="pepper")
+
+
+def test_blocks_that_name_no_owner_are_erased_by_a_removal_if_stores_are_told_to(nodes):
+    file = migrated("674b11b", nodes.folder)
+    router = start(nodes, "stores/store-0")
+    store = nodes["store-0"].restart("--purge-unowned")
     nodes.ready()
-    nodes.tenants.write_text(nodes.tenants.read_text().replace(KEYS["acme"], "sk-newcomer"))
-    eventually(lambda: "none of their keys left" in router.log(), "the hand-over")
-    for number in "01":
-        nodes.store(*secret, "--data", nodes.folder / f"old/stores/store-{number}")
-    nodes.ready()
-    ledger = nodes.folder / router.name / "ledger.json"
-    eventually(lambda: "Claimed" in ledger.read_text(), "the old caches to be given out")
-    assert not sum(credit(router, TRUNK, "acme").values())
-
-
-def test_a_ledger_that_an_earlier_release_has_written_over_gives_out_no_cache(nodes):
-    nodes.list_tenants("acme")
-    router = nodes.router()
-    folder = nodes.folder / router.name
-    # Earlier releases cannot read it, and exit.
-    eventually((folder / "tenants.json").is_dir, "the folder to be marked")
-    router.kill()
-    shutil.unpack_archive(Path(__file__).parent / "releases/9bb35fe.tar.gz", nodes.folder / "old")
-    shutil.copy(nodes.folder / "old/routers/router-0/ledger.json", folder)
-    router.start()
-    eventually(lambda: "books" in (folder / "ledger.json").read_text(), "its ledger")
-    assert '"heritage":"None"' in (folder / "ledger.json").read_text()
-
-
-def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_purged():
-    archive = Path(__file__).parent / "releases/674b11b.tar.gz"
-    with up(*FLAGS, tenants=KEYS, unpack=archive) as cluster:
-        for tenant in KEYS:
-            assert any(metric(store, "store_blocks ") for store in cluster.stores)
-            purge(cluster, tenant)
-        assert not any(metric(store, "store_blocks ") for store in cluster.stores)
+    assert blocks([store]) > 0
+    tenant("remove", "acme", "--tenants", file, "--admin", router.admin)
+    assert blocks([store]) == 0
 
 
 @known_bug("removed_heirs_stay_on_disk")
 def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed(nodes):
-    shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)
-    nodes.list_tenants("acme", "globex")
-    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
-    router = nodes.router(*secret)
-    store = nodes.store(*secret, "--data", nodes.folder / "stores/store-0")
-    nodes.worker(*secret)
-    nodes.ready()
-    held = metric(store, "store_blocks ")
-    nodes.list_tenants("acme", "newcomer")
-    eventually(lambda: "were removed" in router.log(), "the first removal", 30)
-    time.sleep(1)
-    assert metric(store, "store_blocks ") == held > 0
-    nodes.list_tenants("newcomer")
-    limit = time.monotonic() + 30
-    while metric(store, "store_blocks "):
-        promise(time.monotonic() < limit, "the converted blocks are still there")
-        time.sleep(0.2)
-
-
-def test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_one(nodes):
-    """Their owners would reach them again if the tenants file were given up."""
-    shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)
-    nodes.list_tenants("stranger")
-    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
-    router = nodes.router(*secret)
-    store = nodes.store(*secret, "--data", nodes.folder / "stores/store-0")
-    nodes.worker(*secret)
-    nodes.ready()
-    held = metric(store, "store_blocks ")
-    assert held > 0
-    nodes.list_tenants("newcomer")
-    eventually(lambda: "were removed" in router.log(), "the removal", 30)
-    for _ in range(50):
-        promise(metric(store, "store_blocks ") == held, "the converted blocks were erased")
-        time.sleep(0.2)
-
-
-@pytest.mark.parametrize("purged", ["nobody", "stranger"])
-def test_blocks_that_name_no_owner_outlast_a_purge_of_those_who_never_had_one(nodes, purged):
-    """Only a cluster that has run without a file can tell that its one heir may be a stranger."""
-    shutil.unpack_archive(Path(__file__).parent / "releases/674b11b.tar.gz", nodes.folder)
-    if purged == "nobody":
-        nodes.list_tenants("stranger")
-    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
-    router = nodes.router(*secret)
-    store = nodes.store(*secret, "--data", nodes.folder / "stores/store-0")
-    nodes.worker(*secret)
-    nodes.ready()
-    held = metric(store, "store_blocks ")
-    nodes.list_tenants("stranger")
-    router.restart("--tenants", nodes.tenants)
-    nodes.ready()
-    assert quillpath("purge", purged, "--admin", router.admin).returncode == 0
-    nodes.list_tenants("newcomer")
-    eventually(lambda: "were removed" in router.log(), "the removal", 30)
-    # A store confirms it only once it has acted on all that came before.
-    assert quillpath("purge", "nobody", "--admin", router.admin).returncode == 0
-    assert metric(store, "store_blocks ") == held > 0
+    file = migrated("674b11b", nodes.folder)
+    router = start(nodes, "stores/store-0")
+    for name in KEYS:
+        assert blocks(nodes.of("store")) > 0
+        tenant("remove", name, "--tenants", file, "--admin", router.admin)
+    promise(blocks(nodes.of("store")) == 0, "the converted blocks are still there")
 
 
 @known_bug("purge_leaves_copies")
-def test_a_purge_erases_the_blocks_of_a_release_that_named_no_owner():
-    archive = Path(__file__).parent / "releases/674b11b.tar.gz"
-    with up(*FLAGS, tenants=KEYS, unpack=archive) as cluster:
-        before = sum(metric(store, "store_blocks ") for store in cluster.stores)
+def test_a_purge_erases_the_blocks_of_a_release_that_named_no_owner(tmp_path):
+    file = migrated("674b11b", tmp_path)
+    with up(*FLAGS, "--tenants", file, unpack=archive("674b11b")) as cluster:
+        before = blocks(cluster.stores)
         purge(cluster, "globex")
-        promise(sum(metric(store, "store_blocks ") for store in cluster.stores) < before)
-
-
-def record(archive):
-    """One store ends cleanly. The other is killed, which leaves its blocks in its log."""
-    with up(*FLAGS, tenants=KEYS) as cluster:
-        if (cluster.folder / "routers").exists():
-            # Its blocks are then found only with the generation that the ledger gives it.
-            purge(cluster, "globex")
-        for prompt, fields in REQUESTS:
-            text_of(complete(cluster.routers[0], prompt, **fields))
-        time.sleep(2)
-        for store, ending in zip(cluster.stores, [signal.SIGKILL, signal.SIGTERM], strict=True):
-            os.kill(store.pid, ending)
-            time.sleep(2)
-        with tarfile.open(archive, "w:gz") as tar:
-            for name in ["cluster.secret", "block.secret", "tenants.toml", "routers", "stores"]:
-                if (cluster.folder / name).exists():
-                    tar.add(cluster.folder / name, name)
-
-
-if __name__ == "__main__":
-    record(sys.argv[1])
+        promise(blocks(cluster.stores) < before)

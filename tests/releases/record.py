@@ -7,6 +7,7 @@ Run it with that release's binary as QUILLPATH_BIN:
 KIND is `tenants`, `keyless`, `edits` or `engine`.
 """
 
+import hashlib
 import os
 import signal
 import subprocess
@@ -31,7 +32,7 @@ REQUESTS = [
     (TRUNK[:480], {"tenant": "globex", "cache_salt": "pepper"}),
 ]
 # What tenants sent before and after they were edited, purged or handed over.
-BEFORE, AFTER = prompt_of("before", 64), prompt_of("after", 64)
+BEFORE, AFTER = prompt_of("before", 1024), prompt_of("after", 1024)
 # Sixteen of the fake engine's blocks.
 ENGINE_PROMPT = list(range(300, 2400))
 
@@ -71,7 +72,7 @@ def keyless(archive):
     with up(*FLAGS) as cluster:
         router = cluster.routers[0]
         cached(router, "purged", BEFORE)
-        purge(cluster, "purged")
+        purge(cluster, hashlib.sha256(b"purged").hexdigest()[:16])
         cached(router, "plain", AFTER), cached(router, "purged", AFTER)
         assert ask(router, AFTER, max_tokens=1).status == 200
         stop_and_pack(cluster, archive)
@@ -86,7 +87,7 @@ def edits(archive):
         nodes.ready()
         for name in keys.keys() - {"idle"}:
             cached(router, f"{name}-1", BEFORE)
-        eventually(lambda: metric(late, "store_blocks ") == 20, "the first blocks")
+        eventually(lambda: metric(late, "store_blocks ") == 5 * 64, "the first blocks")
         late.stop()
         store = nodes.store()
         nodes.ready()
@@ -99,7 +100,7 @@ def edits(archive):
         time.sleep(2)
         for name in keys.keys() - {"idle"}:
             cached(router, keys[name][0], AFTER)
-        eventually(lambda: metric(store, "store_blocks ") >= 20, "the later blocks")
+        eventually(lambda: metric(store, "store_blocks ") >= 5 * 64, "the later blocks")
         list_keys(nodes, **keys | {"shut": []})
         time.sleep(2)
         router.stop(), store.stop()

@@ -4,7 +4,6 @@ mod cli;
 mod client;
 mod demo;
 mod logs;
-#[allow(dead_code, reason = "`tenant remove` and `tenant prune` are to call it")]
 mod names;
 mod process;
 mod status;

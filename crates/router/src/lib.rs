@@ -19,6 +19,7 @@ use self::dispatch::Dispatcher;
 use self::metrics::Metrics;
 use self::monitor::Monitor;
 use quillpath_api::tenants::Tenants;
+use quillpath_api::tenants::migration::ensure_migrated;
 use quillpath_api::{Api, ApiArgs};
 use quillpath_directory::{Directory, DirectoryArgs};
 use quillpath_node::args::NodeArgs;
@@ -57,6 +58,7 @@ pub async fn run(args: Args) -> Result<()> {
         default_folder(&args.node.name, &network).inspect_err(warn).ok()
     });
     if let Some(folder) = &data {
+        args.api.tenants.iter().try_for_each(|file| ensure_migrated(file, folder))?;
         founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
     }
     ledger.change(|ledger| ledger.found(fastrand::u64(..), unix_time()));
@@ -97,6 +99,7 @@ pub async fn run(args: Args) -> Result<()> {
         directory.clone(),
         metrics.clone(),
         dispatcher.clone(),
+        api.clone(),
     );
     let parts = admin::Parts {
         api: api.clone(),

@@ -1,6 +1,6 @@
 //! The tenants file.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::path::Path;
@@ -21,17 +21,45 @@ use quillpath_node::args::positive;
 /// From the promised wait to the time after which OpenAI's and Anthropic's SDKs give up.
 pub const MAX_WAITS: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(10)..=Duration::from_secs(600);
+const MOST_NAMED: usize = 20;
 
 #[derive(Default, PartialEq)]
 pub struct Listing {
     /// By their hash, so that the time a lookup takes says nothing about them.
     pub keys: HashMap<KeyHash, Arc<str>>,
     pub tenants: HashMap<Arc<str>, Settings>,
+    pub(super) has_ids: bool,
+    /// The tenants whose `id_check` does not fit, in order.
+    stale: Vec<Arc<str>>,
+    /// What is wrong with the file that has come since this one, and the keys which that revokes.
+    pub(super) fault: Option<String>,
+    pub(super) revoked: HashSet<KeyHash>,
 }
 
 impl Listing {
     pub fn entry(&self, key: &KeyHash) -> Option<(&Arc<str>, &Settings)> {
-        self.tenants.get_key_value(self.keys.get(key)?)
+        self.tenants.get_key_value(self.keys.get(key).filter(|_| !self.revoked.contains(key))?)
+    }
+
+    /// What to tell the operator of the entries that do not have the `id` that is written in them.
+    pub fn notice(&self) -> Option<String> {
+        (!self.stale.is_empty()).then(|| {
+            format!(
+                "These tenants' keys or names were edited by hand, and no longer reach the cache \
+                 of their `id`: {}. For the same customer run `quillpath tenant keep`, and for \
+                 another delete `id` and `id_check`.",
+                some_of(&self.stale)
+            )
+        })
+    }
+}
+
+/// The first few, for a message.
+pub fn some_of(names: &[Arc<str>]) -> String {
+    let first = Vec::from_iter(names.iter().take(MOST_NAMED).map(|name| format!("{name:?}")));
+    match names.len() - first.len() {
+        0 => first.join(", "),
+        more => format!("{} and {more} more", first.join(", ")),
     }
 }
 
@@ -131,12 +159,17 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
             }
             (settings.id, settings.basis) =
                 Fingerprint::of(&tenant, &mut hashes).id(id.map(Spanned::into_inner), check);
+            if settings.basis == IdBasis::Stale {
+                listing.stale.push(tenant.clone());
+            }
             listing.tenants.insert(tenant, settings);
         }
     }
     if !listing.tenants.is_empty() {
         scale_weights(&mut listing);
     }
+    listing.has_ids = !ids.is_empty();
+    listing.stale.sort_unstable();
     Ok(listing)
 }
 

@@ -4,8 +4,10 @@ mod absence;
 pub mod file;
 pub mod migration;
 mod reading;
+mod remains;
 #[cfg(test)]
 mod tests;
+mod trouble;
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -24,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::file::MAX_WAITS;
 use self::file::{Listing, hash};
 use self::reading::Freshness;
+pub use self::trouble::Trouble;
 use quillpath_node::ledger::SharedLedger;
 
 /// Without a file, a tenant is named after so much of its key's hash, or has this name if it has none.
@@ -54,7 +57,6 @@ type Watches = Mutex<HashMap<u64, Watched>>;
 /// An open request.
 struct Watched {
     tenant: Tenant,
-    #[expect(dead_code, reason = "for ending the requests of one key")]
     key: Option<KeyHash>,
     token: CancellationToken,
 }

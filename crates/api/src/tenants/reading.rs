@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use foldhash::HashSet;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
 use tracing::{error, info, warn};
 
-use super::Tenants;
 use super::absence::Absences;
 use super::file::{self, Listing, Section, hash};
+use super::{Tenants, remains};
 
 pub(super) const READING_INTERVAL: Duration = Duration::from_millis(250);
 /// No key is checked against an older reading. A longer gap between two is a pause, which says
@@ -61,13 +61,20 @@ impl Freshness {
 pub(super) struct Edit {
     new: Listing,
     gone: Vec<Arc<str>>,
+    /// Those with a new `requests_ended`.
+    ended: HashSet<Arc<str>>,
     is_news: bool,
 }
 
 impl Edit {
     pub(super) fn of(old: &Listing, new: Listing) -> Self {
         let gone = old.tenants.keys().filter(|&name| !new.tenants.contains_key(name));
-        Self { gone: gone.cloned().collect(), is_news: new != *old, new }
+        let ended = new.tenants.iter().filter(|(name, now)| {
+            let before = || old.tenants.get(*name)?.requests_ended;
+            now.requests_ended.is_some() && now.requests_ended != before()
+        });
+        let ended = ended.map(|(name, _)| name.clone()).collect();
+        Self { gone: gone.cloned().collect(), ended, is_news: new != *old, new }
     }
 }
 
@@ -96,6 +103,33 @@ async fn parse(path: &Path, contents: Contents, old: &Arc<RwLock<Listing>>) -> R
     let (path, old) = (path.to_owned(), old.clone());
     spawn_blocking(move || file::parse(&path, contents).map(|new| Edit::of(&old.read(), new)))
         .await?
+}
+
+/// Parses the `contents` of the file. A bad one may be half written, so it is read once more.
+async fn parse_patiently(
+    path: &Path,
+    contents: &mut Contents,
+    old: &Arc<RwLock<Listing>>,
+) -> Result<Edit> {
+    let first = parse(path, contents.clone(), old).await;
+    if first.is_ok() {
+        return first;
+    }
+    sleep(LONGEST_TRUNCATION - SECOND_LOOK).await;
+    let earlier = std::mem::replace(contents, second_look(path).await);
+    if earlier == *contents { first } else { parse(path, contents.clone(), old).await }
+}
+
+/// A bad file only revokes keys. One that cannot be read says nothing of them.
+async fn take_fault(listing: &Arc<RwLock<Listing>>, contents: Contents, fault: anyhow::Error) {
+    let known = listing.clone();
+    let revoked = spawn_blocking(move || Some(remains::revoked(&known.read(), &contents.ok()?)));
+    let revoked = revoked.await.ok().flatten();
+    let mut listing = listing.write();
+    listing.fault = Some(format!("{fault:#}"));
+    listing.revoked = revoked.unwrap_or_else(|| std::mem::take(&mut listing.revoked));
+    let revoked = RwLockWriteGuard::downgrade(listing).revoked.len();
+    error!(revoked, "the earlier tenants stay in force, less the keys that have left: {fault:#}");
 }
 
 impl Tenants {
@@ -144,28 +178,36 @@ impl Tenants {
         let mut last = Ok(std::mem::take(&mut *self.first_contents.lock()));
         // A bad file says nothing of who is missing. Nor does a blank one, which is being written.
         let (mut is_evidence, mut absences) = (true, Absences::default());
+        let mut ended = HashSet::default();
         loop {
             ticks.tick().await;
+            // Again, for a request that was just between its key's check and its watch.
+            self.end_revoked(listing, &std::mem::take(&mut ended));
             let (began, contents) = (Instant::now(), read(path).await);
             let gap = began - self.freshness.seen.borrow().read_at;
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
             if last != contents {
-                let second = second_look(path).await;
+                let mut second = second_look(path).await;
                 let taking = async {
-                    let edit = parse(path, second.clone(), listing).await?;
+                    let mut edit = match parse_patiently(path, &mut second, listing).await {
+                        Ok(edit) => edit,
+                        Err(fault) => {
+                            take_fault(listing, second.clone(), fault).await;
+                            return false;
+                        }
+                    };
+                    ended = std::mem::take(&mut edit.ended);
                     let gone = replace(listing, edit);
+                    self.end_revoked(listing, &ended);
                     let listed = listing.read();
                     absences.edit(gone, |name| listed.tenants.contains_key(name), watched);
-                    anyhow::Ok(())
+                    true
                 };
-                let taken = tokio::select! {
-                    taken = taking => taken,
+                let is_valid = tokio::select! {
+                    is_valid = taking => is_valid,
                     never = self.glance(path) => never,
                 };
-                is_evidence = taken.is_ok() && !is_blank(&second);
-                if let Err(error) = taken {
-                    error!("the earlier tenants stay in force: {error:#}");
-                }
+                is_evidence = is_valid && !is_blank(&second);
                 last = second;
             } else {
                 absences.extend(watched);
@@ -178,6 +220,17 @@ impl Tenants {
                 info!(count, ?first, "tenants have left the file; their blocks stay until pruned");
                 self.cancel_watches(|it| overdue.contains(it.tenant.as_str()));
             }
+        }
+    }
+
+    /// Ends those requests of `names` whose keys are no longer theirs.
+    fn end_revoked(&self, listing: &RwLock<Listing>, names: &HashSet<Arc<str>>) {
+        if !names.is_empty() {
+            self.cancel_watches(|it| {
+                let name = it.tenant.as_str();
+                let is_own = |key| listing.read().entry(&key).is_some_and(|it| **it.0 == *name);
+                names.contains(name) && !it.key.is_some_and(is_own)
+            });
         }
     }
 
@@ -203,7 +256,7 @@ impl Tenants {
 /// Puts an edit in force, and returns the names that it lacks.
 pub(super) fn replace(
     listing: &RwLock<Listing>,
-    Edit { new, gone, is_news }: Edit,
+    Edit { new, gone, is_news, .. }: Edit,
 ) -> Vec<Arc<str>> {
     let (has_tenants, keys) = (!new.tenants.is_empty(), new.keys.len());
     let old = std::mem::replace(&mut *listing.write(), new);

@@ -227,12 +227,30 @@ async fn a_file_that_keeps_changing_or_has_no_tenant_revokes_keys() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bad_file_that_was_blank_for_a_moment_leaves_the_earlier_tenants() {
+async fn a_file_that_is_half_written_for_a_moment_refuses_no_key() {
     let router = Router::listing(OTHER);
     sleep(READING_INTERVAL * 4 / 5).await;
-    router.hold("", READING_INTERVAL / 2).await;
-    router.hold("[tenants.half", 4 * READING_INTERVAL).await;
-    assert!(router.takes("other"));
+    for (text, steps) in [("", 12), ("[tenants.oth", 12), (OTHER, 100)] {
+        router.hold(text, Duration::ZERO).await;
+        for _ in 0..steps {
+            sleep(Duration::from_millis(10)).await;
+            assert!(router.takes("other") && router.tenants.trouble() == Trouble::default());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_file_that_keeps_changing_revokes_keys_in_half_a_second_and_ends_no_request() {
+    let router = Router::listing(&acme_with("leaked"));
+    let (_, watch) = router.begin("leaked");
+    for edit in 0..50 {
+        router.hold(&format!("{OTHER}wieght = {edit}"), Duration::from_millis(10)).await;
+    }
+    assert!(!router.takes("leaked") && router.takes("other"));
+    sleep(Duration::from_secs(60)).await;
+    assert!(!watch.is_cancelled() && router.tenants.trouble().fault.unwrap().contains("line 3"));
+    router.hold(&format!("{}\nwieght = 1", acme_with("leaked")), 2 * SOON).await;
+    assert!(router.takes("leaked"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 mod leftovers;
 mod report;
 
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 
 use anyhow::{Context, ensure};
@@ -19,7 +20,8 @@ Examples:
   quillpath status --dir cluster
   quillpath status --admin router.example:8001 --admin-token-file admin.token --json
 
-It exits with 1 in an outage, or if a router that it asks does not answer or is not ready.";
+It exits with 1 in an outage, if a router has a bad tenants file, or if a router that it asks does
+not answer or is not ready.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,6 +62,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let unready = statuses.iter().filter(|status| !status.ready);
     problems.extend(unready.map(|status| format!("{} is not ready", status.name)));
+    let all = statuses.iter().flat_map(|status| &status.cluster.routers);
+    let bad =
+        BTreeSet::from_iter(all.filter(|it| it.tenants_file.fault.is_some()).map(|it| &it.name));
+    problems.extend(bad.iter().map(|name| format!("{name} has a bad tenants file")));
     if worst.is_some_and(|status| status.health.level == Level::Outage) {
         problems.push("the cluster has an outage".into());
     }

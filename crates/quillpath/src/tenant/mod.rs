@@ -4,28 +4,26 @@ mod entry;
 mod locked;
 mod text;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Display;
 use std::io::{BufWriter, ErrorKind, Write, stdout};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use quillpath_api::tenants::file::{self, Listing};
+use quillpath_api::tenants::file::{self, Listing, some_of};
 use quillpath_api::tenants::migration::{OldCaches, Plan};
-use quillpath_core::{IdBasis, TenantId};
+use quillpath_core::{IdBasis, TenantId, TenantTag};
 
 use self::locked::LockedFile;
+use crate::client::RouterArgs;
+use crate::names;
 
 pub const EXAMPLES: &str = "\
 Examples:
   quillpath tenant add acme --tenants tenants.toml
   quillpath tenant rotate acme --tenants tenants.toml --end-requests
   quillpath tenant remove acme --tenants tenants.toml --dir cluster";
-
-/// A message names no more tenants than this.
-const MOST_NAMED: usize = 20;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -35,6 +33,23 @@ pub enum Command {
     Rotate(Rotation),
     /// Tie a tenant's id to the keys that you have given it by hand, so that they reach its cache
     Keep(Named),
+    /// End a tenant's requests, erase its cache, close its id for good, and then delete its entry
+    Remove {
+        #[command(flatten)]
+        tenant: Named,
+        #[command(flatten)]
+        routers: RouterArgs,
+    },
+    /// List what the stores hold for names that neither this file nor the router's has
+    Prune {
+        #[command(flatten)]
+        file: File,
+        #[command(flatten)]
+        routers: RouterArgs,
+        /// Erase it
+        #[arg(long)]
+        yes: bool,
+    },
     /// Print each tenant's name, id and number of keys
     List(File),
     /// Check the file as a router would
@@ -87,6 +102,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Add(tenant) => add(&tenant),
         Command::Rotate(rotation) => rotate(&rotation),
         Command::Keep(tenant) => keep(&tenant),
+        Command::Remove { tenant, routers } => remove(&tenant, &routers).await,
+        Command::Prune { file, routers, yes } => prune(&file.path, &routers, yes).await,
         Command::List(file) => list(&read(&file.path)?),
         Command::Check(file) => check(&file.path),
         Command::Migrate { file, from } => migrate(&file.path, &from),
@@ -200,6 +217,37 @@ fn keep(Named { name, file }: &Named) -> Result<()> {
     print([format!("{name:?} has the id {id}.")])
 }
 
+/// The new file is written first, so that nothing is erased if that cannot be done.
+async fn remove(Named { name, file }: &Named, routers: &RouterArgs) -> Result<()> {
+    let file = LockedFile::open(&file.path)?;
+    let (id, text) = (file.tenant(name)?.id, text::remove(&file.text, name)?);
+    let draft = file.draft(text)?;
+    let unconfirmed =
+        "the removal is not confirmed, so the entry stays; it is safe to run this again";
+    names::remove(routers, name, id).await.context(unconfirmed)?;
+    draft.commit()?;
+    print([format!("Deleted the entry of {name:?}.")])
+}
+
+async fn prune(path: &Path, routers: &RouterArgs, is_sure: bool) -> Result<()> {
+    let mut leftovers = names::stored(routers).await?;
+    // Afterwards, so that it has any tenant that was added meanwhile.
+    let listing = read(path)?;
+    let shown = path.display();
+    ensure!(!listing.tenants.is_empty(), "{shown} has no tenants, and may be half written");
+    let listed = HashSet::<_>::from_iter(listing.tenants.keys().map(|name| TenantTag::of(name)));
+    leftovers.retain(|it| !listed.contains(&it.tag));
+    if leftovers.is_empty() {
+        return print(["There is nothing to prune."]);
+    }
+    let rows = leftovers.iter().map(|it| format!("{:016x}\t{}\t{}", it.tag.0, it.blocks, it.bytes));
+    print(["NAME'S HASH\tBLOCKS\tBYTES".to_owned()].into_iter().chain(rows))?;
+    match is_sure {
+        true => names::prune(routers, leftovers.iter().map(|it| it.tag).collect()).await,
+        false => print(["Add --yes to erase these."]),
+    }
+}
+
 fn list(listing: &Listing) -> Result<()> {
     let mut keys = BTreeMap::from_iter(listing.tenants.keys().map(|name| (name, 0)));
     listing.keys.values().for_each(|name| *keys.entry(name).or_default() += 1);
@@ -221,17 +269,7 @@ fn check(path: &Path) -> Result<()> {
     let listing = read(path)?;
     let (shown, tenants, keys) = (path.display(), listing.tenants.len(), listing.keys.len());
     ensure!(tenants > 0, "{shown} has no tenants, so no router would start with it");
-    let stale = listing.tenants.iter().filter(|it| it.1.basis == IdBasis::Stale);
-    let mut stale = Vec::from_iter(stale.map(|it| it.0.clone()));
-    stale.sort();
-    if !stale.is_empty() {
-        eprintln!(
-            "The keys or names of these were edited by hand, so they do not reach the cache of \
-             their `id`: {}. If one is still the same customer, run `quillpath tenant keep`. If \
-             not, delete its `id` and `id_check`.",
-            some_of(&stale)
-        );
-    }
+    listing.notice().inspect(|notice| eprintln!("{notice}"));
     print([format!("{shown} is valid. Tenants: {tenants}. Keys: {keys}.")])
 }
 
@@ -257,12 +295,4 @@ fn migrate(path: &Path, from: &[PathBuf]) -> Result<()> {
         some_of(&cold)
     );
     print([done].into_iter().chain((!cold.is_empty()).then_some(rest)))
-}
-
-fn some_of(names: &[Arc<str>]) -> String {
-    let first = Vec::from_iter(names.iter().take(MOST_NAMED).map(|name| format!("{name:?}")));
-    match names.len() - first.len() {
-        0 => first.join(", "),
-        more => format!("{} and {more} more", first.join(", ")),
-    }
 }

@@ -63,7 +63,6 @@ pub fn edit_all(text: &str, mut change: impl FnMut(&mut Entry)) -> Result<String
 }
 
 /// The comments above the entry stay, since they may be about others too.
-#[cfg(test)]
 pub fn remove(text: &str, name: &str) -> Result<String> {
     let mut new = rewrite_one(text, name, |tenants| tenants.remove(name).is_some())?;
     // They have gone with an entry that has no heading of its own.

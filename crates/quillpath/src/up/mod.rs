@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
 use quillpath_api::tenants::Tenants;
+use quillpath_api::tenants::migration::ensure_migrated;
 use quillpath_bridge::Standing;
 use quillpath_load::AdminClient;
 use quillpath_node::args::ModelArgs;
@@ -181,6 +182,7 @@ fn check(args: &Args) -> anyhow::Result<()> {
     ensure!(args.workers == 0 || args.engines.is_empty(), "--engines starts no --workers");
     hosts.admin_token_file.as_deref().map(admin::read_token).transpose()?;
     Tenants::open(args.tenants.as_deref())?;
+    args.tenants.iter().try_for_each(|file| ensure_migrated(file, &args.dir))?;
     Tokenizer::load(args.model.tokenizer.as_deref())?;
     engines::check_ports(args)?;
     capacity::check_open_files(args)?;

@@ -118,6 +118,11 @@ impl Parts {
             "Memory that the prompt memo uses",
             self.api.memo_bytes() as f64,
         )?;
+        scrape.gauge(
+            "tenants_file_bad",
+            "1 while this router's tenants file has a mistake or cannot be read; /status says where",
+            u32::from(self.api.tenants().trouble().fault.is_some()),
+        )?;
         self.monitor.view().export(scrape)
     }
 }

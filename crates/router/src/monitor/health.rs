@@ -1,6 +1,6 @@
 //! One verdict on the cluster, with its reasons, for the page's badge and `quillpath status`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,7 @@ impl Health {
         lists.push(listing("router", "refusing text, for want of a model's tokeniser", &odd));
         lists.push(listing("worker", "misconfigured", misconfigured));
         problems.extend(lists.into_iter().flatten().map(|text| (Level::Degraded, text)));
+        problems.extend(tenants_files(cluster));
 
         problems.sort_by_key(|(level, _)| std::cmp::Reverse(*level));
         Self {
@@ -120,6 +121,22 @@ impl Health {
             problems: problems.into_iter().map(|(_, text)| text).collect(),
         }
     }
+}
+
+/// Routers' copies of the file may differ. Each trouble is named once.
+fn tenants_files(cluster: &Cluster) -> Vec<(Level, String)> {
+    let (mut faults, mut notices) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+    for router in &cluster.routers {
+        notices.extend(&router.tenants_file.notice);
+        if let Some(fault) = &router.tenants_file.fault {
+            faults.entry(fault).or_default().push(&*router.name);
+        }
+    }
+    let faults = faults.into_iter().filter_map(|(fault, routers)| {
+        let who = listing("router", "taking only revocations from a bad file", &routers)?;
+        Some((Level::Degraded, format!("{who} The error: {fault}.")))
+    });
+    faults.chain(notices.into_iter().map(|notice| (Level::Healthy, notice.clone()))).collect()
 }
 
 /// The requests that were refused, failed or timed out, if they are many.

@@ -37,6 +37,7 @@ use super::admin::Inspect;
 use super::metrics::{
     Capacity, Counts, HISTORY_SAMPLES, Interval, Metrics, SAMPLE_INTERVAL, TenantTraffic, notable,
 };
+use quillpath_api::Api;
 use quillpath_directory::Directory;
 use quillpath_node::admin::Scrape;
 use quillpath_node::clock;
@@ -94,6 +95,7 @@ pub struct Monitor {
     directory: Arc<Directory>,
     metrics: Arc<Metrics>,
     dispatcher: Arc<dyn Inspect>,
+    api: Arc<Api>,
     is_leaving: AtomicBool,
     known: Mutex<Known>,
 }
@@ -112,9 +114,10 @@ impl Monitor {
         directory: Arc<Directory>,
         metrics: Arc<Metrics>,
         dispatcher: Arc<dyn Inspect>,
+        api: Arc<Api>,
     ) -> Arc<Self> {
         let (name, (is_leaving, known)) = (name.to_owned(), Default::default());
-        Arc::new(Self { name, network, directory, metrics, dispatcher, is_leaving, known })
+        Arc::new(Self { name, network, directory, metrics, dispatcher, api, is_leaving, known })
     }
 
     /// The address at which other nodes reach this router.
@@ -212,6 +215,7 @@ impl Monitor {
             tenants: notable(self.metrics.tenants(), SHARED_TENANTS),
             held: self.dispatcher.held(),
             has_odd_tokenizer: fleets.keys().any(|model| self.directory.has_odd_tokenizer(model)),
+            tenants_file: self.api.tenants().trouble(),
             lost_nodes: roster.tell(),
             lost_routers: peers.tell(now),
         };
@@ -253,6 +257,11 @@ impl Monitor {
             }
         };
         let interval = recent.interval();
+        let mut routers = peers.statuses(now);
+        // Its own summary may be a second old.
+        for own in routers.iter_mut().filter(|it| it.address == self.address()) {
+            own.tenants_file = self.api.tenants().trouble();
+        }
         let cluster = Cluster {
             in_flight: peers.answering(now.time).map(|router| router.sample.in_flight).sum(),
             held: peers.answering(now.time).map(|router| router.held).sum(),
@@ -260,7 +269,7 @@ impl Monitor {
                 .filter(|loss| !loss.is_due_to_one_of(&tenants)),
             recent: interval,
             history: history.clone(),
-            routers: peers.statuses(now),
+            routers,
             models: fleets.into_iter().map(model).collect(),
             tenants: notable(tenants, LISTED_TENANTS),
         };

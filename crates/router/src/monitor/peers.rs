@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::roster::{LISTED_FOR, TOLD_AT_ONCE};
 use super::{Moment, NodeStatus, State};
 use crate::metrics::{Interval, SAMPLE_INTERVAL, Sample, TenantTraffic};
+use quillpath_api::tenants::Trouble;
 use quillpath_node::link::{Frame, Network};
 
 /// A router that has not been heard for this long is silent, and is left out of the sums.
@@ -42,6 +43,8 @@ pub(super) struct Summary {
     pub held: usize,
     #[serde(default)]
     pub has_odd_tokenizer: bool,
+    #[serde(default)]
+    pub tenants_file: Trouble,
     /// Some of what it knows to be lost, for routers that have started since.
     #[serde(default)]
     pub lost_nodes: Vec<NodeStatus>,
@@ -66,6 +69,8 @@ pub struct RouterStatus {
     /// It refuses text for some model, whose tokeniser is not its own.
     #[serde(default)]
     pub has_odd_tokenizer: bool,
+    #[serde(default)]
+    pub tenants_file: Trouble,
 }
 
 /// The latest summary of every router, this one included, by address. Names may be alike.
@@ -121,6 +126,11 @@ impl Peers {
                 version: summary.version.clone(),
                 state,
                 has_odd_tokenizer: summary.has_odd_tokenizer,
+                tenants_file: if is_heard && !summary.has_left {
+                    summary.tenants_file.clone()
+                } else {
+                    Trouble::default()
+                },
                 since: heard.unix.saturating_sub(up_seconds),
                 workers: if is_heard { summary.workers } else { 0 },
                 in_flight: if is_heard { sample.in_flight } else { 0 },

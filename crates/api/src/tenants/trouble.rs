@@ -1,0 +1,33 @@
+//! What an operator should be told about the tenants file.
+
+use serde::{Deserialize, Serialize};
+
+use super::Tenants;
+
+/// A router with an empty folder hears of those caches only once it runs.
+const UNMIGRATED: &str = "No entry of the tenants file has an id, so none reaches what an earlier \
+    release has cached. If the names still belong to the same customers, run `quillpath tenant \
+    migrate --tenants FILE --from DIR` with a store's folder.";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Trouble {
+    /// Why the file cannot be used, with its line. It quotes nothing from the file.
+    pub fault: Option<String>,
+    /// A sentence about a valid file that may not be as it was meant.
+    pub notice: Option<String>,
+}
+
+impl Tenants {
+    pub fn trouble(&self) -> Trouble {
+        let Some((_, listing)) = &self.file else { return Trouble::default() };
+        let listing = listing.read();
+        let notice = if listing.tenants.is_empty() {
+            Some("The tenants file has no tenants, so no key works.".into())
+        } else if !listing.has_ids && self.ledger.get().has_earlier_caches() {
+            Some(UNMIGRATED.into())
+        } else {
+            listing.notice()
+        };
+        Trouble { fault: listing.fault.clone(), notice }
+    }
+}

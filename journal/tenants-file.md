@@ -1,0 +1,75 @@
+# The tenants file: commands, bad files and migration
+
+Once a cache follows from the entry as written, everything that routers used to infer is the operator's to say.
+Three things then matter: saying it must be easy, a slip must not undo a revocation, and an upgrade must say it for them.
+
+## Editing the file
+
+A command must keep comments, line ends and the way each entry is written, in a file of up to 300,000 tenants.
+
+| Option | Outcome |
+|---|---|
+| Write the file again from the parsed listing | Loses comments. Not built |
+| `toml_edit` on the whole file | Not built. It prints the whole file anew, with LF and no byte order mark, and holds a second tree beside the parser's 740 MiB |
+| Splice at the parser's spans | Needs code for each of headings, inline tables and dotted keys. Not built |
+| `toml_edit` on the text from one heading to the next | Chosen. TOML keeps an entry under one heading, so that text is a document. The rest is copied byte for byte |
+
+`toml_edit` hangs a comment on the *next* item, so dropping a key would drop its neighbour's comment. A revoked key's comments now pass to the next key.
+
+The result is parsed again before it replaces the file. That doubles a command's time, and it is what refuses a `keep` that would repeat an id.
+
+The lock is on the file, which each command replaces, so a command that gets the lock checks that the path still leads to that inode.
+A lock on the folder needs no such loop, but unrelated files would share it. A lock file beside it would be left behind.
+An editor takes no lock, so the file is compared once more just before the rename. That leaves a window of microseconds.
+
+`remove` writes its new copy first, then asks the cluster, then renames. On a read-only Secret it therefore fails before anything is erased.
+
+A trap in "rotate writes the id that is in force": the default id of `keys = []` depends on the name alone.
+Two customers who each came to a name by way of an empty list would have shared a cache. Such an entry gets a random id.
+
+## Ending a revoked key's requests
+
+| Option | Outcome |
+|---|---|
+| An admin call to each router | Needs a running cluster and its token, misses a router that is cut off, and comes too early where a Secret lags |
+| `end_revoked = true` in the entry | If the next rotation clears it, a router that skips a version misses it. If not, every later rotation cuts streams |
+| The hashes of ended keys in the entry | Grows without bound, and cannot cover a key that was revoked a minute ago without the flag |
+| `requests_ended = "TIME"` | Chosen. A router that reads a new value ends that tenant's requests whose keys are no longer listed. No clock is compared, and skipped versions do no harm |
+
+## A bad file
+
+At 92908b1b any mistake kept the whole earlier file in force, so a misspelt `weight` in one entry kept another's leaked key alive, and only the log said so.
+
+| Option | Outcome |
+|---|---|
+| Refuse every key | One typo is an outage |
+| Apply the entries that are valid | Does nothing for a syntax error, and a half-written file would grant things |
+| The parser's error recovery | An unclosed `"""` or bracket swallows later entries, whose keys would all be revoked |
+| Search the bytes for each key | Routers hold only hashes, and it would find a key in a comment or as the start of a longer one |
+| Lex each line by itself | Chosen. The last valid file stays in force, less the keys that are no longer in their own entry |
+
+A key counts as gone if it is only in a comment (`//` and `;` too), under another tenant's heading, or under another setting beside `keys`.
+It stays if its quotes are wrong, if `keys` or the heading is misspelt, or if the file was saved as UTF-16. The set is worked out afresh from each reading, so a key that returns works again.
+What it cannot tell: an entry's only `keys` renamed to `old_keys` looks like a typo, and so do keys within a `/* */` of several lines. Those keys work while `status` fails.
+
+The cost is that a writer which stalls in mid-line now has the rest of the keys refused, as one that stalls between lines always did.
+So a bad file is read once more after 180 ms before it counts. Its open requests go on in any case.
+A file that cannot be read at all revokes nothing more, since a volume that is away says nothing of keys.
+
+## Migration
+
+`migrate` reads the old ledgers with types of its own, so the nodes keep none of that code. It merges all the folders that it is given, since a store that was down has an older ledger.
+
+- For 92908b1b an entry gets the living holder whose last list had *all* of its keys. The first design asked for exactly those keys, which would have cost the cache of anyone who revoked a key after stopping the routers.
+- For 4998ff3 and 9bb35fe the generation follows from the name. A router's folder also has the keys that it last read, and a name with none of those gets nothing.
+- For 674b11b there is only the name, and the operator's word that the file is the last one.
+
+The first design refused a file with any id, and would have let routers start with one. Then `tenant add` before `tenant migrate` would have made a cold start, with no way back.
+A file now counts as migrated only if it has the id of an old cache.
+
+The check at start looks only at folders that this release has not opened. If it also read `ledger.old.json`, a cluster whose migrated tenants had all left would be told to give their caches to the names' next holders.
+So a router with an empty folder, beside stores that were started on their own, does start cold. Nothing is erased, and `migrate` still works afterwards.
+
+## Figures
+
+@FIGURES@

@@ -1,0 +1,151 @@
+"""`quillpath tenant` edits the tenants file, and spoils nothing else in it or about it."""
+
+import os
+import re
+import stat
+import subprocess
+import tomllib
+
+import pytest
+from clients import quillpath
+from cluster import binary
+
+PLAIN = '# ours\n[tenants.acme]\nkeys = ["sk-1", "sk-2"] # two\n\n[tenants.z]\nkeys = ["sk-z"]\n'
+SPELLINGS = {
+    "plain": PLAIN,
+    "windows": "\ufeff" + PLAIN.replace("\n", "\r\n"),
+    "unended": PLAIN.rstrip(),
+    "quoted": PLAIN.replace("tenants.acme", " 'tenants' . \"acme\" ").replace("keys", '  "keys"'),
+    "long list": PLAIN.replace('["sk-1", "sk-2"] # two', '[\n\t"sk-1", # two\n\t"sk-2",\n]'),
+    "inline": '[tenants]\n# ours\nacme = { keys = ["sk-1", "sk-2"] } # two\nz = {keys=["sk-z"]}\n',
+    "dotted": '# ours\ntenants.acme.keys = ["sk-1", "sk-2"] # two\ntenants.z.keys = ["sk-z"]\n',
+    "one line": '# ours\ntenants = { acme.keys = ["sk-1", "sk-2"], z = {keys=["sk-z"]} } # two\n',
+}
+
+
+@pytest.fixture
+def file(tmp_path):
+    (tmp_path / "tenants.toml").write_text(PLAIN)
+    return tmp_path / "tenants.toml"
+
+
+def tenant(file, *arguments):
+    done = quillpath("tenant", *arguments, "--tenants", file)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.removesuffix("\n")
+
+
+def entries(file):
+    return tomllib.loads(file.read_text("utf-8-sig"))["tenants"]
+
+
+def ids(file):
+    """Each name's id, and why it has it."""
+    rows = (line.split("\t") for line in tenant(file, "list").splitlines()[1:])
+    return {name: (id, basis) for name, id, basis, _ in rows}
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS)
+def test_commands_keep_ids_comments_and_line_ends_however_the_file_is_written(file, spelling):
+    before = ids(file)
+    file.write_bytes(SPELLINGS[spelling].encode())
+    assert ids(file) == before
+    rotated, added = tenant(file, "rotate", "acme"), tenant(file, "add", 'Müller & "Söhne".eu')
+    assert all(re.fullmatch("sk-[0-9a-f]{48}", key) for key in (rotated, added))
+    keys = {name: entry["keys"] for name, entry in entries(file).items()}
+    assert keys == {"acme": [rotated], "z": ["sk-z"], 'Müller & "Söhne".eu': [added]}
+    assert ids(file)["acme"] == (before["acme"][0], "checked") and ids(file)["z"] == before["z"]
+    text, is_windows = file.read_bytes().decode(), spelling == "windows"
+    assert "# ours" in text and "# two" in text and text.startswith("\ufeff") == is_windows
+    assert text.count("\r\n") == text.count("\n") * is_windows
+
+
+def test_old_keys_can_stay_for_a_while_or_go_one_by_one(file):
+    id = ids(file)["acme"][0]
+    third = tenant(file, "rotate", "acme", "--only", "sk-1")
+    fourth = tenant(file, "rotate", "acme", "--keep-old")
+    assert entries(file)["acme"]["keys"] == ["sk-2", third, fourth]
+    assert tenant(file, "rotate", "acme", "--drop-old") == ""
+    assert entries(file)["acme"]["keys"] == [fourth] and ids(file)["acme"] == (id, "checked")
+
+
+def test_keys_that_were_changed_by_hand_get_the_id_only_from_keep(file):
+    tenant(file, "keep", "acme")
+    id = ids(file)["acme"][0]
+    file.write_text(file.read_text().replace("sk-1", "sk-3"))
+    other, basis = ids(file)["acme"]
+    assert other != id and basis == "stale"
+    assert '"acme"' in quillpath("tenant", "check", "--tenants", file).stderr
+    edited = file.read_text()
+    tenant(file, "rotate", "acme")
+    assert ids(file)["acme"] == (other, "checked")
+    file.write_text(edited)
+    tenant(file, "keep", "acme")
+    assert ids(file)["acme"] == (id, "checked")
+
+
+def test_a_bare_id_stays_bare_and_entries_without_keys_never_share_one(file):
+    found = set()
+    for _ in "ab":
+        file.write_text('[tenants.acme]\nkeys = []\n[tenants.z]\nkeys = ["sk-z"]\nid = "1042"\n')
+        tenant(file, "rotate", "acme"), tenant(file, "rotate", "z")
+        assert entries(file)["z"].keys() == {"keys", "id"} and entries(file)["z"]["id"] == "1042"
+        found.add(ids(file)["acme"][0])
+    assert len(found) == 2
+
+
+def test_a_new_file_is_private_and_an_old_one_keeps_its_mode_owner_and_link(tmp_path):
+    file, link = tmp_path / "new.toml", tmp_path / "link.toml"
+    assert quillpath("tenant", "add", "acme", TENANTS=file).returncode == 0
+    assert stat.S_IMODE(file.stat().st_mode) == 0o600
+    owner = (12345, 23456) if os.geteuid() == 0 else (os.geteuid(), os.getegid())
+    os.chown(file, *owner), file.chmod(0o440), link.symlink_to(file.name)
+    key = tenant(link, "rotate", "acme")
+    after = file.stat()
+    assert (after.st_uid, after.st_gid, stat.S_IMODE(after.st_mode)) == (*owner, 0o440)
+    assert link.is_symlink() and entries(file)["acme"]["keys"] == [key]
+    assert sorted(tmp_path.iterdir()) == [link, file]
+
+
+def test_commands_at_once_lose_no_edit_and_a_reader_never_sees_half_of_one(tmp_path):
+    file = tmp_path / "tenants.toml"
+
+    def at_once(*commands):
+        argvs = ([binary(), "tenant", *it, "--tenants", file] for it in commands)
+        running = [subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) for argv in argvs]
+        while any(it.poll() is None for it in running):
+            text = file.read_text() if file.exists() else ""
+            assert all("id_check" in it for it in tomllib.loads(text).get("tenants", {}).values())
+        assert [it.returncode for it in running] == [0] * len(running)
+        return {it.communicate()[0].strip() for it in running}
+
+    keys = at_once(*(["add", f"t{number}"] for number in range(12)))
+    keys |= at_once(*(["rotate", f"t{number % 2}", "--keep-old"] for number in range(12)))
+    assert len(keys) == 24 and keys == {key for it in entries(file).values() for key in it["keys"]}
+
+
+@pytest.mark.parametrize(
+    ("more", "command", "cause"),
+    [
+        ("", "add acme", "there already is a tenant"),
+        ("", "add a\tb", "control characters"),
+        ("", "rotate nobody", 'no tenant "nobody"'),
+        ("", "rotate sk-1", 'its tenant is "acme"'),
+        ("", "rotate acme --only sk-z", "not one of"),
+        ("", "keep nobody", 'no tenant "nobody"'),
+        ("", "remove nobody", 'no tenant "nobody"'),
+        ("", "remove acme --dir nowhere", "is `quillpath up` running?"),
+        ("", "migrate --from nowhere", "cannot read nowhere"),
+        ("", "migrate --from .", "nothing of an earlier release"),
+        ("wieght = 2", "rotate acme", "line 7: unknown setting"),
+        ("sk-3", "add new", "line 7"),
+        ("id = '7'\n[tenants.copy]\nkeys = []\nid = '7'", "check", "line 10: this `id`"),
+        ("[tenants.copy]\nkeys = ['sk-1']", "list", "line 8: this key"),
+    ],
+)
+def test_a_mistake_is_named_without_any_key_and_changes_nothing(file, more, command, cause):
+    file.write_text(PLAIN + more)
+    done = quillpath("tenant", *command.split(" "), "--tenants", file, cwd=file.parent)
+    assert (done.returncode, done.stdout) == (1, "") and cause in done.stderr, done.stderr
+    assert "sk-" not in done.stderr
+    assert file.read_text() == PLAIN + more and list(file.parent.iterdir()) == [file]
