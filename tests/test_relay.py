@@ -48,12 +48,15 @@ def test_a_llama_cpp_that_may_idle_is_asked_nothing_that_wakes_it(nodes):
     assert ask(router, [1]).status == 200
 
 
-def test_a_bridge_does_not_join_with_an_engine_that_only_embeds(nodes):
+def test_a_bridge_does_not_join_with_an_engine_that_serves_nothing(nodes):
     router, _ = serve(nodes, nodes.engine())
     embedder = nodes.engine(model="embed", on_probe=lambda handler, _: handler.reply({}, 404))
     bridge = nodes.bridge(embedder)
-    eventually(lambda: "only embed" in bridge.log() or "cannot try" in bridge.log(), "its reason")
-    assert "only embed" in bridge.log() and status_of(f"{bridge.admin}/ready") == 503
+    eventually(
+        lambda: "serves no completions" in bridge.log() or "cannot try" in bridge.log(),
+        "its reason",
+    )
+    assert "serves no completions" in bridge.log() and status_of(f"{bridge.admin}/ready") == 503
     assert bridge.name not in router.call("/status").text
 
 

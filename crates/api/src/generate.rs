@@ -8,9 +8,9 @@ use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, try_join};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
-use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update};
+use quillpath_core::{Tenant, Time};
 use quillpath_prompt::Prompt;
 use serde_json::json;
 
@@ -32,7 +32,7 @@ use super::metering::limits;
 use super::metering::streamed::StreamedText;
 use super::metering::tally::Tally;
 use super::naming::NOT_JOINED;
-use super::prepare::Asked;
+use super::prepare::{Asked, Received};
 use super::service::{PREFETCH, Service};
 use super::{Answer, Backend, Outcome, Request, Unread};
 use quillpath_core::stop::TOKEN_BYTES;
@@ -79,7 +79,7 @@ impl<B: Backend> Service<B> {
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
-        let mut tally = Tally::open(self, shape, "", head);
+        let mut tally = Tally::open(self, shape.path(), "", head);
         let mut standing = Vec::new();
         let begun = async {
             let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
@@ -153,7 +153,7 @@ impl<B: Backend> Service<B> {
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
-        let mut tally = Tally::open(self, shape, PREFETCH, head);
+        let mut tally = Tally::open(self, shape.path(), PREFETCH, head);
         let mut request = match self.admit(shape, head, body, connection, &mut tally).await {
             Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
             Err(error) => return tally.refuse(error).await,
@@ -189,6 +189,24 @@ impl<B: Backend> Service<B> {
         }
     }
 
+    /// Reads a request's body, and says whose it is, after whether that can be relied on.
+    pub async fn take_body(
+        &self,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+        tally: &mut Tally,
+    ) -> Result<(bool, Tenant, Received), ApiError> {
+        let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
+        let received = self.receive(head.tenant()?, body, room).await?;
+        // Until a worker has joined, this router may not have heard of the tenant's purges.
+        let has_workers = self.backend.names().are_keyed;
+        // Again, since the key may have been revoked, or the tenant purged, while the body came.
+        let tenant = head.tenant_now(&self.api.tenants).await?;
+        tally.watch = Some(head.watch(&self.api.tenants, &tenant));
+        Ok((has_workers, tenant, received))
+    }
+
     async fn admit(
         &self,
         shape: Shape,
@@ -197,13 +215,9 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
         tally: &mut Tally,
     ) -> Result<Admitted, ApiError> {
-        let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
-        let received = self.receive(head.tenant()?, body, room).await?;
-        // Until a worker has joined, this router may not have heard of the tenant's purges.
-        let has_workers = self.backend.names().are_keyed;
-        // Again, since the key may have been revoked, or the tenant purged, while the body came.
-        let (tenant, arrived) = (head.tenant_now(&self.api.tenants).await?, received.arrived);
-        tally.watch = Some(head.watch(&self.api.tenants, &tenant));
+        let (has_workers, tenant, received) = self.take_body(head, body, connection, tally).await?;
+        let (arrived, room) =
+            (received.arrived, tally.room.as_mut().expect("the body has its room"));
         let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
         if !has_workers {
             return Err(ApiError::unavailable(NOT_JOINED));
@@ -259,7 +273,7 @@ impl<B: Backend> Service<B> {
     }
 
     /// Charges the request's estimates to its tenant, and gives the headers that say what is left.
-    async fn ask_limits(
+    pub async fn ask_limits(
         &self,
         request: &mut Request,
         output_tokens: u32,
@@ -306,7 +320,7 @@ impl<B: Backend> Service<B> {
         OptionFuture::from(job).map(Option::transpose)
     }
 
-    async fn start(
+    pub async fn start(
         &self,
         request: Request,
         likely_tokens: u32,
@@ -408,7 +422,7 @@ async fn engine_failure(answer: &mut impl Answer, tally: &mut Tally) -> Result<(
     }
 }
 
-fn source_headers(answer: &impl Answer) -> [(HeaderName, HeaderValue); 2] {
+pub fn source_headers(answer: &impl Answer) -> [(HeaderName, HeaderValue); 2] {
     let TokenSources { fast, peer, store, computed } = answer.sources();
     let sources = format!("fast={fast},peer={peer},store={store},computed={computed}");
     [(WORKER, header_value(answer.worker().to_owned())), (TOKENS, header_value(sources))]

@@ -19,6 +19,7 @@ mod metering;
 mod naming;
 mod prepare;
 mod service;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod wording;

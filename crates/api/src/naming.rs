@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use hyper::StatusCode;
+use quillpath_core::Tenant;
+use quillpath_core::catalog::Barred;
 use quillpath_core::ledger::Sense;
 use quillpath_core::names::{Names, Served, Standing};
 
@@ -11,6 +13,15 @@ use super::service::Service;
 use super::{Api, Backend};
 
 pub(super) const NOT_JOINED: &str = "no worker for this model has joined the router";
+
+/// Fails if all of the name's engines serve only other tenants.
+pub fn check_tenant(served: &Served, tenant: &Tenant) -> Result<(), ApiError> {
+    if served.bars(tenant) {
+        let message = Barred::Tenant(tenant.clone()).to_string();
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
+    }
+    Ok(())
+}
 
 impl Api {
     /// What a client's `name` stands for, or else the name that does not exist.
@@ -60,17 +71,22 @@ impl<B: Backend> Service<B> {
         })
     }
 
-    /// The same for a body, whose text this router must also read as the others do.
-    pub(super) fn resolve_for(
-        &self,
-        body: &quillpath_prompt::Body,
-    ) -> Result<Arc<Served>, ApiError> {
+    /// The same for a request whose prompt is to be keyed.
+    pub(super) fn resolve_keyed(&self, name: Option<&str>) -> Result<Arc<Served>, ApiError> {
         let names = self.backend.names();
         // With other keys, a stream that is being resumed would look like another request.
         if !names.are_keyed {
             return Err(ApiError::unavailable(NOT_JOINED));
         }
-        let served = self.resolve_in(&names, body.model.as_deref())?;
+        self.resolve_in(&names, name)
+    }
+
+    /// The same for a body, whose text this router must also read as the others do.
+    pub(super) fn resolve_for(
+        &self,
+        body: &quillpath_prompt::Body,
+    ) -> Result<Arc<Served>, ApiError> {
+        let served = self.resolve_keyed(body.model.as_deref())?;
         if body.needs_tokenizer() && self.backend.has_odd_tokenizer(&served.model) {
             return Err(ApiError::unavailable(
                 "this router's tokeniser is not the one that the model is defined with. Correct \

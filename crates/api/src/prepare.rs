@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::StatusCode;
 use quillpath_core::PROMISED_WAIT;
-use quillpath_core::catalog::{Barred, Catalog};
+use quillpath_core::catalog::Catalog;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served, Wish};
+use quillpath_core::task::Task;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{
     Body, Counting, Day, Dialect, Kind, Pending, Prompt, Tokens, rendering_bytes,
@@ -22,7 +22,9 @@ use super::answer::resume::day_of;
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
+use super::naming::check_tenant;
 use super::service::Service;
+use super::tasks::check_task;
 use super::wording::{self, Misfits, Wordings};
 use super::{Backend, RefusalKind};
 use quillpath_node::clock;
@@ -71,9 +73,9 @@ impl Asked {
 
 /// A body that has arrived.
 pub struct Received {
-    bytes: Bytes,
+    pub bytes: Bytes,
     pub arrived: Time,
-    patience: Patience,
+    pub patience: Patience,
 }
 
 impl<B: Backend> Service<B> {
@@ -178,15 +180,14 @@ impl<B: Backend> Service<B> {
             body.take_as_codex();
         }
         let served = self.resolve_for(&body)?;
-        if served.bars(&tenant) {
-            let message = Barred::Tenant(tenant).to_string();
-            return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
-        }
+        check_tenant(&served, &tenant)?;
         let model = served.model.clone();
         let name =
             body.model.replace(served.name.to_string()).unwrap_or_else(|| model.name.clone());
         let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
-        suit_engines(&served, self.backend.catalog(&model), &mut body, &mut namespace);
+        let catalog = self.backend.catalog(&model);
+        check_task(catalog.as_deref(), Task::Generate, &model)?;
+        suit_engines(&served, catalog, &mut body, &mut namespace);
         let conversation = model.is_engine().then(|| body.conversation()).flatten();
         let images = if model.is_engine() { body.opaque_parts() as u32 } else { 0 };
         let encoder = self.api.encoder(&model.name).on(day);

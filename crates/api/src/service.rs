@@ -8,6 +8,7 @@ use hyper::header::{ALLOW, CONNECTION, HeaderValue, UPGRADE};
 use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use quillpath_core::ledger::Sense;
+use quillpath_core::task::Task;
 use quillpath_prompt::{Kind, write_ids};
 use serde_json::json;
 
@@ -45,6 +46,7 @@ impl<B> Clone for Service<B> {
 enum Endpoint {
     Generate(Shape),
     Prefetch(Shape),
+    Task(Task),
     Tokenize,
     CountTokens,
     Models(Option<String>),
@@ -60,6 +62,7 @@ impl Endpoint {
             _ if let Some(shape) = shape(path.strip_suffix(PREFETCH)) => {
                 (Self::Prefetch(shape), Method::POST)
             }
+            _ if let Some(task) = Task::at(path) => (Self::Task(task), Method::POST),
             "/tokenize" => (Self::Tokenize, Method::POST),
             "/v1/messages/count_tokens" => (Self::CountTokens, Method::POST),
             "/health" => (Self::Health, Method::GET),
@@ -160,7 +163,8 @@ fn not_found(path: &str) -> ApiError {
         true => "a router keeps no stored state; send the whole conversation to /v1/responses",
         false => {
             "no such path; a router serves /v1/completions, /v1/chat/completions, /v1/messages, \
-             /v1/responses, /v1/models, /tokenize and /health"
+             /v1/responses, /v1/embeddings, /v1/rerank, /v1/models, /infill, /tokenize, \
+             /detokenize and /health"
         }
     };
     ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
@@ -184,6 +188,8 @@ impl<B: Backend> Service<B> {
         match endpoint? {
             Endpoint::Generate(shape) => Ok(self.generate(shape, head, body, connection).await),
             Endpoint::Prefetch(shape) => Ok(self.prefetch(shape, head, body, connection).await),
+            // Boxed, so that other requests carry no room for it.
+            Endpoint::Task(task) => Ok(Box::pin(self.task(task, head, body, connection)).await),
             Endpoint::Tokenize => {
                 let mut room = reserve()?;
                 let (tokens, window) =

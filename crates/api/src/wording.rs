@@ -80,6 +80,10 @@ impl Wordings {
         (all, misfits)
     }
 
+    pub fn verbatim(body: Bytes) -> Self {
+        Self(vec![(None, Wording { body, ..Wording::default() })])
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Wording> {
         self.0.iter().map(|(_, it)| it)
     }

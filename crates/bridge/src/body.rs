@@ -156,6 +156,13 @@ impl Outgoing {
         if let Some(messages) = given.get("messages") {
             fields.insert("messages".into(), Cow::Owned(without_media_ids(messages)?));
         }
+        // llama.cpp leaves every other field out, and a request is charged by these.
+        if let Some(mut shown) =
+            field::<Vec<String>>(&given, "response_fields").filter(|it| !it.is_empty())
+        {
+            shown.extend(["tokens_evaluated", "tokens_predicted", "stop"].map(String::from));
+            set(&mut fields, "response_fields", &shown)?;
+        }
         let stream = field(&given, "stream") == Some(true);
         let mut options = inner("stream_options").transpose()?.unwrap_or_default();
         let wants_usage = field(&options, "include_usage") == Some(true);

@@ -13,6 +13,7 @@ use memchr::memmem;
 use quillpath_core::Time;
 use quillpath_core::catalog::Barred;
 use quillpath_core::offer::EngineKind;
+use quillpath_core::task::Task;
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use quillpath_engine::{Advice, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE};
 use tokio::sync::{mpsc, oneshot};
@@ -259,7 +260,15 @@ impl RelayJob {
             state.queue.set_block_tokens(self.ticket, block_tokens);
             state.queue.set_seats(self.ticket, request.answers);
         }
-        let forecast = self.take_turns(inbox, salt.as_deref(), &request).await?;
+        let task = Task::at(path);
+        if task == Some(Task::Rerank) && is_sglang && self.bridge.reranks_unsalted() {
+            let message = "SGLang ranks without a salt; reserve this engine with --tenant";
+            return Ok(self.reject(403, message));
+        }
+        let forecast = match task {
+            Some(Task::Detokenize) => Forecast::default(),
+            _ => self.take_turns(inbox, salt.as_deref(), &request).await?,
+        };
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let send = |body| self.bridge.engine.send(Method::POST, path, &headers, body);
         let body = take(&mut request.body);
@@ -274,7 +283,9 @@ impl RelayJob {
             let Some(other) = other else { return Ok(self.judge_error(400, content_type, error)) };
             response = send(other).await?;
         }
-        if !response.status().is_success() {
+        if let Some(task) = task {
+            self.relay_task(task, response, forecast).await
+        } else if !response.status().is_success() {
             self.relay_error(response).await
         } else if request.stream && !self.relay.client_streams && is_event_stream(&response) {
             self.relay_gathered(response, forecast).await

@@ -8,6 +8,7 @@ use futures_util::future::{join_all, select_all};
 use parking_lot::Mutex;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::EngineKind;
+use quillpath_core::task::Task;
 use quillpath_core::wire::{Member, Role};
 use quillpath_node::link::Network;
 use quillpath_node::uplink::Uplink;
@@ -47,6 +48,15 @@ pub enum Stage {
     /// It has joined, but is being tried, is down or drains.
     Joined,
     Serving,
+}
+
+/// What an engine is, once it has loaded.
+struct Found {
+    name: String,
+    kind: EngineKind,
+    task: Task,
+    /// Its data-parallel ranks.
+    numbers: Vec<u16>,
 }
 
 pub struct Post {
@@ -105,15 +115,16 @@ impl Post {
         Ok(())
     }
 
-    /// Waits while the engine loads. Returns its model's name, its kind and its data-parallel ranks.
-    async fn await_engine(&self) -> (String, EngineKind, Vec<u16>) {
+    /// Waits while the engine loads.
+    async fn await_engine(&self) -> Found {
         let (engine, given) = (&self.engine, self.args.model.as_deref());
         loop {
             let ask = async {
                 let listing = engine.listing(given).await?;
-                engine.check_completions(&listing.name).await?;
+                let task = engine.main_task(listing.kind, &listing.name).await?;
                 let ranks = engine.ranks(listing.kind).await?;
-                anyhow::Ok((given.map_or(listing.name, str::to_owned), listing.kind, ranks))
+                let name = given.map_or(listing.name, str::to_owned);
+                anyhow::Ok(Found { name, kind: listing.kind, task, numbers: ranks })
             };
             match timeout(CALL_TIMEOUT, ask).await.context("no answer").flatten() {
                 Ok(found) => return found,
@@ -138,7 +149,7 @@ impl Post {
     /// Serves the engine until it has drained, or must join anew.
     async fn join(
         &self,
-        (name, kind, numbers): (String, EngineKind, Vec<u16>),
+        Found { name, kind, task, numbers }: Found,
         network: &Network,
         mut socket: Option<Socket>,
     ) -> anyhow::Result<()> {
@@ -148,7 +159,8 @@ impl Post {
             true => format!("{}/{}", network.advertised(), self.engine.target.address()).into(),
             false => network.advertised(),
         };
-        let engine = self.engine.afresh();
+        let mut engine = self.engine.afresh();
+        engine.task = task;
         let start_rank = |(index, &rank)| {
             let (mut args, mut engine) = (self.args.of_rank(rank)?, engine.clone());
             if numbers.len() > 1 {

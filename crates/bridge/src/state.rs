@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use quillpath_core::ledger::{Ledger, Retired};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::{EngineKind, Offer};
+use quillpath_core::task::{Task, Tasks};
 use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Remains, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash};
 use quillpath_core::{Seeds, TenantId};
@@ -77,6 +78,8 @@ pub struct State {
     pub keepsake_age: (Stamp, u64),
     pub pulse: Pulse,
     pub listing: Listing,
+    /// The tasks that this run of the engine has turned down.
+    pub unserved: Tasks,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
     /// The blocks of the latest jobs that left unfinished. A step that had begun still publishes them.
     withdrawn: VecDeque<Vec<ShortHash>>,
@@ -134,6 +137,7 @@ impl State {
             keepsake_age: Default::default(),
             pulse: Pulse::new(now(), !args.let_engine_idle),
             listing: Listing::default(),
+            unserved: Tasks::default(),
             jobs: HashMap::new(),
             withdrawn: VecDeque::new(),
             tries: Tries::default(),
@@ -318,6 +322,7 @@ impl Bridge {
         state.isolation.record(SaltCheck::Pending);
         state.is_retried = jobs_wait;
         state.refused_tokens = None;
+        state.unserved = Tasks::default();
         drop(state);
         self.signals.replaced.notify_waiters();
         self.uplink.changed_urgently();
@@ -336,6 +341,10 @@ impl Bridge {
         let state = self.state.lock();
         let Listing { kind, window, aliases, adapters, cannot_force_calls, .. } =
             state.listing.clone();
+        let mut unserved = state.unserved;
+        if self.engine.task != Task::Generate {
+            unserved.insert(Task::Generate);
+        }
         let offer = Offer {
             kind,
             window,
@@ -350,6 +359,7 @@ impl Bridge {
             moves_blocks: state.queue.moves_blocks(),
             hides_hits: state.listing.hides_hits || kind == EngineKind::Vllm && state.was_uncounted,
             lacks_events: !state.mirror.has_events(),
+            unserved,
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);

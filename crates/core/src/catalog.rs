@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::Tenant;
 use crate::offer::{EngineKind, Offer};
+use crate::task::Tasks;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Catalog {
@@ -13,11 +14,14 @@ pub struct Catalog {
     pub worst_counter: EngineKind,
     /// Whether any engine's blocks go to the store.
     pub moves_blocks: bool,
+    /// The tasks that no engine serves.
+    pub unserved: Tasks,
 }
 
 impl Catalog {
     pub fn of(offer: &Offer) -> Self {
-        Self { kind: offer.kind, worst_counter: offer.kind, moves_blocks: offer.moves_blocks }
+        let &Offer { kind, moves_blocks, unserved, .. } = offer;
+        Self { kind, worst_counter: kind, moves_blocks, unserved }
     }
 
     pub fn sum<'a>(engines: impl Iterator<Item = &'a Self> + Clone) -> Self {
@@ -29,6 +33,7 @@ impl Catalog {
             kind: kind.unwrap_or_default(),
             worst_counter: kinds.max_by_key(doubt).unwrap_or_default(),
             moves_blocks: engines.clone().any(|it| it.moves_blocks),
+            unserved: engines.map(|it| it.unserved).reduce(Tasks::common).unwrap_or_default(),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::task::Tasks;
 use crate::{Namespace, Tenant};
 
 /// Engines turn one request into different tokens.
@@ -61,6 +62,8 @@ pub struct Offer {
     /// only for advice.
     pub hides_hits: bool,
     pub lacks_events: bool,
+    /// The tasks that it has shown that it does not serve.
+    pub unserved: Tasks,
 }
 
 impl Offer {

@@ -37,6 +37,13 @@ impl Prompt {
         }
     }
 
+    /// For a request that only an engine can tokenise. Four bytes stand for a token.
+    pub fn from_text(root: BlockKey, text: &[u8], can_hit: bool) -> Self {
+        let word = |bytes: &[u8]| bytes.iter().fold(0, |word, &byte| word << 8 | u32::from(byte));
+        let words = text.chunks(4).map(word).collect();
+        Self { is_rendered: false, can_hit, ..Self::from_tokens(root, words) }
+    }
+
     /// The day for which it was rendered, if its template prints the date.
     pub fn day(&self) -> Option<Day> {
         self.day

@@ -21,7 +21,6 @@ use super::streamed::{StreamedText, has_token};
 use crate::admission::account::Reservation;
 use crate::body::long_json;
 use crate::error::{ApiError, Dialect};
-use crate::format::Shape;
 use crate::head::Head;
 use crate::service::Service;
 use crate::tenants::Watch;
@@ -94,7 +93,7 @@ fn millis_since(time: Time) -> f64 {
 }
 
 impl Tally {
-    pub fn open<B>(service: &Service<B>, shape: Shape, suffix: &str, head: &Head) -> Self {
+    pub fn open<B>(service: &Service<B>, path: &str, suffix: &str, head: &Head) -> Self {
         service.observer.received();
         let metering = service.api.metering.clone();
         // Without a valid key there is nobody to bill, and anybody could fill the disk.
@@ -102,7 +101,7 @@ impl Tally {
             head.tenant.as_ref().ok().filter(|_| metering.log.is_some()).map(|tenant| Entry {
                 id: head.request_id().to_owned(),
                 tenant: tenant.to_string(),
-                endpoint: [shape.path(), suffix].concat(),
+                endpoint: [path, suffix].concat(),
                 session: head.session.clone(),
                 ..Entry::default()
             });

@@ -4,6 +4,7 @@ mod counting;
 mod endings;
 mod listing;
 mod rendering;
+mod tasks;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -23,13 +24,15 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use memchr::memmem;
 use parking_lot::Mutex;
 use quillpath_core::offer::EngineKind;
-use quillpath_engine::{Gauges, trial_salt};
+use quillpath_core::task::Task;
+use quillpath_engine::Gauges;
 use serde_json::Value;
 use tokio::sync::OnceCell;
 
 pub use self::counting::Part;
 use self::endings::EndToken;
 pub use self::listing::Listing;
+pub use self::tasks::lacks_endpoint;
 use super::body::Usage;
 use super::gauges;
 use super::sources::Target;
@@ -71,6 +74,8 @@ impl Unsuccessful {
 pub struct Engine {
     pub target: Target,
     authorization: Option<HeaderValue>,
+    /// What the bridge's own requests ask of it.
+    pub task: Task,
     /// Which of its data-parallel ranks requests go to, counting from 0, if it has several.
     pub rank: Option<u16>,
     /// It last reported several ranks, though it may have had only one when the bridge started.
@@ -99,6 +104,7 @@ impl Engine {
         Self {
             target,
             authorization,
+            task: Task::Generate,
             rank: None,
             has_ranks: Arc::default(),
             has_no_lora: Arc::default(),
@@ -228,24 +234,6 @@ impl Engine {
         })
     }
 
-    /// Fails if the engine has no completions at all. One that is merely busy passes.
-    pub async fn check_completions(&self, model: &str) -> anyhow::Result<()> {
-        let body = serde_json::json!({"model": model, "prompt": [1], "max_tokens": 1,
-            "cache_salt": trial_salt(0)});
-        let request = self.send(Method::POST, "/v1/completions", &[], body.to_string().into());
-        if let Ok(response) = tokio::time::timeout(std::time::Duration::from_secs(1), request).await
-        {
-            let status = response?.status();
-            ensure!(
-                !matches!(status.as_u16(), 404 | 405 | 501),
-                NoEngine(format!(
-                    "/v1/completions answered {status}. Engines that only embed or score are not served"
-                ))
-            );
-        }
-        Ok(())
-    }
-
     /// Has the engine compute and cache a prompt. Returns the tokens that hit, if it says.
     pub async fn prefill(
         &self,
@@ -272,8 +260,11 @@ impl Engine {
     }
 
     async fn complete(&self, body: Prefill<'_>) -> anyhow::Result<Option<u32>> {
-        let body = serde_json::to_vec(&body)?;
-        let reply = self.call(Method::POST, "/v1/completions", body.into()).await?;
+        let body = match self.task {
+            Task::Generate => serde_json::to_vec(&body)?.into(),
+            task => tasks::request(task, body.model, body.cache_salt, body.prompt),
+        };
+        let reply = self.call(Method::POST, self.task.path(), body).await?;
         Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached.or(usage.detailed_hit())))
     }
 }

@@ -4,6 +4,7 @@ mod calls;
 mod cut;
 mod sse;
 mod stream;
+mod tasks;
 mod truncation;
 
 use std::time::Duration;
@@ -33,7 +34,7 @@ pub(super) const JSON: &str = "application/json";
 const REPORT_TIME: Duration = Duration::from_millis(20);
 
 /// What is known of a prompt when its request goes to the engine.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Forecast {
     pub cached: u32,
     /// The part of `cached` that was computed for this request, in slices.

@@ -25,7 +25,7 @@ const HOLD: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(250)]
 /// How often a stream that is held for its seat asks again, since it may have no more to say.
 const SEAT_INTERVAL: Duration = Duration::from_millis(50);
 
-struct Stream<'a> {
+pub(super) struct Stream<'a> {
     job: &'a RelayJob,
     forecast: Forecast,
     /// `None` once the head is sent.
@@ -36,8 +36,13 @@ struct Stream<'a> {
     own: Duration,
 }
 
-impl Stream<'_> {
-    async fn send(&mut self, event: Option<Bytes>) {
+impl<'a> Stream<'a> {
+    pub fn new(job: &'a RelayJob, response: &Response<Incoming>, forecast: Forecast) -> Self {
+        let (held, has_begun, own) = Default::default();
+        Self { job, forecast, content_type: Some(content_type(response)), held, has_begun, own }
+    }
+
+    pub async fn send(&mut self, event: Option<Bytes>) {
         let Self { job, forecast, .. } = *self;
         if let Some(content_type) = self.content_type.take() {
             job.begin_answer(content_type, job.cached(forecast), forecast);
@@ -50,7 +55,7 @@ impl Stream<'_> {
     }
 
     /// Notes a message, which shows that the prompt is computed.
-    fn step(&mut self, choices: &Choices) {
+    pub fn step(&mut self, choices: &Choices) {
         let job = self.job;
         if !std::mem::replace(&mut self.has_begun, true) {
             job.bridge.change(|state| {
@@ -86,7 +91,7 @@ impl Stream<'_> {
         }
     }
 
-    fn fail(&self, status: u16, error: Bytes) -> Update {
+    pub fn fail(&self, status: u16, error: Bytes) -> Update {
         if self.content_type.is_some() {
             return self.job.judge_error(status, JSON.into(), error);
         }
@@ -113,9 +118,7 @@ impl RelayJob {
         forecast: Forecast,
         Outgoing { wants_usage, mut truncation, mut calls, .. }: Outgoing,
     ) -> anyhow::Result<Update> {
-        let content_type = Some(content_type(&response));
-        let (held, has_begun, own) = Default::default();
-        let mut stream = Stream { job: self, forecast, content_type, held, has_begun, own };
+        let mut stream = Stream::new(self, &response, forecast);
         let mut events = Events::new(response.into_body());
         let stops = Some(&self.relay.cut_at).filter(|it| !it.is_empty());
         let mut scanner = stops.cloned().map(StopScanner::new);

@@ -5,6 +5,7 @@
 
 mod backing;
 mod counters;
+mod scorers;
 mod trial;
 mod watch;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quillpath_core::offer::EngineKind;
+use quillpath_core::task::Task;
 use quillpath_engine::SaltCheck;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -82,6 +84,11 @@ impl Bridge {
 
     async fn examine(&self) -> anyhow::Result<SaltCheck> {
         let (kind, check) = self.change(|state| (state.listing.kind, state.isolation.check()));
+        if self.engine.task != Task::Generate
+            && let Some(verdict) = self.examine_scorer(kind).await?
+        {
+            return Ok(verdict);
+        }
         // This also times the engine.
         let planted = self.plant().await?;
         if check == SaltCheck::Pending {

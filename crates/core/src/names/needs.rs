@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{Names, Reach, Served, lots};
 use crate::ledger::{Sense, Traits};
 use crate::offer::{Manner, Offer};
+use crate::task::Task;
 use crate::{Namespace, Tenant, TenantTag};
 
 /// The room that an answer without a limit makes do with while the engines that have more are full.
@@ -34,6 +35,7 @@ pub struct Wish {
 /// What tells the engines that may answer a request from the others of its model.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Needs {
+    pub task: Task,
     pub alias: Option<String>,
     pub adapter: Option<String>,
     /// What an engine must keep apart. It is left out if none could, so that one words the refusal.
@@ -60,7 +62,8 @@ struct Fit {
 impl Needs {
     pub fn are_met_by(&self, offer: &Offer) -> bool {
         let version = offer.share().map(|(version, _)| version);
-        self.alias.as_ref().is_none_or(|name| offer.aliases.contains(name))
+        !offer.unserved.contains(self.task)
+            && self.alias.as_ref().is_none_or(|name| offer.aliases.contains(name))
             && self.adapter.as_ref().is_none_or(|name| offer.adapters.contains(name))
             && self.namespace.as_ref().is_none_or(|namespace| offer.keeps_apart(namespace))
             && self.manners.as_ref().is_none_or(|all| all.contains(&offer.manner()))
@@ -162,6 +165,7 @@ impl Served {
         let namespace = takes_salts.then_some(namespace);
         let named = |sense| (self.sense == sense).then(|| self.name.to_string());
         Needs {
+            task: Task::Generate,
             alias: named(Sense::Alias),
             adapter: named(Sense::Adapter),
             namespace: namespace.cloned(),

@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use quillpath_api::RefusalKind;
 use quillpath_core::offer::{EngineKind, Offer};
+use quillpath_core::task::Task;
 use quillpath_core::wire::Role;
 
 use super::{Cluster, Monitor};
@@ -32,7 +33,8 @@ impl Monitor {
                 has_tokenizer: has_tokenizer(&model.name),
             })
         });
-        advise(cluster, &Vec::from_iter(engines))
+        let generates = |it: &Advised| !it.offer.unserved.contains(Task::Generate);
+        advise(cluster, &Vec::from_iter(engines.filter(generates)))
     }
 }
 

@@ -1,0 +1,207 @@
+//! The endpoints that only engines understand: embeddings, reranking, `/detokenize` and `/infill`.
+//!
+//! A router reads little more of them than the model. They have no tokens here, so a body's bytes
+//! stand in for its prompt until the engine gives its count.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Response;
+use hyper::header::{HeaderName, HeaderValue};
+use quillpath_core::catalog::Catalog;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::names::{Served, Wish};
+use quillpath_core::task::Task;
+use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
+use quillpath_core::{Namespace, Tenant};
+use quillpath_node::http::Connection;
+use quillpath_prompt::Prompt;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::admission::intake::Upload;
+use super::admission::offload::Line;
+use super::answer::relay;
+use super::body::Reply;
+use super::error::ApiError;
+use super::generate::source_headers;
+use super::head::Head;
+use super::metering::tally::Tally;
+use super::naming::{NOT_JOINED, check_tenant};
+use super::prepare::Received;
+use super::service::Service;
+use super::{Backend, Request, Unread, Wordings};
+
+/// A body this short is read where it arrived.
+const LIGHT_BYTES: usize = 16 << 10;
+/// The memory that is set aside for a stream of `/infill`. It takes more if it must.
+const STREAM_BYTES: usize = 64 << 10;
+/// How often a waiting request looks whether its model's engines have all turned out to lack it.
+const CATALOG_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Deserialize)]
+struct Fields<'a> {
+    model: Option<String>,
+    cache_salt: Option<String>,
+    stream: Option<bool>,
+    /// The rest are llama.cpp's. A negative limit is none.
+    n_predict: Option<i64>,
+    max_tokens: Option<i64>,
+    #[serde(borrow)]
+    input_extra: Option<&'a RawValue>,
+    #[serde(borrow)]
+    input_prefix: Option<&'a RawValue>,
+}
+
+struct Read {
+    served: Arc<Served>,
+    namespace: Namespace,
+    prompt: Prompt,
+    is_streamed: bool,
+    most_output: u32,
+}
+
+/// Fails if the model has engines, and all are known to lack the task.
+pub fn check_task(
+    catalog: Option<&Catalog>,
+    task: Task,
+    model: &ModelSpec,
+) -> Result<(), ApiError> {
+    let is_lacking = match catalog {
+        Some(catalog) => catalog.unserved.contains(task),
+        None => task != Task::Generate && !model.is_engine(),
+    };
+    let what = if task == Task::Generate { "completions or chats" } else { task.path() };
+    match is_lacking {
+        true => Err(ApiError::bad_request(format!("no engine of `{}` serves {what}", model.name))),
+        false => Ok(()),
+    }
+}
+
+impl<B: Backend> Service<B> {
+    pub async fn task(
+        &self,
+        task: Task,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
+        let mut tally = Tally::open(self, task.path(), "", head);
+        let mut headers = Vec::new();
+        let begun = self.begin_task(task, head, body, connection, (&mut tally, &mut headers)).await;
+        let mut response = match begun {
+            Ok(answer) => {
+                headers.extend(source_headers(&answer));
+                relay::respond(answer, tally, &self.api.batching).await
+            }
+            Err(error) => return tally.refuse(error).await,
+        };
+        response.headers_mut().extend(headers);
+        response
+    }
+
+    async fn begin_task(
+        &self,
+        task: Task,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+        (tally, headers): (&mut Tally, &mut Vec<(HeaderName, HeaderValue)>),
+    ) -> Result<B::Answer, ApiError> {
+        let (has_workers, tenant, Received { bytes, arrived, patience }) =
+            self.take_body(head, body, connection, tally).await?;
+        if !has_workers {
+            return Err(ApiError::unavailable(NOT_JOINED));
+        }
+        let room = tally.room.as_mut().expect("the body has its room");
+        // The body, the words that are made of it, and their keys.
+        room.hold(3 * bytes.len() + STREAM_BYTES)?;
+        let (service, body, account) = (self.clone(), bytes.clone(), room.account.clone());
+        let read = move || service.read_task(task, tenant, &body);
+        let Read { served, namespace, prompt, is_streamed, most_output } = match bytes.len() {
+            ..=LIGHT_BYTES => read()?,
+            _ => account.turns.on_thread(Line::Parse, patience, read).await?,
+        };
+        if Relay::weight(bytes.len(), prompt.keys().len()) > MAX_ORDER_WEIGHT {
+            let limit = MAX_ORDER_WEIGHT >> 20;
+            return Err(ApiError::too_large(format!(
+                "the request is over the limit of {limit} MiB"
+            )));
+        }
+        let model = served.model.clone();
+        tally.prepared(arrived, &model, None);
+        tally.most_output = most_output;
+        // A batch may be far longer than the window, so any engine's will do.
+        let mut needs =
+            served.needs(Wish { answer_tokens: Some(0), ..Wish::default() }, &namespace);
+        needs.task = task;
+        let likely_tokens = account.usual_answer_tokens().min(most_output);
+        let reserved = if is_streamed { STREAM_BYTES } else { 0 };
+        let mut request = Request {
+            model: model.clone(),
+            pass: head.pass(&self.api),
+            share: self.api.tenants.share(&namespace.tenant),
+            max_wait: self.api.max_wait(&namespace.tenant),
+            namespace,
+            needs,
+            prompt: prompt.into(),
+            output: 0..likely_tokens.max(1),
+            max_tokens: Some(most_output.max(1)).filter(|&it| it < u32::MAX),
+            is_streamed,
+            batch: Duration::ZERO,
+            arrived,
+            in_socket: connection.take_unread(),
+            path: task.path(),
+            headers: head.engine_headers(),
+            wordings: Wordings::verbatim(bytes),
+            unread: Unread { share: account.memory.clone(), reserved },
+            meter: None,
+        };
+        *headers = self.ask_limits(&mut request, likely_tokens, head, tally).await?;
+        // Engines show that they lack a task only when they are first asked for it.
+        let check = || check_task(self.backend.catalog(&model).as_deref(), task, &model);
+        let lacking = async {
+            loop {
+                tokio::time::sleep(CATALOG_INTERVAL).await;
+                check()?;
+            }
+        };
+        tokio::select! {
+            started = self.start(request, likely_tokens, tally) => {
+                started.map(|(answer, _)| answer).map_err(|error| check().err().unwrap_or(error))
+            }
+            error = lacking => error,
+        }
+    }
+
+    fn read_task(&self, task: Task, tenant: Tenant, body: &Bytes) -> Result<Read, ApiError> {
+        if !body.trim_ascii_start().starts_with(b"{") {
+            return Err(ApiError::bad_request("the body must be a JSON object"));
+        }
+        let fields: Fields = serde_json::from_slice(body)
+            .map_err(|error| ApiError::bad_request(format!("the body is not valid: {error}")))?;
+        let served = self.resolve_keyed(fields.model.as_deref())?;
+        check_tenant(&served, &tenant)?;
+        check_task(self.backend.catalog(&served.model).as_deref(), task, &served.model)?;
+        let mut namespace = Namespace { tenant, salt: fields.cache_salt.unwrap_or_default() };
+        served.divide(&mut namespace);
+        let root = namespace.root(&served.model);
+        let is_infill = task == Task::Infill;
+        let prompt = match task {
+            Task::Detokenize => Prompt::from_text(root, b" ", false),
+            // llama.cpp puts these first, and an editor repeats them from one request to the next.
+            Task::Infill => {
+                let opening = [fields.input_extra, fields.input_prefix].into_iter().flatten();
+                let mut text = Vec::from_iter(opening.flat_map(|it| it.get().bytes()));
+                text.resize(body.len(), 0);
+                Prompt::from_text(root, &text, true)
+            }
+            _ => Prompt::from_text(root, body, false),
+        };
+        let limit = fields.n_predict.or(fields.max_tokens).and_then(|it| u32::try_from(it).ok());
+        let most_output = if is_infill { limit.unwrap_or(u32::MAX) } else { 0 };
+        let is_streamed = is_infill && fields.stream == Some(true);
+        Ok(Read { served, namespace, prompt, is_streamed, most_output })
+    }
+}

@@ -1,0 +1,84 @@
+//! Finding out which kinds of work an engine serves.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use bytes::Bytes;
+use hyper::{Method, StatusCode};
+use quillpath_core::offer::EngineKind;
+use quillpath_core::task::Task;
+use quillpath_engine::trial_salt;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::{Engine, NoEngine, read_whole};
+
+/// An engine that takes longer over a completion has them, and is busy.
+const REFUSAL_TIME: Duration = Duration::from_secs(1);
+
+pub fn lacks_endpoint(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 404 | 405 | 501)
+}
+
+/// The least request of a task that has the engine read so long a prompt.
+pub(super) fn request(task: Task, model: &str, salt: Option<&str>, prompt: &[u32]) -> Bytes {
+    let mut body = match task {
+        Task::Generate => json!({"prompt": prompt, "max_tokens": 1}),
+        Task::Embed => json!({"input": prompt}),
+        Task::Rerank => json!({"query": "a", "documents": ["a ".repeat(prompt.len())]}),
+        Task::Detokenize => json!({"tokens": prompt}),
+        Task::Infill => json!({"input_prefix": "a", "input_suffix": "a", "n_predict": 1}),
+    };
+    body["model"] = model.into();
+    salt.into_iter().for_each(|salt| body["cache_salt"] = salt.into());
+    body.to_string().into()
+}
+
+impl Engine {
+    pub async fn try_task(&self, task: Task, model: &str) -> anyhow::Result<(StatusCode, Value)> {
+        let body = request(task, model, Some(&trial_salt(0)), &[1]);
+        let response = self.send(Method::POST, task.path(), &[], body).await?;
+        let (status, reply) = (response.status(), read_whole(response.into_body()).await?);
+        Ok((status, serde_json::from_slice(&reply).unwrap_or_default()))
+    }
+
+    /// What its model is for, which is what the bridge's own requests must ask.
+    pub async fn main_task(&self, kind: EngineKind, model: &str) -> anyhow::Result<Task> {
+        let status = match self.says_it_only_scores(kind).await {
+            true => StatusCode::NOT_IMPLEMENTED,
+            false => match timeout(REFUSAL_TIME, self.try_task(Task::Generate, model)).await {
+                Ok(tried) => tried?.0,
+                Err(_) => StatusCode::OK,
+            },
+        };
+        // llama.cpp answers 500 for a model that has no logits.
+        if lacks_endpoint(status) || kind == EngineKind::LlamaCpp && status == 500 {
+            // A reranker's scores may pass for embeddings, but not the other way round on llama.cpp.
+            let order = match kind {
+                EngineKind::LlamaCpp => [Task::Rerank, Task::Embed],
+                _ => [Task::Embed, Task::Rerank],
+            };
+            for task in order {
+                let (_, reply) = self.try_task(task, model).await?;
+                let results = ["/data/0/embedding", "/results/0", "/0/score"];
+                if results.iter().any(|it| reply.pointer(it).is_some()) {
+                    return Ok(task);
+                }
+            }
+        }
+        if lacks_endpoint(status) {
+            bail!(NoEngine(format!(
+                "it serves no completions, embeddings or rankings for {model}"
+            )));
+        }
+        Ok(Task::Generate)
+    }
+
+    async fn says_it_only_scores(&self, kind: EngineKind) -> bool {
+        let page = kind.is_sglang().then(|| self.ask(Method::GET, "/model_info", Bytes::new()));
+        let Some(page) = page else { return false };
+        let page: Value =
+            serde_json::from_slice(&page.await.unwrap_or_default()).unwrap_or_default();
+        page["is_generation"] == false
+    }
+}

@@ -1,0 +1,129 @@
+//! Passing on embeddings, rankings, `/detokenize` and `/infill`, whose responses have no choices.
+
+use hyper::Response;
+use hyper::body::Incoming;
+use quillpath_core::task::Task;
+use quillpath_core::wire::Update;
+use quillpath_engine::Counts;
+use serde::Deserialize;
+
+use super::sse::{Event, Events, data_event};
+use super::stream::{Stream, named_error};
+use super::{Counted, Forecast, content_type, is_event_stream};
+use crate::body::streamed_error;
+use crate::ending::Choices;
+use crate::engine::{MAX_REPLY_BYTES, TooLong, lacks_endpoint, read_whole};
+use crate::job::{RelayJob, work_on};
+
+/// What a response says of its work, in OpenAI's way or in llama.cpp's.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Work {
+    usage: Option<Usage>,
+    tokens_evaluated: Option<u32>,
+    tokens_predicted: u32,
+    timings: Option<Timings>,
+    stop: bool,
+}
+
+#[derive(Deserialize)]
+struct Usage {
+    prompt_tokens: Option<u32>,
+    total_tokens: Option<u32>,
+}
+
+#[derive(Deserialize)]
+struct Timings {
+    cache_n: Option<u32>,
+}
+
+impl Work {
+    fn of(json: &[u8]) -> Self {
+        serde_json::from_slice(json).unwrap_or_default()
+    }
+
+    fn counted(&self) -> Option<Counted> {
+        let told = self.usage.as_ref().and_then(|it| it.prompt_tokens.or(it.total_tokens));
+        let cached = self.timings.as_ref().and_then(|it| it.cache_n);
+        let counts = Counts { prompt: told.or(self.tokens_evaluated)?, cached };
+        Some(Counted { counts, completion_tokens: self.tokens_predicted })
+    }
+}
+
+impl RelayJob {
+    /// Returns the job's last update, which it has not sent.
+    pub(crate) async fn relay_task(
+        &self,
+        task: Task,
+        response: Response<Incoming>,
+        forecast: Forecast,
+    ) -> anyhow::Result<Update> {
+        // A client's own fields can cause such a status too, so the bridge asks for itself.
+        let (engine, status) = (&self.bridge.engine, response.status());
+        if lacks_endpoint(status)
+            && lacks_endpoint(engine.try_task(task, &self.bridge.name_at_engine()).await?.0)
+        {
+            self.bridge.change(|state| state.unserved.insert(task));
+            return Ok(self.hand_back());
+        } else if !status.is_success() {
+            return self.relay_error(response).await;
+        }
+        // No later request can hit by the keys of any other.
+        let forecast = Forecast { is_truncated: task != Task::Infill, ..forecast };
+        if self.relay.client_streams && is_event_stream(&response) {
+            return self.relay_infill(response, forecast).await;
+        }
+        let content_type = content_type(&response);
+        let body = match read_whole(response.into_body()).await {
+            Err(error) if error.is::<TooLong>() => {
+                let limit = MAX_REPLY_BYTES >> 20;
+                let message =
+                    format!("the engine's response is over {limit} MiB; send smaller batches");
+                return Ok(self.reject(400, &message));
+            }
+            body => body?,
+        };
+        if task == Task::Detokenize {
+            // The engine's server answers this itself, so it shows nothing of the scheduler.
+            self.send_head(200, content_type, 0);
+            self.send_usage(
+                &Counted { counts: Counts { prompt: 0, cached: None }, completion_tokens: 0 },
+                forecast,
+            );
+            return Ok(Update::RelayEnd(body));
+        }
+        let usage = work_on(body.clone(), |body| Work::of(&body).counted()).await?;
+        Ok(self.end_whole(content_type, body, usage, forecast).await)
+    }
+
+    /// llama.cpp's own streams end with an event that says `stop`.
+    async fn relay_infill(
+        &self,
+        response: Response<Incoming>,
+        forecast: Forecast,
+    ) -> anyhow::Result<Update> {
+        let mut stream = Stream::new(self, &response, forecast);
+        let mut events = Events::new(response.into_body());
+        loop {
+            let data = match events.next().await? {
+                Event::Data(data) if streamed_error(&data).is_none() => data,
+                Event::Data(data) | Event::Error(data) => {
+                    let (status, error) = named_error(data);
+                    return Ok(stream.fail(status, error));
+                }
+                Event::KeepAlive(_) => continue,
+            };
+            stream.step(&Choices::default());
+            let work = Work::of(&data);
+            if work.stop {
+                stream.send(None).await;
+                let usage = work.counted();
+                self.review(usage.as_ref(), forecast);
+                self.release_slot().await;
+                usage.inspect(|usage| self.send_usage(usage, forecast));
+                return Ok(Update::RelayEnd(data_event(&data)));
+            }
+            stream.send(Some(data_event(&data))).await;
+        }
+    }
+}
