@@ -84,7 +84,30 @@ fn block_on(
 ) -> anyhow::Result<()> {
     let runtime = builder.enable_all().build().context("cannot start the runtime")?;
     let outcome = runtime.block_on(main);
-    // The role has drained. A name lookup that hangs must not keep the process alive.
-    runtime.shutdown_background();
+    // The role has drained, and the process is about to end. Shutting the runtime down would make
+    // any thread panic that still uses its timers or awaits its tasks.
+    std::mem::forget(runtime);
     outcome
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_outlasts_the_main_task_can_still_use_the_runtime() {
+        let ((stop, stopped), (finish, finished)) = (flume::bounded::<()>(0), flume::bounded(1));
+        let main = async {
+            let (begin, begun) = flume::bounded(1);
+            tokio::task::spawn_blocking(move || {
+                _ = (begin.send(()), stopped.recv());
+                let nap = tokio::spawn(tokio::time::sleep(Duration::from_millis(50)));
+                finish.send(tokio::runtime::Handle::current().block_on(nap).is_ok())
+            });
+            Ok(begun.recv()?)
+        };
+        without_huge_pages(main).unwrap();
+        drop(stop);
+        assert_eq!(finished.recv(), Ok(true));
+    }
 }
