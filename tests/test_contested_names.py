@@ -26,7 +26,9 @@ def listing(nodes, *names):
 
 
 @pytest.mark.parametrize("window", [8016, 32_768])
-def test_short_chats_go_to_smaller_engines_while_the_largest_is_full(nodes, window):
+def test_chats_without_a_limit_use_all_engines_that_are_alike_or_have_the_declared_room(
+    nodes, window
+):
     def seated():
         seats = threading.Semaphore(2)
 
@@ -37,7 +39,7 @@ def test_short_chats_go_to_smaller_engines_while_the_largest_is_full(nodes, wind
 
         return answer
 
-    router = nodes.router()
+    router = nodes.router(*["--answer-room", 1024] * (window > 8016))
     for it in [8000 if window == 8016 else 4096] * 5 + [window]:
         flags = {"owner": "sglang", "seats": 2, "token_time": 0.5}
         nodes.bridge(nodes.engine(window=it, on_request=seated(), **flags))

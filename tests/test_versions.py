@@ -3,7 +3,7 @@
 import time
 
 from cluster import eventually
-from fleet import ask, known_bug, promise, status_of
+from fleet import ask, promise, status_of
 
 
 def version(nodes, name, percent=None):
@@ -64,7 +64,6 @@ def test_a_reset_link_does_not_give_a_versions_sessions_other_weights(nodes, poo
     promise(set(workers) == {new.name}, workers)
 
 
-@known_bug("slow_step_changes_weights")
 def test_a_step_that_outlasts_a_requests_wait_does_not_give_it_other_weights(nodes):
     router, slow = nodes.router(), nodes.engine()
     version(nodes, "old")

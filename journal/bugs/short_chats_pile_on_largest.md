@@ -6,11 +6,9 @@
 
 **Cause.** [The room that a chat seeks](no_room_for_answer.md) was a hard need, capped at the exact largest window.
 
-**Fix.** Where no engine has the room, those within a sixteenth of the largest's count as alike. That alone would not help a
-fleet of small engines with one large, so the 8,192 tokens are only a first choice: a chat that cannot be placed there makes do
-with 1,024.
+**Fix.** Where no engine has the room, those within a sixteenth of the largest's count as alike. That does not help a fleet of small engines with one large.
+There, chats at first fell back on the smaller engines, which cut long answers. Now they do so only with `--answer-room`.
 
-**Test.** `test_short_chats_go_to_smaller_engines_while_the_largest_is_full`.
+**Test.** `test_chats_without_a_limit_use_all_engines_that_are_alike_or_have_the_declared_room`.
 
-**Cost.** While the larger engines are full, an answer without a limit may end at a smaller window. A chat that is held is
-weighed twice.
+**Cost.** An answer may end up to a sixteenth sooner than on the very largest engine.

@@ -13,10 +13,11 @@ is down counts after 2 s, since it says that for a moment after a pause of its o
 
 **Tried first.** Keeping the sessions for the 30 s until the bridge calls the engine down gave a hung engine's sessions 429 beside idle engines.
 
-**What remains.** A step that outlasts a request's whole wait cannot be told from a hang in time. That request gets the other version.
-Up to its deadline the two engines send the same bytes, so any rule that refuses it also refuses a hung engine's sessions beside idle engines, which
-`test_the_sessions_of_a_version_whose_scheduler_hangs_go_to_the_other` forbids. `test_a_step_that_outlasts_a_requests_wait_does_not_give_it_other_weights` is expected to fail.
+**Second fix.** A step that outlasts a request's wait cannot be told from a hang, and the first fix guessed at a hang. But other weights are a wrong answer, and a 503 is not.
+So a version whose bridge has its lease, and whose engine passes its health checks, now keeps its sessions for good. The deadline's rule is left for a lapsed lease or a failed check.
+Looking only at `Load::stalled` would have moved the fault from 7 s to 30 s, when the bridge calls such an engine down, so the load now says `is_healthy` too.
 
-**Tests.** `test_one_slow_step_does_not_give_a_versions_sessions_other_weights` and `a_request_with_time_to_spare_leaves_its_version_only_if_that_is_known_to_be_down`.
+**Tests.** `test_a_step_that_outlasts_a_requests_wait_does_not_give_it_other_weights`, `test_the_sessions_of_a_version_whose_scheduler_hangs_move_once_its_health_check_fails`
+and `a_request_leaves_its_version_only_for_a_lapsed_lease_or_a_failed_health_check`.
 
-**Cost.** If every engine of a version hangs or is cut off, its requests wait about 7 s, until the bridge calls it down or its link closes.
+**Cost.** If every engine of a version hangs behind a sound health check, its sessions are refused until one is restarted, or the bridges are stopped.

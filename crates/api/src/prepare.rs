@@ -157,7 +157,7 @@ impl<B: Backend> Service<B> {
             let wish = Wish {
                 prompt_tokens: prompt.token_count() as u32,
                 images: asked.images,
-                answer_tokens: asked.max_tokens.or(usual_tokens),
+                answer_tokens: asked.max_tokens.or(usual_tokens).or(self.api.answer_room),
                 session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
             };
             asked.needs = asked.served.needs(wish, &asked.namespace);

@@ -329,8 +329,12 @@ impl Bridge {
     }
 
     fn is_serving(&self, state: &State) -> bool {
+        self.is_healthy(state) && state.pulse.takes_requests(now())
+    }
+
+    fn is_healthy(&self, state: &State) -> bool {
         let is_tried = state.is_retried || state.isolation.check() != SaltCheck::Pending;
-        *self.is_up.borrow() && is_tried && state.pulse.takes_requests(now())
+        *self.is_up.borrow() && is_tried && !state.pulse.declines()
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {
@@ -366,6 +370,7 @@ impl Bridge {
         Load {
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
+            is_healthy: self.is_healthy(&state),
             // Routers then prefer any other engine.
             stalled: load.stalled || state.is_retried,
             draining: state.is_stopping,

@@ -68,8 +68,6 @@ pub struct Search<'a> {
     pub is_placed: bool,
     /// The worker that it is leaving, if that can be counted on for a copy although it has `failed`.
     pub lender: Option<Slot>,
-    /// The router has just woken from a stall, so a worker without a lease may be well.
-    pub is_waking: bool,
     pub failed: &'a [Slot],
     pub needs: Option<&'a Needs>,
 }
@@ -121,8 +119,6 @@ struct Choice<'a> {
     rng: fastrand::Rng,
     /// This router's own, which its worker may not have reported yet.
     claim: Option<(Slot, Claim)>,
-    /// Engines with a smaller window are passed over for now.
-    window: u32,
 }
 
 impl Pool {
@@ -135,7 +131,7 @@ impl Pool {
         if !search.failed.is_empty() && !survey.is_of_engines {
             survey.shun(query, |slot| search.failed.contains(&slot) && search.lender != Some(slot));
         }
-        Choice { pool: self, query, survey, search, slots, rng, claim, window: 0 }
+        Choice { pool: self, query, survey, search, slots, rng, claim }
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
@@ -156,16 +152,7 @@ impl Pool {
         choice.search.is_blamed = network.is_blamed;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
-        let mut best_with = |window| {
-            choice.window = window;
-            choice.best(&network, &is_wanted)
-        };
-        let mut better = search.needs.into_iter().flat_map(Needs::better_windows);
-        let settles = |it: &Result<_, _>| {
-            it.is_ok() || search.is_waking && matches!(it, Err(Obstacle::NoWorker))
-        };
-        let best = better.find_map(|&it| Some(best_with(it)).filter(settles));
-        let best = best.unwrap_or_else(|| best_with(0));
+        let best = choice.best(&network, &is_wanted);
         let best = best.map_err(|obstacle| (obstacle, uncached))?;
         let lacking = query.tokens as u32 - best.tokens.fast;
         if !ticket.pass(query.now, choice.search.standing, lacking) {
@@ -357,7 +344,7 @@ impl Choice<'_> {
         }
         self.pool.endpoints.read(slot, |endpoint| {
             let is_able = endpoint.load.offer.as_ref().is_none_or(|offer| {
-                let suits = |it: &Needs| it.are_met_by(offer) && offer.has_window(self.window);
+                let suits = |it: &Needs| it.are_met_by(offer);
                 offer.serves(query.tenant) && search.needs.is_none_or(suits)
             });
             let load = (is_able && endpoint.is_open()).then_some(&endpoint.load)?;

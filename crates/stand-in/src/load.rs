@@ -112,6 +112,7 @@ impl<K: Kernel> Worker<K> {
             down: false,
             stalled: false,
             offer: None,
+            is_healthy: true,
             engine_use: None,
         }
     }

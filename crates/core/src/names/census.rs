@@ -51,6 +51,7 @@ const MAX_LISTINGS: usize = 100_000;
 pub struct Report {
     offer: Option<Arc<Offer>>,
     is_up: bool,
+    is_stalled: bool,
     is_down: bool,
     is_draining: bool,
 }
@@ -58,7 +59,9 @@ pub struct Report {
 impl Report {
     pub fn of(load: &Load) -> Self {
         let is_up = !load.down && !load.stalled;
-        Self { offer: load.offer.clone(), is_up, is_down: load.down, is_draining: load.draining }
+        let is_down = load.down && !load.is_healthy;
+        let (offer, is_stalled) = (load.offer.clone(), !is_up && !is_down);
+        Self { offer, is_up, is_stalled, is_down, is_draining: load.draining }
     }
 }
 
@@ -86,9 +89,13 @@ impl Worker {
         if self.open_ticks < OPENING_TICKS { Reach::Opening } else { Reach::Open }
     }
 
-    /// It is closed, but is not known to have failed.
-    fn is_quiet(&self) -> bool {
-        self.reach() == Reach::Closed && !self.is_stopping() && self.down_ticks < DOWN_TICKS
+    /// How far it keeps its version's sessions while it is closed.
+    fn hold(&self) -> Reach {
+        if self.reach() > Reach::Closed || self.is_stopping() || self.down_ticks >= DOWN_TICKS {
+            return Reach::Closed;
+        }
+        let is_stalled = self.report.is_stalled && self.silent_ticks < SILENT_TICKS;
+        if is_stalled { Reach::Stalled } else { Reach::Quiet }
     }
 
     fn version(&self) -> Version {
@@ -246,14 +253,14 @@ impl Census {
     pub fn tick(&mut self, now: Time, has_lease: impl Fn(Slot) -> bool) -> bool {
         let mut has_changed = self.review_at.is_some_and(|at| at <= now);
         for (&slot, worker) in &mut self.workers {
-            let (before, was_quiet) = (worker.reach(), worker.is_quiet());
+            let (before, held) = (worker.reach(), worker.hold());
             let silent_ticks = worker.silent_ticks.saturating_add(1);
             worker.silent_ticks = if has_lease(slot) { 0 } else { silent_ticks };
             let is_open = worker.reach() > Reach::Closed;
             worker.open_ticks = if is_open { worker.open_ticks.saturating_add(1) } else { 0 };
             let down_ticks = worker.down_ticks.saturating_add(1);
             worker.down_ticks = if worker.report.is_down { down_ticks } else { 0 };
-            has_changed |= worker.reach() != before || worker.is_quiet() != was_quiet;
+            has_changed |= worker.reach() != before || worker.hold() != held;
             if before > Reach::Closed && !is_open {
                 self.gone.push((worker.clone(), Presence::Lost));
             }
@@ -445,12 +452,14 @@ impl Census {
         let lots: HashMap<_, _> =
             own_listings.map(|((model, _), it)| (model, Arc::new(it.lots.clone()))).collect();
 
-        let is_quiet = |it: &&Worker| it.is_quiet() && ledger.serves(&it.spec);
-        let quiet = HashSet::from_iter(self.workers.values().filter(is_quiet).map(Worker::version));
+        let holding = |it: &&Worker| it.hold() > Reach::Closed && ledger.serves(&it.spec);
+        let holds = self.workers.values().filter(holding).map(|it| (it.hold(), it.version()));
+        // Of a version's workers, the last counts.
+        let holds = BTreeSet::from_iter(holds).into_iter().map(|(hold, it)| (it, hold)).collect();
 
         let served = listings.into_iter().map(|(key @ (model, name), listing)| {
             let claimed = claims.remove(&key).unwrap_or_default();
-            let mut served = self.served(name, specs[model].clone(), listing, claimed, &quiet);
+            let mut served = self.served(name, specs[model].clone(), listing, claimed, &holds);
             served.lots = lots.get(model).cloned().unwrap_or_default();
             let place =
                 listing.filter(|it| !it.sightings.is_empty()).map_or(u32::MAX, |it| it.place);
@@ -468,7 +477,7 @@ impl Census {
         model: Arc<ModelSpec>,
         listing: Option<&Listing>,
         mut claimed: BTreeMap<Traits, Claim>,
-        quiet: &HashSet<Version>,
+        holds: &HashMap<Version, Reach>,
     ) -> Served {
         let is_own = name == model.name;
         // A model that has been redefined as a stand-in must not answer for its engines' adapters.
@@ -497,7 +506,8 @@ impl Census {
                 return Reach::Awaited;
             }
             let may_redial = unlinked.is_some() && !is_dead;
-            if may_redial || quiet.contains(&version) { Reach::Quiet } else { Reach::Closed }
+            let otherwise = if may_redial { Reach::Quiet } else { Reach::Closed };
+            holds.get(&version).copied().unwrap_or(otherwise)
         };
         let mut workers = BTreeMap::from_iter(sightings().map(|it| (it.traits.clone(), reach(it))));
         workers.extend(claimed.into_iter().map(|(traits, claim)| (traits, claim.reach)));

@@ -53,9 +53,11 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Reach {
     Closed,
-    /// It is linked, and may be in a slow step, a pause or a trial. Its sessions' requests wait for
-    /// it while they have time to spare.
+    /// It has only just fallen silent or failed, and may be in a pause. Its sessions' requests wait
+    /// for it while they have time to spare.
     Quiet,
+    /// Its engine is healthy, and in a slow step or a trial. Its sessions stay with it.
+    Stalled,
     /// It is yet to link to a router that was away. Its sessions wait for it.
     Awaited,
     /// It has only just begun to take requests, so others may be about to.

@@ -9,12 +9,10 @@ use crate::offer::{Manner, Offer};
 use crate::task::Task;
 use crate::{Namespace, Tenant, TenantTag};
 
-/// The room that an answer without a limit makes do with while the engines that have more are full.
-const SCANT_ANSWER_TOKENS: u32 = 1024;
 /// Only an engine can count an image. This is the most that Qwen's models make of one.
 const IMAGE_TOKENS: u32 = 16_384;
-/// A slow step cannot be told from a hang until it ends. So a request leaves a quiet version only
-/// with so little time left, which another version needs to begin its answer.
+/// A request leaves a quiet version only with so little time left, which another version needs to
+/// begin its answer.
 const LAST_MOMENT: Duration = Duration::from_millis(2500);
 /// Where no engine has the room that is wanted, those count as the largest that lack no more than
 /// one part in so many of its room. Windows that follow free memory all differ a little.
@@ -55,8 +53,6 @@ struct Fit {
     /// Another version could answer, should that one be silent for too long.
     has_fallback: bool,
     least_window: u32,
-    /// Those of the engines which are tried first, in falling order.
-    better_windows: Vec<u32>,
 }
 
 impl Needs {
@@ -69,11 +65,6 @@ impl Needs {
             && self.manners.as_ref().is_none_or(|all| all.contains(&offer.manner()))
             && self.fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
             && offer.has_window(self.fit.least_window)
-    }
-
-    /// The windows to look for in turn, before any engine that meets the needs will do.
-    pub fn better_windows(&self) -> &[u32] {
-        &self.fit.better_windows
     }
 
     /// Whether it will have an engine before its deadline, even if it finds none now.
@@ -91,27 +82,10 @@ impl Wish {
         }
     }
 
-    /// The least window and the better ones. What is not known of a request may need any room, but
-    /// only engines that are `at_hand` are sought for that.
-    fn windows(&self, least: u32, at_hand: impl Iterator<Item = u32>) -> (u32, Vec<u32>) {
-        if self.answer_tokens.is_some() && self.images == 0 {
-            return (least, Vec::new());
-        }
-        let mut at_hand = BTreeSet::from_iter(at_hand);
-        let largest = at_hand.last().copied().unwrap_or(0);
-        let room = self.answer_tokens.unwrap_or(SCANT_ANSWER_TOKENS);
-        let room = room.saturating_add(self.images.saturating_mul(IMAGE_TOKENS));
-        let least = least.max(self.window(room, largest));
-        if self.answer_tokens.is_some() {
-            return (least, Vec::new());
-        }
-        let (mut better, mut left) = (Vec::new(), at_hand.split_off(&least));
-        while let Some(&largest) = left.last() {
-            let window = self.window(u32::MAX, largest);
-            left.retain(|&it| it < window);
-            better.extend((!left.is_empty()).then_some(window));
-        }
-        (least, better)
+    /// The most that it may need beyond its prompt's tokens.
+    fn room(&self) -> u32 {
+        let images = self.images.saturating_mul(IMAGE_TOKENS);
+        self.answer_tokens.map_or(u32::MAX, |it| it.saturating_add(images))
     }
 }
 
@@ -191,7 +165,7 @@ impl Served {
         })
     }
 
-    /// The version and the windows. Engines that are out of reach count too, so that a request
+    /// The version and the window. Engines that are out of reach count too, so that a request
     /// waits for them rather than getting a lesser engine's refusal, or part of an answer.
     fn choose(
         &self,
@@ -219,18 +193,17 @@ impl Served {
         let other = drawn.and_then(|drawn| {
             stand_by(workers.clone().filter(|(it, _)| it.version() != drawn), window, wish.session)
         });
-        let least = if is_pressed { Reach::Awaited } else { Reach::Quiet };
+        let least = if is_pressed { Reach::Stalled } else { Reach::Quiet };
         let stays = is_live(least, drawn.flatten());
         let version = other.filter(|_| !stays).or(drawn);
         // A lease lapses a moment before its worker is called quiet.
         let has_fallback = other.is_some() && stays && !is_pressed;
 
         let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
-        let at_hand = workers.filter(|(it, reach)| *reach > Reach::Awaited && is_ours(it));
-        let at_hand = at_hand.filter_map(|(it, _)| it.window);
-        let (least_window, better_windows) = wish.windows(window, at_hand);
+        let ours = workers.filter(|(it, _)| is_ours(it)).filter_map(|(it, _)| it.window);
+        let least_window = window.max(wish.window(wish.room(), ours.max().unwrap_or(0)));
         let version = version.map(|version| version.map(str::to_owned));
-        Fit { version, has_fallback, least_window, better_windows }
+        Fit { version, has_fallback, least_window }
     }
 }
 

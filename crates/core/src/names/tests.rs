@@ -77,9 +77,7 @@ impl Router {
         let mut needs = self.get(name).needs(wish, &crate::Namespace::new("acme", ""));
         let time_left = self.time_left;
         self.names().renew(&mut needs, "m", &Tenant::new("acme"), time_left);
-        let sought = needs.better_windows().first().copied().unwrap_or(0);
-        let suits = |offer| needs.are_met_by(offer) && offer.has_window(sought);
-        (0..offers.len()).filter(|&at| suits(&offers[at])).collect()
+        (0..offers.len()).filter(|&at| needs.are_met_by(&offers[at])).collect()
     }
 
     fn sessions(&mut self, offers: &[Offer]) -> Vec<Vec<usize>> {
@@ -145,7 +143,8 @@ fn an_adapter_and_a_window_outlast_their_engine_and_the_router_but_not_for_ever(
         assert_eq!(router.get("sql").standing, standing);
         assert_eq!(router.takers("sql", sized(9, None), &offers), [1]);
         assert_eq!(router.takers("m", sized(500, None), &offers), [1]);
-        assert_eq!(router.takers("m", sized(9, None), &offers), [0, 1]);
+        assert_eq!(router.takers("m", sized(9, None), &offers), [1]);
+        assert_eq!(router.takers("m", sized(9, Some(9)), &offers), [0, 1]);
 
         router.now += HOUR;
         assert_eq!(router.get("sql").standing, Standing::Withdrawn);
@@ -320,21 +319,25 @@ fn a_router_that_is_cut_off_from_an_engine_does_not_give_its_name_away() {
 }
 
 #[test]
-fn a_request_with_time_to_spare_leaves_its_version_only_if_that_is_known_to_be_down() {
+fn a_request_leaves_its_version_only_for_a_lapsed_lease_or_a_failed_health_check() {
     let offers = [version("v1", None), version("v2", Some(100))];
     let load = Load { offer: Some(offers[1].clone().into()), ..Load::default() };
-    for (stalled, down, is_silent, ticks, taker) in [
-        (true, false, false, 200, 1),
-        (false, false, true, 200, 1),
-        (false, true, false, 5, 1),
-        (false, true, false, 30, 0),
+    let stalled = Load { stalled: true, is_healthy: true, ..load.clone() };
+    // The takers with no time left, and with time to spare.
+    for (load, is_silent, ticks, [pressed, taker]) in [
+        (stalled.clone(), false, 200, [1, 1]),
+        (Load { down: true, ..stalled.clone() }, false, 200, [1, 1]),
+        (stalled, true, 200, [0, 1]),
+        (load.clone(), true, 200, [0, 1]),
+        (Load { down: true, ..load.clone() }, false, 5, [0, 1]),
+        (Load { down: true, stalled: true, ..load }, false, 30, [0, 0]),
     ] {
         let mut router = Router::with(&offers);
         router.tick(census::LINKING_TICKS);
-        router.census.report(Slot(1), Report::of(&Load { stalled, down, ..load.clone() }));
+        router.census.report(Slot(1), Report::of(&load));
         router.silent.extend(is_silent.then_some(1));
         router.tick(ticks);
-        assert_eq!(router.takers("m", Wish::default(), &offers), [0]);
+        assert_eq!(router.takers("m", Wish::default(), &offers), [pressed]);
         router.time_left = Duration::from_secs(5);
         assert_eq!(router.takers("m", Wish::default(), &offers), [taker]);
         router.census.leave(Slot(1));
@@ -344,12 +347,14 @@ fn a_request_with_time_to_spare_leaves_its_version_only_if_that_is_known_to_be_d
 }
 
 #[test]
-fn an_answer_without_a_limit_seeks_each_size_of_window_from_the_largest_down() {
-    let offers = [500, 4000, 16_000, 16_016, 128_000].map(window);
-    let served = Router::with(&offers).get("m");
-    let needs = served.needs(sized(9, None), &crate::Namespace::new("acme", ""));
-    let suit = |&it| offers.iter().filter(|o| needs.are_met_by(o) && o.has_window(it)).count();
-    assert_eq!(Vec::from_iter(needs.better_windows().iter().chain([&0]).map(suit)), [1, 3, 4]);
+fn an_answer_without_a_limit_needs_nearly_the_largest_window_even_while_that_is_away() {
+    let offers = [500, 4000, 14_000, 16_000, 16_016].map(window);
+    let mut router = Router::with(&offers);
+    assert_eq!(router.takers("m", sized(9, None), &offers), [3, 4]);
+    router.stop(3);
+    router.census.leave(Slot(4));
+    router.tick(census::LINKING_TICKS);
+    assert_eq!(router.takers("m", sized(9, None), &offers), [3, 4]);
 }
 
 #[test]

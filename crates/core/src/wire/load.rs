@@ -92,6 +92,8 @@ pub struct Load {
     pub engine_use: Option<[f32; 2]>,
     /// What a bridge's engine serves.
     pub offer: Option<Arc<Offer>>,
+    /// Its engine passes its health checks, so if it is down, that is only for want of a step.
+    pub is_healthy: bool,
 }
 
 impl Load {

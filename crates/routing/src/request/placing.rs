@@ -105,7 +105,6 @@ impl Request {
             is_first: self.ticket.is_none(),
             is_placed: self.attempts.lead.is_some(),
             lender: self.attempts.lead.as_ref().filter(|it| !it.is_doubted).map(|it| it.slot),
-            is_waking: self.failed.is_empty() && now < self.woke + WORKER_GRACE / 2,
             failed: &self.failed,
             needs: needs.as_ref(),
         };
