@@ -297,6 +297,25 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
+def speak_as_later_releases(ahead):
+    """Both ways, each message gains a field, and follows one that the other end does not know."""
+    scheduler = sys.modules["quillpath_vllm.scheduler"]
+    scheduler.RELEASE, scheduler.PROTOCOL = "9.0.0", scheduler.PROTOCOL + ahead
+    scheduler.REQUIRES = scheduler.PROTOCOL - 1
+    send, receive = scheduler.Link.send, scheduler.Link.receive
+
+    def send_more(link, kind, **fields):
+        send(link, "later", request="any")
+        send(link, kind, **fields, later={"list": [1]})
+
+    def receive_more(link):
+        messages = receive(link)
+        grown = ({kind: it | {"later": 1}} for one in messages or [] for kind, it in one.items())
+        return messages and [{"later": {"request": "any"}}, *grown]
+
+    scheduler.Link.send, scheduler.Link.receive = send_more, receive_more
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
     for flag in ["name", "socket", "weights", "after-loading", "adapter", "dtype"]:
@@ -305,6 +324,7 @@ if __name__ == "__main__":
         parser.add_argument(f"--{flag}", type=int, default=1)
     for flag in ["development", "second-connector", "old-plugin", "enable-lora"]:
         parser.add_argument(f"--{flag}", action="store_true")
+    parser.add_argument("--releases-ahead", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
     args = parser.parse_args()
     config, cache = configuration(args)
@@ -312,6 +332,8 @@ if __name__ == "__main__":
     if args.old_plugin:
         sys.modules["quillpath_vllm.scheduler"].PROTOCOL = 1
         connector.request_finished_all_groups = lambda *_: (False, None)
+    if args.releases_ahead:
+        speak_as_later_releases(args.releases_ahead)
     if args.second_connector:
         connector = functools.partial(MultiConnector().make, connector)
     weights = (weights_in(args.weights), args.dtype)

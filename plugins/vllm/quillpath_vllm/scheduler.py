@@ -9,12 +9,14 @@ import time
 from collections.abc import Mapping
 from concurrent.futures import Future
 from dataclasses import asdict, dataclass, field
-from typing import Any, cast
+from typing import Any
 
 from .link import Link
 from .staging import Description
 
-PROTOCOL = 2
+# The newest protocol that this speaks, and the oldest. The bridge's protocol.rs has the rules.
+PROTOCOL, REQUIRES = 2, 2
+RELEASE = "0.2.0"
 # A bridge answers within 6 s. One that has not by now is frozen, and the prompt is computed.
 PATIENCE_S = 6.5
 # The engine may evict the start of a prompt while its rest is fetched, and then asks again.
@@ -83,6 +85,8 @@ class Scheduler:
         # The leases that the worker has yet to finish, with the blocks exported under each.
         self.copying: dict[int, int] = {}
         self.awake_until = 0.0
+        # What the bridge understands.
+        self.bridges_protocol = REQUIRES
 
     def decline(self, reason: str) -> None:
         self.found, self.open, self.prefilling = reason, {}, {}
@@ -233,18 +237,21 @@ class Scheduler:
         messages = self.link.receive()
         if messages is None:
             self.open, self.prefilling, self.exports = {}, {}, []
+            self.bridges_protocol = REQUIRES
         for message in messages or []:
             match message:
+                case {"welcome": {"protocol": protocol}}:
+                    self.bridges_protocol = protocol
                 case {"export": export}:
                     self.exports.append(export)
                 case {"saved": {"request": name}}:
                     if it := self.holding[name][0] if name in self.holding else self.open.get(name):
                         it.open_saves -= 1
-                case {"offer": {"request": name, **offer}}:
+                case {"offer": {"request": name, "lease": lease, "first": first, "slots": slots}}:
                     if (it := self.open.get(name)) and not it.has_begun:
-                        it.offer = Offer(**cast(dict[str, Any], offer))
+                        it.offer = Offer(lease, first, slots)
                     else:
-                        self.link.send("done", lease=offer["lease"], blocks=0)
+                        self.link.send("done", lease=lease, blocks=0)
 
     def _connect(self) -> None:
         if isinstance(self.found, str):
@@ -254,5 +261,5 @@ class Scheduler:
             if error := self.weights.exception():
                 self.decline(str(error))
             elif self.link.connect(self.found.memory):
-                weights = self.weights.result()
-                self.link.send("hello", protocol=PROTOCOL, weights=weights, **asdict(self.found))
+                own = {"protocol": PROTOCOL, "requires": REQUIRES, "release": RELEASE}
+                self.link.send("hello", weights=self.weights.result(), **own, **asdict(self.found))

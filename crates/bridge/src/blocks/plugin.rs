@@ -10,7 +10,7 @@ use quillpath_core::BlockKey;
 use quillpath_core::chain::{Chain, Layout, UnsupportedLayout};
 use tokio::sync::{Notify, mpsc};
 
-use super::protocol::{EngineHash, Hello, ToEngine, VERSION};
+use super::protocol::{EngineHash, Hello, ToEngine};
 use super::staging::{Slot, Staging};
 use crate::transfer::halfway_to;
 
@@ -48,8 +48,8 @@ impl Plugin {
         outbox: mpsc::UnboundedSender<ToEngine>,
     ) -> Result<Self, UnsupportedLayout> {
         let Hello { identity, weights, block_tokens, block_bytes, .. } = &hello;
-        // Plug-ins of an earlier version have sealed blocks that their identity did not cover.
-        let identity = serde_json::json!([VERSION, identity, weights, version]).to_string();
+        // Another number here would put every stored block out of reach.
+        let identity = serde_json::json!([2, identity, weights, version]).to_string();
         let layout = Layout::new(identity.as_bytes(), *block_tokens, *block_bytes)?;
         let (requests, needs_step, last_lease, hashes) = Default::default();
         let leases = Mutex::new(Some(HashMap::default()));
@@ -169,7 +169,7 @@ mod tests {
         assert!(Staging::map(&memory, slots, 100).is_err(), "it could still be cut short");
         fcntl_add_seals(&memory, SealFlags::SHRINK).unwrap();
         assert!(Staging::map(&memory, slots + 1, 100).is_err());
-        let hello = json!({"protocol": VERSION, "identity": "", "weights": "", "block_tokens": 16, "block_bytes": 100,
+        let hello = json!({"protocol": 2, "identity": "", "weights": "", "block_tokens": 16, "block_bytes": 100,
             "slots": slots, "engine_blocks": 8});
         let (staging, (outbox, sent)) =
             (Staging::map(&memory, slots, 100).unwrap(), mpsc::unbounded_channel());

@@ -1,9 +1,23 @@
 //! What the plug-in and its bridge say to each other, as lines of JSON. Positions are in the
 //! engine's blocks.
+//!
+//! Either may be a release ahead. Both pass over fields and messages that they do not know, and a
+//! new field has a default. An addition that cannot be ignored takes the next [`VERSION`], and is
+//! sent only if the other's hello or welcome has that.
 
 use serde::{Deserialize, Serialize};
 
 pub const VERSION: u32 = 2;
+/// The oldest that this bridge works with. The first sealed blocks that its identity did not cover.
+const REQUIRED: u32 = 2;
+
+/// A line's message, unless it is one that only a later release knows.
+pub fn parse(line: &str) -> serde_json::Result<Option<FromEngine>> {
+    match serde_json::from_str(line) {
+        Err(error) if error.to_string().starts_with("unknown variant") => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
 
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,6 +67,9 @@ pub enum FromEngine {
 #[derive(Debug, Deserialize)]
 pub struct Hello {
     pub protocol: u32,
+    /// The oldest protocol that it works with, and its release. Those before 0.2.0 do not say.
+    pub requires: Option<u32>,
+    pub release: Option<String>,
     /// The data type, page layout, rank and all else that decides a block's bytes.
     pub identity: String,
     /// A digest of the files of weights.
@@ -64,6 +81,12 @@ pub struct Hello {
     pub engine_blocks: usize,
 }
 
+impl Hello {
+    pub fn suits_this_bridge(&self) -> bool {
+        self.protocol >= REQUIRED && self.requires.unwrap_or(self.protocol) <= VERSION
+    }
+}
+
 /// The engine's own name for a block. It never leaves this bridge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EngineHash(Box<str>);
@@ -71,6 +94,8 @@ pub struct EngineHash(Box<str>);
 #[derive(Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ToEngine {
+    /// The first message, to a plug-in that gave its release.
+    Welcome { protocol: u32 },
     /// These slots hold the request's verified blocks from `first` on. There may be none.
     Offer { request: String, lease: u64, first: usize, slots: Vec<usize> },
     /// Fill these slots with these blocks, up to the first that is not cached.

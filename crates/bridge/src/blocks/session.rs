@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::{FramedRead, LinesCodec};
 
 use super::plugin::Plugin;
-use super::protocol::{EngineHash, FromEngine, Hello, ToEngine, VERSION};
+use super::protocol::{self, EngineHash, FromEngine, Hello, ToEngine, VERSION};
 use super::staging::Staging;
 use super::{Mover, Permit, SAVERS};
 use crate::Bridge;
@@ -146,7 +146,15 @@ impl Bridge {
         memory: File,
         outbox: mpsc::UnboundedSender<ToEngine>,
     ) -> Result<Plugin> {
-        ensure!(hello.protocol == VERSION, "a plug-in of another release");
+        ensure!(
+            hello.suits_this_bridge(),
+            "a plug-in of another release, {}, which cannot work with this bridge's, {}",
+            hello.release.as_deref().unwrap_or("0.1.0"),
+            quillpath_node::release::current()
+        );
+        if hello.release.is_some() {
+            _ = outbox.send(ToEngine::Welcome { protocol: VERSION });
+        }
         let Hello { slots, block_bytes, .. } = hello;
         let staging = spawn_blocking(move || Staging::map(&memory, slots, block_bytes)).await??;
         Ok(Plugin::new(hello, self.args.weights_version.as_deref(), staging, outbox)?)
@@ -198,11 +206,14 @@ async fn receive_file(stream: &UnixStream) -> Result<File> {
 }
 
 async fn next(lines: &mut Lines<'_>) -> Result<FromEngine> {
-    let line = lines.next().await.context("it closed the socket")??;
-    match serde_json::from_str(&line) {
-        Ok(FromEngine::Declined { reason }) => bail!(Declined(reason)),
-        Ok(message) => Ok(message),
-        Err(error) => bail!(Declined(format!("a plug-in of another release ({error})"))),
+    loop {
+        let line = lines.next().await.context("it closed the socket")??;
+        match protocol::parse(&line) {
+            Ok(Some(FromEngine::Declined { reason })) => bail!(Declined(reason)),
+            Ok(Some(message)) => return Ok(message),
+            Ok(None) => {}
+            Err(error) => bail!(Declined(format!("a plug-in of another release ({error})"))),
+        }
     }
 }
 
