@@ -1,8 +1,9 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
-COPY Cargo.toml Cargo.lock ./
-COPY crates crates
-RUN cargo install --locked --path crates/quillpath --root /out
+COPY . .
+# For --version, if the source is neither a clone nor an archive.
+ARG SOURCE_COMMIT
+RUN mkdir -p .git/objects && cargo install --locked --path crates/quillpath --root /out
 
 FROM debian:bookworm-slim
 COPY --from=build /out/bin/quillpath /usr/local/bin/quillpath

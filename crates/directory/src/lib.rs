@@ -190,6 +190,7 @@ pub struct NodeStatus {
     pub slot: Slot,
     pub member: Member,
     pub role: Role,
+    pub release: quillpath_core::wire::Release,
     pub responsive: bool,
     pub credited: bool,
     /// The age of the newest echo that counts. There is none while the stream is out of step.
@@ -352,6 +353,7 @@ impl Directory {
             slot,
             member: node.member.clone(),
             role: node.role.clone(),
+            release: node.sender.release(),
             responsive: self.leases.is_responsive(slot, now),
             credited: self.leases.is_credited(slot, now),
             lag: self.leases.confirmed_at(slot).map(|confirmed| now - confirmed),

@@ -136,7 +136,7 @@ pub fn speed(body: &[u8]) -> Result<f32, Failure> {
 /// A registry that starts every metric's name with `quillpath_`.
 pub fn registry() -> Registry {
     let mut registry = Registry::with_prefix("quillpath");
-    let version = ("version".into(), env!("CARGO_PKG_VERSION").into());
+    let version = ("version".into(), crate::release::current().to_string().into());
     registry.sub_registry_with_label(version).register(
         "build_info",
         "Always 1; the label gives the running version",

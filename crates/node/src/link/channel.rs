@@ -14,7 +14,7 @@ use std::{fmt, io};
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use quillpath_core::wire::frame::{self, Item, MAX_FRAME_BYTES};
-use quillpath_core::wire::{Feature, Revision};
+use quillpath_core::wire::{Feature, Release};
 use quillpath_core::{TenantTag, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -143,8 +143,7 @@ pub fn open<Out, In>(
         // The other end must learn of the close even while someone here still holds the receiver.
         let _ = timeout(STALL_LIMIT, write.shutdown()).await;
     });
-    let sender =
-        Sender { handle: Arc::new(Handle(shared.clone(), peer.revision)), messages: PhantomData };
+    let sender = Sender { handle: Arc::new(Handle(shared.clone(), peer)), messages: PhantomData };
     let (frames, buffer, consumed, messages) = Default::default();
     (sender, Receiver { shared, urgency, peer, read, frames, buffer, consumed, messages })
 }
@@ -224,7 +223,7 @@ impl<T> Clone for Frame<T> {
     }
 }
 
-struct Handle(Arc<Shared>, Revision);
+struct Handle(Arc<Shared>, Peer);
 
 impl Drop for Handle {
     fn drop(&mut self) {
@@ -340,7 +339,12 @@ impl Drop for InLine {
 impl<T> Sender<T> {
     /// Whether the other end understands `feature`.
     pub fn knows(&self, feature: Feature) -> bool {
-        self.handle.1.knows(feature)
+        self.handle.1.revision.knows(feature)
+    }
+
+    /// The other end's.
+    pub fn release(&self) -> Release {
+        self.handle.1.release
     }
 
     pub fn send_frame(&self, frame: &Frame<T>) -> Result<(), Closed> {

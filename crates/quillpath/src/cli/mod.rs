@@ -14,7 +14,8 @@ use crate::{demo, names, process, status, tenant, up};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
-#[command(name = "quillpath", version, args_override_self = true, max_term_width = 100)]
+#[command(name = "quillpath", version = quillpath_node::release::current().to_string())]
+#[command(args_override_self = true, max_term_width = 100)]
 #[command(after_help = "\
 Examples:
   quillpath demo
@@ -65,7 +66,7 @@ Example:
     /// Run a router, which serves clients and picks a worker for each request
     #[command(after_help = "\
 Example:
-  quillpath router --name router-0 --admin 127.0.0.1:8001 --listen 127.0.0.1:8002")]
+  quillpath router --name router-0 --admin 127.0.0.1:8001 --listen 127.0.0.1:8002 --founder")]
     Router(Box<quillpath_router::Args>),
     /// Run a stand-in worker
     #[command(after_help = "\

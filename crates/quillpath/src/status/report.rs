@@ -1,6 +1,7 @@
 //! One router's status as text.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use quillpath_load::printable;
@@ -46,6 +47,7 @@ impl Display for Report<'_> {
             )
         });
         line(f, "Nodes", counts.join(", "))?;
+        write_versions(f, self.0)?;
         cluster.models.iter().try_for_each(|model| write_model(f, model, &cluster.recent))?;
         write_routers(f, self.0)?;
         write_nodes(f, self.0)?;
@@ -56,6 +58,26 @@ impl Display for Report<'_> {
 fn line(f: &mut Formatter<'_>, title: &str, text: String) -> fmt::Result {
     let width = if title.is_empty() { 0 } else { 14 };
     writeln!(f, "{title:<width$}{}", printable(&text))
+}
+
+/// Each version that is running, with its first few nodes.
+fn write_versions(f: &mut Formatter<'_>, status: &Status) -> fmt::Result {
+    let routers = status.cluster.routers.iter().map(|it| (it.state, &it.version, &*it.name));
+    let others = status.nodes.iter().map(|it| (it.state, &it.version, &*it.name));
+    let mut versions = BTreeMap::<_, Vec<_>>::new();
+    for (_, version, name) in routers.chain(others).filter(|(state, ..)| !state.is_gone()) {
+        versions.entry(version).or_default().push(name);
+    }
+    versions.iter().try_for_each(|(version, names)| {
+        let nodes = match names.split_at_checked(NODE_ROWS) {
+            _ if versions.len() == 1 => "every node".into(),
+            Some((first, rest @ [_, ..])) => {
+                format!("{} and {} more", first.join(", "), rest.len())
+            }
+            _ => names.join(", "),
+        };
+        line(f, "Version", format!("{version} on {nodes}"))
+    })
 }
 
 fn rate(count: u64, interval: &Interval) -> String {

@@ -50,7 +50,7 @@ impl Parts {
         Status {
             name,
             address: self.monitor.address(),
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: quillpath_node::release::current().to_string(),
             time,
             ready: self.monitor.is_ready(),
             health,

@@ -206,7 +206,7 @@ impl Monitor {
         let summary = Summary {
             name: self.name.clone(),
             address: self.network.advertised(),
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: quillpath_node::release::current().to_string(),
             is_ready: self.is_ready(),
             is_leaving: self.is_leaving.load(Ordering::Relaxed),
             has_left: false,

@@ -72,6 +72,7 @@ pub struct NodeStatus {
     pub role: String,
     pub model: Option<String>,
     pub address: Arc<str>,
+    pub version: String,
     pub state: State,
     /// When this state was first seen, in Unix seconds.
     pub since: u64,
@@ -179,6 +180,7 @@ impl Roster {
                 role: role.into(),
                 model,
                 address: node.member.address,
+                version: node.release.to_string(),
                 state,
                 since: now.unix,
                 credited: node.credited,

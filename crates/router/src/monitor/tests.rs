@@ -18,6 +18,7 @@ fn worker(name: &str, responsive: bool) -> directory::NodeStatus {
         slot: Slot(0),
         member: Member { name: name.into(), address: "host:1".into() },
         role: Role::Worker(ModelSpec::light("m")),
+        release: Default::default(),
         responsive,
         credited: responsive,
         lag: None,
