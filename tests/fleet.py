@@ -137,12 +137,17 @@ class Process(Node):
     listen: str = ""
     log_file: str = ""
     process: subprocess.Popen | None = None
+    #: A router that is told nothing else of its cluster is a `--founder`.
+    founds: bool = True
 
     def start(self, *overriding, env=None):
         """Runs the node's `argv`, in which a later flag replaces an earlier one."""
         with open(self.log_file, "a") as log:
             argv = [*self.argv, *map(str, overriding)]
             environment = os.environ | (env or {})
+            is_told = any(it.startswith(("--join", "--expect-model")) for it in argv)
+            if self.role == "router" and self.founds and not is_told:
+                environment["QUILLPATH_FOUNDER"] = "true"
             self.process = subprocess.Popen(argv, stdout=log, stderr=log, env=environment)
         self.pid = self.process.pid
         return self

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import expected, quillpath
 from cluster import ROOT, binary, eventually, up
-from fleet import Fleet, ask, known_bug, live_at, promise, status_of
+from fleet import Fleet, ask, live_at, status_of
 
 PROMPT = list(range(1, 40))
 RIGHT = expected(PROMPT, tenant="default")
@@ -85,15 +85,32 @@ def test_a_router_of_up_knows_its_model_without_its_folder_or_its_peers(nodes):
     answers_rightly(router)
 
 
-@known_bug("lone_router_takes_wrong_worker")
 def test_a_router_that_was_told_nothing_does_not_take_an_odd_workers_word(nodes):
-    nodes.router()
+    head = nodes.router()
     nodes.worker()
     nodes.ready()
-    lone = nodes.router().answers("/live")
-    has_linked(lone, nodes.worker("--routers", lone.listen, "--profile", "full"))
-    seen = outcomes(lone)
-    promise(seen <= {503, RIGHT}, seen)
+    lone = nodes.router(founds=False).answers("/live")
+    odd = nodes.worker("--routers", lone.listen, "--profile", "full")
+    has_linked(lone, odd)
+    assert outcomes(lone) == {503}
+    assert "--founder" in misconfigured(lone)[odd.name]
+    eventually(lambda: "--founder" in odd.log(), "the worker to be told why")
+    nodes.worker("--routers", f"{head.listen},{lone.listen}")
+    answers_rightly(lone)
+
+
+def test_a_router_needs_to_be_a_founder_only_once_and_only_for_stand_ins(nodes):
+    router = nodes.router(founds=False)
+    nodes.bridge(nodes.engine())
+    nodes.ready()
+    assert ask(router, PROMPT).status == 200
+    worker = nodes.worker()
+    has_linked(router, worker)
+    assert outcomes(router) == {503}
+    for flags in ["--founder"], []:
+        router.restart(*flags)
+        eventually(lambda: ask(router, PROMPT, model="stand-in").text == RIGHT, "an answer")
+        eventually((nodes.folder / "router-0/ledger.json").exists, "the ledger to be saved")
 
 
 def test_a_router_that_once_ran_alone_brings_no_definition_when_it_joins(nodes):

@@ -296,6 +296,8 @@ class Fleet:
         argv = [*node.enter, *clock, *self.command(node)]
         environment = os.environ | {"TOKIO_WORKER_THREADS": "2"}
         environment["XDG_STATE_HOME"] = str(self.folder / "state")
+        if node.role == "router" and not node.is_spare:
+            environment["QUILLPATH_FOUNDER"] = "true"
         if self.design.has_skew:
             node.skew_ms = random.randrange(3_600_000)
             environment |= {"LD_PRELOAD": f"{self.folder}/skew.so", "SKEW_MS": str(node.skew_ms)}

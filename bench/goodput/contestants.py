@@ -128,7 +128,9 @@ class Fleet:
         return [f"--cluster-secret-file={self.secret}", f"--stores={stores}"]
 
     def start_quillpath_router(self, binary: str = "") -> None:
-        router = self.node("router", "router", 7000, f"--http={local(8000)}", binary=binary)
+        # Earlier releases need no such flag, and some have none.
+        flags = [f"--http={local(8000)}", *([] if binary else ["--founder"])]
+        router = self.node("router", "router", 7000, *flags, binary=binary)
         self.router_pids.append(router)
 
     def start_front(self, *flags: object) -> None:

@@ -118,7 +118,7 @@ class Rig(ExitStack):
 def quillpath(rig: Rig, *flags: object) -> None:
     ports = {"--http": PORT, "--admin": ADMIN_PORT, "--listen": LINK_PORT}
     addresses = [f"{flag}=127.0.0.1:{port}" for flag, port in ports.items()]
-    model = ["--tokenizer", tokenizer()]
+    model = ["--founder", "--tokenizer", tokenizer()]
     rig.start_router(cluster.binary(), "router", "--name=router", *addresses, *model, *flags)
     rig.start_workers([DRIVER, "workers", f"--router=127.0.0.1:{LINK_PORT}", *rig.fleet])
     rig.has_own_workers = True

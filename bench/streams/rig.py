@@ -109,7 +109,8 @@ class Rig:
         """Returns once the router says that it is ready."""
         admin = self.admin.admin.removeprefix("http://")
         addresses = [f"--listen={self.address}", f"--admin={admin}", "--http=127.0.0.1:0"]
-        router = self.start(binary(), "router", "--name=router", "--log=warn", *addresses, *flags)
+        argv = ["router", "--name=router", "--founder", "--log=warn", *addresses]
+        router = self.start(binary(), *argv, *flags)
         eventually(self.is_ready, "the router", 120)
         return router
 

@@ -7,16 +7,15 @@
 
 **Cause.** A name's first workers define it if they agree, and this router had heard nothing else.
 
-**Fix, in part.** `up` gives its routers `--expect-model NAME=PROFILE`, so a router that runs from that command line turns
+**Fix, for `up`.** `up` gives its routers `--expect-model NAME=PROFILE`, so a router that runs from that command line turns
 such a worker away with no folder and no peer. Routers that are started by hand can have the flag too.
 
-**What cannot be fixed.** Take a router that is started by hand with no folder, no `--join` and no such flag, at an address
-that no node knows, and one new worker. Every byte that it receives is the same as for the first router of a new cluster,
-which must answer. The two differ only in processes that it has no way to reach, so any rule that refuses one refuses the
-other. Requiring the flag would break every first start by hand that the released manual describes. Once any node links both,
-the earlier definition wins.
+**The rest.** A router that is started by hand with no folder, no `--join` and no such flag receives the same bytes as a new cluster's first,
+so no rule can tell them apart. It was left open at first, to keep first starts by hand free of flags. Now the router is told: without `--founder` it defines
+no stand-in until its ledger has one, and says so in `status` and in the worker's log. Engines have no definition to get wrong, and join as before.
+Asking only whether the ledger was empty would not do, since one engine's arrival would then have let the wrong stand-in in.
 
-**Tests.** `test_a_router_of_up_knows_its_model_without_its_folder_or_its_peers`. The rest is
-`test_a_router_that_was_told_nothing_does_not_take_an_odd_workers_word`, which is expected to fail.
+**Tests.** `test_a_router_of_up_knows_its_model_without_its_folder_or_its_peers`, `test_a_router_that_was_told_nothing_does_not_take_an_odd_workers_word`
+and `test_a_router_needs_to_be_a_founder_only_once_and_only_for_stand_ins`.
 
-**Cost.** None.
+**Cost.** One flag at a first start by hand. An operator who leaves it on a router that later loses its folder has the old risk, unless it has `--expect-model`.

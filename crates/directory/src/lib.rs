@@ -80,7 +80,8 @@ pub struct DirectoryArgs {
     /// Running routers' --listen addresses. The nodes of either router then find both
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = quillpath_node::args::host_and_port)]
     pub join: Vec<String>,
-    /// This router and those of --join are a cluster's first, as with `up`. So is any without --join
+    /// This router, with those of --join, begins a new cluster. Its first stand-in workers may
+    /// then say what their model's name stands for
     #[arg(long)]
     pub founder: bool,
     /// What a stand-in's name is to stand for, as in stand-in=light, unless the cluster knows better
@@ -236,6 +237,9 @@ impl Directory {
     pub fn new(args: &DirectoryArgs) -> Arc<Self> {
         let mut members = Members::default();
         members.vetting.expect(args.expect_model.clone());
+        if !args.founder && args.join.is_empty() && args.expect_model.is_none() {
+            members.vetting.await_cluster();
+        }
         Arc::new(Self {
             incarnation: Incarnation(fastrand::u64(..)),
             joining: Joining::new(args),

@@ -201,14 +201,17 @@ impl Router {
     }
 
     fn start_at(address: &str, join: &[&str]) -> Self {
-        let join = join.iter().map(|&router| router.to_owned()).collect();
-        Self::with(address, &DirectoryArgs { join, ..DirectoryArgs::default() })
+        let join: Vec<_> = join.iter().map(|&router| router.to_owned()).collect();
+        Self::with(
+            address,
+            &DirectoryArgs { founder: join.is_empty(), join, ..DirectoryArgs::default() },
+        )
     }
 
     fn partitioned(address: &str) -> Self {
         Self::with(
             address,
-            &DirectoryArgs { partition_from_workers: 1, ..DirectoryArgs::default() },
+            &DirectoryArgs { partition_from_workers: 1, founder: true, ..DirectoryArgs::default() },
         )
     }
 

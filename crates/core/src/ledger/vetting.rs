@@ -42,6 +42,7 @@ pub enum Verdict {
 pub struct Vetting {
     /// What a name is meant to stand for, until the ledger says.
     expected: Option<ModelSpec>,
+    awaits_cluster: bool,
     /// With the time at which each joined.
     linked: BTreeMap<Slot, (Applicant, Time)>,
     /// With the time at which each last tried.
@@ -53,6 +54,12 @@ pub struct Vetting {
 impl Vetting {
     pub fn expect(&mut self, spec: Option<ModelSpec>) {
         self.expected = spec;
+    }
+
+    /// The router has been told nothing of its cluster, so it may be an old one's that has lost its
+    /// folder. It defines no stand-in until its ledger has one.
+    pub fn await_cluster(&mut self) {
+        self.awaits_cluster = true;
     }
 
     /// An error turns the worker away with that reason.
@@ -164,7 +171,17 @@ impl Vetting {
             {
                 continue;
             }
-            if !rivals.is_empty() {
+            if self.awaits_cluster
+                && !first.spec.is_engine()
+                && ledger.specs().all(|it| it.is_engine())
+            {
+                blame((0..workers.len()).map(|index| (index, 0)).collect(), &|_, _| {
+                    format!(
+                        "this router cannot tell what `{model}` stands for. Start it with --join, \
+                         or with --founder if the cluster is new"
+                    )
+                });
+            } else if !rivals.is_empty() {
                 blame(rivals, &|spec, others| {
                     format!(
                         "it offers `{model}` as {}, unlike {others} other worker(s), so that model \
@@ -297,6 +314,24 @@ mod tests {
         assert_eq!(router.turned_away, [Slot(0)]);
         assert!(router.arrive(1, &full, 0).is_ok());
         assert_eq!(router.blamed(), ["w0"]);
+    }
+
+    #[test]
+    fn a_router_that_was_told_nothing_defines_only_engines_until_it_hears_of_a_stand_in() {
+        let (mut router, light) = (Router::default(), ModelSpec::light("m"));
+        router.vetting.await_cluster();
+        router.arrive(0, &light, 0).unwrap();
+        router.arrive(1, &ModelSpec::engine("e"), 0).unwrap();
+        (0..2).for_each(|_| {
+            router.vetting.review_by(router.now);
+            router.wait(2000);
+        });
+        assert!(router.ledger.serves(&ModelSpec::engine("e")) && !router.ledger.serves(&light));
+        assert_eq!(router.blamed(), ["w0"]);
+        router.ledger.propose(&ModelSpec::full("other"), Duration::ZERO);
+        router.vetting.review_by(router.now);
+        router.wait(50);
+        assert!(router.ledger.serves(&light) && router.blamed().is_empty());
     }
 
     #[test]
