@@ -1,5 +1,6 @@
 """The vLLM plug-in in fake engines, with real bridges, stores and a router."""
 
+import itertools
 import json
 import math
 import os
@@ -10,8 +11,9 @@ import sys
 from pathlib import Path
 
 import first_token
+import next_release
 import pytest
-from cluster import eventually, request
+from cluster import binary, eventually, request
 from engines import Answer, ask, await_plugins, await_saves, holders, metric, running, token_ids
 from hazards import ENGINE_TOKENS, HAZARDS, Trial
 
@@ -85,6 +87,49 @@ def test_a_prefix_comes_from_a_peer_or_the_store_and_every_account_says_which(st
 
         eventually(lambda: logged() == expected, "the request log")
         assert stat.S_IMODE((fleet.logs / "engine-0.sock").stat().st_mode) == 0o600
+
+
+def test_a_plug_in_of_the_next_release_shares_blocks_and_one_beyond_is_declined(start):
+    with start([], ["--releases-ahead=1"]) as fleet:
+        for giver, taker in ("engine-0", "engine-1"), ("engine-1", "engine-0"):
+            prompt = stored(fleet, giver)
+            copy = ask(fleet.url, taker, prompt)
+            assert (copy.sources, copy.text) == (sources(peer=LOADED), right(fleet, prompt))
+        engine = fleet.engines["engine-1"]
+        engine.argv.append("--releases-ahead=2")
+        engine.kill()
+        engine.start()
+        log, refusal = fleet.bridges["engine-1"].log, "9.0.0, which cannot work with this bridge's"
+        eventually(lambda: refusal in log.read_text(), "the plug-in to be declined")
+
+
+@pytest.mark.long
+def test_blocks_move_between_bridges_and_stores_of_this_release_and_the_next(start):
+    def replace(node, program):
+        node.signal(signal.SIGTERM)
+        assert node.process.wait(60) == 0
+        node.argv[0] = program
+        node.start()
+        node.await_ready()
+
+    later = next_release.build()
+    with start([], []) as fleet:
+        replace(fleet.stores["store-0"], later)
+        replace(fleet.bridges["engine-0"], later)
+        await_plugins(fleet)
+        prompts = []
+        for giver, taker in ("engine-0", "engine-1"), ("engine-1", "engine-0"):
+            prompts += [stored(fleet, giver) for _ in range(4)]
+            copy = ask(fleet.url, taker, prompts[-1])
+            assert (copy.sources, copy.text) == (sources(peer=LOADED), right(fleet, prompts[-1]))
+        for program in later, binary():
+            replace(fleet.stores["store-0"], program)
+            for engine in fleet.engines.values():
+                restart(fleet, engine)
+            eventually(lambda: holders(fleet, prompts[0]) <= set(fleet.stores), "credit to end")
+            for prompt, engine in zip(prompts, itertools.cycle(fleet.engines)):
+                read = ask(fleet.url, engine, prompt)
+                assert (read.sources, read.text) == (sources(store=LOADED), right(fleet, prompt))
 
 
 def test_notice_of_a_turn_brings_it_into_an_engine(start):
