@@ -208,10 +208,18 @@ impl Request {
         is_better: impl Fn(&Candidate) -> bool,
     ) -> Result<(), Obstacle> {
         let slot = self.attempts.lead_slot().expect("only the lead is left");
+        let failed = self.failed.clone();
+        // An engine that takes steps again is better than one that takes none, even if it was left.
+        if router.query(|pool, _| pool.endpoints.read(slot, |it| Some(it.load.stalled)))
+            == Some(true)
+        {
+            let is_open = |slot| self.attempts.iter().any(|it| it.slot == slot);
+            self.failed.retain(|&it| self.faults.contains(&it) || is_open(it));
+        }
         self.failed.push(slot);
         let booking = self.route(router, |it| it.slot != slot && is_better(it));
         let booking = booking.map_err(|(obstacle, _)| {
-            self.failed.pop();
+            self.failed = failed;
             obstacle
         })?;
         self.head.take_if(|head| head.relay.is_some());

@@ -55,6 +55,33 @@ fn such_a_request_asks_the_last_engine_before_that_fills() {
 }
 
 #[test]
+fn a_request_goes_back_from_a_stalled_engine_to_one_that_has_recovered() {
+    let engine = |stalled| Load { offer: Some(Arc::default()), stalled, ..at_pace(1.0) };
+    let queued = || Cue::Update(Update::Lagging(90 * SECOND));
+    let blameless = || Cue::Update(Update::Stalled { may_be_cause: false });
+    for news in [queued, blameless] {
+        let mut rig = Rig::new(2);
+        rig.report_all(&engine(false));
+        let first = rig.start(Cue::Timer).slot;
+        rig.router.pool.report(Time::ZERO, first, engine(true));
+        rig.start(queued());
+        rig.report_all(&engine(true));
+        assert!(matches!(rig.step(news()), Action::Wait));
+        rig.router.pool.report(Time::ZERO, first, engine(false));
+        assert_eq!(rig.start(news()).slot, first);
+    }
+}
+
+#[test]
+fn a_request_does_not_go_back_to_an_engine_that_it_left_for_want_of_a_seat() {
+    let mut rig = Rig::new(2);
+    rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
+    rig.start(Cue::Timer);
+    rig.start(Cue::Update(Update::Lagging(4 * SECOND)));
+    assert!(matches!(rig.step(Cue::Update(Update::Lagging(4 * SECOND))), Action::Wait));
+}
+
+#[test]
 fn a_stall_that_a_request_cannot_have_caused_does_not_use_up_its_engines() {
     let mut rig = Rig::new(4);
     rig.start(Cue::Timer);
