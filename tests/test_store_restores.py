@@ -1,158 +1,238 @@
-"""Purges beside restored segments. The store's Rust tests try every order of copying."""
+"""`quillpath store backup` and `restore`. The store's Rust tests damage each file of a backup."""
 
+import itertools
+import os
+import resource
 import shutil
-import time
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
-from clients import prompt_of
-from cluster import eventually
-from fleet import metric
+from clients import KEYS, complete, expected, prompt_of, quillpath, sources, text_of
+from cluster import binary, eventually, up
+from fleet import ask, metric
 from tenancy import purge
-from test_store_damage import TOKENS, held, on_disk, save, zero
+from test_store_damage import TOKENS, held, on_disk, save
+from test_upgrade import FLAGS, RELEASES, REQUESTS, SLOW
 
 PROMPTS = [prompt_of(number, TOKENS) for number in range(8)]
 ACME, GLOBEX = PROMPTS[::2], PROMPTS[1::2]
-TAG_BYTES = 25
+LATER = prompt_of("later", TOKENS)
 
 
-class Restore:
-    """One closed segment with four prompts of each tenant, and a copy of its files."""
+def restore(backup, data, *flags):
+    return quillpath("store", "restore", "--from", backup, "--data", data, *flags)
+
+
+def back_up(data, to):
+    made = quillpath("store", "backup", "--data", data, "--to", to)
+    assert made.returncode == 0, made.stderr
+    return to
+
+
+def tree(folder):
+    files = (it for it in Path(folder).rglob("*") if it.is_file())
+    return {it.relative_to(folder): it.read_bytes() for it in files}
+
+
+class Scene:
+    """A running store with four prompts of each tenant, a backup of them, and a later prompt."""
 
     def __init__(self, nodes):
         nodes.list_tenants("acme", "globex")
-        self.router, worker = nodes.router(), nodes.worker("--speed", 100)
+        self.router, self.worker = nodes.router(), nodes.worker("--speed", 100)
         self.nodes, self.store = nodes, nodes.store("--store-blocks", 2_000_000)
+        self.data = Path(self.store.data)
         nodes.ready()
         for number, prompt in enumerate(PROMPTS):
             save(self.router, [self.store], ["acme", "globex"][number % 2], prompt)
-        worker.stop()
         self.store.stop()
-        self.backup = shutil.copytree(self.store.data, nodes.folder / "backup")
-        folder = Path(self.store.data)
-        [self.records], [self.heads] = folder.glob("*.records"), folder.glob("*.heads")
+        self.backup = back_up(self.data, nodes.folder / "backup")
         self.store.start()
-        worker.start()
         nodes.ready()
+        save(self.router, [self.store], "globex", LATER)
 
-    def start(self):
-        self.store.start()
-        self.nodes.ready()
-
-    def copy_records(self):
-        shutil.copy(self.backup / self.records.name, self.records)
-
-    def erase_tags(self):
-        """Earlier releases wrote none."""
-        records, at = bytearray(self.records.read_bytes()), 0
-        while at < len(records):
-            length = int.from_bytes(records[at + 18 : at + 21], "little")
-            records[at : at + TAG_BYTES] = bytes(TAG_BYTES)
-            at += TAG_BYTES + length
-        self.records.write_bytes(records)
-
-    def copy_half_of_heads(self):
-        """Returns what copies the rest."""
-        saved, file = (self.backup / self.heads.name).read_bytes(), self.heads.open("wb", 0)
-        # In the middle of an entry.
-        cut = len(saved) // 2 + 20
-        file.write(saved[:cut])
-
-        def finish():
-            with file:
-                file.write(saved[cut:])
-
-        return finish
-
-    def purge(self):
-        is_confirmed = purge(self.router, "acme").returncode == 0
-        assert not (is_confirmed and on_disk(self.store, "acme", ACME))
-        return is_confirmed
-
-    def await_globex(self):
-        def is_held():
-            return all(16 * held([self.store], "globex", it) == TOKENS for it in GLOBEX)
-
-        eventually(is_held, "the other tenant's blocks")
-        assert on_disk(self.store, "globex", GLOBEX) == 4
+    def whole(self, tenant, prompts):
+        return sum(16 * held([self.store], tenant, it) == TOKENS for it in prompts)
 
 
-@pytest.mark.parametrize("how", ["as a repair", "before a restart", "while stopped"])
-def test_a_purge_erases_purged_records_that_were_put_back(nodes, how):
-    scene = Restore(nodes)
-    assert scene.purge()
-    if how == "as a repair":
-        zero(scene.store)
-        eventually(lambda: "until it is put back" in scene.store.log(), "the damage to be seen")
-    if how == "while stopped":
+def test_a_restore_brings_blocks_back_and_no_purged_ones_even_if_no_router_remembers(nodes):
+    scene = Scene(nodes)
+    assert purge(scene.router, "acme").returncode == 0
+    refused = restore(scene.backup, scene.data, "--replace")
+    assert refused.returncode == 1 and "Stop it first" in refused.stderr
+    for node in nodes.nodes:
+        node.stop()
+    assert restore(scene.backup, scene.data, "--replace").returncode == 0
+
+    scene.store.start().answers("/live")
+    eventually(lambda: not on_disk(scene.store, "acme", ACME), "the folder's own purge")
+    scene.router.start("--data", nodes.folder / "empty")
+    scene.worker.start("--speed", 1)
+    nodes.ready()
+    assert (scene.whole("globex", GLOBEX), scene.whole("globex", [LATER])) == (4, 0)
+    assert scene.whole("acme", ACME) == 0
+    answer = ask(scene.router, GLOBEX[0], "globex")
+    assert answer.text == expected(GLOBEX[0], tenant="globex")
+    assert "store=0" not in answer.headers["x-quillpath-tokens"]
+    assert purge(scene.router, "globex").returncode == 0
+    assert not on_disk(scene.store, "globex", GLOBEX)
+
+
+def test_a_backups_own_purges_reach_a_folder_that_has_a_ledger_without_them(nodes):
+    """What a tenant stores after a purge is out of reach of a cluster that has not heard of it."""
+    scene = Scene(nodes)
+    scene.store.stop()
+    earlier = shutil.copytree(scene.data, nodes.folder / "earlier")
+    scene.store.start()
+    nodes.ready()
+    assert purge(scene.router, "acme").returncode == 0
+    save(scene.router, [scene.store], "acme", LATER)
+    for node in nodes.nodes:
+        node.stop()
+    assert restore(back_up(scene.data, nodes.folder / "b"), earlier, "--replace").returncode == 0
+    scene.store.start("--data", earlier)
+    scene.router.start("--data", nodes.folder / "empty")
+    scene.worker.start()
+    nodes.ready()
+    assert (scene.whole("acme", [LATER]), scene.whole("acme", ACME)) == (1, 0)
+
+
+def test_a_disk_that_fills_changes_nothing_and_leaves_no_backup(nodes):
+    def on_a_small_disk(*arguments):
+        def limit():
+            resource.setrlimit(resource.RLIMIT_FSIZE, (50_000, 50_000))
+
+        argv = [binary(), "store", *arguments, "--data", scene.data]
+        return subprocess.run(argv, preexec_fn=limit, capture_output=True, text=True)
+
+    scene = Scene(nodes)
+    scene.store.stop()
+    before = tree(scene.data)
+    failed = on_a_small_disk("restore", "--from", scene.backup, "--replace")
+    assert failed.returncode == 1 and "nothing was restored: cannot copy" in failed.stderr
+    failed = on_a_small_disk("backup", "--to", nodes.folder / "second")
+    assert failed.returncode == 1 and "no backup was made" in failed.stderr
+    assert tree(scene.data) == before and not tree(nodes.folder / "second")
+
+
+@pytest.fixture
+def killed_at(tmp_path):
+    """Runs a subcommand until its nth sync, rename or deletion. Gives whether it got so far."""
+    library, source = tmp_path / "kill.so", Path(__file__).with_name("kill.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+
+    def run(step, *arguments):
+        environment = os.environ | {"LD_PRELOAD": str(library), "KILL_AT": str(step)}
+        ended = subprocess.run([binary(), "store", *arguments], env=environment).returncode
+        assert ended in (0, -signal.SIGKILL)
+        return ended != 0
+
+    return run
+
+
+def test_a_kill_at_any_step_of_a_restore_leaves_all_that_was_there_or_all_of_the_backup(
+    nodes, killed_at
+):
+    def as_a_start_finds(data):
+        """A backup settles the folder as a start does."""
+        found = tree(back_up(data, data.with_suffix(".seen")) / "contents")
+        assert not [it for it in data.iterdir() if "restore" in it.name]
+        return {name: bytes for name, bytes in found.items() if name.suffix != ".json"}
+
+    scene = Scene(nodes)
+    assert purge(scene.router, "acme").returncode == 0
+    scene.store.stop()
+    old, seen = as_a_start_finds(scene.data), []
+    new = as_a_start_finds(shutil.copytree(scene.backup / "contents", nodes.folder / "new"))
+    for step in itertools.count(1):
+        data = shutil.copytree(scene.data, nodes.folder / f"killed-{step}")
+        if not killed_at(step, "restore", "--from", scene.backup, "--data", data, "--replace"):
+            break
+        if seen.count(new) == 1:
+            half_way = shutil.copytree(data, nodes.folder / "half-way")
+        seen.append(as_a_start_finds(data))
+    assert old != new and seen == [old] * seen.count(old) + [new] * seen.count(new)
+    assert seen.count(old) > 3 and seen.count(new) > 3
+
+    scene.router.stop()
+    scene.store.data = half_way
+    scene.store.start("--data", half_way).answers("/live")
+    assert scene.whole("globex", [*GLOBEX, LATER]) == 4
+    eventually(lambda: not on_disk(scene.store, "acme", ACME), "the folder's own purge")
+
+
+def test_a_backup_that_was_killed_at_any_step_is_whole_or_refused(nodes, killed_at):
+    scene, refusals = Scene(nodes), 0
+    scene.store.stop()
+    for step in itertools.count(1):
+        backup, data = (nodes.folder / f"{it}-{step}" for it in ("backup", "data"))
+        if not killed_at(step, "backup", "--data", scene.data, "--to", backup):
+            break
+        restored = restore(backup, data)
+        refusals += "interrupted" in restored.stderr
+        blocks = [{*it.items()} for it in map(tree, (data, scene.data))]
+        lacking = {name.suffix for name, _ in blocks[1] - blocks[0]}
+        assert lacking <= {".json"} if restored.returncode == 0 else not blocks[0]
+    assert refusals > 3
+
+
+@pytest.mark.parametrize("is_plain", [True, False], ids=["plain copy", "backup"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_each_releases_blocks_are_restored_whole_or_not_at_all(release, is_plain, tmp_path):
+    cluster_folder = tmp_path / "cluster"
+    shutil.unpack_archive(Path(__file__).parent / f"releases/{release}.tar.gz", cluster_folder)
+    for data in list(cluster_folder.glob("stores/*")):
+        backup = data.rename(tmp_path / data.name)
+        backup = backup if is_plain else back_up(backup, backup.with_suffix(".backup"))
+        cut = shutil.copytree(backup, backup.with_suffix(".cut"))
+        for log in cut.glob("*.sqlite-*"):
+            log.unlink()
+        [file] = (it for it in cut.rglob("*") if it.suffix in (".sqlite", ".records"))
+        os.truncate(file, file.stat().st_size // 2)
+        assert "damaged" in restore(cut, data).stderr and not tree(data)
+        restored = restore(backup, data)
+        assert restored.returncode == 0, restored.stderr
+
+    archive = shutil.make_archive(tmp_path / "restored", "gztar", cluster_folder)
+    saved = cluster_folder / "tenants.toml"
+    flags, keys = (["--tenants", saved], None) if saved.exists() else ([], KEYS)
+    with up(*FLAGS, *SLOW, *flags, tenants=keys, unpack=archive) as cluster:
+        for prompt, fields in REQUESTS:
+            tenant, salt = fields.get("tenant", "acme"), fields.get("cache_salt")
+            ranges = [r for s in cluster.stores for r in s.holders(tenant, prompt, cache_salt=salt)]
+            assert sum(r["to_block"] - r["from_block"] for r in ranges) == len(prompt) // 16
+        prompt, _ = REQUESTS[0]
+        response = complete(cluster.routers[0], prompt)
+        assert text_of(response) == expected(prompt) and sources(response)["store"] > 0
+        assert not metric(cluster.workers[0], "worker_failed_checks_total")
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_a_purge_erases_purged_records_that_were_put_back_by_hand(nodes, is_running):
+    scene = Scene(nodes)
+    assert purge(scene.router, "acme").returncode == 0
+    if not is_running:
         scene.store.stop()
-    scene.copy_records()
-    if how == "before a restart":
-        scene.store.stop()
-    if how != "as a repair":
-        scene.start()
-    scene.await_globex()
-    assert scene.purge()
-    scene.await_globex()
+    [records] = scene.backup.glob("contents/*.records")
+    shutil.copy(records, scene.data)
+    assert on_disk(scene.store, "acme", ACME) == 4
+    if not is_running:
+        scene.store.start()
+        nodes.ready()
+    assert purge(scene.router, "acme").returncode == 0 and not on_disk(scene.store, "acme", ACME)
+    assert scene.whole("globex", GLOBEX) == on_disk(scene.store, "globex", GLOBEX) == 4
 
 
-def test_a_purge_while_only_the_heads_are_being_restored_spares_other_tenants(nodes):
-    scene = Restore(nodes)
-    finish = scene.copy_half_of_heads()
-    assert scene.purge()
-    finish()
-    scene.store.restart()
-    scene.await_globex()
-
-
-def test_an_old_purge_spares_other_tenants_in_a_half_restored_segment(nodes):
-    scene = Restore(nodes)
-    assert scene.purge()
-    scene.store.stop()
-    scene.copy_records()
-    finish = scene.copy_half_of_heads()
-    scene.start()
-    eventually(lambda: not on_disk(scene.store, "acme", ACME[:2]), "the erasing of what has heads")
-    finish()
-    scene.await_globex()
-    eventually(lambda: not on_disk(scene.store, "acme", ACME), "the erasing of the rest")
-
-
-def test_a_purge_beside_half_of_the_heads_is_true_at_once_and_spares_other_tenants(nodes):
-    scene = Restore(nodes)
-    scene.store.stop()
-    finish = scene.copy_half_of_heads()
-    scene.start()
-    assert scene.purge()
-    assert on_disk(scene.store, "globex", GLOBEX) == 4
-    finish()
-    scene.await_globex()
-
-
-@pytest.mark.parametrize("stall_s", [0, 25])
-def test_a_new_purge_waits_for_the_heads_of_records_that_have_no_tags(nodes, stall_s):
-    scene = Restore(nodes)
-    scene.store.stop()
-    scene.erase_tags()
-    finish = scene.copy_half_of_heads()
-    scene.start()
-    assert not scene.purge()
-    time.sleep(stall_s)
-    finish()
-    eventually(lambda: not metric(scene.store, "store_purging"), "the purge")
-    assert not on_disk(scene.store, "acme", ACME)
-    scene.await_globex()
-
-
-def test_a_segment_outlasts_a_copy_that_has_brought_only_a_purged_head_so_far(nodes):
-    scene = Restore(nodes)
-    assert scene.purge()
-    scene.store.stop()
-    saved = {path: path.read_bytes() for path in [scene.records, scene.heads]}
-    with scene.records.open("wb", 0) as records, scene.heads.open("wb", 0) as heads:
-        heads.write(saved[scene.heads][:100])
-        scene.start()
-        assert scene.purge()
-        heads.write(saved[scene.heads][100:])
-        records.write(saved[scene.records])
-    scene.await_globex()
+def test_a_damaged_last_head_of_an_earlier_release_holds_up_no_purge(nodes):
+    shutil.unpack_archive(Path(__file__).parent / "releases/9bb35fe.tar.gz", nodes.folder)
+    data = nodes.folder / "stores/store-0"
+    [heads] = data.glob("*.heads")
+    os.truncate(heads, heads.stat().st_size - 20)
+    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
+    router, store = nodes.router(*secret), nodes.store(*secret, "--data", data)
+    nodes.worker(*secret)
+    nodes.ready()
+    blocks = metric(store, "store_blocks")
+    assert purge(router, "default").returncode == 0 and metric(store, "store_blocks") == blocks > 0

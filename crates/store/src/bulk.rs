@@ -23,7 +23,7 @@ const SPARE_FILES: usize = 64;
 /// Left for the files' folders, the log's segments and the ledger.
 const SPARE_INODES: u64 = 80;
 /// By now the block before has been evicted, or its link has failed.
-const PARENT_WAIT: Duration = Duration::from_secs(2);
+pub(super) const PARENT_WAIT: Duration = Duration::from_secs(2);
 
 impl Shard {
     pub(super) fn serve_bulk(&self, link: &mut Bulk, request: ToBulk) -> io::Result<()> {
@@ -148,9 +148,14 @@ impl Shard {
             |_| Ok(()),
         ))
         .and_then(|()| self.folder.files.open_to_write(file))
-        .and_then(|opened| write_tag(&opened, Unused { file, owner }).and_then(|()| fill(&opened)))
+        .and_then(|opened| {
+            // Until it is whole it may hold any tenant's bytes, so a kill must leave it with no tag.
+            spare.map_or(Ok(()), |_| write_tag(&opened, Unused { file, owner: None }))?;
+            fill(&opened)?;
+            owner.map_or(Ok(()), |_| write_tag(&opened, Unused { file, owner }))
+        })
         .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
-        self.update(|state| {
+        let spared = self.update(|state| {
             let at = state.arriving.iter().position(|it| it.file == file);
             state.arriving.swap_remove(at.expect("this write is among them"));
             self.note_seed(state, block);
@@ -159,6 +164,8 @@ impl Shard {
                 let owner = owner.filter(|_| received.is_ok());
                 state.pending.unused.push_back(Unused { file, owner });
             }
+            // The writer's thread may have ended.
+            if state.stopping { 0 } else { SPARE_FILES }
         });
         self.arrivals_in(block).notify_all();
         if let Err(ErrorKind::StorageFull | ErrorKind::FileTooLarge) =
@@ -168,7 +175,7 @@ impl Shard {
         }
         // Each writer frees more disk than it takes, so deleting keeps up with any number of them.
         // The writer's thread reports what cannot be deleted.
-        _ = self.delete_files(2 * bytes as usize, SPARE_FILES);
+        _ = self.delete_files(2 * bytes as usize, spared);
         received
     }
 

@@ -109,7 +109,10 @@ impl Cleaner {
         self.set_aside.retain(|_, since| since.elapsed() < SET_ASIDE);
         let moving = self.moving.as_ref().map(|it| it.segment);
         let is_idle = |it: &Usage| Some(it.number) != moving && !self.is_set_aside(it);
-        let is_unused = |it: &Usage| it.live == 0 && !it.may_grow && !it.may_hold_more;
+        // A repair may make the rest usable, so only a lack of room deletes it.
+        // The last segment stays too, to show that a copy of the folder is complete.
+        let last = log.usage().last().map(|it| it.number);
+        let is_unused = |it: &Usage| it.live == 0 && !it.has_unusable && Some(it.number) != last;
         let empty = log.usage().filter(is_idle).find(is_unused);
         let (number, outcome) = if let Some(empty) = empty {
             (empty.number, delete(shard, log, empty.number))
@@ -135,7 +138,7 @@ impl Cleaner {
     fn choose(&self, shard: &Shard, log: &Log, free: u64, is_pressing: bool) -> Option<u32> {
         let (room, bytes) = (shard.room, log.bytes());
         let movable = log.usage().filter(|it| it.live <= free && !self.is_set_aside(it));
-        let order = |it: &Usage| (it.is_doubtful, it.held.to_bits());
+        let order = |it: &Usage| it.held.to_bits();
         let emptiest = |limit: f64| {
             movable.clone().filter(|it| it.has_dead && it.held < limit).min_by_key(order)
         };
@@ -143,12 +146,10 @@ impl Cleaner {
         let is_scattered =
             log.is_whole() && log.len() as u64 > bytes / room.segment() + EXTRA_SEGMENTS;
         // The open segment would only be replaced by its copy.
-        let closed = movable
-            .clone()
-            .filter(|it| !it.is_open && !it.is_doubtful && it.live < room.segment() / 2);
+        let closed = movable.clone().filter(|it| !it.is_open && it.live < room.segment() / 2);
         (is_short.then(|| emptiest(MOSTLY_HELD)).flatten())
             .or_else(|| is_pressing.then(|| emptiest(1.0))?)
-            .or_else(|| is_scattered.then(|| closed.min_by_key(|it| it.live))?)
+            .or_else(|| is_scattered.then(|| closed.min_by_key(|it| (it.has_unusable, it.live)))?)
             .map(|it| it.number)
     }
 

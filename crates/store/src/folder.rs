@@ -1,12 +1,14 @@
 //! A store's folder: its files, its lock, and the room that it may take.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use quillpath_catalog::Filed;
 
+use super::backup::commit;
 use super::files::Files;
 use super::room::Room;
 use super::segment::{options, unless_deleted};
@@ -21,21 +23,12 @@ const MAX_SEGMENTS: u32 = u32::MAX / 2;
 const FILES: &str = "blocks-v3";
 /// An empty file, present while runs overlap. Earlier releases would delete the newer ones.
 const OVERLAPS: &str = "blocks-v4";
+/// Holds a number above that of every segment so far, including those that have been deleted.
+pub const NEXT_SEGMENT: &str = "next-segment";
 /// What release 0.1.0 wrote.
-const DATABASE: &str = "blocks-v1.sqlite";
+pub const DATABASE: &str = "blocks-v1.sqlite";
 /// The database, and then the files that SQLite keeps beside it.
 const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
-
-/// A number that a store remembers through restarts, in a small file.
-#[derive(Clone, Copy)]
-pub enum Mark {
-    /// Above the number of every segment so far, including those that are away.
-    NextSegment,
-    /// The segment and the offset of records whose heads are about to be written, if there are any.
-    Appending,
-    /// The digest of the owners that were gone when a purge last ended.
-    LastPurge,
-}
 
 /// What the disk has left.
 #[derive(Clone, Copy)]
@@ -55,23 +48,9 @@ impl Folder {
     /// Refuses a folder that is in use or in another format, or whose disk could never hold `room`.
     pub fn open(path: &Path, room: Room) -> Result<Self> {
         let shown = path.display();
-        let handle = create_folder(path).and_then(|()| File::open(path));
-        let handle = handle.with_context(|| format!("cannot open the --data folder {shown}"))?;
-        handle.try_lock().with_context(|| format!("another store is using {shown}"))?;
-        let disk = rustix::fs::fstatvfs(&handle)?;
-        let folder = Self { path: path.to_owned(), handle, files: Files::new(path.join(FILES)) };
-        let is_known = |name: &String| {
-            name.starts_with(SEGMENT)
-                || name.starts_with(DATABASE)
-                || name == FILES
-                || name == OVERLAPS
-        };
-        if let Some(name) = folder.names(ANY_FORMAT)?.iter().find(|name| !is_known(name)) {
-            bail!(
-                "{shown} holds {name}, which this version of Quillpath cannot read. \
-                 It is a cache: empty the folder to go on"
-            );
-        }
+        create_folder(path).with_context(|| format!("cannot open the --data folder {shown}"))?;
+        let folder = Self::claim(path)?;
+        let disk = rustix::fs::fstatvfs(&folder.handle)?;
         let size = disk.f_blocks * disk.f_frsize;
         ensure!(
             room.total() <= size,
@@ -80,6 +59,68 @@ impl Folder {
             size / 1_000_000,
         );
         Ok(folder)
+    }
+
+    /// Locks a folder that exists, and settles a restore that was interrupted in it.
+    pub fn claim(path: &Path) -> Result<Self> {
+        let folder = Self::lock(path)?;
+        commit::recover(&folder)
+            .with_context(|| format!("cannot settle an earlier restore in {}", path.display()))?;
+        folder.ensure_known_format().map(|()| folder)
+    }
+
+    /// It changes nothing.
+    pub fn lock(path: &Path) -> Result<Self> {
+        let shown = path.display();
+        let handle = File::open(path).with_context(|| format!("cannot open {shown}"))?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), handle, files: Files::new(path.join(FILES)) }),
+            Err(TryLockError::WouldBlock) => {
+                bail!("another store is using {shown}, or a backup or restore is. Stop it first")
+            }
+            Err(error) => Err(error).with_context(|| format!("cannot lock {shown}")),
+        }
+    }
+
+    pub fn ensure_known_format(&self) -> Result<()> {
+        let is_known = |name: &String| {
+            name.starts_with(SEGMENT)
+                || name.starts_with(DATABASE)
+                || name == FILES
+                || name == OVERLAPS
+        };
+        match self.names(ANY_FORMAT)?.iter().find(|name| !is_known(name)) {
+            None => Ok(()),
+            Some(name) => bail!(
+                "{} holds {name}, which this version of Quillpath cannot read. \
+                 It is a cache: empty the folder to go on",
+                self.path.display()
+            ),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn has_blocks(&self) -> io::Result<bool> {
+        let has_any = self.database().try_exists()? || !self.segments()?.is_empty();
+        Ok(has_any || !self.files.list()?.is_empty())
+    }
+
+    /// The files that hold blocks or describe them, by their paths within the folder.
+    pub fn block_files(&self) -> io::Result<Vec<PathBuf>> {
+        let segments = self.segments()?.into_iter().flat_map(|it| self.segment_files(it));
+        let database =
+            DATABASE_SUFFIXES.map(|suffix| self.path.join(format!("{DATABASE}{suffix}")));
+        let marks = [OVERLAPS, NEXT_SEGMENT].map(|name| self.path.join(name));
+        let is_absent = |path: &PathBuf| {
+            path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        };
+        let own = segments.chain(database).chain(marks).filter(|it| !is_absent(it));
+        let files = self.files.list()?.into_iter();
+        let all = own.chain(files.map(|number| self.files.path(Filed { number, bytes: 0 })));
+        Ok(all.filter_map(|path| Some(path.strip_prefix(&self.path).ok()?.to_owned())).collect())
     }
 
     /// The names that begin with `prefix`, in order.
@@ -103,32 +144,21 @@ impl Folder {
         Ok(self.names(SEGMENT)?.iter().filter_map(number).filter(|&it| it < MAX_SEGMENTS).collect())
     }
 
-    fn mark_file(&self, mark: Mark) -> PathBuf {
-        self.path.join(match mark {
-            Mark::NextSegment => "next-segment",
-            Mark::Appending => "appending",
-            Mark::LastPurge => "last-purge",
-        })
+    pub fn marked_segment(&self) -> Option<u32> {
+        let text = fs::read_to_string(self.path.join(NEXT_SEGMENT)).ok()?;
+        let number = text.strip_suffix('\n')?.parse().ok();
+        number.filter(|&it| it < MAX_SEGMENTS)
     }
 
-    pub fn mark(&self, mark: Mark) -> Option<u64> {
-        fs::read_to_string(self.mark_file(mark)).ok()?.trim().parse().ok()
-    }
-
-    /// It writes in place, which a full disk allows. Neither writes nor purges wait for a mark.
-    pub fn set_mark(&self, mark: Mark, value: u64) {
-        let file = options().create(true).truncate(false).open(self.mark_file(mark));
-        _ = file.and_then(|mut file| file.write_all(format!("{value:020}\n").as_bytes()));
+    /// It writes in place, which a full disk allows. No write waits for the mark.
+    pub fn mark_next_segment(&self, number: u32) {
+        let file = options().create(true).truncate(false).open(self.path.join(NEXT_SEGMENT));
+        _ = file.and_then(|mut file| file.write_all(format!("{number:020}\n").as_bytes()));
     }
 
     /// A number that no segment has had. `found` are the [`segments`](Self::segments).
     pub fn next_segment(&self, found: &BTreeSet<u32>) -> u32 {
-        let marked = self.mark(Mark::NextSegment).filter(|&it| it < MAX_SEGMENTS.into());
-        found.last().map_or(0, |last| last + 1).max(marked.unwrap_or(0) as u32)
-    }
-
-    pub fn loose_files(&self) -> PathBuf {
-        self.path.join("loose-files")
+        found.last().map_or(0, |last| last + 1).max(self.marked_segment().unwrap_or(0))
     }
 
     pub fn database(&self) -> PathBuf {

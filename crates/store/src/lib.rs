@@ -3,28 +3,28 @@
 //! The catalog in memory decides everything, and the disk only keeps each run's records. A store
 //! holds no block secret, so records are opaque here and workers check them.
 
-mod awaited;
+pub mod backup;
 mod bulk;
 mod cleaning;
 mod files;
 mod folder;
 mod gate;
 mod handover;
+mod heads;
 mod leaving;
 mod log;
-mod loose;
 mod metrics;
 mod migrate;
 mod owners;
 mod peers;
 mod pending;
+mod purging;
 mod reader;
 mod room;
 mod segment;
 mod service;
 mod shard;
 mod tag;
-mod tampering;
 #[doc(hidden)]
 pub mod testing;
 #[cfg(test)]
@@ -40,7 +40,7 @@ use std::time::Duration;
 use anyhow::Result;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Role;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::peers::Peers;
 use self::room::available_disk;
@@ -115,8 +115,7 @@ impl Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let mut stop = std::pin::pin!(shutdown::requested());
-    // Unhandled, a limit on file size would end the process. Handled, it is a full disk.
-    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    let _too_large = survive_size_limit()?;
     let network = Network::new(&args.holder.node.link)?;
     let uplink = args.holder.uplink(&network, Role::Store);
 
@@ -185,6 +184,11 @@ pub async fn run(args: Args) -> Result<()> {
         tracing::warn!("the disk is too slow to drain, so the latest writes may be lost");
     }
     Ok(())
+}
+
+/// Unhandled, a limit on file size would end the process. Handled, it is a full disk.
+fn survive_size_limit() -> io::Result<Signal> {
+    signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))
 }
 
 /// Tries `open` every second for as long as the system fails it on a folder that exists.

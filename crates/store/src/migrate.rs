@@ -69,6 +69,22 @@ pub fn run(folder: &Arc<Folder>, room: Room) -> Result<()> {
     Ok(folder.delete_database()?)
 }
 
+/// Fails unless a conversion would find every run of the database whole.
+pub fn verify(folder: &Folder) -> Result<()> {
+    let database = Connection::open(folder.database())?;
+    let verdict: String = database.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+    ensure!(verdict == "ok", "{verdict}");
+    let both = "SELECT id, heads.value, records.value FROM heads LEFT JOIN records USING (id)";
+    let mut both = database.prepare(both)?;
+    let mut rows = both.query([])?;
+    while let Some(row) = rows.next()? {
+        let id = RunId(row.get::<_, i64>(0)? as u64);
+        let is_whole = unseal(id, row.get_ref(1)?).and(unseal(id, row.get_ref(2)?)).is_some();
+        ensure!(is_whole, "run {} fails its checksum", id.0);
+    }
+    Ok(())
+}
+
 fn read_through(file: &File) -> io::Result<()> {
     let mut buffer = vec![0; 1 << 20];
     let mut offsets = (0..file.metadata()?.len()).step_by(buffer.len());

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use foldhash::HashMap;
@@ -23,6 +23,7 @@ use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event, Remains, Stock};
 use quillpath_core::{BlockKey, Owner};
 use tokio::sync::Notify;
 
+use super::bulk::PARENT_WAIT;
 use super::files::Unused;
 use super::folder::Folder;
 use super::gate::Gate;
@@ -204,6 +205,11 @@ impl Shard {
         }
         for thread in self.threads.lock().drain(..) {
             thread.join().expect("a disk thread panicked");
+        }
+        // Files that are still arriving are refused and deleted, so a clean stop leaves none.
+        let deadline = Instant::now() + PARENT_WAIT;
+        while !self.state.lock().arriving.is_empty() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(5));
         }
     }
 

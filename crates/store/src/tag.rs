@@ -1,8 +1,7 @@
 //! The tag that lies beside a block's bytes, and says whose they are.
 //!
-//! Heads lie in another file, which a power cut, damage or a restore may have parted from the bytes.
-//! With tags a purge need not know which of those it was, or whether the heads will come: it erases
-//! its own tenant's bytes, and leaves the others'. Earlier releases wrote none.
+//! Heads lie in another file, which a crash or damage may have parted from the bytes. With tags a
+//! purge still erases its own tenant's bytes, and leaves the others'. Earlier releases wrote none.
 
 use std::fs::File;
 use std::io;
@@ -57,10 +56,11 @@ impl Tag {
         bytes.starts_with(&found.bytes_at(place)).then_some(found)
     }
 
-    pub fn at(file: &File, offset: u64, place: u64) -> Option<Self> {
+    /// The tag that lies at `offset`, if one does.
+    pub fn at(file: &File, offset: u64, place: u64) -> io::Result<Option<Self>> {
         let mut bytes = [0; TAG_BYTES as usize];
-        file.read_exact_at(&mut bytes, offset).ok()?;
-        Self::decode(&bytes, place)
+        file.read_exact_at(&mut bytes, offset)?;
+        Ok(Self::decode(&bytes, place))
     }
 }
 
@@ -92,23 +92,26 @@ impl Drop for Untagged {
 /// What the parts of a file of records hold that no head names.
 #[derive(Default)]
 pub struct Survey {
-    /// Each tag with what it covers, in order. That may reach beyond the end of the file.
+    /// Each tag with what it covers, in order.
     pub tagged: Vec<(Range<u64>, Owner)>,
-    /// The file ends with the first bytes of a tag, which begin here.
-    pub cut_tag: Option<u64>,
     /// There is something besides those and zeros.
     pub has_untagged: bool,
 }
 
 impl Survey {
-    /// `parts` are in order, and within the file's `length`.
-    pub fn of(file: &File, length: u64, parts: &[Range<u64>]) -> io::Result<Self> {
+    /// `parts` are in order, and within the file.
+    pub fn of(file: &File, parts: &[Range<u64>]) -> io::Result<Self> {
         let mut survey = Self::default();
-        parts.iter().try_for_each(|part| survey.read(file, part.clone(), part.end == length))?;
+        parts.iter().try_for_each(|part| survey.read(file, part.clone()))?;
         Ok(survey)
     }
 
-    fn read(&mut self, file: &File, part: Range<u64>, is_last: bool) -> io::Result<()> {
+    /// The owners of the runs that have a tag and no head. A bare tag is that of the run behind it.
+    pub fn headless(&self) -> impl Iterator<Item = Owner> + '_ {
+        self.tagged.iter().filter(|(run, _)| run.end - run.start > TAG_BYTES).map(|it| it.1)
+    }
+
+    fn read(&mut self, file: &File, part: Range<u64>) -> io::Result<()> {
         let (mut at, mut window) = (part.start, Vec::new());
         while at < part.end {
             let (from, to) = (at, part.end.min(at + WINDOW_BYTES));
@@ -122,14 +125,8 @@ impl Survey {
                 let rest = &window[(at - from) as usize..];
                 if let Some(Tag { owner, bytes }) = Tag::decode(rest, at) {
                     let end = at + TAG_BYTES + u64::from(bytes);
-                    self.tagged.push((at..if is_last { end } else { end.min(part.end) }, owner));
+                    self.tagged.push((at..end.min(part.end), owner));
                     at = end;
-                } else if is_last
-                    && part.end - at < TAG_BYTES
-                    && rest.iter().zip(&START).all(|(found, due)| found == due)
-                {
-                    self.cut_tag = Some(at);
-                    at = part.end;
                 } else {
                     self.has_untagged |= rest[0] != 0;
                     at += 1;

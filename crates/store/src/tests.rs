@@ -1,7 +1,7 @@
+mod backups;
 mod headless;
 mod losses;
 mod model;
-mod restores;
 mod returns;
 mod shortage;
 mod tags;

@@ -1,5 +1,6 @@
 //! The subcommands.
 
+mod store;
 mod variables;
 
 use std::ffi::OsString;
@@ -8,6 +9,7 @@ use std::path::PathBuf;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
 use crate::{demo, names, process, status, tenant, up};
@@ -76,9 +78,11 @@ Example:
     Worker(Box<quillpath_worker::Args>),
     /// Run one node of the shared store, which keeps blocks on disk
     #[command(after_help = "\
-Example:
-  quillpath store --name store-0 --routers 127.0.0.1:8002 --data blocks --store-blocks 1000000")]
-    Store(Box<quillpath_store::Args>),
+Examples:
+  quillpath store --name store-0 --routers 127.0.0.1:8002 --data blocks --store-blocks 1000000
+  quillpath store backup --data blocks --to /backups/store-0
+  quillpath store restore --data blocks --from /backups/store-0")]
+    Store(Store),
     /// Print the part of the cluster secret that stores need, which admits no worker or router
     #[command(after_help = "\
 Example:
@@ -117,7 +121,7 @@ impl Command {
                 let secret = quillpath_node::link::store_secret(&cluster_secret_file)?;
                 Ok(stdout().write_all(secret.as_bytes())?)
             }
-            Self::Store(args) => process::without_huge_pages(quillpath_store::run(*args)),
+            Self::Store(store) => store.run(),
             Self::WatchUp => up::watch(),
         }
     }

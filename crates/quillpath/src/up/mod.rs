@@ -136,7 +136,7 @@ impl Cluster {
     pub async fn stop(mut self) {
         let store = self.nodes.iter().find(|node| node.role == Role::Store);
         let store_grace = match store.map(parse_command_line) {
-            Some(Ok(Command::Store(store))) => store.stop_limit(),
+            Some(Ok(Command::Store(crate::cli::Store::Run(store)))) => store.stop_limit(),
             _ => Duration::ZERO,
         };
         let graces = [Duration::MAX, WORKER_GRACE, WORKER_GRACE, store_grace];

@@ -115,7 +115,7 @@ fn a_run_that_comes_back_costs_none_that_took_its_place() {
 }
 
 #[test]
-fn files_that_are_away_or_half_copied_cost_nothing_and_are_taken_back() {
+fn files_that_are_away_or_half_copied_cost_nothing_and_the_next_start_takes_them_back() {
     // How many bytes of the records and of the heads are there. `None` is no file.
     let (whole, none) = (Some(usize::MAX), None);
     let partial = [Some(0), Some(100)].into_iter().flat_map(|it| [[it, whole], [whole, it]]);
@@ -134,9 +134,10 @@ fn files_that_are_away_or_half_copied_cost_nothing_and_are_taken_back() {
 
         let store = Store::open(dir.path(), 1_000);
         store.settle();
+        drop(store);
         let changed = paths.iter().zip(&contents).zip(lengths).filter(|it| it.1 != whole);
         changed.for_each(|((path, bytes), _)| fs::write(path, bytes).unwrap());
-        wait_until(|| chunks.iter().all(|keys| store.held(keys) == 64));
+        let store = Store::open(dir.path(), 1_000);
         assert!(chunks.iter().all(|keys| store.read(keys, 0) == records(keys)), "{lengths:?}");
     }
 }

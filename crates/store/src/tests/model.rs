@@ -9,7 +9,6 @@ use fastrand::Rng;
 use super::headless::engine_files;
 use super::losses::{Stepped, contents};
 use super::*;
-use crate::log::DOUBT;
 
 /// So many of the first chunks are engines', with a file for each block.
 const ENGINE_CHUNKS: usize = 48;
@@ -41,15 +40,12 @@ struct Run {
     synced: HashMap<u32, [u64; 2]>,
     /// The engines' files that are durable.
     synced_files: HashSet<PathBuf>,
-    /// No other fault may make a purge wait.
-    has_lost_records_and_heads: bool,
 }
 
 impl Run {
     fn new(seed: u64, size: u64) -> Self {
         let (random, dir) = (Rng::with_seed(seed), tempdir().unwrap());
-        let (generations, ledger, synced, synced_files, has_lost_records_and_heads) =
-            Default::default();
+        let (generations, ledger, synced, synced_files) = Default::default();
         let chunks = vec![Chunk::default(); CHUNKS];
         let mut run = Self {
             random,
@@ -61,7 +57,6 @@ impl Run {
             ledger,
             synced,
             synced_files,
-            has_lost_records_and_heads,
         };
         (0..CHUNKS).for_each(|at| run.renew(at));
         run.start();
@@ -121,6 +116,18 @@ impl Run {
             let Stepped { store, disk } = self.node();
             disk.cleans_from = Instant::now();
             _ = (store.0.step(disk, free), store.0.purge(disk));
+        }
+    }
+
+    /// A disk that is short for a moment has a segment emptied, which goes on among later faults.
+    fn begin_move(&mut self) {
+        let Stepped { store, disk } = self.node();
+        for _ in 0..2 {
+            // A write to that disk would evict.
+            if !store.0.state.lock().pending.has_changes() {
+                disk.cleans_from = Instant::now();
+                _ = store.0.step(disk, store.0.room.spare() - 1);
+            }
         }
     }
 
@@ -216,17 +223,13 @@ impl Run {
     fn cut_power(&mut self) {
         let folder = self.node.take().unwrap().store.0.folder.clone();
         for (&number, lengths) in self.synced.iter().collect::<std::collections::BTreeMap<_, _>>() {
-            let mut has_lost_both = true;
             for (path, &synced) in folder.segment_files(number).iter().zip(lengths) {
                 let file = fs::File::options().write(true).open(path).unwrap();
                 let unsynced = file.metadata().unwrap().len() - synced;
                 let kept = unsynced * self.random.u64(..3) / 2;
                 file.set_len(synced + kept).unwrap();
-                has_lost_both &= kept < unsynced;
             }
-            self.has_lost_records_and_heads |= has_lost_both;
         }
-        _ = fs::remove_file(folder.loose_files());
         // Their names are random, so their order must not steer the seed.
         let empties = self.random.bool();
         for path in engine_files(self.dir.path()) {
@@ -303,31 +306,21 @@ impl Run {
         }
     }
 
-    /// It may wait once, and only as the first after a power cut that has left nothing to say whose
-    /// half a head was.
+    /// No fault makes it wait.
     fn finish_purge(&mut self) {
-        let mut may_wait = std::mem::take(&mut self.has_lost_records_and_heads);
         wait_until(|| {
             self.work(u64::MAX);
             let Stepped { store, disk } = self.node();
-            if let Err(error) = store.0.purge(disk) {
-                let is_wait = error.to_string().contains("no head or tag");
-                assert!(is_wait && std::mem::take(&mut may_wait), "{error}");
-                disk.log.let_pass(DOUBT);
-                // The writer's next turn ends the doubt.
-                _ = store.0.step(disk, u64::MAX);
-            }
+            store.0.purge(disk).unwrap();
             !store.0.is_retiring()
         });
     }
 
-    /// A purge comes first, so that no wait that it would meet runs out unseen.
-    fn end_doubt(&mut self) {
+    fn purge_stranger(&mut self) {
         self.ledger.purge("a stranger");
         let retired = self.ledger.retired();
         self.node().store.0.retire(&retired);
         self.finish_purge();
-        self.node().disk.log.let_pass(DOUBT);
         self.work(u64::MAX);
     }
 
@@ -358,8 +351,11 @@ impl Run {
             5 => self.confirm(),
             6 => self.purge(),
             7 => self.fail_calls(),
-            8 => self.work(0),
-            12 => self.end_doubt(),
+            8 => {
+                self.work(0);
+                self.begin_move();
+            }
+            12 => self.purge_stranger(),
             9..=11 => self.read(),
             _ => {
                 self.write();

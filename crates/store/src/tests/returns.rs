@@ -1,4 +1,4 @@
-//! What a store does while a segment is away must not spoil the segment's return.
+//! What a store does beside a damaged segment must not spoil its repair.
 
 use super::losses::{Stepped, has, segments};
 use super::*;
@@ -28,7 +28,7 @@ fn is_on_disk(data: &Path, keys: &[BlockKey]) -> bool {
 }
 
 #[test]
-fn writes_beside_a_half_restored_file_cost_none_of_its_runs() {
+fn writes_beside_a_cut_file_cost_none_of_its_runs() {
     for kind in ["records", "heads"] {
         let dir = tempdir().unwrap();
         let mut chunks = fill(dir.path());
@@ -37,36 +37,9 @@ fn writes_beside_a_half_restored_file_cost_none_of_its_runs() {
         chunks.extend((40..80).map(|family| chunk(family, 0, 64)));
         chunks[40..].iter().for_each(|keys| store.write(keys));
         store.settle();
-        restore();
-        await_whole(&store, &chunks);
-    }
-}
-
-#[test]
-fn half_restored_heads_hold_up_no_old_purge_and_no_purge_erases_their_records() {
-    for (purged, is_old) in [("globex", true), ("initech", false)] {
-        let dir = tempdir().unwrap();
-        let store = Store::open(dir.path(), 100_000);
-        store.purge("globex");
-        store.settle();
         drop(store);
-        let chunks = fill(dir.path());
-        let restore = halve(segments(dir.path())[0].with_extension("heads"));
-        let mut node = Stepped::open(dir.path(), 100_000);
-        node.store.purge(purged);
-        node.store.0.purge(&mut node.disk).unwrap();
-        node.store.0.step(&mut node.disk, u64::MAX).unwrap();
-        assert!(is_on_disk(dir.path(), &chunks[39]), "a purge of {purged} has had its turn");
-        drop(node);
-
-        let store = Store::open(dir.path(), 100_000);
-        store.purge(purged);
-        if is_old {
-            store.settle();
-        }
         restore();
-        await_whole(&store, &chunks);
-        store.settle();
+        await_whole(&Store::open(dir.path(), 100_000), &chunks);
     }
 }
 
@@ -88,6 +61,9 @@ fn the_newest_segment_comes_back_whole_after_writes_and_a_purge_reaches_it() {
         store.settle();
         assert_eq!(paths[1].exists(), !has_mark);
         paths.iter().rev().for_each(|path| fs::rename(away(path), path).unwrap());
+        // It finds that the folder has changed, and reads it again.
+        store.purge("initech");
+        store.settle();
         await_whole(&store, &old);
         store.write_for("globex", &new[1]);
         store.purge("acme");
@@ -102,11 +78,11 @@ fn the_newest_segment_comes_back_whole_after_writes_and_a_purge_reaches_it() {
 fn a_folder_in_the_place_of_a_file_is_no_reason_to_read_the_segments_again() {
     let dir = tempdir().unwrap();
     Store::open(dir.path(), 1_000).write(&chunk(0, 0, 64));
-    let store = Stepped::open(dir.path(), 1_000);
+    let mut store = Stepped::open(dir.path(), 1_000);
     let heads = segments(dir.path())[0].with_extension("heads");
     fs::remove_file(&heads).and_then(|()| fs::create_dir(&heads)).unwrap();
     (0..20).for_each(|name| fs::write(heads.join(name.to_string().repeat(40)), "").unwrap());
-    assert!(!store.disk.log.is_outdated());
+    assert_eq!(store.disk.log.foreign().unwrap(), None);
 }
 
 #[test]
@@ -118,7 +94,7 @@ fn a_store_takes_no_write_that_reading_its_folder_again_would_lose() {
     node.store.purge("globex");
     shard.purge(&mut node.disk).unwrap();
     // The opening that this leads to stops at a pipe.
-    let pipe = dir.path().join("last-purge");
+    let pipe = dir.path().join("next-segment");
     rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| shard.step(&mut node.disk, u64::MAX).unwrap());

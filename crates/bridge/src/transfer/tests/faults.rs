@@ -56,23 +56,23 @@ fn a_spoilt_file_ends_the_read_there_and_the_next_write_replaces_it() {
 }
 
 #[test]
-fn a_restart_drops_runs_without_files_and_erases_files_without_runs() {
+fn a_restart_drops_runs_without_files_and_a_purge_erases_files_without_runs() {
     let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 8));
     let (store, client) = (rig.store("a", 100), rig.client());
     write(&client, &blocks);
     drop(store);
     let files = rig.files("a");
     let missing = fs::read(&files[5]).unwrap();
-    // One of the numbers that the store was about to give out, as after a kill.
     let number: u64 = files[5].file_name().unwrap().to_str().unwrap().parse().unwrap();
     fs::rename(&files[5], files[5].with_file_name((number + 64).to_string())).unwrap();
     let store = rig.store("a", 100);
     assert!(store.holder().snapshot().1.is_empty());
     assert_eq!((client.held(&blocks, 0, 0, patiently()), read(&client, &blocks)), (5, 5));
-    // The later blocks' files stay for now, because the missing one may come back.
-    wait_until(|| rig.files("a") == [&files[..5], &files[6..]].concat());
+    // The later blocks' files stay until their room is needed, so a repair brings them back.
+    drop(store);
     fs::write(&files[5], &missing).unwrap();
-    wait_until(|| read(&client, &blocks) == 8);
+    let store = rig.store("a", 100);
+    assert_eq!(read(&client, &blocks), 8);
 
     drop(store);
     fs::remove_file(&files[5]).unwrap();

@@ -1,0 +1,166 @@
+//! `quillpath store backup` and `quillpath store restore`. Both hold the store's lock, so a running
+//! store never meets a file that is half copied.
+//!
+//! A backup is a store's files under `contents`, and a manifest of their sizes and checksums, which is
+//! written last. A plain copy of a store's folder has no manifest, and is [inspected](inspect) instead.
+
+pub(super) mod commit;
+mod inspect;
+pub(super) mod manifest;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use quillpath_node::ledger::{merge_folders, note_heritage_in};
+use quillpath_node::state::create_folder;
+
+use self::commit::{Draft, erase};
+use self::manifest::Manifest;
+use super::folder::Folder;
+
+const CONTENTS: &str = "contents";
+/// What a store knows of tenants and purges.
+const LEDGERS: [&str; 3] = ["ledger.json", "ledger.old.json", "owners.json"];
+
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Command {
+    /// Copy a stopped store's folder, with checksums that `restore` verifies
+    Backup {
+        /// The store's folder, or a snapshot of it
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// A new or empty folder for the backup
+        #[arg(long, value_name = "DIR")]
+        to: PathBuf,
+    },
+    /// Verify a backup, and put all of it or none into a stopped store's folder
+    Restore {
+        /// The store's folder
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// What `backup` wrote, or a plain copy of a stopped store's folder
+        #[arg(long, value_name = "DIR")]
+        from: PathBuf,
+        /// Erase the blocks that the store's folder holds now. Its purges stay
+        #[arg(long)]
+        replace: bool,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        let _too_large = super::survive_size_limit()?;
+        let (verb, copied, to) = match self {
+            Self::Backup { data, to } => ("Backed up", back_up(&data, &to)?, to),
+            Self::Restore { data, from, replace } => {
+                ("Restored", restore(&from, &data, replace)?, data)
+            }
+        };
+        let megabytes = copied.bytes().div_ceil(1_000_000);
+        println!("{verb} {} files ({megabytes} MB) to {}.", copied.names().len(), to.display());
+        Ok(())
+    }
+}
+
+/// The names of all that a backup of `folder` has.
+fn files_of(folder: &Folder) -> Result<Vec<PathBuf>> {
+    ensure!(folder.has_blocks()?, "{} holds no store's blocks", folder.path().display());
+    Ok([folder.block_files()?, ledgers_in(folder.path())].concat())
+}
+
+fn ledgers_in(folder: &Path) -> Vec<PathBuf> {
+    let is_there = |name: &PathBuf| folder.join(name).symlink_metadata().is_ok();
+    LEDGERS.map(PathBuf::from).into_iter().filter(is_there).collect()
+}
+
+pub(super) fn back_up(data: &Path, to: &Path) -> Result<Manifest> {
+    let folder = Folder::claim(data)?;
+    let (names, contents) = (files_of(&folder)?, to.join(CONTENTS));
+    let mut entries = create_folder(to)
+        .and_then(|()| fs::read_dir(to))
+        .with_context(|| format!("cannot open {}", to.display()))?;
+    // A disk of its own has this folder.
+    let is_empty = entries.all(|it| it.is_ok_and(|it| it.file_name() == "lost+found"));
+    ensure!(is_empty, "{} is not empty. Give each backup a new folder", to.display());
+    fs::create_dir(&contents).with_context(|| format!("cannot make {}", contents.display()))?;
+    let copy = || {
+        let copied = Manifest::of_copy(data, &names, &contents)?;
+        copied.save(to).map(|()| copied)
+    };
+    copy().inspect_err(|_| _ = erase(&contents)).context("no backup was made")
+}
+
+pub(super) fn restore(from: &Path, data: &Path, may_replace: bool) -> Result<Manifest> {
+    let (folder, draft, copied) =
+        prepare(from, data, may_replace).context("nothing was restored")?;
+    draft.commit().context("nothing was restored")?;
+    commit::recover(&folder).context(
+        "the restore is committed, and the store will put its files in place when it next starts",
+    )?;
+    Ok(copied)
+}
+
+pub(super) fn prepare(
+    from: &Path,
+    data: &Path,
+    may_replace: bool,
+) -> Result<(Folder, Draft, Manifest)> {
+    let backup = from.canonicalize().with_context(|| format!("cannot open {}", from.display()))?;
+    ensure!(data.canonicalize().ok() != Some(backup), "--from and --data are the same folder");
+    let manifest = Manifest::load(from)?;
+    let source = Folder::lock(&manifest.as_ref().map_or(from.into(), |_| from.join(CONTENTS)))?;
+    source.ensure_known_format()?;
+    let names = manifest.as_ref().map_or_else(|| files_of(&source), |it| Ok(it.names()))?;
+
+    create_folder(data).with_context(|| format!("cannot make {}", data.display()))?;
+    let folder = Folder::claim(data)?;
+    if folder.has_blocks()? && !may_replace {
+        bail!("{} holds blocks. Add --replace to erase them for the backup's", data.display());
+    }
+    for path in folder.block_files()?.iter().map(|name| data.join(name)) {
+        // What cannot be read may be worth a repair, so only its owner deletes it.
+        let is_file = File::open(&path).and_then(|it| it.metadata()).is_ok_and(|it| it.is_file());
+        ensure!(is_file, "cannot read {}. Repair it or delete it", path.display());
+    }
+    let sizes = names.iter().flat_map(|name| source.path().join(name).metadata());
+    let (needed, free) = (sizes.map(|it| it.len()).sum::<u64>(), folder.free()?.bytes);
+    ensure!(
+        needed <= free,
+        "the backup needs {} MB of free disk, and {} has {} MB",
+        needed.div_ceil(1_000_000),
+        data.display(),
+        free / 1_000_000
+    );
+
+    let draft = Draft::begin(&folder)?;
+    let copied = Manifest::of_copy(source.path(), &names, &draft.files())?;
+    let shown = from.display();
+    match manifest {
+        Some(manifest) => {
+            manifest.verify(&copied).with_context(|| format!("{shown} is damaged"))?
+        }
+        None => inspect::plain_copy(&draft.files()).with_context(|| {
+            format!(
+                "{shown} is damaged or incomplete, or its store had not stopped cleanly. To take \
+                 it as it is, make a backup of it with `quillpath store backup`, and restore that. \
+                 The first fault"
+            )
+        })?,
+    }
+    keep_purges(&folder, &draft).context("cannot merge the backup's ledger with the folder's")?;
+    Ok((folder, draft, copied))
+}
+
+/// Gives the draft the folder's own ledger, and adds what only the backup's knows.
+fn keep_purges(folder: &Folder, draft: &Draft) -> Result<()> {
+    let (files, theirs) = (draft.files(), draft.scratch());
+    for name in ledgers_in(&files) {
+        fs::rename(files.join(&name), theirs.join(name))?;
+    }
+    if files.join(super::folder::DATABASE).exists() {
+        note_heritage_in(&theirs)?;
+    }
+    Manifest::of_copy(folder.path(), &ledgers_in(folder.path()), &files)?;
+    merge_folders(&theirs, &files)
+}
