@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from clients import KEYS, complete, expected, prompt_of, sources, text_of
 from cluster import eventually, request, up
+from fleet import ask
 
 FLAGS = ["--workers", 1, "--store-blocks", 40_000, "--profile", "light"]
 BLOCKS = 64 * 24
@@ -102,6 +103,22 @@ def test_a_store_that_runs_out_of_open_files_keeps_its_blocks():
         resource.prlimit(store.pid, resource.RLIMIT_NOFILE, limits)
         eventually(lambda: "store_queued_bytes 0\n" in store.call("/metrics").text, "the writes")
         assert held(store, prompt) == BLOCKS and held(store, later) > 0
+
+
+def test_a_stores_open_files_level_off_once_it_is_full(nodes):
+    """It has one for each segment, and its disk allowance has room for 128 of those."""
+    router, _ = nodes.router(), nodes.worker("--speed", 1_000)
+    store = nodes.store("--store-blocks", 250_000)
+    nodes.ready()
+    files, counts = Path(f"/proc/{store.pid}/fd"), []
+    idle = len(list(files.iterdir()))
+    while metric(store, "written_blocks_total") < 4 * 250_000:
+        prompts = [list(range(len(counts), len(counts) + 160_000))]
+        # Every other one is used again, so that segments do not simply empty in turn.
+        prompts += [list(range(len(counts) % 8, len(counts) % 8 + 160_000))] * (len(counts) % 2)
+        assert all(ask(router, it, max_tokens=1).status == 200 for it in prompts)
+        counts.append(len(list(files.iterdir())) - idle)
+    assert max(counts) > 64 and max(counts) <= 128 + 12, counts
 
 
 def metric(store, name):
