@@ -104,9 +104,7 @@ def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_pat
 
 @pytest.mark.long
 @full_size
-@pytest.mark.xfail(reason="hit_lost_as_store_exits", raises=Broken, strict=False)
 def test_a_prompt_that_comes_just_as_a_store_exits_is_read_from_the_others(tmp_path):
-    """It shows in about one round of three, so it may pass."""
     rounds = ",".join(["resize-stores"] * 3)
     flags = ["--load", "0.2", "--record", tmp_path / "record"]
     harness(*flags, "--only", rounds, may_breach=["service", "harness"])

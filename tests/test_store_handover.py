@@ -60,6 +60,19 @@ def test_a_worker_that_has_just_started_stops_using_a_store_that_leaves(nodes):
     save(router, [other], 3)
 
 
+def test_a_store_that_has_gone_and_is_still_listed_costs_no_hit(nodes):
+    """So it is for a moment after its exit, if a router has not heard it withdraw."""
+    router, (leaver, other) = start(nodes, 2)
+    prompts = save(router, [leaver, other], 4)
+    leaver.restart("--advertise", nodes.address())
+    # It is slow, so that the stores win their race against it even on a busy machine.
+    nodes["worker-0"].restart("--speed", 0.5)
+    nodes.ready()
+    for prompt in prompts:
+        sources = ask(router, prompt, max_tokens=1).headers["x-quillpath-tokens"]
+        assert int(sources.split("computed=")[1]) < 1024, sources
+
+
 def test_a_replacement_takes_what_full_stores_have_no_room_for(nodes):
     router, stores = start(nodes, 3, "--store-blocks", 2_048)
     prompts = save(router, stores, 24)

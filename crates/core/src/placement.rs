@@ -29,6 +29,11 @@ impl Placement {
         &self.stores
     }
 
+    /// Where chunks belong once these stores have gone.
+    pub fn without(&self, gone: &[Member]) -> Self {
+        Self::new(self.stores().iter().filter(|it| !gone.contains(it)).cloned().collect())
+    }
+
     /// Sorts `items` by the store that each belongs on.
     pub fn group<T>(
         &self,

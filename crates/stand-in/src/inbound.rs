@@ -60,6 +60,15 @@ impl<K: Kernel> Worker<K> {
         }
     }
 
+    /// The connection to a store failed, or routers list it no more.
+    pub fn store_lost(&mut self, store: &Member) {
+        for job in &mut self.jobs {
+            if let Some(Fetch::Store(fetch)) = &mut job.fetch {
+                fetch.store_lost(store, &mut self.out);
+            }
+        }
+    }
+
     pub fn handle_store_reply(&mut self, now: Time, reply: FromStore) {
         let (id, chunk, records) = match reply {
             FromStore::Records { id, chunk, records } => (id, chunk, records),

@@ -146,6 +146,8 @@ impl<K: Kernel> Worker<K> {
     }
 
     pub fn set_stores(&mut self, stores: Vec<Member>) {
+        let gone = self.placement.without(&stores);
+        gone.stores().iter().for_each(|store| self.store_lost(store));
         self.placement = Placement::new(stores);
     }
 

@@ -58,10 +58,13 @@ impl Host {
                     });
                 });
             };
-            let from_store = move |_: &Member, reply: Option<FromStore>| {
-                if let (Some(host), Some(reply)) = (for_stores.upgrade(), reply) {
-                    host.change(|worker, now| worker.handle_store_reply(now, reply));
-                }
+            let from_store = move |store: &Member, reply| {
+                for_stores.upgrade().inspect(|host| {
+                    host.change(|worker, now| match reply {
+                        Some(reply) => worker.handle_store_reply(now, reply),
+                        None => worker.store_lost(store),
+                    });
+                });
             };
             let (routers, callers) = Default::default();
             Self {

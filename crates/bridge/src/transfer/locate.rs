@@ -46,23 +46,25 @@ pub(super) fn leading(chunks: &[Located]) -> &[Located] {
 
 impl Transfer {
     /// Asks each chunk's home. Blocks before `credited` that it lacks are sought on the other
-    /// stores, where they lie if the list of stores has lately changed.
+    /// stores, where they lie if the list of stores has lately changed or the home has just left.
+    /// The stores that are `lost` are not asked.
     pub(super) fn locate(
         &self,
         chain: &Chain,
         (blocks, credited): (Range<usize>, usize),
-        purpose: Purpose,
+        (purpose, lost): (Purpose, &[Member]),
         deadline: Instant,
     ) -> Vec<Located> {
-        let placement = Placement::new(self.stores.borrow().clone());
+        let listed = self.stores.borrow().iter().filter(|it| !lost.contains(it)).cloned().collect();
+        let placement = Placement::new(listed);
         let homes = placement.group(chain.chunks(blocks), |chunk| chain.home(chunk.start));
         let ask =
             |(store, chunks): (Member, Vec<_>)| self.ask(&store, chain, &chunks, purpose, deadline);
         let mut found: Vec<Located> = in_parallel(homes, ask).into_iter().flatten().collect();
         found.sort_unstable_by_key(|it| it.wanted.start);
-        // A home that is silent has used up the time, and one that is down has taken its chunks along.
-        let is_sought =
-            |it: &Located| it.held_to.is_some() && it.held().end < it.wanted.end.min(credited);
+        let silent = found.iter().filter(|it| it.held_to.is_none()).map(|it| it.store.clone());
+        let silent: Vec<_> = silent.collect();
+        let is_sought = |it: &Located| it.held().end < it.wanted.end.min(credited);
         for stores in placement.stores().chunks(SEARCH_WIDTH) {
             let sought: Vec<_> = found.iter().filter(|it| is_sought(it)).collect();
             let ask = |store: &Member| {
@@ -70,7 +72,7 @@ impl Transfer {
                 let strays: Vec<_> = strays.map(|it| it.wanted.clone()).collect();
                 self.ask(store, chain, &strays, Purpose::Read, deadline)
             };
-            let stores = stores.iter().filter(|_| !sought.is_empty());
+            let stores = stores.iter().filter(|it| !sought.is_empty() && !silent.contains(it));
             for other in in_parallel(stores, ask).into_iter().flatten() {
                 let at = found.partition_point(|it| it.wanted.start < other.wanted.start);
                 if other.held_to > found[at].held_to {

@@ -66,6 +66,15 @@ impl Verified {
     }
 }
 
+/// How one link's part of a read has ended.
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    /// With or without all of its blocks.
+    Sound,
+    Damaged,
+    LinkFailed,
+}
+
 /// A block's place in its chain, and its memory.
 type Slot<'a> = (usize, &'a mut [u8]);
 
@@ -113,13 +122,14 @@ impl Transfer {
     /// How many consecutive blocks the stores hold, from block `from` on. A router credits them
     /// with the first `credited` of the chain, so those are sought on every store.
     pub fn held(&self, chain: &Chain, from: usize, credited: usize, deadline: Instant) -> usize {
-        let found = self.locate(chain, (from..usize::MAX, credited), Purpose::Look, deadline);
+        let found =
+            self.locate(chain, (from..usize::MAX, credited), (Purpose::Look, &[]), deadline);
         leading(&found).iter().map(|it| it.held().len()).sum()
     }
 
     /// Like [`held`](Self::held), for one who is about to write. It counts as a use of the blocks.
     pub fn kept(&self, chain: &Chain, from: usize, deadline: Instant) -> usize {
-        let found = self.locate(chain, (from..usize::MAX, 0), Purpose::Write, deadline);
+        let found = self.locate(chain, (from..usize::MAX, 0), (Purpose::Write, &[]), deadline);
         leading(&found).iter().map(|it| it.held().len()).sum()
     }
 
@@ -130,7 +140,8 @@ impl Transfer {
     pub fn write(&self, chain: &Chain, from: usize, blocks: &[&[u8]], deadline: Instant) -> usize {
         assert!(blocks.iter().all(|it| it.len() == chain.layout.block_bytes()));
         let (began, wanted) = (Instant::now(), from..from + blocks.len());
-        let locate = |deadline| self.locate(chain, (wanted.clone(), 0), Purpose::Write, deadline);
+        let locate =
+            |deadline| self.locate(chain, (wanted.clone(), 0), (Purpose::Write, &[]), deadline);
         let count = |found: &[Located]| found.iter().map(|it| it.held().len()).sum();
         let (found, block_bytes) = (locate(halfway_to(deadline)), chain.layout.block_bytes());
         let lacks = |it: &&Located| it.held_to.is_some_and(|end| it.wanted.contains(&end));
@@ -182,31 +193,63 @@ impl Transfer {
     ) -> Verified {
         let (began, block_bytes) = (Instant::now(), chain.layout.block_bytes());
         assert!(into.iter().all(|it| it.len() == block_bytes));
+        let (mut read, mut lost) = (Verified { blocks: 0, is_damaged: false }, Vec::new());
+        // A store that exits has copied its blocks to the others, so the rest is sought there.
+        loop {
+            let (rest, known) = ((from + read.blocks, &mut into[read.blocks..]), lost.len());
+            let more = self.read_once(holder, chain, rest, &mut lost, deadline);
+            read = Verified { blocks: read.blocks + more.blocks, ..more };
+            if lost.len() == known || read.is_damaged || Instant::now() >= deadline {
+                break;
+            }
+        }
+        let path = if let Holder::Stores = holder { Path::StoreRead } else { Path::PeerRead };
+        self.speeds.note(path, read.blocks * block_bytes, began.elapsed());
+        read
+    }
+
+    /// Passes over the stores that are `lost`, and adds those whose links fail.
+    fn read_once(
+        &self,
+        holder: Holder,
+        chain: &Chain,
+        (from, into): (usize, &mut [&mut [u8]]),
+        lost: &mut Vec<Member>,
+        deadline: Instant,
+    ) -> Verified {
         let wanted = from..chain.keys.len().min(from + into.len());
         let slots = wanted.clone().zip(into.iter_mut().map(|it| &mut **it));
         let found;
         let nodes: Vec<&Member> = match holder {
             Holder::Peer(peer) => vec![peer; wanted.len()],
             Holder::Stores => {
-                found =
-                    self.locate(chain, (wanted, usize::MAX), Purpose::Read, halfway_to(deadline));
+                found = self.locate(
+                    chain,
+                    (wanted, usize::MAX),
+                    (Purpose::Read, lost),
+                    halfway_to(deadline),
+                );
                 leading(&found).iter().flat_map(|it| it.held().map(|_| &it.store)).collect()
             }
         };
         let end = AtomicUsize::new(from + nodes.len());
-        let streams = streams(nodes.into_iter().zip(slots), |_| block_bytes);
-        let stream = |(node, slots)| self.read_stream(holder, node, chain, slots, &end, deadline);
+        let streams = streams(nodes.into_iter().zip(slots), |_| chain.layout.block_bytes());
+        let stream =
+            |(node, slots)| (node, self.read_stream(holder, node, chain, slots, &end, deadline));
         self.reads.fetch_add(1, Relaxed);
-        let is_damaged = in_parallel(streams, stream).contains(&true);
+        let endings = in_parallel(streams, stream);
         self.reads.fetch_sub(1, Relaxed);
-        let blocks = end.into_inner() - from;
-        let path = if let Holder::Stores = holder { Path::StoreRead } else { Path::PeerRead };
-        self.speeds.note(path, blocks * block_bytes, began.elapsed());
-        Verified { blocks, is_damaged }
+        if let Holder::Stores = holder {
+            lost.extend(
+                endings.iter().filter(|it| it.1 == Ending::LinkFailed).map(|it| it.0.clone()),
+            );
+        }
+        let is_damaged = endings.iter().any(|it| it.1 == Ending::Damaged);
+        Verified { blocks: end.into_inner() - from, is_damaged }
     }
 
-    /// Lowers `end` to the first of these blocks that is not verified, and returns whether that
-    /// one was damaged. It stops where another stream has failed.
+    /// Lowers `end` to the first of these blocks that is not verified. It stops where another
+    /// stream has failed.
     fn read_stream(
         &self,
         holder: Holder,
@@ -215,7 +258,7 @@ impl Transfer {
         mut slots: Vec<Slot>,
         end: &AtomicUsize,
         deadline: Instant,
-    ) -> bool {
+    ) -> Ending {
         let keys = slots.iter().map(|(at, _)| chain.keys[*at]);
         let name = chain.namer(self.sealer.id);
         let request = match holder {
@@ -230,16 +273,18 @@ impl Transfer {
         };
         let direction =
             if let Holder::Stores = holder { Direction::FromStore } else { Direction::FromPeer };
-        let (mut verified, mut is_damaged) = (0, false);
+        let (mut verified, mut ending) = (0, Ending::LinkFailed);
         _ = self.links.with_lively_link(&node.address, (deadline, SILENCE), |link| {
             link.send(&request)?;
             for (at, block) in &mut slots {
                 let mut follows = [0];
                 link.receive_bytes(&mut follows)?;
                 if follows == [0] {
+                    ending = Ending::Sound;
                     break;
                 }
                 if *at > end.load(Relaxed) {
+                    ending = Ending::Sound;
                     return Err(io::ErrorKind::Interrupted.into());
                 }
                 self.pacer.pay(link, direction, chain.layout.block_tokens())?;
@@ -247,23 +292,23 @@ impl Transfer {
                 let is_good = self.sealer.receive(link, (chain, chain.keys[*at]), block);
                 if !is_good.inspect_err(|_| block.fill(0))? {
                     block.fill(0);
-                    is_damaged = true;
+                    ending = Ending::Damaged;
                     return Err(io::ErrorKind::InvalidData.into());
                 }
                 verified += 1;
             }
             Ok(())
         });
-        let Some(&(failed, _)) = slots.get(verified) else { return false };
+        let Some(&(failed, _)) = slots.get(verified) else { return Ending::Sound };
         end.fetch_min(failed, Relaxed);
-        if let (true, Holder::Stores) = (is_damaged, holder) {
+        if let (Ending::Damaged, Holder::Stores) = (ending, holder) {
             _ = self.links.with_lively_link(&node.address, (deadline, SILENCE), |link| {
                 link.send(&ToBulk::Damaged(name(failed)))?;
                 // Once the block has gone, the next write replaces it.
                 link.flush()
             });
         }
-        is_damaged
+        ending
     }
 }
 

@@ -97,6 +97,8 @@ pub struct StoreFetch {
     heard: Time,
     /// Those that have not failed or declined. Only the first few are used.
     relays: Vec<Relay>,
+    /// The stores that went while it was reading. Routers may still list them.
+    lost: Vec<Member>,
     record_bytes: usize,
 }
 
@@ -139,6 +141,7 @@ impl StoreFetch {
             is_silent: false,
             heard: now,
             relays: relays.into_iter().map(|peer| Relay { id: out.fetch_id(), peer }).collect(),
+            lost: Vec::new(),
             record_bytes: sources.record_bytes,
         }
     }
@@ -213,7 +216,9 @@ impl StoreFetch {
         due.extend(self.due(0..self.credited, if terms.is_some() { 1 } else { window }));
         let reads = due.into_iter().map(|index| self.begin_read(now, span, index, None));
         let reads: Vec<_> = reads.collect();
-        out.read(sources.placement, self.id, reads);
+        let staying = (!self.lost.is_empty()).then(|| sources.placement.without(&self.lost));
+        let staying = staying.filter(|it| !it.is_empty());
+        out.read(staying.as_ref().unwrap_or(sources.placement), self.id, reads);
         if let Some(terms) = terms {
             (0..self.relays.len().min(RELAYS))
                 .for_each(|it| self.ask_relay(now, span, it, terms, out));
@@ -305,6 +310,22 @@ impl StoreFetch {
     pub fn peer_lost(&mut self, peer: &Member) {
         if let Some(relay) = self.relays.iter().find(|relay| relay.peer == *peer) {
             self.relay_ended(relay.id);
+        }
+    }
+
+    /// A store that leaves has copied its chunks to where they belong without it, so the reads that
+    /// are unanswered go there.
+    pub fn store_lost(&mut self, store: &Member, out: &mut Outbox) {
+        if self.lost.contains(store) {
+            return;
+        }
+        self.lost.push(store.clone());
+        // A late answer to the first asking may begin at another block.
+        self.id = out.fetch_id();
+        for chunk in &mut self.chunks {
+            if matches!(chunk.state, State::Asked { relay: None, .. }) {
+                chunk.state = State::Unasked;
+            }
         }
     }
 

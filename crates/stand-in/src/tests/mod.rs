@@ -173,6 +173,7 @@ impl Fleet {
                 }
                 self.workers[to.0 as usize].handle_peer_reply(now, reply)
             }
+            Output::ToStore(store, _) if *store.name == *"exited" => {}
             Output::ToStore(_, request) if self.mood != StoreMood::Silent => {
                 for reply in self.serve(request) {
                     self.workers[from].handle_store_reply(now, reply);

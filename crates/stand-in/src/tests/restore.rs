@@ -23,6 +23,22 @@ fn the_new_tail_is_computed_while_the_rest_loads() {
 }
 
 #[test]
+fn reads_that_a_store_leaves_unanswered_as_it_exits_go_to_the_others() {
+    let news: [fn(&mut Worker<StandIn>); 2] =
+        [|it| it.set_stores(vec![member("store")]), |it| it.store_lost(&member("exited"))];
+    for hear in news {
+        let context = prompt(&[(1, 16_384)]);
+        let mut fleet = Fleet::warm(2, &context);
+        fleet.workers[1].set_stores(vec![member("exited"), member("store")]);
+        let id = fleet.send(1, "acme", &context, 0, Plan { store_to: 1024, ..Plan::default() });
+        fleet.run_for(Duration::from_millis(30));
+        hear(&mut fleet.workers[1]);
+        let (wait, sources) = fleet.outcome(id);
+        assert!(sources.computed == 0 && wait < 0.26, "{wait} {sources:?}");
+    }
+}
+
+#[test]
 fn an_idle_lane_computes_the_start_of_a_context_that_would_be_late() {
     let (wait, sources) = stored().ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[]));
     assert_near(wait, CONTEXT as f32 / 90_000.0);

@@ -71,6 +71,22 @@ fn a_rolling_restart_of_full_stores_costs_no_block() {
     assert_eq!(read_all(&client, &prompts), before);
 }
 
+#[test]
+fn a_read_goes_on_at_the_others_if_a_store_that_is_still_listed_has_exited_or_exits() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 48));
+    let (leaver, client) = (rig.store("a", 100), rig.client());
+    assert_eq!(write(&client, &blocks), 48);
+    let (_others, member) = (["b", "c"].map(|it| rig.store(it, 100)), leaver.member.clone());
+    rig.runtime.block_on(leaver.leave());
+    rig.list(member);
+    assert_eq!((client.held(&blocks, 0, 48, patiently()), read(&client, &blocks)), (48, 48));
+
+    // It has answered where the blocks are, and goes in the middle of the second.
+    let back = rig.store("a", 100);
+    rig.list(rig.wire(&back.member, 3 * BLOCK_BYTES / 2, Fault::Cut));
+    assert_eq!(read(&client, &blocks), 48);
+}
+
 /// The files that are lost when a full store leaves one with `free` room, and a new one of `size`.
 /// Each of its three chunks has eight files.
 fn lost_to_a_replacement(free: usize, size: usize) -> usize {
