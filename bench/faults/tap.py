@@ -20,6 +20,7 @@ from pathlib import Path
 # The magic and the version come before the greeting's frame, and the proof with its clock after it.
 OPENING_BYTES = 9 + 4
 PROOF_BYTES = 8 + 32
+PIECE, RECEIPT = 1 << 31, (1 << 32) - 2
 WIRE = Path(__file__).resolve().parents[2] / "crates/core/src/wire/stream.rs"
 
 
@@ -31,6 +32,12 @@ def tags(enum: str, *variants: str) -> Iterator[int]:
 
 REPORT, LOAD, JOB = tags("ToRouter", "Report", "Load", "Job")
 [ECHO] = tags("ReportBody", "Echo")
+
+
+def size_of(header: bytes) -> int:
+    """Of a frame, a piece of one, or a header that stands alone for a receipt."""
+    length = int.from_bytes(header, "little")
+    return 4 if length >= RECEIPT else 4 + length % PIECE
 
 
 def is_events(frame: bytes) -> bool:
@@ -80,8 +87,9 @@ class Tap:
         unread = b""
         while data := await reader.read(1 << 16):
             frames, unread = [], unread + data
-            while len(unread) >= (size := 4 + int.from_bytes(unread[:4], "little")):
-                frames += self.meddle(unread[:size], held, past)
+            while len(unread) >= (size := size_of(unread[:4])):
+                is_whole = int.from_bytes(unread[:4], "little") < PIECE
+                frames += self.meddle(unread[:size], held, past) if is_whole else [unread[:size]]
                 unread = unread[size:]
             writer.write(b"".join(frames))
 
