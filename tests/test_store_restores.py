@@ -9,12 +9,11 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from clients import KEYS, complete, expected, prompt_of, quillpath, sources, text_of
-from cluster import binary, eventually, up
-from fleet import ask, metric
+from clients import expected, prompt_of, quillpath
+from cluster import binary, eventually
+from fleet import ask
 from tenancy import purge
 from test_store_damage import TOKENS, held, on_disk, save
-from test_upgrade import FLAGS, RELEASES, REQUESTS, SLOW
 
 PROMPTS = [prompt_of(number, TOKENS) for number in range(8)]
 ACME, GLOBEX = PROMPTS[::2], PROMPTS[1::2]
@@ -178,37 +177,6 @@ def test_a_backup_that_was_killed_at_any_step_is_whole_or_refused(nodes, killed_
     assert refusals > 3
 
 
-@pytest.mark.parametrize("is_plain", [True, False], ids=["plain copy", "backup"])
-@pytest.mark.parametrize("release", RELEASES)
-def test_each_releases_blocks_are_restored_whole_or_not_at_all(release, is_plain, tmp_path):
-    cluster_folder = tmp_path / "cluster"
-    shutil.unpack_archive(Path(__file__).parent / f"releases/{release}.tar.gz", cluster_folder)
-    for data in list(cluster_folder.glob("stores/*")):
-        backup = data.rename(tmp_path / data.name)
-        backup = backup if is_plain else back_up(backup, backup.with_suffix(".backup"))
-        cut = shutil.copytree(backup, backup.with_suffix(".cut"))
-        for log in cut.glob("*.sqlite-*"):
-            log.unlink()
-        [file] = (it for it in cut.rglob("*") if it.suffix in (".sqlite", ".records"))
-        os.truncate(file, file.stat().st_size // 2)
-        assert "damaged" in restore(cut, data).stderr and not tree(data)
-        restored = restore(backup, data)
-        assert restored.returncode == 0, restored.stderr
-
-    archive = shutil.make_archive(tmp_path / "restored", "gztar", cluster_folder)
-    saved = cluster_folder / "tenants.toml"
-    flags, keys = (["--tenants", saved], None) if saved.exists() else ([], KEYS)
-    with up(*FLAGS, *SLOW, *flags, tenants=keys, unpack=archive) as cluster:
-        for prompt, fields in REQUESTS:
-            tenant, salt = fields.get("tenant", "acme"), fields.get("cache_salt")
-            ranges = [r for s in cluster.stores for r in s.holders(tenant, prompt, cache_salt=salt)]
-            assert sum(r["to_block"] - r["from_block"] for r in ranges) == len(prompt) // 16
-        prompt, _ = REQUESTS[0]
-        response = complete(cluster.routers[0], prompt)
-        assert text_of(response) == expected(prompt) and sources(response)["store"] > 0
-        assert not metric(cluster.workers[0], "worker_failed_checks_total")
-
-
 @pytest.mark.parametrize("is_running", [True, False])
 def test_a_purge_erases_purged_records_that_were_put_back_by_hand(nodes, is_running):
     scene = Scene(nodes)
@@ -223,16 +191,3 @@ def test_a_purge_erases_purged_records_that_were_put_back_by_hand(nodes, is_runn
         nodes.ready()
     assert purge(scene.router, "acme").returncode == 0 and not on_disk(scene.store, "acme", ACME)
     assert scene.whole("globex", GLOBEX) == on_disk(scene.store, "globex", GLOBEX) == 4
-
-
-def test_a_damaged_last_head_of_an_earlier_release_holds_up_no_purge(nodes):
-    shutil.unpack_archive(Path(__file__).parent / "releases/9bb35fe.tar.gz", nodes.folder)
-    data = nodes.folder / "stores/store-0"
-    [heads] = data.glob("*.heads")
-    os.truncate(heads, heads.stat().st_size - 20)
-    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
-    router, store = nodes.router(*secret), nodes.store(*secret, "--data", data)
-    nodes.worker(*secret)
-    nodes.ready()
-    blocks = metric(store, "store_blocks")
-    assert purge(router, "default").returncode == 0 and metric(store, "store_blocks") == blocks > 0

@@ -1,5 +1,7 @@
 # A store guessed by timers whether missing heads would come
 
+**Closed** by [the offline restore](../store-restore.md), which removed the waits that this page describes.
+
 **Found by** independent tests of the store and of the operator's tools (by models), as four bugs. All but the first are regressions from 9bb35fe.
 
 **How it showed.**

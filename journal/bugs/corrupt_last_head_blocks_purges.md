@@ -1,5 +1,7 @@
 # One flipped bit in a segment's last head fails every purge for ten minutes
 
+**Closed** by [the offline restore](../store-restore.md), which removed the waits that this page describes.
+
 **Found by** an independent test of the store (by a model). It is a regression from d1a0ea8; 9bb35fe confirms at once. It is fixed in part.
 
 **How it showed.** A store was stopped, one bit was flipped in the last entry of a `.heads` file, or in one beside an entry that a purge had zeroed, and the store was started. `purge` exited 1 for 600 s. Nothing was lost or leaked.

@@ -1,4 +1,6 @@
-# After a purge in the middle of a restore, the finished restore holds up purges (open)
+# After a purge in the middle of a restore, the finished restore holds up purges
+
+**Closed** by [the offline restore](../store-restore.md), which removed the waits that this page describes.
 
 **Found by** an independent test of the operator's tools (by a model), in 3 of about 420 random restores. 9bb35fe confirms.
 

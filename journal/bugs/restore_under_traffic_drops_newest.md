@@ -1,4 +1,6 @@
-# New blocks during a restore push out a full store's newest files (open)
+# New blocks during a restore push out a full store's newest files
+
+**Closed** by [the offline restore](../store-restore.md), which removed the waits that this page describes.
 
 **Found by** an independent test of the fixes to stores (by a model). It came with [keeping a store within its size](small_stores_keep_too_many_files.md).
 

@@ -112,8 +112,6 @@ impl State {
 pub(super) struct Gone {
     retired: Arc<Retired>,
     unowned: bool,
-    /// Stands for the other two on disk.
-    pub digest: u64,
 }
 
 impl Gone {
@@ -357,8 +355,7 @@ impl Holder for Shard {
 
     fn retire(&self, retired: &Retired) {
         let unowned = retired.has_purge() && self.settings.purges_unowned;
-        let digest = retired.digest() ^ u64::from(unowned);
-        let gone = Gone { retired: Arc::new(retired.clone()), unowned, digest };
+        let gone = Gone { retired: Arc::new(retired.clone()), unowned };
         self.update(|state| {
             state.is_purging |= std::mem::replace(&mut state.gone, gone.clone()) != gone
         });

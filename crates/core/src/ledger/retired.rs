@@ -1,7 +1,5 @@
 //! Whose blocks a cache must drop, and never take again.
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::Ledger;
 use super::book::Book;
 use super::tenure::MARK;
@@ -44,16 +42,6 @@ impl Retired {
     /// Whether an operator has ever purged a tenant. Blocks of unknown owners may then have to go.
     pub fn has_purge(&self) -> bool {
         self.0.book().has_purge
-    }
-
-    /// Changes whenever the covered owners do, and is the same in every process. It is 0 for none.
-    pub fn digest(&self) -> u64 {
-        let digests = self.0.books.iter().flat_map(|(cluster, book)| {
-            book.tenures.iter().map(move |tenure| {
-                xxh3_64(&postcard::to_stdvec(&(cluster, tenure)).expect("these are plain numbers"))
-            })
-        });
-        digests.fold(0, u64::wrapping_add)
     }
 
     /// Takes the place of `last`, and says whether it covers other owners. Comparing costs as much

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
 
 use quillpath_core::chain::{Chain, Layout};
 use quillpath_core::ledger::Ledger;
