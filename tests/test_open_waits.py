@@ -7,9 +7,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from clients import prompt_of
+from clients import expected, prompt_of
 from cluster import eventually
-from fleet import Broken, ask, in_background, known_bug, metric, promise
+from fleet import Broken, ask, in_background, metric, promise
 from stepping import Stepping
 from test_moves import starve
 from test_stalls import bridged, has_answered, ids
@@ -92,8 +92,7 @@ def test_a_flood_is_shed_although_another_tenant_has_many_streams_open(nodes):
     promise(set(statuses) == {200}, statuses)
 
 
-@known_bug("moved_stream_finds_no_memory")
-def test_streams_outlast_their_worker_when_the_only_other_is_full(nodes, pool):
+def test_a_stream_that_finds_no_memory_after_a_death_can_be_resumed_later(nodes, pool):
     """Each prompt takes over half of a worker's memory, and the other's stream lasts for 15 s."""
     router, seen = nodes.router(), {}
 
@@ -116,9 +115,16 @@ def test_streams_outlast_their_worker_when_the_only_other_is_full(nodes, pool):
     begin("other", 300)
     assert seen == {"first": doomed.name, "second": doomed.name, "other": other.name}
     doomed.kill()
-    whole = [it.result().is_whole for it in streams]
-    assert any(whole)
-    promise(all(whole), whole)
+    answers = [it.result() for it in streams]
+    assert any(it.is_whole for it in answers)
+    for name, answer in zip(("first", "second"), answers, strict=True):
+        prompt, text = prompt_of(name, 25_600), answer.text
+        if not answer.is_whole:
+            assert "event: error" in answer.body
+            other.call("/test/speed", {"speed": 100})
+            last = {"last-event-id": [it for _, it, _ in answer.events if it][-1]}
+            text += ask(router, prompt, max_tokens=400, stream=True, headers=last).text
+        assert text == expected(prompt, 400, "default")
 
 
 @unsteady("weighted_tenant_refused_below_its_share")

@@ -1,5 +1,7 @@
 # An accepted stream could end in an error while new work was accepted
 
+**Now a limit**, in [docs/promises.md](../../docs/promises.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** a reading of the source (by a model).
 
 **How it showed.** It was listed among the limits. Tests then showed three ways in which it could happen, beside [a slow

@@ -1,5 +1,7 @@
 # Requests that were sent after a router's pause were refused after 4.3 s
 
+**Now a limit**, in [docs/promises.md](../../docs/promises.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** an earlier check of the promises (by a model).
 
 **How it showed.** Two seconds after a pause of 13 s, four new prompts came. The router took them to have waited 5 s

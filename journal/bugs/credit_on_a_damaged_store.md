@@ -1,5 +1,7 @@
 # A store kept its credit for records that had been overwritten
 
+**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** reading the source (by a model), and then reproduced.
 
 **How it showed.** Five seconds after a store's records were zeroed, routers still credited it with them.

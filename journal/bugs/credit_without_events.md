@@ -1,5 +1,7 @@
 # Credit outlasts five seconds where nothing tells of an eviction
 
+**Now a limit**, in [docs/engines.md](../../docs/engines.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** reading the source (by a model), and then reproduced. One case is fixed, and three are open. Each costs a recompute, and never a wrong answer.
 
 **How it showed.** An engine without events was emptied, and kept all its credit until a client's prompt missed.

@@ -1,5 +1,7 @@
 # A store with another cluster's disk turned every cache cold
 
+**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** the fault check (`foreign-disk`), and in two other forms by an independent test of tenants (by a model).
 
 **How it showed.** A store started on the disk of a cluster with the same secrets and keys. Every tenant missed at once, and the recompute

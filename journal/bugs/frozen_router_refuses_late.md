@@ -1,5 +1,7 @@
 # A router that gets no CPU refuses late
 
+**Now a limit**, in [docs/promises.md](../../docs/promises.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** the project's fault runs.
 
 **How it showed.** A few waits of 10.07 to 11.0 s on older builds.

@@ -1,4 +1,6 @@
-# A stream is cut if its worker dies and all others are past their memory (open)
+# A stream is cut if its worker dies and all others are past their memory
+
+**Now a limit**, in [docs/promises.md](../../docs/promises.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
 
 **Found by** an independent test of waits (by a model), as a lead with no script. This case was made from its description, and repeats.
 

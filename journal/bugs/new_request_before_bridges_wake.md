@@ -1,4 +1,6 @@
-# New requests get 503 while a router is awake and its bridges are not (open)
+# New requests get 503 while a router is awake and its bridges are not
+
+**Now a limit**, in [docs/promises.md](../../docs/promises.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
 
 **Found by** an independent test of the fixes for stalls (by a model), as a lead. 9bb35fe does the same.
 

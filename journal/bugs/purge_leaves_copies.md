@@ -1,5 +1,7 @@
 # A purge leaves blocks that were converted from 674b11b
 
+**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** an independent test of the operator's tools (by a model).
 
 **How it showed.** The purged tenant's blocks were out of reach, and stayed on disk.

@@ -1,4 +1,6 @@
-# Converted blocks stayed on disk when all their heirs had been removed (open)
+# Converted blocks stayed on disk when all their heirs had been removed
+
+**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
 
 **Found by** an independent test of the operator's tools (by a model).
 

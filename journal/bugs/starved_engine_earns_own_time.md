@@ -1,5 +1,7 @@
 # A small prompt at starved engines gets its first token after 10.5 s
 
+**Now a limit**, in [docs/engines.md](../../docs/engines.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** the project's fault check through bridges, in four runs of four.
 
 **How it showed.** All engines and bridges got 1.6% of the time for 9.5 s. Four streams of 9,000 tokens were not refused, and began after 10.5 s.

@@ -1,5 +1,7 @@
 # A sudden delay between routers let tenants pass their limit
 
+**Now a limit**, in [docs/limits.md](../../docs/limits.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+
 **Found by** an independent test of the earlier fixes to accounts (by a model).
 
 **How it showed.** The test of distant routers had been given a wait between its rounds, which hid an overshoot. Its requests came one at a time, so it needed no arbiter either.

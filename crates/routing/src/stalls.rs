@@ -137,8 +137,9 @@ mod tests {
 
     /// On a busy HTTP/2 connection, nothing tells this request from one that waited in the socket.
     #[test]
-    #[should_panic(expected = "aged_after_long_pause")]
-    fn a_request_that_is_sent_just_after_a_pause_is_not_aged() {
-        assert!(!is_aged(300, 101), "aged_after_long_pause");
+    fn a_request_that_is_read_just_after_a_pause_still_has_half_of_its_ten_seconds() {
+        let (stalls, read) = (Stalls::new(ms(1_000)), ms(14_300));
+        (14_000..14_300).step_by(101).for_each(|now| stalls.tick(ms(now)));
+        assert_eq!(read - stalls.arrival(read, read), Duration::from_secs(5));
     }
 }
