@@ -1,0 +1,58 @@
+"""Restores and purges of the folders that earlier releases wrote."""
+
+import os
+import shutil
+
+import pytest
+from clients import complete, expected, sources, text_of
+from cluster import up
+from fleet import metric
+from releases.record import FLAGS, REQUESTS
+from tenancy import purge
+from test_store_restores import back_up, restore, tree
+from test_upgrade import RELEASES, SLOW, archive, tenant, unpack
+
+
+@pytest.mark.parametrize("is_plain", [True, False], ids=["plain copy", "backup"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_each_releases_blocks_are_restored_whole_or_not_at_all(release, is_plain, tmp_path):
+    cluster_folder = tmp_path / "cluster"
+    tenants = unpack(release, cluster_folder)
+    # Only the restored ledgers can then say whose the blocks are.
+    shutil.rmtree(cluster_folder / "routers", ignore_errors=True)
+    for data in list(cluster_folder.glob("stores/*")):
+        backup = data.rename(tmp_path / data.name)
+        backup = backup if is_plain else back_up(backup, backup.with_suffix(".backup"))
+        cut = shutil.copytree(backup, backup.with_suffix(".cut"))
+        for log in cut.glob("*.sqlite-*"):
+            log.unlink()
+        [file] = (it for it in cut.rglob("*") if it.suffix in (".sqlite", ".records"))
+        os.truncate(file, file.stat().st_size // 2)
+        assert "damaged" in restore(cut, data).stderr and not tree(data)
+        restored = restore(backup, data)
+        assert restored.returncode == 0, restored.stderr
+
+    tenant("migrate", "--tenants", tenants, "--from", cluster_folder)
+    packed = shutil.make_archive(tmp_path / "restored", "gztar", cluster_folder)
+    with up(*FLAGS, *SLOW, "--tenants", tenants, unpack=packed) as cluster:
+        for prompt, fields in REQUESTS:
+            name, salt = fields.get("tenant", "acme"), fields.get("cache_salt")
+            ranges = [r for s in cluster.stores for r in s.holders(name, prompt, cache_salt=salt)]
+            assert sum(r["to_block"] - r["from_block"] for r in ranges) == len(prompt) // 16
+        prompt, _ = REQUESTS[0]
+        response = complete(cluster.routers[0], prompt)
+        assert text_of(response) == expected(prompt) and sources(response)["store"] > 0
+        assert not metric(cluster.workers[0], "worker_failed_checks_total")
+
+
+def test_a_damaged_last_head_of_an_earlier_release_holds_up_no_purge(nodes):
+    shutil.unpack_archive(archive("9bb35fe"), nodes.folder)
+    data = nodes.folder / "stores/store-0"
+    [heads] = data.glob("*.heads")
+    os.truncate(heads, heads.stat().st_size - 20)
+    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
+    router, store = nodes.router(*secret), nodes.store(*secret, "--data", data)
+    nodes.worker(*secret)
+    nodes.ready()
+    blocks = metric(store, "store_blocks")
+    assert purge(router, "nobody").returncode == 0 and metric(store, "store_blocks") == blocks > 0
