@@ -34,8 +34,9 @@ In the other direction, a bridge keeps a silent router's jobs for 20 s after the
 
 ## What went wrong on the way
 
-- **The round trip was first read from the latest echo.** An echo waits for the node's next report, for up to 0.5 s in a large fleet, so ten of them could have been 5 s. It is now the shortest of the last eight.
+- **The round trip was first read from the latest echo.** An echo waits for the node's next report, for up to 0.5 s in a large fleet, so ten of them could have been 5 s. The shortest of the last eight was still too long: in the fault check a killed bridge's stream ended after 0.71 s. It now comes from pings on the job link, which are answered at once.
 - **Two of the four tests still failed, and the fault was theirs.** Their network's route had no source address, so a new connection left from 0.0.0.0 and was never answered, even with nothing cut. With an address, 92908b1b still cut 48 of 48 streams, and this design none of 48. The longest gaps were 8.0 s for a cut of 7 s, and 3.1 s for one of 2 s.
+- **The fault check's tap took a receipt's header for a length of 4 GiB,** and swallowed all that followed. Only stopping nodes had asked for receipts before. The usual bridged check passed all the same, because routers avoided the tapped bridge as silent. A run with a pause of 13 s showed it, as six streams that ended with no cause.
 - **A node has two links, and judged its router by one.** After a cut, the stream link can come back while the job link still backs off. A bridge with jobs now wants a receipt on the job link too before it stops looking for a new path.
 
 ## What went, and what stayed

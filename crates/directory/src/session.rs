@@ -162,6 +162,8 @@ impl Reception {
     async fn run(self: Arc<Self>, mut link: Link) {
         let (directory, welcomed) = (&*self.directory, clock::now());
         let Some((node, outline, (orders, updates))) = self.greet(&mut link).await else { return };
+        // Its job link took three to open.
+        let round_trip = (clock::now() - welcomed) / 3;
         let (member, role, incarnation) =
             (node.member.clone(), node.role.clone(), node.incarnation);
         let (name, (sender, receiver)) = (member.name.clone(), link);
@@ -198,6 +200,7 @@ impl Reception {
                     slot,
                     watcher.cloned(),
                     sender.clone(),
+                    round_trip,
                 );
                 let (task, mut passing) = passing.remote_handle();
                 quillpath_node::runners::spawn(&self.job_runtime, task);
@@ -205,23 +208,21 @@ impl Reception {
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));
                 let courier = watcher.map(|_| &*self.courier);
-                // The job link took three round trips to open.
-                let round_trips = [(clock::now() - welcomed) / 3; _];
-                let mut session = Session { directory, queue, courier, slot, parts, round_trips };
+                let session = Session { directory, queue, courier, slot, parts };
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
                 directory.followed.leave(slot);
                 sender.close();
                 let patience = if sender.was_hung_up() { LAST_WORDS } else { Duration::ZERO };
-                let unfinished = timeout(patience, &mut passing).await.is_err();
+                let ended = timeout(patience, &mut passing).await;
                 orders.close();
-                if unfinished {
-                    passing.await;
-                }
+                let round_trip = match ended {
+                    Ok(round_trip) => round_trip,
+                    Err(_) => passing.await,
+                };
                 if let Some(courier) = courier {
                     let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
-                    let round_trip = session.round_trips.into_iter().min().unwrap_or_default();
                     self.watcher.link_ended(slot, LinkEnd { was_hung_up, round_trip });
                     courier.left(slot).await;
                 }
@@ -237,18 +238,24 @@ impl Reception {
     }
 }
 
-/// Reads a job link to its end, and then closes the stream link.
+/// Reads a job link to its end, and then closes the stream link. Returns the lesser of its last two
+/// round trips, since one may only have been read late.
 async fn pass_updates(
     directory: Arc<Directory>,
     mut updates: Receiver<ToRouter>,
     slot: Slot,
     watcher: Option<Arc<dyn Watcher>>,
     stream: Sender<FromRouter>,
-) {
+    round_trip: Duration,
+) -> Duration {
+    let mut round_trips = [round_trip; 2];
     while let Some(message) = updates.recv().await {
         match (message, &watcher) {
             (ToRouter::Job(id, update), Some(watcher)) => watcher.update(slot, id, update),
-            (ToRouter::Pong(sent), Some(watcher)) => watcher.pong(slot, sent),
+            (ToRouter::Pong(sent), Some(watcher)) => {
+                round_trips = [round_trips[1], clock::now() - sent];
+                watcher.pong(slot, sent)
+            }
             (ToRouter::Unreached(stores), _) => {
                 directory.members.lock().note_unreached(slot, stores)
             }
@@ -261,6 +268,7 @@ async fn pass_updates(
         }
     }
     stream.close();
+    round_trips[0].min(round_trips[1])
 }
 
 /// Gives the node a slot, once any older link of that name is gone.
@@ -298,13 +306,11 @@ struct Session<'a> {
     courier: Option<&'a Courier>,
     slot: Slot,
     parts: Arc<Semaphore>,
-    /// The latest. An echo may wait for a report, so only the shortest says much.
-    round_trips: [Duration; 8],
 }
 
 impl Session<'_> {
     async fn serve(
-        &mut self,
+        &self,
         sender: &Sender<FromRouter>,
         mut receiver: Receiver<ToRouter>,
         epoch: Instant,
@@ -349,15 +355,12 @@ impl Session<'_> {
         }
     }
 
-    async fn queue(&mut self, report: Report) {
+    async fn queue(&self, report: Report) {
         match report.body {
             ReportBody::Batch(_) if self.queue.is_full() => {}
             ReportBody::Batch(_) => self.queue.push(self.slot, Input::Report(report, None)),
             ReportBody::Echo(sent) => {
-                let now = clock::now();
-                self.round_trips.rotate_right(1);
-                self.round_trips[0] = now - sent;
-                self.directory.leases.echoed(self.slot, sent, now);
+                self.directory.leases.echoed(self.slot, sent, clock::now());
                 self.queue.push(self.slot, Input::Report(report, None));
             }
             ReportBody::Snapshot { .. } => {
