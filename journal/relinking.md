@@ -32,6 +32,20 @@ That wait is longer in two cases. After a gap in the bridge's reports it has 2 s
 
 In the other direction, a bridge keeps a silent router's jobs for 20 s after the link's end. Once the router's address answers without that router, it keeps them for 1 s.
 
+## Figures
+
+Debug builds on loopback, three runs each.
+
+| | 92908b1b | Now |
+|---|---|---|
+| A stream whose proxy closes its link | Cut | Whole, with a gap of 0.04 to 0.06 s |
+| From a bridge's kill to its stream's error | 0.01 s or less | 0.33 to 0.35 s |
+| From a router's kill to a free seat | 0.05 to 0.06 s | 1.16 s |
+
+A token costs the bridge a lookup and an entry in a queue, and the router an addition. That was not timed.
+
+Both builds went through one bridged fault run with kills, a cut, and pauses of a router for 6.5 and 13 s. Eight streams ended in an error before, and four now. Each build refused two requests with room, when an engine was killed just after the burst that followed the long pause.
+
 ## What went wrong on the way
 
 - **The round trip was first read from the latest echo.** An echo waits for the node's next report, for up to 0.5 s in a large fleet, so ten of them could have been 5 s. The shortest of the last eight was still too long: in the fault check a killed bridge's stream ended after 0.71 s. It now comes from pings on the job link, which are answered at once.

@@ -282,3 +282,18 @@ def test_an_engines_stream_outlasts_a_cut_after_which_only_new_connections_pass(
     link.flowing = threading.Event()
     link.flowing.set()
     promise(answer.result().is_whole, answer.result().body[-200:])
+
+
+def test_an_unstreamed_answer_outlasts_such_a_cut_in_its_one_engine(nodes, pool):
+    router = nodes.router()
+    link, engine = behind_proxy(nodes, router, token_time=0.1)
+    nodes.ready()
+    answer = pool.submit(send, router, 1, 120)
+    eventually(lambda: running(engine), "the request")
+    time.sleep(2)
+    nodes.callback(link.flowing.set)
+    link.flowing.clear()
+    time.sleep(6)
+    link.flowing = threading.Event()
+    link.flowing.set()
+    assert is_right(answer.result(), 1, 120) and len(engine.seen) == 1
