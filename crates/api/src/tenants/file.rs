@@ -1,5 +1,6 @@
 //! The tenants file.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -14,7 +15,7 @@ use quillpath_core::{Fingerprint, IdBasis, KeyHash, TenantId};
 use quillpath_routing::admission::Share;
 use sha2::{Digest, Sha256};
 use toml::Spanned;
-use toml::de::{DeTable, DeValue};
+use toml::de::{DeString, DeTable, DeValue};
 
 use quillpath_node::args::positive;
 
@@ -22,6 +23,7 @@ use quillpath_node::args::positive;
 pub const MAX_WAITS: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(10)..=Duration::from_secs(600);
 const MOST_NAMED: usize = 20;
+const PART_BYTES: usize = 1 << 15;
 
 #[derive(Default, PartialEq)]
 pub struct Listing {
@@ -122,55 +124,107 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         offset: error.valid_up_to(),
         problem: "TOML must be saved as UTF-8, and this is not".to_owned(),
     })?;
-    let file = DeTable::parse(text).map_err(|error| Fault {
-        offset: error.span().map_or(0, |span| span.start),
-        problem: error.message().to_owned(),
-    })?;
-    let (mut listing, sections) = (Listing::default(), Vec::from_iter(sections(bytes)));
-    let (mut ids, mut hashes) = (foldhash::HashSet::default(), Vec::new());
-    for (heading, tenants) in file.get_ref() {
-        let ("tenants", DeValue::Table(tenants)) = (&**heading.get_ref(), tenants.get_ref()) else {
-            return Err(fault(heading, "expected a heading of the form [tenants.NAME]"));
-        };
-        for (name, settings) in tenants {
-            let tenant = Arc::<str>::from(&**name.get_ref());
-            let (Written { keys: listed, id, check }, mut settings) =
-                entry(name, settings.get_ref())?;
-            if let Some(id) = &id
-                && !ids.insert(*id.get_ref())
-            {
-                return Err(fault(id, "this `id` is listed twice; an id names one tenant"));
-            }
-            hashes.clear();
-            settings.section = listed.first().zip(listed.last()).and_then(|(first, last)| {
-                let at = sections.partition_point(|it| it.0.end <= first.span().start);
-                sections.get(at).filter(|it| last.span().end <= it.0.end).map(|it| it.1)
-            });
-            for key in listed {
-                let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
-                let secret = secret.ok_or_else(|| {
-                    fault(key, "a key must be a quoted string of ASCII characters, without spaces")
-                })?;
-                let hash = hash(secret.as_bytes());
-                hashes.push(hash);
-                if listing.keys.insert(hash, tenant.clone()).is_some() {
-                    return Err(fault(key, "this key is listed twice; a key names one tenant"));
-                }
-            }
-            (settings.id, settings.basis) =
-                Fingerprint::of(&tenant, &mut hashes).id(id.map(Spanned::into_inner), check);
-            if settings.basis == IdBasis::Stale {
-                listing.stale.push(tenant.clone());
-            }
-            listing.tenants.insert(tenant, settings);
-        }
+    let sections = Vec::from_iter(sections(bytes));
+    let mut reader =
+        Reader { sections: &sections, listing: Listing::default(), ids: <_>::default() };
+    for part in parts(text, &sections) {
+        let start = part.start;
+        reader.read(&text[part], start).map_err(|it| Fault { offset: start + it.offset, ..it })?;
     }
+    let Reader { mut listing, ids, .. } = reader;
     if !listing.tenants.is_empty() {
         scale_weights(&mut listing);
     }
     listing.has_ids = !ids.is_empty();
     listing.stale.sort_unstable();
     Ok(listing)
+}
+
+/// Ranges that can be parsed one by one. The parser takes 15 times a text's size, and is much quicker
+/// while that fits a cache. An entry that lacks a heading of its own could clash with another part.
+fn parts(text: &str, sections: &[(Range<usize>, Section)]) -> Vec<Range<usize>> {
+    let stands_alone = |(range, _): &(Range<usize>, Section)| {
+        let mut lines = text[range.clone()].trim_start_matches('\u{feff}').lines().map(str::trim);
+        lines
+            .find(|it| !it.is_empty() && !it.starts_with('#'))
+            .is_none_or(|it| it.starts_with("[tenants."))
+    };
+    let may_split = sections.iter().all(stands_alone);
+    let mut parts = Vec::<Range<usize>>::new();
+    for (range, _) in sections {
+        match parts.last_mut() {
+            Some(last) if !may_split || last.len() < PART_BYTES => last.end = range.end,
+            _ => parts.push(range.clone()),
+        }
+    }
+    parts
+}
+
+struct Reader<'a> {
+    sections: &'a [(Range<usize>, Section)],
+    listing: Listing,
+    /// Those that are written in the file.
+    ids: foldhash::HashSet<TenantId>,
+}
+
+impl Reader<'_> {
+    /// The part is at `start` in the file.
+    fn read(&mut self, part: &str, start: usize) -> Result<(), Fault> {
+        let file = DeTable::parse(part).map_err(|error| Fault {
+            offset: error.span().map_or(0, |span| span.start),
+            problem: error.message().to_owned(),
+        })?;
+        for (heading, tenants) in file.get_ref() {
+            let ("tenants", DeValue::Table(tenants)) = (&**heading.get_ref(), tenants.get_ref())
+            else {
+                return Err(fault(heading, "expected a heading of the form [tenants.NAME]"));
+            };
+            tenants.iter().try_for_each(|(name, it)| self.add(name, it.get_ref(), start))?;
+        }
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        name: &Spanned<DeString<'_>>,
+        settings: &DeValue<'_>,
+        start: usize,
+    ) -> Result<(), Fault> {
+        let Self { sections, listing, ids } = self;
+        let tenant = Arc::<str>::from(&**name.get_ref());
+        let Entry::Vacant(place) = listing.tenants.entry(tenant.clone()) else {
+            return Err(fault(name, "duplicate key"));
+        };
+        let (Written { keys, id, check }, mut settings) = entry(name, settings)?;
+        if let Some(id) = &id
+            && !ids.insert(*id.get_ref())
+        {
+            return Err(fault(id, "this `id` is listed twice; an id names one tenant"));
+        }
+        settings.section = keys.first().zip(keys.last()).and_then(|(first, last)| {
+            let at = sections.partition_point(|it| it.0.end <= start + first.span().start);
+            sections.get(at).filter(|it| start + last.span().end <= it.0.end).map(|it| it.1)
+        });
+        let mut hashes = Vec::with_capacity(keys.len());
+        for key in keys {
+            let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
+            let secret = secret.ok_or_else(|| {
+                fault(key, "a key must be a quoted string of ASCII characters, without spaces")
+            })?;
+            let hash = hash(secret.as_bytes());
+            hashes.push(hash);
+            if listing.keys.insert(hash, tenant.clone()).is_some() {
+                return Err(fault(key, "this key is listed twice; a key names one tenant"));
+            }
+        }
+        (settings.id, settings.basis) =
+            Fingerprint::of(&tenant, &mut hashes).id(id.map(Spanned::into_inner), check);
+        if settings.basis == IdBasis::Stale {
+            listing.stale.push(tenant);
+        }
+        place.insert(settings);
+        Ok(())
+    }
 }
 
 /// Only the ratios of weights have a meaning, but the scheduler's thresholds suit a weight of 1. So
@@ -272,4 +326,32 @@ fn number(value: &DeValue<'_>) -> Option<f32> {
 /// Whether a client could put `key` in an `Authorization` header.
 fn is_sendable(key: &str) -> bool {
     !key.is_empty() && key.bytes().all(|byte| byte.is_ascii_graphic())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_many_parts_reads_as_a_short_one_does() {
+        let entry = |it| format!("[tenants.t{it}]\nkeys = ['k{it}']\nid = '{it}'\n");
+        let many = String::from_iter((0..3000).map(entry));
+        let read =
+            |text: String| parse("".as_ref(), Ok(text.into())).map_err(|it| format!("{it:#}"));
+        assert!(parts(&many, &Vec::from_iter(sections(many.as_bytes()))).len() > 2);
+        let (long, short) =
+            (read(format!("\u{feff}# a = 1\n{many}")).unwrap(), read(entry(2999)).unwrap());
+        assert!(long.keys.len() == 3000 && long.tenants["t2999"] == short.tenants["t2999"]);
+        for (before, after, problem) in [
+            ("", "[tenants.t0]\nkeys = []", "line 9001: duplicate"),
+            ("", "[tenants.t0.more]", "line 9001: duplicate"),
+            ("", "[tenants.z]\nkeys = ['k0']", "line 9002: this key"),
+            ("", "[tenants.z]\nkeys = []\nid = '0'", "line 9003: this `id`"),
+            ("", "[tenants.z]\nkeys = [k]", "line 9002: string values"),
+            ("[tenants]\n", "[tenants]", "line 9002: duplicate"),
+        ] {
+            let error = read(format!("{before}{many}{after}")).err().expect(after);
+            assert!(error.contains(problem), "{error}");
+        }
+    }
 }
