@@ -10,7 +10,7 @@ A command must keep comments, line ends and the way each entry is written, in a 
 | Option | Outcome |
 |---|---|
 | Write the file again from the parsed listing | Loses comments. Not built |
-| `toml_edit` on the whole file | Not built. It prints the whole file anew, with LF and no byte order mark, and holds a second tree beside the parser's 740 MiB |
+| `toml_edit` on the whole file | Not built. It prints the whole file anew, with LF and no byte order mark, and holds a second tree beside the parser's |
 | Splice at the parser's spans | Needs code for each of headings, inline tables and dotted keys. Not built |
 | `toml_edit` on the text from one heading to the next | Chosen. TOML keeps an entry under one heading, so that text is a document. The rest is copied byte for byte |
 
@@ -68,8 +68,29 @@ The first design refused a file with any id, and would have let routers start wi
 A file now counts as migrated only if it has the id of an old cache.
 
 The check at start looks only at folders that this release has not opened. If it also read `ledger.old.json`, a cluster whose migrated tenants had all left would be told to give their caches to the names' next holders.
-So a router with an empty folder, beside stores that were started on their own, does start cold. Nothing is erased, and `migrate` still works afterwards.
+So a router with an empty folder, beside stores that were started on their own, does start cold. Nothing is erased, `status` prints the command, and `migrate` still works afterwards.
 
 ## Figures
 
-@FIGURES@
+These are from four cores of a machine whose load average was 40 to 60, without link-time optimisation, so only the comparisons mean much.
+
+**Reading an edit.** The file has 300,000 tenants: 24 MB plain, and 42 MB with an id and a check in each entry. The time is from the rename until a new key is served.
+Each figure is the median of three or five edits, and the three runs of each build alternated.
+
+| | Plain | With ids |
+|---|---|---|
+| 92908b1b, in the first and second comparison | 2.22, 2.34, 2.15 s and 2.00, 2.17, 2.04 s | Refuses them |
+| First: the file parsed whole | 1.69, 1.95, 1.91 s | 2.63, 2.68, 2.52 s |
+| Second: parsed 32 KiB at a time | 1.18, 1.42, 1.20 s | 2.14, 1.89, 1.93 s |
+
+I expected the two hashes for each entry to be the only new cost, and the end of the roster to pay for them. But a migrated file is 1.7 times as long, so it was slower than before.
+Parsing in parts brought it level, and took `check` from 743 to 222 MiB. A file in which some entry has no heading of its own is still parsed whole. Parsing only the sections that changed would be quicker still, and was not tried.
+A bad plain file revoked a key after 2.1 s. Meanwhile that key's requests wait, as they do for any entry whose text has changed.
+
+**Commands** on that file: `check` 1.5 s, `list` 2.5 s, `add` and `rotate` 3.1 to 3.2 s, and `migrate` 4.8 s, in at most 340 MiB.
+
+**Real releases.** Each earlier binary filled a store while its tenants were rotated, purged, handed over, put back and shut out. After `migrate`, with and without the routers' folders, 174 checks of 174 held for 674b11b, 4998ff3, 9bb35fe, 92908b1b, and 9bb35fe upgraded to 92908b1b.
+For 674b11b upgraded to 92908b1b, 28 of 30 held. A tenant that had `keys = []` at that upgrade had already lost its cache there, and `migrate` names it. Its ledger cannot show that the name has not changed hands since, so the cache is not given back.
+
+**Under load.** Twelve clients sent 41,696 requests in a minute to three routers, with present and just-revoked keys, through 20 rotations, 14 bad files, 8 removals, 2 kills and 2 pauses of a router.
+No answer was wrong, no new customer hit an earlier one's cache, and no key was refused that had been in the file for half a second. The last request that a revoked key got served was sent 0.43 s after the edit.
