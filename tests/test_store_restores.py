@@ -6,18 +6,20 @@ import resource
 import shutil
 import signal
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
 from clients import expected, prompt_of, quillpath
 from cluster import binary, eventually
-from fleet import ask
+from fleet import ask, metric
 from tenancy import purge
 from test_store_damage import TOKENS, held, on_disk, save
 
 PROMPTS = [prompt_of(number, TOKENS) for number in range(8)]
 ACME, GLOBEX = PROMPTS[::2], PROMPTS[1::2]
 LATER = prompt_of("later", TOKENS)
+LEDGERS = [".json", ".draft"]
 
 
 def restore(backup, data, *flags):
@@ -33,6 +35,10 @@ def back_up(data, to):
 def tree(folder):
     files = (it for it in Path(folder).rglob("*") if it.is_file())
     return {it.relative_to(folder): it.read_bytes() for it in files}
+
+
+def without_ledgers(folder):
+    return {name: bytes for name, bytes in tree(folder).items() if name.suffix not in LEDGERS}
 
 
 class Scene:
@@ -98,6 +104,38 @@ def test_a_backups_own_purges_reach_a_folder_that_has_a_ledger_without_them(node
     assert (scene.whole("acme", [LATER]), scene.whole("acme", ACME)) == (1, 0)
 
 
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "kill"])
+def test_a_store_that_ends_under_load_is_restored_whole_and_no_answer_suffers(nodes, pool, ending):
+    """It is small, so it evicts and moves runs all the time. A clean stop needs no manifest."""
+
+    def client(number):
+        for turn in itertools.takewhile(lambda _: not done.is_set(), itertools.count()):
+            prompt = prompt_of(f"{number} {turn if turn % 3 else turn % 12}", 2_048)
+            assert ask(router, prompt).text == expected(prompt, tenant="default")
+
+    router, _ = nodes.router(), nodes.worker("--speed", 100, "--blocks-per-worker", 2_000)
+    store, done = nodes.store("--store-blocks", 8_000), threading.Event()
+    nodes.ready()
+    clients = [pool.submit(client, it) for it in range(4)]
+    try:
+        for turn in range(3):
+            eventually(
+                lambda: metric(store, "store_evicted_blocks_total") > 8_000, "a turnover", 60
+            )
+            store.stop(ending)
+            copy = shutil.copytree if ending == signal.SIGTERM else back_up
+            backup = copy(store.data, nodes.folder / f"backup-{turn}")
+            original = Path(store.data).rename(nodes.folder / f"original-{turn}")
+            restored = restore(backup, store.data)
+            assert restored.returncode == 0, restored.stderr
+            assert without_ledgers(store.data) == without_ledgers(original)
+            store.start().answers("/ready")
+            assert metric(store, "store_blocks ") > 7_000
+    finally:
+        done.set()
+    assert all(it.result() is None for it in clients)
+
+
 def test_a_disk_that_fills_changes_nothing_and_leaves_no_backup(nodes):
     def on_a_small_disk(*arguments):
         def limit():
@@ -136,9 +174,9 @@ def test_a_kill_at_any_step_of_a_restore_leaves_all_that_was_there_or_all_of_the
 ):
     def as_a_start_finds(data):
         """A backup settles the folder as a start does."""
-        found = tree(back_up(data, data.with_suffix(".seen")) / "contents")
+        found = without_ledgers(back_up(data, data.with_suffix(".seen")) / "contents")
         assert not [it for it in data.iterdir() if "restore" in it.name]
-        return {name: bytes for name, bytes in found.items() if name.suffix != ".json"}
+        return found
 
     scene = Scene(nodes)
     assert purge(scene.router, "acme").returncode == 0
