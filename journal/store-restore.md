@@ -28,6 +28,7 @@ An engine's file now gets its tag after its bytes. It had been the other way rou
 
 ## What it cost
 
+- The running store lost 600 lines of 5,600, where we had hoped for 1,000. The two commands take 500.
 - A restore needs the store to be stopped, and free disk for the backup beside the old blocks.
 - Records that another program overwrites stay credited until they are read, like those that a disk corrupts. Before, the store noticed within seconds.
 - A store that is started on a copy that is still being made by hand can lose what has no tag, at the next purge.
