@@ -1,29 +1,91 @@
-"""Known faults in telling reasoning from an answer's text."""
+"""Telling reasoning from an answer's text."""
+
+import json
+from functools import partial
 
 import pytest
-from fleet import known_bug, promise
-from test_translation import MODEL, QUESTION, answering, behind_template, messages_of
+from fleet import ask, known_bug, promise
+from test_translation import CALL, MODEL, QUESTION, RESULT, answering, messages_of, rendering
 
-LEAKS = known_bug("inline_reasoning_leaks_into_answer")
+
+def reasoning_engine(nodes, owner, has_parser, opens, *flags):
+    """Its template is like Qwen's. Gives a way to see the prompt that follows some messages."""
+
+    def shown(chat):
+        last = max(at for at, it in enumerate(chat["messages"]) if it["role"] == "user")
+
+        def text(at, role, content, reasoning_content=None, tool_calls=(), **_):
+            is_whole = role != "assistant" or reasoning_content or at > last
+            return [content if is_whole else content.split("</think>")[-1], tool_calls]
+
+        return [text(at, **it) for at, it in enumerate(chat["messages"])]
+
+    hooks = rendering(owner, shown)
+
+    def on_probe(handler, body):
+        if handler.path == "/tokenize":
+            is_open = opens and body.get("chat_template_kwargs", {}).get("enable_thinking", True)
+            prompt = json.dumps(shown(body)) + "<think>" * is_open
+            return handler.reply({"tokens": list(prompt.encode())})
+        if (budget := body.get("thinking_token_budget")) is not None:
+            problem = "out of vocabulary" if has_parser and budget == 1 else "thinking_token_budget"
+            return handler.reply({"error": {"message": problem}}, 400)
+        return hooks["on_probe"](handler, body)
+
+    router, engine = nodes.router(), nodes.engine(**hooks | {"on_probe": on_probe})
+    settings = engine.server_info() | {"reasoning_parser": "qwen3" if has_parser else None}
+    engine.server_info = lambda: settings
+    nodes.bridge(engine, *flags)
+    nodes.ready()
+    send = partial(ask, router, path="/v1/messages", max_tokens=9)
+
+    def after(said, beside=QUESTION, **more):
+        return send(messages=[QUESTION, {"role": "assistant", "content": said}, beside], **more)
+
+    return after
+
+
+MENTIONS = ["One:\n</think>\nTwo.", "One `</think>`, </think> Two.", "One <think>a</think> Two."]
+UNCLEAR = ["Strip r'<think>.*?</think>'.", "Strip `</think>`.", "</think>\n<think>"]
+
+
+def kept(answer):
+    assert answer.status == 200, answer.body
+    return [it for it in ("One", "Two") if it in answer.body]
+
+
+@pytest.mark.parametrize("owner", ["vllm", "sglang"])
+def test_all_text_is_text_on_an_engine_that_parses_reasoning(nodes, owner):
+    after = reasoning_engine(nodes, owner, True, True)
+    for said in [*MENTIONS, "<think>One</think></think>Two."]:
+        assert kept(after(said)) == ["One", "Two"]
+
+
+@pytest.mark.parametrize("owner", ["vllm", "sglang"])
+@pytest.mark.parametrize("opens", [False, True])
+def test_on_another_the_one_closing_tag_ends_reasoning_that_was_opened(nodes, owner, opens):
+    after = reasoning_engine(nodes, owner, False, opens)
+    opening = "" if opens else "<think>\n"
+    assert kept(after(f"{opening}One `</think>`Two.")) == ["Two"]
+    for said in MENTIONS:
+        off = {"thinking": {"type": "disabled"}} if opens else {}
+        assert kept(after(said, **off)) == ["One", "Two"]
+    for thought in UNCLEAR:
+        answer = after(f"{opening}{thought}\nOne.\n</think>\n\nTwo.")
+        assert answer.status == 400 and "--reasoning-parser" in answer.body, answer.body
+
+    said = [{"type": "text", "text": f"{opening}One.</think>"}, CALL]
+    beside = {"role": "user", "content": [RESULT, {"type": "text", "text": "Two."}]}
+    assert kept(after(said, beside)) == ["One", "Two"]
 
 
 @pytest.mark.parametrize(
-    "thought",
-    [
-        "Strip `<think>a</think>`.",
-        pytest.param("Strip r'<think>.*?</think>'.", marks=LEAKS),
-        pytest.param("</think>\n<think>", marks=LEAKS),
-    ],
+    ("flags", "expected"), [([], ["One", "Two"]), (["--engine-reasoning=opened"], ["Two"])]
 )
-def test_inline_reasoning_that_has_its_own_tags_stays_reasoning(nodes, thought):
-    def shown(chat):
-        return [it["content"].split("</think>")[-1] for it in chat["messages"]]
-
-    _, send = behind_template(nodes, shown)
-    earlier = {"role": "assistant", "content": f"<think>\n{thought}\nMusing.\n</think>\n\nDone."}
-    answer = send(messages=[QUESTION, earlier, QUESTION])
-    assert answer.status == 200 and "Done." in answer.body, answer.body
-    promise("Musing" not in answer.body, answer.body)
+def test_an_engine_that_does_not_say_loses_no_text_unless_its_bridge_is_told(
+    nodes, flags, expected
+):
+    assert kept(reasoning_engine(nodes, "another", False, True, *flags)(MENTIONS[0])) == expected
 
 
 @known_bug("continued_stream_comes_at_once")

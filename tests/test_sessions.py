@@ -98,6 +98,7 @@ def test_a_format_keeps_the_model_from_no_tool(nodes, owner):
     assert output(router, **response)[0]["name"] == "read"
     for seen in router.engine.seen:
         assert "response_format" not in seen and seen["tool_choice"] == "required"
+        assert "final_answer" in seen["messages"][0]["content"]
         own, added = (it["function"] for it in seen["tools"])
         assert (own["name"], added["parameters"], added["strict"]) == ("read", SCHEMA, True)
 

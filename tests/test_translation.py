@@ -259,17 +259,18 @@ def test_an_engine_that_is_too_busy_to_render_a_chat_does_not_get_it_unchecked(n
     assert not engine.seen and answers[-1].status == 400, answers
 
 
-def test_what_sglang_leaves_out_is_noticed_from_its_counts(nodes):
+@pytest.mark.parametrize("owner", ["vllm", "sglang", "llamacpp"])
+def test_what_an_engine_leaves_out_is_noticed_from_its_counts(nodes, owner):
     trials = []
 
     def on_probe(handler, body):
-        if "messages" in body:
+        if handler.path == "/v1/chat/completions":
             trials.append(body)
             shown = [it | {"tool_calls": it.get("tool_calls", [])[:1]} for it in body["messages"]]
             tokens = len(json.dumps(without_system(body | {"messages": shown})))
             return handler.reply({"choices": [], "usage": {"prompt_tokens": tokens}})
 
-    engine, send = behind_template(nodes, without_system, "sglang")
+    engine, send = behind_template(nodes, without_system, owner)
     engine.on_get, engine.on_probe = lambda _: None, on_probe
     both = [QUESTION, TURN[1] | {"content": [CALL, CALL | {"id": "2", "name": "other"}]}]
     both.append(TURN[2] | {"content": [RESULT, RESULT | {"tool_use_id": "2"}]})
@@ -284,6 +285,17 @@ def test_what_sglang_leaves_out_is_noticed_from_its_counts(nodes):
     assert counts[0] == counts[1] and "French" not in json.dumps(trials)
 
 
+def test_counts_also_show_that_a_schema_has_to_be_repeated(nodes):
+    def tokens(chat):
+        descriptions = [it["function"].get("description") for it in chat.get("tools", [])]
+        return list(json.dumps([descriptions, chat.get("messages")]).encode())
+
+    router, (engine,) = bridged(nodes, 1, tokens=lambda it: it.get("prompt") or tokens(it))
+    tool = READ | {"input_schema": {"properties": {"port": {"enum": [8443]}}}}
+    ask(router, path="/v1/messages", max_tokens=2, messages=[QUESTION], tools=[tool])
+    assert "8443" in engine.seen[0]["tools"][0]["function"]["description"]
+
+
 @known_bug("dropped_text_unseen_without_tokenizer")
 def test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats(nodes):
     engine, send = behind_template(nodes, without_system)
@@ -292,6 +304,27 @@ def test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats(nodes):
     answer = send(system="Speak French.", messages=[QUESTION])
     assert answer.status == 400 or "Go." in answer.body, answer.body
     promise(answer.status == 400 or "French" in answer.body, answer.body)
+
+
+def test_an_unknown_server_that_renders_no_chats_gets_only_what_every_template_prints(nodes):
+    router, engine = nodes.router(), nodes.engine(owner="another")
+    bridge = nodes.bridge(engine)
+    nodes.ready()
+    send = partial(ask, router, path="/v1/messages", max_tokens=2)
+    doubtful = [
+        {"system": "Speak French.", "messages": [QUESTION]},
+        {"tools": [READ], "messages": [QUESTION]},
+        {"messages": TURN},
+    ]
+    for answer in (send(**it) for it in doubtful):
+        assert answer.status == 400 and "--tokenizer" in answer.body, answer.body
+    assert not engine.seen
+    assert send(messages=[QUESTION, {"role": "assistant", "content": "a"}, QUESTION]).status == 200
+
+    bridge.stop()
+    nodes.bridge(engine, "--trust-template")
+    nodes.ready()
+    assert [send(**it).status for it in doubtful] == [200] * 3
 
 
 def test_a_call_that_fills_its_own_engines_window_is_not_finished(nodes):
@@ -389,8 +422,7 @@ def test_an_answer_that_quotes_the_end_of_thinking_is_kept_or_refused(nodes, alw
     assert answer.status == (400 if always_cuts else 200) and "Wait." in answer.body, answer.body
 
 
-@known_bug("bare_tag_cuts_answer")
-def test_an_answer_with_a_bare_end_of_thinking_is_kept_or_refused(nodes):
+def test_an_answer_with_a_bare_end_of_thinking_is_kept(nodes):
     def shown(chat):
         def text(content, reasoning_content=None, **_):
             return content if reasoning_content else content.split("</think>")[-1]
@@ -400,8 +432,7 @@ def test_an_answer_with_a_bare_end_of_thinking_is_kept_or_refused(nodes):
     _, send = behind_template(nodes, shown)
     said = {"role": "assistant", "content": "The tag is:\n</think>\nSplit there."}
     answer = send(messages=[QUESTION, said, QUESTION])
-    assert answer.status == 400 or "Split there." in answer.body, answer.body
-    promise(answer.status == 400 or "The tag is" in answer.body, answer.body)
+    assert answer.status == 200 and "The tag is" in answer.body and "there." in answer.body
 
 
 def test_a_call_that_ends_on_its_last_token_is_doubted_only_if_it_is_unstreamed(nodes):
@@ -461,38 +492,43 @@ def test_a_schema_that_the_engines_template_prints_in_part_is_missed(nodes):
 
 
 @pytest.mark.parametrize("owner", ["vllm", "llamacpp"])
-def test_a_bridge_repeats_only_the_schemas_that_its_engine_prints_in_part(nodes, owner):
+@pytest.mark.parametrize("prints_json", [False, True])
+def test_a_bridge_repeats_schemas_unless_its_engine_prints_them_as_json(nodes, owner, prints_json):
     trials = []
 
     def shown(chat):
-        functions = [it["function"] for it in chat["tools"]]
+        functions = [it["function"] for it in chat.get("tools", [])]
         trials.extend(it for it in functions if it["name"] == "probed")
-        arguments = [it for one in functions for it in one["parameters"]["properties"].values()]
         names = [(it["name"], it.get("description")) for it in functions]
-        return [names, [it.get("enum") for it in arguments], chat["messages"]]
+        return [functions if prints_json else names, chat["messages"]]
 
-    def tool(name, **argument):
-        schema = {"type": "object", "properties": {"a": argument}}
-        return {"name": name, "description": "A.", "input_schema": schema}
-
+    schema = {"type": "object", "properties": {"a": {"pattern": "^c+$"}}}
+    tools = [READ | {"description": "A."}, {"name": "grep", "input_schema": schema}]
     engine, send = behind_template(nodes, shown, owner)
-    tools = [tool("ls", enum=["b"]), tool("grep", pattern="^c+$")]
     for _ in range(2):
         answer = send(messages=[QUESTION], tools=tools)
-        assert answer.status == 200 and "^c+$" in answer.body, answer.body
+        assert answer.status == 200 and answer.body.count("^c+$") == 1, answer.body
     sent = [it["function"] for it in engine.seen[-1]["tools"]]
     assert [it["parameters"] for it in sent] == [it["input_schema"] for it in tools]
-    assert sent[0]["description"] == "A." and len(trials) == 2
+    assert sent[0]["description"] == "A." and len(trials) == 1
 
 
-@known_bug("tools_dropped_unseen")
-def test_a_keyword_that_a_template_prints_only_for_some_types_is_missed(nodes):
+def test_tools_whose_descriptions_are_not_printed_are_missed(nodes):
+    def shown(chat):
+        return [[it["function"]["name"] for it in chat.get("tools", [])], chat["messages"]]
+
+    _, send = behind_template(nodes, shown)
+    answer = send(messages=[QUESTION], tools=[READ])
+    assert answer.status == 400 and "the tools" in answer.body, answer.body
+
+
+def test_a_keyword_that_a_template_prints_only_for_some_types_is_shown(nodes):
     """Gemma 4's prints the `enum` only of a string."""
 
     def shown(chat):
         functions = [it["function"] for it in chat["tools"]]
         arguments = [it for one in functions for it in one["parameters"]["properties"].values()]
-        values = [it.get("enum") for it in arguments if it["type"] == "string"]
+        values = [it.get("enum") for it in arguments if it.get("type") == "string"]
         return [[(it["name"], it.get("description")) for it in functions], values, chat["messages"]]
 
     def is_shown(kind, value):
@@ -503,7 +539,7 @@ def test_a_keyword_that_a_template_prints_only_for_some_types_is_missed(nodes):
 
     _, send = behind_template(nodes, shown)
     assert is_shown("string", "https")
-    promise(is_shown("integer", 8443), "the model was not shown the values")
+    assert is_shown("integer", 8443)
 
 
 def test_thinking_can_be_turned_off_on_an_engine_that_takes_no_variables(nodes):

@@ -64,19 +64,24 @@ impl Wordings {
         manners.sort_by_key(|it| dialect(it.kind) != usual);
         for manner in manners {
             body.dialect = dialect(manner.kind);
+            body.set_reasoning(manner.reasoning);
             let calls = manner.cannot_force_calls.then(|| body.check_no_call_is_forced());
-            if let Err(refusal) = calls.unwrap_or(Ok(())).and_then(|()| body.check_dialect()) {
+            let fit = calls.unwrap_or(Ok(())).and_then(|()| body.check_dialect());
+            if let Err(refusal) = fit.and_then(|()| encoder.tokenizer().check_reasoning(body)) {
                 misfits.push((manner, refusal));
                 continue;
             }
             let wording = write(body);
-            able.get_or_insert(body.dialect);
+            able.get_or_insert(manner);
             match all.0.iter_mut().find(|(_, it)| *it == wording) {
                 Some((manners, _)) => manners.get_or_insert_default().push(manner),
                 None => all.0.push((Some(vec![manner]), wording)),
             }
         }
-        body.dialect = able.unwrap_or(body.dialect);
+        if let Some(manner) = able {
+            body.dialect = dialect(manner.kind);
+            body.set_reasoning(manner.reasoning);
+        }
         (all, misfits)
     }
 

@@ -9,6 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use quillpath_core::Time;
 use quillpath_core::offer::EngineKind;
+use quillpath_core::offer::Reasoning;
 use quillpath_engine::Gauges;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -25,6 +26,8 @@ pub const INTERVAL: Duration = Duration::from_millis(400);
 pub const TICK: Duration = Duration::from_millis(100);
 /// How long a health check may take before another is sent.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Asking where reasoning is left delays a health check by at most this.
+const REASONING_TIMEOUT: Duration = Duration::from_secs(1);
 /// An idle request may have to wait for a seat. One that is withdrawn could never get to the front.
 const STIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// SGLang takes the prompt `[0]` for an empty one.
@@ -58,7 +61,7 @@ impl Bridge {
     pub(super) async fn check_health(&self) {
         let (mut was_failing, mut listed_at) = (false, None::<Instant>);
         // The engine's own name for the model. SGLang answers to any, so --model may differ.
-        let (mut first_name, mut settings) = (None, None);
+        let (mut first_name, mut settings, mut reasoning) = (None, None, None);
         loop {
             // SGLang takes a second over each check, so the pause counts from its start.
             let next = Instant::now() + INTERVAL;
@@ -88,10 +91,13 @@ impl Bridge {
                             "the engine has gained ranks; restart its bridge to use them"
                         );
                     }
-                    self.offer(
-                        listing
-                            .refined(&self.model.name, settings.as_ref().unwrap_or(&Value::Null)),
-                    );
+                    let known = settings.as_ref().unwrap_or(&Value::Null);
+                    let mut listing = listing.refined(&self.model.name, known);
+                    if was_failing || reasoning.is_none() {
+                        reasoning = self.ask_for_reasoning(&listing, settings.as_ref()).await;
+                    }
+                    listing.reasoning = reasoning.unwrap_or_default();
+                    self.offer(listing);
                     listed_at = Some(Instant::now());
                 }
                 self.engine.check_health().await
@@ -119,6 +125,22 @@ impl Bridge {
             }
             sleep_until(next).await;
         }
+    }
+
+    /// It is none if the engine has to be asked again. It serves meanwhile.
+    async fn ask_for_reasoning(
+        &self,
+        listing: &Listing,
+        settings: Option<&Value>,
+    ) -> Option<Reasoning> {
+        if self.args.engine_reasoning.is_some() {
+            return self.args.engine_reasoning;
+        }
+        let model = listing.name_for(&self.model.name, None);
+        timeout(REASONING_TIMEOUT, self.engine.reasoning(listing.kind, &model, settings?))
+            .await
+            .ok()?
+            .ok()
     }
 
     /// The model, as the engine must be asked for it.

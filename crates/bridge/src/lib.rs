@@ -116,6 +116,17 @@ pub struct Args {
     #[arg(long)]
     pub trust_engine_cache: bool,
 
+    /// Vouch that the engine's chat template prints system messages, tools, calls and results. This
+    /// is needed only for a server of unknown kind that renders no chats, if routers have no --tokenizer
+    #[arg(long)]
+    pub trust_template: bool,
+
+    /// Where the engine leaves its model's reasoning: apart from the text (parsed), in it between
+    /// both tags (tagged), or in it with only the closing tag (opened) [default: ask the engine, and
+    /// otherwise tagged]
+    #[arg(long, value_name = "parsed|tagged|opened", value_parser = engine::declared_reasoning)]
+    pub engine_reasoning: Option<quillpath_core::offer::Reasoning>,
+
     /// Folder with the model's tokenizer.json, used only by /explain
     #[arg(long, value_name = "DIR")]
     pub tokenizer: Option<PathBuf>,

@@ -343,7 +343,7 @@ impl Bridge {
 
     pub fn current_load(&self) -> Load {
         let state = self.state.lock();
-        let Listing { kind, window, aliases, adapters, cannot_force_calls, .. } =
+        let Listing { kind, window, aliases, adapters, cannot_force_calls, reasoning, .. } =
             state.listing.clone();
         let mut unserved = state.unserved;
         if self.engine.task != Task::Generate {
@@ -355,6 +355,7 @@ impl Bridge {
             aliases,
             adapters,
             cannot_force_calls,
+            reasoning,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
             ignores_salts: state.isolation.ignores_salts(),
             holder: Some(state.isolation.holder().clone()),

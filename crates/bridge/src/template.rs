@@ -10,7 +10,7 @@ use memchr::memmem;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::Update;
 use quillpath_prompt::{
-    Unprinted, mark, marked_instructions, marked_text, marks_in, opens_thought,
+    mark, marked_instructions, marked_text, marks_in, opens_thought, with_schemas_described,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -47,6 +47,7 @@ struct Piece {
 struct Marked {
     request: Bytes,
     pieces: Vec<Piece>,
+    has_tools: bool,
 }
 
 #[derive(Default)]
@@ -63,7 +64,7 @@ impl Marker {
         mark(self.0.len() - 1)
     }
 
-    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool) {
+    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool, system: Part) {
         let role = message["role"].as_str().unwrap_or_default().to_owned();
         let has_reasoning = message.get("reasoning_content").is_some_and(|it| it != "");
         let mut replace = |piece: &mut Value, beside_call, part| {
@@ -80,7 +81,7 @@ impl Marker {
         };
         let beside_call = message.get("tool_calls").map(|_| at);
         let kind = match &*role {
-            "system" => Some(if has_tools { Part::SystemBesideTools } else { Part::System }),
+            "system" => Some(system),
             "tool" => Some(Part::Result),
             _ => beside_call.map(|_| Part::TextBesideCall),
         };
@@ -125,17 +126,21 @@ impl Marked {
             (chat.add_generation_prompt, chat.continue_final_message) = (None, None);
         }
         let has_tools = chat.tools.as_ref().is_some_and(|it| !it.is_empty());
+        let system = match chat.messages.last().is_some_and(|it| it["role"] == "tool") {
+            true => Part::SystemBeforeResult,
+            false if has_tools => Part::SystemBesideTools,
+            false => Part::System,
+        };
         for (at, message) in chat.messages.iter_mut().enumerate() {
-            marker.mark_message(message, at, has_tools);
+            marker.mark_message(message, at, has_tools, system);
         }
         let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
             let is_forbidden = chat.tool_choice.is_some_and(|it| it == "none");
-            let name = if is_forbidden {
-                "tool".into()
-            } else {
-                marker.add("the tools".into(), None, Some(Part::Tools))
+            let description = match is_forbidden {
+                true => "A tool.".into(),
+                false => marker.add("the tools".into(), None, Some(Part::Tools)),
             };
-            json!([{"type": "function", "function": {"name": name, "description": "A tool.",
+            json!([{"type": "function", "function": {"name": "tool", "description": description,
                 "parameters": {"type": "object", "properties": {}}}}])
         });
         // vLLM turns an effort into variables when it answers a chat, but not when it renders one.
@@ -156,7 +161,13 @@ impl Marked {
         ];
         let request =
             Value::from_iter(fields.into_iter().filter_map(|(name, it)| Some((name, it?))));
-        Ok(Self { request: request.to_string().into(), pieces: marker.0 })
+        Ok(Self { request: request.to_string().into(), pieces: marker.0, has_tools })
+    }
+
+    fn missing(&self, prompt: &str) -> Vec<&Piece> {
+        let shown = marks_in(prompt);
+        let numbered = self.pieces.iter().enumerate();
+        numbered.filter(|(number, _)| !shown.contains(number)).map(|it| it.1).collect()
     }
 }
 
@@ -171,13 +182,9 @@ fn is_continued(body: Bytes) -> bool {
         && fields(&body).is_some_and(|it| it.get(NAME).is_some_and(|it| it.get() == "true"))
 }
 
-fn schema_keywords(body: Bytes) -> Option<Vec<&'static str>> {
-    Some(Unprinted::keywords_in(fields(&body)?.get("tools")?.get().as_bytes()))
-}
-
-fn with_whole_schemas(body: &[u8], unprinted: &Unprinted) -> Option<Bytes> {
-    let mut fields = fields(body)?;
-    let tools = unprinted.spell_out_json(fields.get("tools")?.get().as_bytes())?;
+fn with_whole_schemas(body: Bytes) -> Option<Bytes> {
+    let mut fields = fields(&body)?;
+    let tools = with_schemas_described(fields.get("tools")?.get().as_bytes())?;
     fields.insert("tools".into(), serde_json::from_slice(&tools).ok()?);
     Some(serde_json::to_vec(&fields).ok()?.into())
 }
@@ -214,60 +221,99 @@ impl RelayJob {
         if !self.relay.is_unchecked {
             return Ok(None);
         }
-        if let Some(Piece { description, .. }) = self.omission(body).await? {
+        let model = self.bridge.name_at_engine();
+        let (marked, prompt) = self.render_marked(None).await?;
+        let (missing, rewrites_schemas) = match &prompt {
+            Some(prompt) => {
+                let missing = self.omission(&marked, prompt).await?;
+                // Harmony's library makes the prompt without the template.
+                let is_moot = missing.is_some()
+                    && kind == EngineKind::Vllm
+                    && engine.uses_harmony(&model).await?;
+                (
+                    missing.filter(|_| !is_moot),
+                    marked.has_tools && !engine.prints_schemas(kind, &model).await?,
+                )
+            }
+            None if self.bridge.args.trust_template => return Ok(None),
+            // Another server may take a trial for a client's request, or only estimate its counts.
+            None if self.bridge.state.lock().listing.is_foreign => {
+                let doubt = marked.pieces.iter().find(|it| it.part.is_some());
+                return Ok(doubt.map(|Piece { description, .. }| {
+                    format!(
+                        "this model's engine does not show whether its chat template prints \
+                         {description}. Give routers the model's --tokenizer, or its bridge --trust-template"
+                    )
+                }));
+            }
+            None => {
+                let missing = self.uncounted(&marked, &model).await?;
+                (missing, marked.has_tools && engine.omits(&model, Part::Schema).await?)
+            }
+        };
+        if let Some(Piece { description, .. }) = missing {
             let advice = "A router that has the model's --tokenizer fits most requests to it";
             return Ok(Some(format!(
                 "the model's chat template leaves out {description}. {advice}"
             )));
         }
-        let keywords = work_on(body.clone(), schema_keywords).await?.unwrap_or_default();
-        let unprinted = engine.unprinted(kind, &self.bridge.name_at_engine(), keywords).await?;
-        if !unprinted.is_empty() {
-            let change = |it: Bytes| with_whole_schemas(&it, &Unprinted::new(unprinted));
-            work_on(body.clone(), change).await?.into_iter().for_each(|it| *body = it);
+        // The engine's parser would believe that the model does not think, and give its reasoning as
+        // the answer.
+        if prompt.is_some_and(|it| opens_thought(&it)) {
+            *body = work_on(body.clone(), without_no_thinking).await?.unwrap_or(body.clone());
+        }
+        if rewrites_schemas {
+            *body = work_on(body.clone(), with_whole_schemas).await?.unwrap_or(body.clone());
         }
         Ok(None)
     }
 
-    async fn omission(&self, body: &mut Bytes) -> anyhow::Result<Option<Piece>> {
-        let (mut missing, thinks) = self.missing(None).await?;
-        // The engine's parser would believe that the model does not think, and give its reasoning as
-        // the answer.
-        if thinks && let Some(plain) = work_on(body.clone(), without_no_thinking).await? {
-            *body = plain;
+    /// The first piece of a kind that the engine's counts of tokens ignore.
+    async fn uncounted<'a>(
+        &self,
+        marked: &'a Marked,
+        model: &str,
+    ) -> anyhow::Result<Option<&'a Piece>> {
+        for piece in &marked.pieces {
+            if let Some(part) = piece.part
+                && self.bridge.engine.omits(model, part).await?
+            {
+                return Ok(Some(piece));
+            }
         }
-        // Some templates take the text beside a call for reasoning, and print it only in its own turn.
-        if let Some(at) = missing.iter().find_map(|it| it.beside_call)
-            && self.missing(Some(at)).await?.0.iter().all(|it| it.beside_call != Some(at))
-        {
-            missing.retain(|it| it.beside_call.is_none());
-        }
-        Ok(missing.into_iter().next())
+        Ok(None)
     }
 
-    /// The pieces that the engine does not print, as far as it shows that, and whether its prompt
-    /// makes the model think.
-    async fn missing(&self, last_call: Option<usize>) -> anyhow::Result<(Vec<Piece>, bool)> {
+    /// The first piece that `prompt` lacks, and ought to have.
+    async fn omission<'a>(
+        &self,
+        marked: &'a Marked,
+        prompt: &str,
+    ) -> anyhow::Result<Option<&'a Piece>> {
+        let mut missing = marked.missing(prompt);
+        // Some templates take the text beside a call for reasoning, and print it only in its own turn.
+        if let Some(at) = missing.iter().find_map(|it| it.beside_call) {
+            let (turn, prompt) = self.render_marked(Some(at)).await?;
+            if prompt
+                .is_some_and(|it| turn.missing(&it).iter().all(|it| it.beside_call != Some(at)))
+            {
+                missing.retain(|it| it.beside_call.is_none());
+            }
+        }
+        Ok(missing.first().copied())
+    }
+
+    /// The marked chat, and its prompt if the engine shows that.
+    async fn render_marked(
+        &self,
+        last_call: Option<usize>,
+    ) -> anyhow::Result<(Marked, Option<String>)> {
         let kind = self.bridge.state.lock().listing.kind;
         let model = self.bridge.name_at_engine();
         let name = model.clone();
         let marked = work_on(self.relay.body.clone(), move |it| Marked::new(&it, &name, last_call));
-        let Marked { request, pieces } = marked.await??;
-        let Some(prompt) = self.bridge.engine.render(kind, &model, request).await? else {
-            let mut missing = Vec::new();
-            // Other servers that do not render chats may take a trial for a client's request.
-            for piece in pieces.into_iter().filter(|_| kind.is_sglang()) {
-                if let Some(part) = piece.part
-                    && self.bridge.engine.omits(&model, part).await?
-                {
-                    missing.push(piece);
-                }
-            }
-            return Ok((missing, false));
-        };
-        let shown = marks_in(&prompt);
-        let numbered = pieces.into_iter().enumerate();
-        let missing = numbered.filter(|(number, _)| !shown.contains(number)).map(|it| it.1);
-        Ok((missing.collect(), opens_thought(&prompt)))
+        let marked = marked.await??;
+        let prompt = self.bridge.engine.render(kind, &model, marked.request.clone()).await?;
+        Ok((marked, prompt))
     }
 }

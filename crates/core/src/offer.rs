@@ -27,11 +27,31 @@ impl EngineKind {
     }
 }
 
+/// Where an engine leaves its model's reasoning. With no parser for it, that is in the answer's text.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Reasoning {
+    /// In the text, if that begins with the tag which opens it. Any other text is kept whole, so
+    /// this also serves for an engine that does not say.
+    #[default]
+    Tagged,
+    /// In a field of its own.
+    Parsed,
+    /// In the text, and the prompt has the opening tag unless a request turns thinking off.
+    Opened,
+    /// The same, only if a request turns thinking on.
+    OpenedOnRequest,
+    /// The same, whatever a request says.
+    AlwaysOpened,
+}
+
 /// All that decides how a converted request is written for an engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Manner {
     pub kind: EngineKind,
     pub cannot_force_calls: bool,
+    pub reasoning: Reasoning,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,11 +84,17 @@ pub struct Offer {
     pub lacks_events: bool,
     /// The tasks that it has shown that it does not serve.
     pub unserved: Tasks,
+    #[serde(default)]
+    pub reasoning: Reasoning,
 }
 
 impl Offer {
     pub fn manner(&self) -> Manner {
-        Manner { kind: self.kind, cannot_force_calls: self.cannot_force_calls }
+        Manner {
+            kind: self.kind,
+            cannot_force_calls: self.cannot_force_calls,
+            reasoning: self.reasoning,
+        }
     }
 
     pub fn share(&self) -> Option<(&str, u8)> {

@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use minijinja::Value;
+use quillpath_core::offer::Reasoning;
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -28,6 +29,8 @@ pub(crate) struct Chat {
     pub variables: Record,
     /// Whether it came in another format, and so may be rearranged to suit the template.
     pub is_converted: bool,
+    /// Where the engine that it is written for leaves reasoning.
+    pub reasoning: Reasoning,
     /// The function that stands for a format, if the model may also call tools.
     pub final_answer: Option<(FinalAnswer, Tool)>,
 }

@@ -37,9 +37,11 @@ impl Body {
 impl Chat {
     /// A stand-in calls nothing, so only an engine gets this chat.
     pub fn with_final_answer(&self) -> Option<Self> {
-        let (_, tool) = self.final_answer.as_ref()?;
+        let (FinalAnswer { name, .. }, tool) = self.final_answer.as_ref()?;
         let mut chat = Self { tool_choice: Some("required".into()), ..self.clone() };
         chat.tools.get_or_insert_default().push(tool.clone());
+        // llama.cpp lets a model write text before a forced call, which could then be its answer.
+        chat.instruct([format!("Give your final answer only by calling `{name}`.").into()]);
         Some(chat)
     }
 }

@@ -9,19 +9,20 @@ use std::iter::{from_fn, once};
 
 use minijinja::Value;
 
-use crate::Dialect;
 use crate::chat::{Call, Chat, Content, Message, Part, Tool};
+use crate::inline::Form;
 use crate::json::{self, Layout, Record};
-use crate::schemas::Unprinted;
+use crate::schemas::{describe_schemas, prints_schemas};
 use crate::tags::Tags;
 use crate::text::{Text, utf8};
 use crate::turns::Turns;
 use crate::whole::{Check, opens_thought};
+use crate::{BadRequest, Dialect};
 
 /// The efforts of both APIs, from the least.
 const EFFORTS: [&str; 7] = ["minimal", "low", "medium", "high", "xhigh", "ultra", "max"];
-const NO_EFFORT: &str = "none";
-const SWITCHES: [&str; 2] = ["enable_thinking", "thinking"];
+pub(crate) const NO_EFFORT: &str = "none";
+pub(crate) const SWITCHES: [&str; 2] = ["enable_thinking", "thinking"];
 /// These label text that a template takes only in another role.
 const TOOLS: &str = "[The tools that you can call]";
 const RESULT: &str = "[The tool's result]";
@@ -57,7 +58,8 @@ pub(crate) struct Abilities {
     /// Whether it prints nothing for a string, which SGLang would not make a list of parts.
     pub needs_lists: bool,
     tags: Tags,
-    unprinted: Unprinted,
+    /// Whether it prints tools, but their schemas in some other way than as JSON.
+    rewrites_schemas: bool,
     pub check: Check,
 }
 
@@ -81,10 +83,10 @@ impl Abilities {
             takes_references: source.contains("tool_reference"),
             tags: Tags::probe(source, &render),
             turns: Turns::probe(&render),
-            unprinted: Unprinted::probe(&render),
             ..Self::default()
         };
         abilities.probe_parts(&render);
+        abilities.rewrites_schemas = !abilities.check.drops_tools && !prints_schemas(&render);
         [abilities.has_enable_switch, abilities.has_thinking_switch] = SWITCHES.map(|switch| {
             let [on, off] = [true, false].map(|it| {
                 render(&Chat { variables: Record::default().with(switch, it), ..sample(&["user"]) })
@@ -157,10 +159,15 @@ impl Abilities {
             && render(&Chat { variables, ..question.clone() }) == with(NO_EFFORT);
     }
 
+    pub fn check_reasoning(&self, chat: &Chat) -> Result<(), BadRequest> {
+        self.tags.check(chat)
+    }
+
     pub fn fit<'a>(&self, mut fitted: Cow<'a, Chat>, dialect: Dialect) -> Cow<'a, Chat> {
         if !fitted.is_converted {
             return fitted;
         }
+        let form = Form::of(&fitted);
         let thinks = fitted.reasoning_effort.as_deref().map(|it| it != NO_EFFORT);
         let effort = self.effort(&fitted).map(Text::from);
         if effort.as_deref() != fitted.reasoning_effort.as_deref() {
@@ -178,15 +185,17 @@ impl Abilities {
         if self.always_thinks {
             leave_thinking_alone(&mut fitted, self.knows_no_effort);
         }
-        self.turns.keep_whole(&mut fitted, self.takes_reminders);
-        self.tags.guard(&mut fitted);
+        self.turns.keep_whole(&mut fitted, self.takes_reminders, form);
+        self.tags.guard(&mut fitted, form);
         if fitted.messages.iter().any(Message::has_references) {
             self.spell_out_references(fitted.to_mut(), dialect);
         }
         if self.check.drops_tools && fitted.tools.is_some() {
             describe_tools(fitted.to_mut());
         }
-        self.unprinted.spell_out(&mut fitted);
+        if self.rewrites_schemas && fitted.tools.is_some() {
+            describe_schemas(fitted.to_mut());
+        }
         let has_calls = |it: &Message| !it.calls.is_empty() || it.is("tool");
         if self.drops_calls && fitted.messages.iter().any(has_calls) {
             self.spell_out_calls(fitted.to_mut());
@@ -371,14 +380,21 @@ fn one_call_a_message(chat: &mut Chat) {
 
 /// The engine still gets the list of tools, by which it parses calls.
 fn describe_tools(chat: &mut Chat) {
-    if !chat.messages.first().is_some_and(|first| first.is("system")) {
-        chat.messages.insert(0, Message::new("system", Content::default()));
-    }
     let functions = chat.tools.iter().flatten().filter_map(|tool| Record::of(&tool.function));
     let shown = ["name", "description", "parameters"];
     let tools = functions.map(|it| as_json(Record::default().with_fields(it, &shown)));
-    let system = &mut chat.messages[0];
-    system.content = lines(system.texts().chain([TOOLS.into()]).chain(tools)).into();
+    chat.instruct(Vec::from_iter(once(TOOLS.into()).chain(tools)));
+}
+
+impl Chat {
+    /// Adds lines to the system message that opens it.
+    pub fn instruct(&mut self, added: impl IntoIterator<Item = Text>) {
+        if !self.messages.first().is_some_and(|first| first.is("system")) {
+            self.messages.insert(0, Message::new("system", Content::default()));
+        }
+        let system = &mut self.messages[0];
+        system.content = lines(system.texts().chain(added)).into();
+    }
 }
 
 fn definition(name: &Text, function: Option<&Record>) -> Text {

@@ -8,6 +8,7 @@ use std::iter::from_fn;
 
 use crate::chat::{Chat, Message, Part};
 use crate::fit::{lines, sample};
+use crate::inline::Form;
 use crate::text::Text;
 
 const ADDITION: &str = "[The user adds]";
@@ -47,7 +48,7 @@ impl Turns {
     /// reasoning for it. An image cannot be moved, so the result then repeats the reasoning.
     ///
     /// Nothing depends on a later message, so each step's prompt continues the last.
-    pub fn keep_whole(&self, chat: &mut Cow<Chat>, takes_reminders: bool) {
+    pub fn keep_whole(&self, chat: &mut Cow<Chat>, takes_reminders: bool, form: Form) {
         let is_note = |it: &Message| it.is("user") || it.is("system");
         if !chat.messages.windows(2).any(|it| it[0].is("tool") && is_note(&it[1])) {
             return;
@@ -64,7 +65,7 @@ impl Turns {
         // Those that the template still prints.
         let mut thoughts = Vec::new();
         while let Some(mut message) = given.next() {
-            thoughts.extend(message.reasoning.clone().filter(|it| !it.trim().is_empty()));
+            thoughts.extend(form.reasoning(&message).filter(|it| !it.trim().is_empty()));
             if forgets_at(&message) {
                 thoughts.clear();
             }

@@ -27,30 +27,9 @@ pub fn marks_in(rendered: &str) -> HashSet<usize> {
     rendered.split(MARK).flat_map(str::parse).collect()
 }
 
-/// Whether an answer's text only mentions the tag that ends reasoning. An engine that has no parser
-/// for reasoning leaves that in the text, and its opening tag may have been part of the prompt.
-pub(crate) fn quotes_thinking_tag(text: &str) -> bool {
-    let Some((before, after)) = text.split_once(THOUGHT[1]) else { return false };
-    let is_mentioned = match before.chars().next_back() {
-        Some(quote @ ('`' | '"' | '\'')) => after.starts_with(quote),
-        last => last == Some(' ') && !after.starts_with('\n'),
-    };
-    let is_between = |before: &str, quote, after: &str| {
-        before.matches(quote).count() % 2 == 1 && after.contains(quote)
-    };
-    let line =
-        (before.rsplit('\n').next().unwrap_or(before), after.split('\n').next().unwrap_or(after));
-    let is_in_code = is_between(before, "```", after) || is_between(line.0, "`", line.1);
-    (is_mentioned || is_in_code || before.contains(THOUGHT[0])) && !opens_with_thought(text)
-}
-
 /// Whether a prompt makes its model think.
 pub fn opens_thought(prompt: &str) -> bool {
     prompt.trim_end().ends_with(THOUGHT[0])
-}
-
-fn opens_with_thought(text: &str) -> bool {
-    text.trim_start().starts_with(THOUGHT[0])
 }
 
 /// What stands in for a text, with the marks that `mark` gives for its parts. If its answer
@@ -63,8 +42,7 @@ pub fn marked_text(
     let mut mark =
         |part: &str| if part.trim().is_empty() { part.into() } else { mark(part.trim()) };
     let [opening, closing] = THOUGHT;
-    let is_quoted = has_reasoning && !opens_with_thought(text);
-    match text.rsplit_once(closing).filter(|_| is_quoted) {
+    match text.rsplit_once(closing).filter(|_| has_reasoning) {
         None => mark(text),
         Some((before, after)) => match before.split_once(opening) {
             None => mark(before) + closing + &mark(after),

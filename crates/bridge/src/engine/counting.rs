@@ -1,4 +1,4 @@
-//! Finds out what SGLang's template leaves out, if SGLang does not render chats.
+//! Finds out what an engine's template leaves out, if the engine does not render chats.
 //!
 //! A part of a chat is printed if making it longer makes the prompt's count larger. That takes steps
 //! of the model, so each kind of part is tried once, in a small chat of the bridge's own.
@@ -19,7 +19,10 @@ pub enum Part {
     Question,
     System,
     SystemBesideTools,
+    SystemBeforeResult,
     Tools,
+    /// One that only a template which prints schemas as JSON would show.
+    Schema,
     Call,
     SecondCall,
     TextBesideCall,
@@ -31,10 +34,16 @@ impl Part {
         let said = |part| if self == part { word } else { "b" };
         let message = |role, text| json!({"role": role, "content": text});
         let mut messages = vec![message("user", said(Self::Question))];
+        if matches!(self, Self::System | Self::SystemBesideTools | Self::SystemBeforeResult) {
+            messages.insert(0, message("system", word));
+        }
         match self {
-            Self::Question | Self::Tools => {}
-            Self::System | Self::SystemBesideTools => messages.insert(0, message("system", word)),
-            Self::Call | Self::SecondCall | Self::TextBesideCall | Self::Result => {
+            Self::Question
+            | Self::System
+            | Self::SystemBesideTools
+            | Self::Tools
+            | Self::Schema => {}
+            _ => {
                 let names = [said(Self::Call), word];
                 let names = &names[..=usize::from(self == Self::SecondCall)];
                 // Mistral's templates want nine letters or digits.
@@ -51,8 +60,10 @@ impl Part {
         }
         let mut chat = json!({"messages": messages});
         if !matches!(self, Self::Question | Self::System) {
-            chat["tools"] = json!([{"type": "function", "function": {"name": said(Self::Tools),
-                "description": "A tool.", "parameters": {"type": "object", "properties": {}}}}]);
+            let schema = json!({"type": "object", "properties": {"a": {"$ref": "#/$defs/A"}},
+                "$defs": {"A": {"type": "string", "const": said(Self::Schema)}}});
+            chat["tools"] = json!([{"type": "function", "function": {"name": "tool",
+                "description": said(Self::Tools), "parameters": schema}}]);
         }
         chat
     }
@@ -66,7 +77,7 @@ impl Engine {
 
     async fn ignores(&self, model: &str, part: Part) -> anyhow::Result<bool> {
         // Requests that come together wait for one trial.
-        let trial = self.ignored.lock().entry(part).or_default().clone();
+        let trial = self.habits.lock().ignored.entry(part).or_default().clone();
         let verdict = trial.get_or_try_init(async || {
             let [short, long] = WORDS.map(|word| self.count(model, part.chat(word)));
             let (short, long) = tokio::try_join!(short, long)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use quillpath_core::offer::EngineKind;
+use quillpath_core::offer::{EngineKind, Reasoning};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -23,6 +23,8 @@ pub struct Listing {
     /// The model that this one is an adapter of.
     base: Option<String>,
     pub kind: EngineKind,
+    /// It names itself as a server that the bridge does not know.
+    pub is_foreign: bool,
     pub window: Option<u32>,
     /// If the engine may cut a long prompt and not say so, the fewest tokens that it then counts.
     pub cuts_prompts_at: Option<u32>,
@@ -33,6 +35,7 @@ pub struct Listing {
     pub cannot_force_calls: bool,
     /// SGLang says that its answers leave their hits out.
     pub hides_hits: bool,
+    pub reasoning: Reasoning,
     /// SGLang has refused an adapter because it takes none.
     pub(super) has_no_lora: bool,
 }
@@ -96,7 +99,8 @@ impl Listing {
         );
         let model = named.unwrap_or(first);
         let own_name = name.filter(|_| named.is_some()).unwrap_or(&model.id).to_owned();
-        let listing = Self { name: own_name, kind: model.kind(), ..Self::default() };
+        let is_foreign = model.kind() == EngineKind::Other && model.owned_by.is_some();
+        let listing = Self { name: own_name, kind: model.kind(), is_foreign, ..Self::default() };
         // vLLM may give a name that it does not list as an adapter's parent.
         let base_of = |adapter: &Card| {
             let base = models.iter().find(|it| Some(&it.id) == adapter.parent.as_ref());

@@ -3,6 +3,7 @@
 mod counting;
 mod endings;
 mod listing;
+mod reasoning;
 mod rendering;
 mod tasks;
 
@@ -27,11 +28,11 @@ use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_engine::Gauges;
 use serde_json::Value;
-use tokio::sync::OnceCell;
 
 pub use self::counting::Part;
 use self::endings::EndToken;
 pub use self::listing::Listing;
+pub use self::reasoning::declared_reasoning;
 pub use self::tasks::lacks_endpoint;
 use super::body::Usage;
 use super::gauges;
@@ -85,10 +86,7 @@ pub struct Engine {
     /// It has shown that it renders chats without answering them.
     renders: Arc<AtomicBool>,
     end_token: Arc<Mutex<EndToken>>,
-    /// For each part of a chat that has been tried, whether its counts ignore that.
-    ignored: Arc<Mutex<BTreeMap<Part, Arc<OnceCell<bool>>>>>,
-    /// For each keyword of a tool's schema that has been tried, whether its template leaves that out.
-    unprinted: Arc<Mutex<BTreeMap<&'static str, bool>>>,
+    habits: Arc<Mutex<rendering::Habits>>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -110,8 +108,7 @@ impl Engine {
             has_no_lora: Arc::default(),
             renders: Arc::default(),
             end_token: Arc::default(),
-            ignored: Arc::default(),
-            unprinted: Arc::default(),
+            habits: Arc::default(),
             client,
         }
     }
@@ -178,8 +175,7 @@ impl Engine {
         let page = self.call(Method::GET, path, Bytes::new()).await;
         page.inspect_err(|_| {
             self.has_no_lora.store(false, Relaxed);
-            self.ignored.lock().clear();
-            self.unprinted.lock().clear();
+            *self.habits.lock() = Default::default();
         })
     }
 

@@ -1,5 +1,7 @@
 //! Has an engine render a chat without answering it.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
@@ -7,72 +9,72 @@ use bytes::Bytes;
 use hyper::{Method, StatusCode};
 use memchr::memmem;
 use quillpath_core::offer::EngineKind;
-use quillpath_prompt::Unprinted;
+use quillpath_prompt::{probing_function, shows_schema};
 use serde_json::{Value, json};
+use tokio::sync::OnceCell;
 
-use super::{Engine, Unsuccessful, read_whole};
+use super::{Engine, Part, Unsuccessful, read_whole};
 use crate::job::work_on;
 
 /// vLLM answers gpt-oss's chats through Harmony's library, and only `/tokenize` uses the template.
 const HARMONY: &str = "<|channel|>";
 
-impl Engine {
-    /// The prompt that `chat` would become, if the engine shows it. An engine that is full or
-    /// shutting down gives an [`Unsuccessful`].
-    pub async fn render(
-        &self,
-        kind: EngineKind,
-        model: &str,
-        chat: Bytes,
-    ) -> anyhow::Result<Option<String>> {
-        Ok(self.render_by_template(kind, model, chat).await?.filter(|it| {
-            // llama.cpp answers every chat by its template.
-            kind == EngineKind::LlamaCpp || !it.contains(HARMONY)
-        }))
-    }
+/// What has been found out about the engine's present run.
+#[derive(Default)]
+pub(super) struct Habits {
+    prints_schemas: Option<bool>,
+    uses_harmony: Option<bool>,
+    /// For each part of a chat that has been tried, whether its counts ignore that.
+    pub ignored: BTreeMap<Part, Arc<OnceCell<bool>>>,
+}
 
-    /// Those of a schema's `keywords` whose content its template is seen to leave out.
-    pub async fn unprinted(
-        &self,
-        kind: EngineKind,
-        model: &str,
-        keywords: Vec<&'static str>,
-    ) -> anyhow::Result<Vec<&'static str>> {
-        let mut unprinted = Vec::new();
-        for keyword in keywords {
-            let mut verdict = self.unprinted.lock().get(keyword).copied();
-            if verdict.is_none() && self.renders.load(Relaxed) {
-                let tool: Value = serde_json::from_slice(&Unprinted::probing_tool(keyword))?;
-                let chat = json!({"model": model, "tools": [tool],
-                    "messages": [{"role": "user", "content": "?"}]});
-                let prompt = self.render_by_template(kind, model, chat.to_string().into()).await?;
-                verdict = prompt.map(|it| Unprinted::is_shown_by(&it));
-                self.unprinted.lock().extend(verdict.map(|it| (keyword, it)));
-            }
-            unprinted.extend(verdict.filter(|&it| it).map(|_| keyword));
+impl Engine {
+    /// Whether its template prints a tool's schema as it is.
+    pub async fn prints_schemas(&self, kind: EngineKind, model: &str) -> anyhow::Result<bool> {
+        if let Some(verdict) = self.habits.lock().prints_schemas {
+            return Ok(verdict);
         }
-        Ok(unprinted)
+        let function: Value = serde_json::from_str(&probing_function())?;
+        let chat = json!({"model": model, "tools": [{"type": "function", "function": function}],
+            "messages": [{"role": "user", "content": "?"}]});
+        let prompt = self.render(kind, model, chat.to_string().into()).await?;
+        let verdict = prompt.map(|it| shows_schema(&it));
+        self.habits.lock().prints_schemas = verdict;
+        Ok(verdict == Some(true))
     }
 
     /// Whether vLLM answers this model's chats through Harmony's library. It says so when it refuses
     /// the effort `none`. Other models have the same format, and are answered by their template.
     pub async fn uses_harmony(&self, model: &str) -> anyhow::Result<bool> {
+        if let Some(verdict) = self.habits.lock().uses_harmony {
+            return Ok(verdict);
+        }
         let turns = ["user", "assistant", "user"].map(|it| json!({"role": it, "content": "a"}));
         let mut chat = json!({"model": model, "messages": turns});
-        let prompt = self.render_by_template(EngineKind::Vllm, model, chat.to_string().into());
-        if !prompt.await?.is_some_and(|it| it.contains(HARMONY)) {
+        let Some(prompt) = self.render(EngineKind::Vllm, model, chat.to_string().into()).await?
+        else {
             return Ok(false);
-        }
+        };
         // Any other model refuses the count, so this takes no step.
         (chat["reasoning_effort"], chat["min_tokens"]) = ("none".into(), i32::MAX.into());
-        let path = "/v1/chat/completions";
-        let response = self.send(Method::POST, path, &[], chat.to_string().into()).await?;
-        let status = response.status();
-        ensure!(!matches!(status.as_u16(), 408 | 429 | 503), Unsuccessful { path, status });
-        Ok(memmem::find(&read_whole(response.into_body()).await?, b"Harmony").is_some())
+        let verdict = prompt.contains(HARMONY)
+            && memmem::find(&self.refusal("/v1/chat/completions", chat).await?, b"Harmony")
+                .is_some();
+        self.habits.lock().uses_harmony = Some(verdict);
+        Ok(verdict)
     }
 
-    async fn render_by_template(
+    /// What it says to a request that it cannot serve.
+    pub(super) async fn refusal(&self, path: &'static str, body: Value) -> anyhow::Result<Bytes> {
+        let response = self.send(Method::POST, path, &[], body.to_string().into()).await?;
+        let status = response.status();
+        ensure!(!matches!(status.as_u16(), 408 | 429 | 503), Unsuccessful { path, status });
+        read_whole(response.into_body()).await
+    }
+
+    /// The prompt that `chat` would become, if the engine shows it. An engine that is full or
+    /// shutting down gives an [`Unsuccessful`].
+    pub async fn render(
         &self,
         kind: EngineKind,
         model: &str,
@@ -135,7 +137,7 @@ impl Engine {
     }
 
     /// Found by reading alone, since some servers take any POST for a completion.
-    async fn offers_rendering(&self, kind: EngineKind) -> anyhow::Result<bool> {
+    pub(super) async fn offers_rendering(&self, kind: EngineKind) -> anyhow::Result<bool> {
         if kind == EngineKind::LlamaCpp {
             return Ok(self.settings(kind).await?["chat_template"].is_string());
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::table::Entry;
-use crate::offer::EngineKind;
+use crate::offer::{EngineKind, Reasoning};
 
 /// What a name is to its model. If workers differ, the first of these counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Traits {
     pub kind: EngineKind,
     #[serde(default)]
     pub cannot_force_calls: bool,
+    #[serde(default)]
+    pub reasoning: Reasoning,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

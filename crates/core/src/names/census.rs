@@ -124,6 +124,7 @@ impl Traits {
             ignores_salts: offer.is_some_and(|it| it.ignores_salts),
             kind: offer.map(|it| it.kind).unwrap_or_default(),
             cannot_force_calls: offer.is_some_and(|it| it.cannot_force_calls),
+            reasoning: offer.map(|it| it.reasoning).unwrap_or_default(),
         }
     }
 }

@@ -91,7 +91,11 @@ impl Wish {
 
 impl Traits {
     fn manner(&self) -> Manner {
-        Manner { kind: self.kind, cannot_force_calls: self.cannot_force_calls }
+        Manner {
+            kind: self.kind,
+            cannot_force_calls: self.cannot_force_calls,
+            reasoning: self.reasoning,
+        }
     }
 
     fn takes_salt_of(&self, kept_apart: Option<&Namespace>) -> bool {

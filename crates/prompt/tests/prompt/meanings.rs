@@ -1,5 +1,6 @@
 //! Converted requests whose parts a template would give another meaning, or hide.
 
+use quillpath_core::offer::Reasoning;
 use quillpath_prompt::{Dialect, Kind};
 use serde_json::{Value, json};
 
@@ -61,6 +62,7 @@ fn a_quoted_end_of_thinking_cuts_no_answer() {
         "Wait for `(.*)</think>(.*)`.",
         "Wait:\n```\n# up to </think>\n```",
         "Wait:\n<think>\nb\n</think>\n",
+        "Wait:\n</think>\n\nb",
     ] {
         assert_eq!(on(&careful, &after(text))["messages"][0]["reasoning_content"], "\n");
         assert_eq!(refusal(&careful, &after(text)), None);
@@ -68,12 +70,9 @@ fn a_quoted_end_of_thinking_cuts_no_answer() {
         assert_eq!(on(&careless, &after(text))["messages"][0]["content"], escaped);
         assert_eq!(refusal(&careless, &after(text)), None);
     }
-    for reasoned in
-        ["<think>Hm.</think>b", "Hm.\n</think>\n\nb", "Say `b`</think>b", "Hm. </think>\nb"]
-    {
-        assert!(on(&careful, &after(reasoned))["messages"][0]["reasoning_content"].is_null());
-        assert_eq!(refusal(&careless, &after(reasoned)), None);
-    }
+    let reasoned = after("<think>Hm.</think>b");
+    assert!(on(&careful, &reasoned)["messages"][0]["reasoning_content"].is_null());
+    assert_eq!(on(&careless, &reasoned)["messages"][0]["content"], "<think>Hm.</think>b");
 }
 
 #[test]
@@ -156,8 +155,8 @@ fn a_tag_that_an_answer_mentions_cuts_nothing() {
         ("<|channel> opens it.", r"<\|channel> opens it."),
         ("<|channel>, then.", r"<\|channel>, then."),
         ("<|channel>thought\nHm.", "<|channel>thought\nHm."),
-        ("<|channel>Hm.<channel|>b", "<|channel>Hm.<channel|>b"),
-        ("<|channel>Hm.<channel|>`<|channel>`", r"<|channel>Hm.<channel|>`<\|channel>`"),
+        ("<|channel>Hm.<channel|>b", r"<\|channel>Hm.<channel|>b"),
+        ("<|channel>thought<channel|>`<|channel>`", r"<|channel>thought<channel|>`<\|channel>`"),
     ] {
         let request = response(json!({"input": [said("assistant", text), said("user", "a")]}));
         assert_eq!(on(template, &request)["messages"][0]["content"], expected);
@@ -167,39 +166,38 @@ fn a_tag_that_an_answer_mentions_cuts_nothing() {
 }
 
 #[test]
-fn only_the_first_end_of_inline_reasoning_ends_it() {
-    let template = "{% for m in messages %}{{ m.content if m.reasoning_content \
-        else m.content.split('</think>')[-1] }}{% endfor %}";
-    for thought in ["<think>Hm.</think>", "Hm.\n</think>\n", "<think>Is it `</think>`?</think>"] {
-        for answer in ["Use `</think>` here.", "Like <think>b</think>.", "Done."] {
-            let text = format!("{thought}{answer}");
-            let request =
-                response(json!({"input": [said("assistant", &*text), said("user", "a")]}));
-            let expected = thought.to_owned() + &answer.replace("</", r"<\/");
-            assert_eq!(on(template, &request)["messages"][0]["content"], expected);
-            let unknown = sent_with(embedded(), request.0, &request.1);
-            assert_eq!(unknown["messages"][0]["content"], expected);
-            assert_eq!(on(MESSAGES, &request)["messages"][0]["content"], text);
+fn a_closing_tag_ends_reasoning_only_if_that_was_opened() {
+    use Reasoning::*;
+    let template = "{% for m in messages %}{{ m.content.split('</think>')[-1] }}{% endfor %}";
+    let tokenizer = configured(json!({"chat_template": template}));
+    let is_reasoning = |reasoning, effort: Option<&str>, text: &str| {
+        let input = [said("assistant", text), said("user", "a")];
+        let mut body =
+            parse(Kind::Responses, &json!({"input": input, "reasoning": {"effort": effort}}));
+        body.set_reasoning(reasoning);
+        tokenizer.check_reasoning(&body).ok()?;
+        let shown = tokenizer.encode(&body).unwrap();
+        let answer = json!({"input": [said("assistant", "b"), said("user", "a")]});
+        Some(shown == tokenizer.encode(&parse(Kind::Responses, &answer)).unwrap())
+    };
+    for (reasoning, tagged, opened) in [
+        (Parsed, false, [false; 3]),
+        (Tagged, true, [false; 3]),
+        (OpenedOnRequest, true, [false, false, true]),
+        (Opened, true, [false, true, true]),
+        (AlwaysOpened, true, [true; 3]),
+    ] {
+        for (effort, opened) in [Some("none"), None, Some("low")].into_iter().zip(opened) {
+            for (opening, is_open) in [("<think>", tagged), ("", opened)] {
+                let verdict = |rest| is_reasoning(reasoning, effort, &format!("{opening}{rest}"));
+                assert_eq!(verdict("Hm.</think>b"), Some(is_open), "{reasoning:?} {effort:?}");
+                assert_eq!(verdict("`</think>`</think>b"), (!is_open).then_some(false));
+            }
         }
     }
-}
-
-#[test]
-fn a_tag_that_ends_a_code_span_ends_no_reasoning() {
-    let template = "{% for m in messages %}{{ m.content.split('</think>')[-1] }}{% endfor %}";
-    for (thought, answer) in [
-        ("<think>\nStrip `<think>a</think>` and `b</think>`.\n</think>", "Done."),
-        ("<think>A lone `.</think>", "`.a` it is."),
-        ("<think>A lone `.</think>", "`a` is like <think>b</think>."),
-        ("<think>A lone `.</think>", "Use `a`, like <think>b</think>."),
-        ("<think>A lone `.\n</think>", "`.a` is like <think>b</think>."),
-        ("<think>Is it `a`?</think>", "`.a` is like <think>b</think>."),
-    ] {
-        let text = format!("{thought}{answer}");
-        let request = response(json!({"input": [said("assistant", &*text), said("user", "a")]}));
-        let expected = thought.to_owned() + &answer.replace("</", r"<\/");
-        assert_eq!(on(template, &request)["messages"][0]["content"], expected);
-    }
+    let twice = json!({"input": [said("assistant", "<think></think></think>"), said("user", "a")]});
+    let unreading = configured(json!({"chat_template": MESSAGES}));
+    assert!(unreading.check_reasoning(&parse(Kind::Responses, &twice)).is_ok());
 }
 
 #[test]
@@ -263,39 +261,25 @@ fn tools_that_a_word_makes_a_template_drop_are_missed() {
 }
 
 #[test]
-fn a_schema_that_a_template_prints_in_part_is_shown_whole() {
-    let template = "{% for t in tools or [] %}{{ t.function.description }}\
-        {{ t.function.parameters.properties }}{% endfor %}{{ messages }}";
-    let nested = json!({"type": "array", "items": {"enum": ["b"]}});
-    let referring = json!({"type": "array", "items": {"$ref": "#/$defs/B"}});
-    let tool = |name, schema| {
-        let parameters = json!({"properties": {"a": schema}, "$defs": {"B": {"const": "hidden"}}});
+fn a_schema_is_shown_whole_unless_the_template_prints_it_as_json() {
+    let printing = |part: &str| {
+        format!(
+            "{{% for t in tools or [] %}}{{{{ t.function.description }}}}\
+             {{{{ t.function.parameters{part} }}}}{{% endfor %}}{{{{ messages }}}}"
+        )
+    };
+    let tool = |name, properties| {
+        let parameters = json!({"type": "object", "properties": properties});
         json!({"type": "function", "name": name, "description": "A.", "parameters": parameters})
     };
-    let request = response(json!({"tools": [tool("ls", nested), tool("rm", referring)]}));
-    let descriptions = |template| column(&on(template, &request)["tools"], "/function/description");
-    assert_eq!(descriptions(MESSAGES), json!(["A.", "A."]));
-    assert_eq!(descriptions(template)[0], "A.");
-    assert!(descriptions(template)[1].as_str().unwrap().contains("hidden"));
-}
-
-#[test]
-fn so_is_one_whose_constraints_it_leaves_out() {
-    let template = "{% for t in tools or [] %}{{ t.function.description }}\
-        {% for name, it in t.function.parameters.properties | items %}{{ name }}{{ it.maximum }}\
-        {% endfor %}{% endfor %}{{ messages }}";
-    for (argument, is_repeated) in [
-        (json!({"type": "string", "pattern": "^b+$"}), true),
-        (json!({"type": "integer", "minimum": 1}), true),
-        (json!({"type": "integer", "maximum": 9}), false),
-        (json!({"type": "object", "additionalProperties": {"type": "integer"}}), true),
-        (json!({"type": "object", "additionalProperties": false}), false),
-    ] {
-        // An argument may have the name of a keyword.
-        let tool = json!({"type": "function", "name": "grep", "description": "A.",
-            "parameters": {"properties": {"pattern": argument}}});
-        let chat = on(template, &response(json!({"tools": [tool]})));
-        assert_eq!(chat["tools"][0]["function"]["description"] != "A.", is_repeated, "{argument}");
+    let port = json!({"port": {"type": "integer", "enum": [8443]}});
+    let request = response(json!({"tools": [tool("ls", json!({})), tool("dial", port)]}));
+    for (part, is_repeated) in
+        [("", false), (" | tojson(indent=2)", false), (".properties", true), (".type", true)]
+    {
+        let descriptions = column(&on(&printing(part), &request)["tools"], "/function/description");
+        assert_eq!(descriptions[0], "A.");
+        assert_eq!(descriptions[1].as_str().unwrap().contains("8443"), is_repeated, "{part}");
     }
 }
 
