@@ -155,7 +155,8 @@ def test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind(nodes, fa
         return True
 
     # A chat without a limit tries the larger window first.
-    router, struck = nodes.router(), nodes.engine(owner=first, on_request=fail)
+    router = nodes.router("--answer-room", 1024)
+    struck = nodes.engine(owner=first, on_request=fail)
     other = nodes.engine(window=8192, **like("vllm" if first == "llamacpp" else "llamacpp"))
     nodes.bridge(struck), nodes.bridge(other)
     nodes.ready()

@@ -333,7 +333,7 @@ def test_a_call_that_fills_its_own_engines_window_is_not_finished(nodes):
         usage = {"prompt_tokens": 20, "completion_tokens": handler.engine.window - 20}
         return handler.reply({"choices": [choice], "usage": usage})
 
-    router = nodes.router()
+    router = nodes.router("--answer-room", 1024)
     _, large = (nodes.bridge(nodes.engine(window=it, on_request=run_out)) for it in (8192, 32_768))
     nodes.ready()
     large.stop()

@@ -190,7 +190,9 @@ async fn an_engines_error_or_early_end_is_never_an_answer() {
     router.post(MESSAGES, &[], &body).await.assert_error(400, "prompt is too long: This model");
     let error = r#"{"error":{"message":"m is not a multimodal model"}}"#;
     *router.fleet.script.lock() = Script::Relay(400, "application/json", vec![Ok(error)]);
-    router.post(MESSAGES, &[], &body).await.assert_error(400, "Could not process image: m is");
+    let image = json!({"type": "image", "source": {"type": "url", "url": "a"}});
+    let shown = json!({"model": "engine", "max_tokens": 1, "messages": [{"role": "user", "content": [image]}]});
+    router.post(MESSAGES, &[], &shown).await.assert_error(400, "Could not process image: m is");
     let cut = "data: {\"choices\":[{\"delta\":{\"content\":\"A\"}}]}\n\n";
     let failed = "event: error\ndata: {\"error\":{\"message\":\"out of memory\"}}\n\n";
     for (last, cause) in [("", "broke off"), (failed, "out of memory")] {
