@@ -154,15 +154,20 @@ def test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind(nodes, fa
         handler.engine.thawed.wait()
         return True
 
-    # A chat without a limit tries the larger window first.
-    router = nodes.router("--answer-room", 1024)
-    struck = nodes.engine(owner=first, on_request=fail)
-    other = nodes.engine(window=8192, **like("vllm" if first == "llamacpp" else "llamacpp"))
-    nodes.bridge(struck), nodes.bridge(other)
+    router, struck = nodes.router(), nodes.engine(**like(first))
+    nodes.bridge(struck)
     nodes.ready()
     tools = [{"type": "function", "name": it["name"], "parameters": {}} for it in TOOLS]
     choice = {"type": "function", "name": "read"}
-    answer = ask(router, path="/v1/responses", input="Go.", tools=tools, tool_choice=choice)
+    asked = {"input": "Go on. " * 20_000, "tools": tools, "tool_choice": choice}
+    # The engine that has served a prompt is tried first.
+    struck.on_request = lambda handler, body: handler.answer(body | {"max_tokens": 1})
+    assert ask(router, path="/v1/responses", **asked).status == 200
+    other = nodes.engine(**like("vllm" if first == "llamacpp" else "llamacpp"))
+    nodes.bridge(other)
+    nodes.ready()
+    struck.on_request, struck.seen = fail, []
+    answer = ask(router, path="/v1/responses", **asked)
     assert struck.seen and answer.status == 200, answer.body
     assert json.loads(answer.body)["output"][0]["type"] == "function_call"
     assert struck.seen[0]["tool_choice"] != other.seen[0]["tool_choice"]

@@ -107,7 +107,7 @@ impl<B: Backend> Service<B> {
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
-            Asked { envelope, is_streamed, max_tokens, stop, .. },
+            Asked { envelope, is_streamed, max_tokens, stop, images, .. },
             plan,
             mut answer,
             usage,
@@ -132,7 +132,7 @@ impl<B: Backend> Service<B> {
                     Err(error) => tally.refuse(error).await,
                 }
             }
-            Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
+            Plan::Translate => match engine_failure(&mut answer, images > 0, &mut tally).await {
                 Ok(()) => {
                     let asking = Asking { max_tokens, stop };
                     let source = Translated::new(answer, usage, asking);
@@ -412,13 +412,14 @@ impl Admitted {
     }
 }
 
-async fn engine_failure(answer: &mut impl Answer, tally: &mut Tally) -> Result<(), ApiError> {
+async fn engine_failure(
+    answer: &mut impl Answer,
+    has_images: bool,
+    tally: &mut Tally,
+) -> Result<(), ApiError> {
     match relay::head(answer)?.0 {
         status if status.is_success() => Ok(()),
-        status => {
-            let has_images = answer.exchange().is_some_and(|it| it.wording.has_images);
-            Err(engine_error(status, &relay::collect(answer, tally).await?, has_images))
-        }
+        status => Err(engine_error(status, &relay::collect(answer, tally).await?, has_images)),
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Asked {
     served: Arc<Served>,
     /// A hash of what its conversation's requests have in common, if it is for an engine.
     conversation: Option<u64>,
-    images: u32,
+    pub images: u32,
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
     pub is_streamed: bool,

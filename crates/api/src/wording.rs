@@ -19,7 +19,6 @@ pub struct Wording {
     /// The stop strings, if the engine is asked for a stream without them, which is then cut.
     pub cut_at: Vec<String>,
     pub final_answer: Option<FinalAnswer>,
-    pub has_images: bool,
 }
 
 /// Each with the engines that it is for, unless it is for all.
@@ -53,7 +52,6 @@ impl Wordings {
             repeated: body.repeated_prefill().unwrap_or_default(),
             cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
             final_answer: body.final_answer(),
-            has_images: body.opaque_parts() > 0,
         };
         if !body.is_converted() {
             return (Self(vec![(None, write(body))]), Misfits::new());

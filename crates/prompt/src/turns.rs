@@ -31,12 +31,16 @@ impl Default for Turns {
 
 impl Turns {
     pub fn probe(render: impl Fn(&Chat) -> Option<String>) -> Self {
-        let recalls = |roles: &[&str]| {
+        let recalls = |roles: &[&str], is_inline| {
             let mut chat = sample(&[&["user", "assistant", "tool"], roles].concat());
-            chat.messages[1].reasoning = Some("<thought>".into());
+            match is_inline {
+                true => chat.messages[1].content = Text::from("<think><thought></think>").into(),
+                false => chat.messages[1].reasoning = Some("<thought>".into()),
+            }
             render(&chat).is_some_and(|it| it.contains("<thought>"))
         };
-        let forgets_at = |role| recalls(&[]) && !recalls(&[role]);
+        let forgets_at =
+            |role| [false, true].into_iter().any(|it| recalls(&[], it) && !recalls(&[role], it));
         Self {
             needs_answers: false,
             forgets_at_user: forgets_at("user"),

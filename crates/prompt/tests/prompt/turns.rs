@@ -49,6 +49,16 @@ fn text_joins_a_result_only_if_it_would_take_reasoning_away() {
 }
 
 #[test]
+fn so_it_does_if_that_reasoning_is_in_the_answers_text() {
+    let template = MESSAGES.replace(
+        "m.content",
+        "m.content.split('</think>')[-1] if messages[-1].role == 'user' else m.content",
+    );
+    let steps = [vec![said("assistant", "<think>Hm.</think>")], step(None, &[said("user", "c")])];
+    assert_eq!(contents(&template, &steps)[2], "b\n[The user adds]\nc");
+}
+
+#[test]
 fn each_thought_before_an_image_is_repeated_once() {
     let image = [said("user", json!([{"type": "input_image", "image_url": "x"}]))];
     let steps = [step(Some("1"), &[]), step(Some("2"), &image), step(Some("3"), &image)];
