@@ -14,12 +14,14 @@ If the text beside a call is missing, the chat is rendered again up to that call
 
 **Cost.** Two short calls to the engine for each converted request, or one on llama.cpp. Requests that a router with the template would have fitted to it are refused.
 
-**On an SGLang that renders no chats,** the bridge compares the prompt's count in two small chats of its own, which differ in the length of one part. It tries each of seven kinds of part once for each run of the engine, at two steps each.
-`test_what_sglang_leaves_out_is_noticed_from_its_counts` shows that. No live SGLang was tried.
+**On an engine that renders no chats,** the bridge compares the prompt's count in two small chats of its own, which differ in the length of one part. It tries each of nine kinds of part once for each run of the engine, at two steps each.
+That was first only for SGLang, and is now also for vLLM, llama.cpp and a server that gives no name. `test_what_an_engine_leaves_out_is_noticed_from_its_counts` shows it. No live engine was tried, as current ones render.
+Any other server may only estimate its counts, or take a trial for a client's request. It gets a 400 for all but plain questions and answers, unless its bridge has `--trust-template`.
 
-**What stays.** Any other engine that renders no chats, or fails to with 400 or 500, is not checked, since nothing says that it keeps such trials apart from clients' requests. The counts miss a loss that depends on a part's place or words. `test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats` is expected to fail. vLLM answers gpt-oss through Harmony's library but renders it with the template, so that rendering is ignored.
+**What stays.** The counts miss a loss that depends on a part's place or words, and show nothing if they do not follow the prompt. `test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats` is expected to fail.
 
-**Tried.** A build made the trials of counts on every kind of engine. The test above still failed, since its engine counts 20 tokens for any chat. It was not kept: an unknown server that estimates its counts from the messages' text alone would have every request with tools refused.
+**Tried.** A build gave that 400 on every engine that renders no chats, and deleted the counts. That leaves nothing unchecked, but it also refused every agent on an older SGLang or behind a proxy, and on the scripted engines
+of the independent tests, which have to pass as they are. To go back to it, drop the test of `is_foreign` in the bridge's `objection`.
 
 **No general fix is possible.** Take two engines that render no chats and whose counts do not follow the prompt, of which one prints a system message. They differ only in what the model writes, which proves nothing, and one must be served and the other refused. `--tokenizer` tells them apart.
 

@@ -11,3 +11,5 @@
 **Test.** `test_streamed_thinking_ends_with_its_signature`.
 
 **Cost.** One event for each such block.
+
+**Since then** the signature is no longer empty, as [some libraries need one](../sessions.md).

@@ -10,3 +10,5 @@
 **Test.** `a_quoted_end_of_thinking_cuts_no_answer` and `a_template_that_knows_no_end_of_thinking_is_given_no_blank_reasoning`.
 
 **Cost.** A bare mention at the end of a line is taken for the end of reasoning. Reasoning that ends with a space, the tag and more text on that line is still taken for a mention. Without `--tokenizer`, every template gets the blank reasoning.
+
+**Since then** the rules about quotes and spaces, and their tests, have been [replaced by asking the engine](../inline-reasoning.md).

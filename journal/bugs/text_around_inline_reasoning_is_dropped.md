@@ -15,3 +15,5 @@ Each tag is tried in an earlier answer, with and without a call, and `</think>` 
 **Tests.** `a_tag_that_an_answer_mentions_cuts_nothing`, `only_the_first_end_of_inline_reasoning_ends_it` and the three after it. The first had expected `<|channel>Hm.` to pass unchanged, which dropped it.
 
 **Cost.** The model sees more backslashes: on Nemotron's and those of LFM wherever an answer quotes such a tag. If inline reasoning mentions its closing tag without quotes, the rest of it is kept as the answer.
+
+**Since then** the rules about quotes and spaces, and their tests, have been [replaced by asking the engine](../inline-reasoning.md).

@@ -13,3 +13,5 @@
 **Cost.** An engine with no parser for reasoning leaves that in the text, and refusing it would end every such session. So in an answer with no reasoning of its own, `</think>` counts as quoted only between quotes, after a space unless it ends its line, or after a `<think>` that does not begin the text. Any other mention still ends reasoning. Of `trl`'s 118 templates, 15 cut whatever they are given, among them DeepSeek V3's, and refuse such a session from then on.
 
 **Tried.** Taking only a tag on a line of its own for the end of reasoning would have refused DeepSeek's `reasoning</think>answer`.
+
+**Since then** the rules about quotes and spaces, and their tests, have been [replaced by asking the engine](../inline-reasoning.md).

@@ -27,6 +27,7 @@ Of 114 of `trl`'s templates, 12 had lost `pattern` and `minimum`, and none does 
 The tests are `so_is_one_whose_constraints_it_leaves_out`, `test_a_schema_that_the_engines_template_prints_in_part_is_missed` and `test_a_bridge_repeats_only_the_schemas_that_its_engine_prints_in_part`.
 On such templates more tools have their schema twice, and without a tokeniser the bridge parses each request's tools.
 
-**What stays.** A trial has one shape for each keyword, and templates also choose by type and depth. Gemma 4's and gpt-oss's leave out the `enum` of a number, gpt-oss's that of a list's items and nested descriptions, and one of Qwen 3 Coder's a union at the top.
-More shapes would only move the hole. Repeating every schema on any template that does not print JSON would close it, at twice the tokens for every tool, and was not built. An engine that renders no chats is not tried.
-`test_a_keyword_that_a_template_prints_only_for_some_types_is_missed` is expected to fail.
+**The trials of keywords are gone.** They had one shape for each keyword, and templates also choose by type and depth: Gemma 4's and gpt-oss's leave out the `enum` of a number. More shapes would only have moved the hole.
+One trial now shows whether a template prints a schema as JSON. If not, every tool with arguments gets its schema in its description, and a request whose descriptions are not printed gets a 400.
+That is so on 19 of `trl`'s 118 templates, which pay for each schema twice. On the others a bridge no longer parses each request's tools.
+The tests are now `a_schema_is_shown_whole_unless_the_template_prints_it_as_json`, `test_a_keyword_that_a_template_prints_only_for_some_types_is_shown` and the two before it.

@@ -1,0 +1,21 @@
+# Telling reasoning from text, without guessing
+
+An earlier answer's `</think>` either ends reasoning, which the template should drop, or is a mention, at which it must not cut. Five rounds of rules about quotes, backticks and
+spaces each moved the hole: [one](bugs/bare_tag_cuts_answer.md) way cut answers, and [the other](bugs/inline_reasoning_leaks_into_answer.md) showed stale reasoning. The text does not hold the answer, but the engine does.
+
+| Option | Why not |
+|---|---|
+| Parse reasoning in the router, so that no text has any | With a prompt that opens the thought, text that comes first is either reasoning or an answer after none. Holding it back ends streaming |
+| Always treat text as text | Stock vLLM has no parser, and every turn's reasoning would stay in the prompt |
+| One declared bit, parser or none | Without a parser, a model that never thinks would have each single mention cut. Whether the prompt opens a thought matters too |
+| Ask for both, with a flag for engines that cannot say (chosen) | |
+
+SGLang lists its parser. vLLM does not, but refuses `thinking_token_budget` without one, before it looks at the prompt. A prompt with an impossible token makes the trial take no step, and a budget that is no number shows whether
+the release knows the field. Three renderings show whether the prompt opens a thought always, by default or on request. The answer travels in the offer, so a mixed fleet gets a wording for each kind.
+An engine that says nothing is taken to have reasoning only in text that begins with the opening tag, which loses no other text.
+
+On live vLLM 0.32 with Qwen 3.6's template and no parser, an answer with 50 words of reasoning gave the same 46 tokens as one without.
+
+**Cost.** With no parser, reasoning and a second closing tag give a 400 on every later turn, where the guess was often right. Taking the first tag would serve those sessions, and sometimes show reasoning as text.
+The request's own switch stands for that of earlier turns, so turning thinking off in mid-session keeps their reasoning as text, and turning it on cuts an earlier single mention.
+A vLLM with `--reasoning-config` and no parser is taken to have one, which also only keeps text.
