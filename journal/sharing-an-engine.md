@@ -39,4 +39,6 @@ An engine whose other clients never leave a gap stays `unproven`, and the log na
 
 The long prompt, its wait of 2 s, the strangers who computed half of it beforehand, the prompt kept from one trial to the next, and the exception for an old plug-in. A repeat now asks again what lies behind the engine, which it did not before.
 
+**Live.** vLLM 0.32.0 with no flag for hits was `honoured`, and served two tenants. SGLang was read, but not run.
+
 **Cost.** `--trust-engine-cache` is now taken at its word. The long trial could catch a wrong vouch for a cache with chunks of up to 9,600 tokens, and the short one catches it only up to 600 and if it is written at once.

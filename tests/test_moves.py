@@ -147,6 +147,18 @@ def test_a_long_prompt_does_not_tour_workers_that_are_all_slow(nodes, pool, max_
     promise(answer.result().status == 200, answer.result())
 
 
+def test_a_prompt_that_moves_reports_none_of_its_first_try_as_cached(nodes, pool):
+    router, first = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 120_000), max_tokens=1)
+    eventually(lambda: metric(first, "worker_open_jobs"), "the job")
+    second = nodes.worker()
+    nodes.ready()
+    starve(first, answer, 0.45, 0.05)
+    assert answer.result().worker == second.name and '"cached_tokens":0' in answer.result().body
+    assert answer.result().headers["x-quillpath-tokens"] == "fast=0,peer=0,store=0,computed=120000"
+
+
 def test_a_prompt_moves_on_from_a_second_starved_worker(nodes, pool):
     router, first = nodes.router(), nodes.worker()
     nodes.ready()

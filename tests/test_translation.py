@@ -100,7 +100,7 @@ def test_no_tokens_are_given_or_counted_that_only_the_engine_knows(nodes):
         ask(router, path="/v1/messages/count_tokens", messages=[{"role": "user", "content": it}])
         for it in ("Hello", [image])
     ]
-    assert [it.status for it in counted] == [200, 400]
+    assert [it.status for it in counted] == [400, 400]
 
 
 def test_a_dated_stream_is_resumed_in_another_time_zone(nodes, tmp_path):

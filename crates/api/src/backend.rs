@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quillpath_core::catalog::Catalog;
 use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_core::names::{Names, Needs};
-use quillpath_core::wire::{EngineUsage, TokenSources};
+use quillpath_core::wire::{EarlierTries, EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
 use quillpath_routing::admission::Share;
@@ -84,6 +84,8 @@ pub struct Request {
     pub unread: Unread,
     /// Only if a limit or the log needs it.
     pub meter: Option<Meter>,
+    /// It has a meter, and only its engine can count what a stream has had so far.
+    pub wants_counts: bool,
 }
 
 /// An answer whose first token is ready. Dropping it cancels the rest.
@@ -97,6 +99,11 @@ pub trait Answer: Send + 'static {
         Credit::default()
     }
 
+    /// Its sources may include what these computed.
+    fn earlier_tries(&self) -> EarlierTries {
+        EarlierTries::default()
+    }
+
     /// The status and content type of an engine's response. `None` for a stand-in's.
     fn relay_head(&self) -> Option<(u16, &str)>;
 
@@ -105,7 +112,7 @@ pub trait Answer: Send + 'static {
         None
     }
 
-    /// An engine's own counts, once its last piece has come.
+    /// An engine's own counts, up to the piece that was last taken.
     fn engine_usage(&self) -> Option<EngineUsage> {
         None
     }

@@ -9,7 +9,7 @@ use futures_util::future::{OptionFuture, try_join};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
 use quillpath_core::model::OutputToken;
-use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update};
+use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update, in_proportion};
 use quillpath_core::{Tenant, Time};
 use quillpath_prompt::Prompt;
 use serde_json::json;
@@ -97,9 +97,7 @@ impl<B: Backend> Service<B> {
             self.check_countable(&admitted.asked, &mut tally)?;
             standing = self.ask_limits(&mut request, output_tokens, head, &mut tally).await?;
             if request.meter.is_some() && request.model.is_engine() {
-                let tokenizer = self.api.encoder(&request.model.name).tokenizer().clone();
-                let text = StreamedText::new(tokenizer, admitted.asked.echoes_prompt);
-                tally.streamed = Some(text.into());
+                self.prepare_counts(&mut request, &admitted.asked, &mut tally);
             }
             let earlier = self.replay(&mut plan, &request, &admitted.account);
             let ((answer, usage), earlier) =
@@ -154,15 +152,23 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape.path(), PREFETCH, head);
-        let mut request = match self.admit(shape, head, body, connection, &mut tally).await {
-            Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
-            Err(error) => return tally.refuse(error).await,
-        };
+        let (is_guessed, mut request) =
+            match self.admit(shape, head, body, connection, &mut tally).await {
+                Ok(mut admitted) => {
+                    (admitted.asked.is_guessed, self.request(&mut admitted, head, 0..0))
+                }
+                Err(error) => return tally.refuse(error).await,
+            };
         if let Err(error) = self.ask_limits(&mut request, 0, head, &mut tally).await {
             return tally.refuse(error).await;
         }
-        let prompt_tokens = request.prompt.token_count();
+        let guessed = request.prompt.token_count() as u32;
+        let prompt_tokens = match is_guessed {
+            true => tally.prompt.guess.insert(self.guess(&request).into()).settle().await,
+            false => Some(guessed),
+        };
         let counts = |cached: u32| {
+            let cached = in_proportion(cached, guessed, prompt_tokens.unwrap_or(0));
             body::json(json!({"prompt_tokens": prompt_tokens, "cached_tokens": cached}).to_string())
         };
         if request.model.is_engine() {
@@ -258,7 +264,17 @@ impl<B: Backend> Service<B> {
             wordings: std::mem::take(&mut asked.wordings),
             unread: Unread { share: account.memory.clone(), reserved },
             meter: None,
+            wants_counts: false,
         }
+    }
+
+    /// Arranges that a request is charged in its model's tokens, even if its engine's usage never comes.
+    fn prepare_counts(&self, request: &mut Request, asked: &Asked, tally: &mut Tally) {
+        tally.prompt.guess = asked.is_guessed.then(|| self.guess(request).into());
+        let tokenizer = self.api.encoder(&request.model.name).tokenizer();
+        request.wants_counts = !tokenizer.is_models_own();
+        tally.streamed = (!request.wants_counts)
+            .then(|| StreamedText::new(tokenizer.clone(), asked.echoes_prompt).into());
     }
 
     fn check_countable(&self, asked: &Asked, tally: &mut Tally) -> Result<(), ApiError> {
@@ -330,7 +346,7 @@ impl<B: Backend> Service<B> {
         tally.sent(&request, likely_tokens);
         let answer = tally.unless_removed(self.backend.start(request)).await??;
         tally.began(&answer);
-        let cached_tokens = answer.sources().cached();
+        let cached_tokens = answer.earlier_tries().saving(answer.sources().cached());
         Ok((answer, Usage { prompt_tokens, cached_tokens, ..Usage::default() }))
     }
 }
@@ -424,7 +440,8 @@ async fn engine_failure(
 }
 
 pub fn source_headers(answer: &impl Answer) -> [(HeaderName, HeaderValue); 2] {
-    let TokenSources { fast, peer, store, computed } = answer.sources();
+    let TokenSources { fast, peer, store, computed } =
+        answer.earlier_tries().recount(answer.sources());
     let sources = format!("fast={fast},peer={peer},store={store},computed={computed}");
     [(WORKER, header_value(answer.worker().to_owned())), (TOKENS, header_value(sources))]
 }

@@ -11,6 +11,7 @@ mod answer;
 mod backend;
 mod body;
 mod browsers;
+mod counting;
 mod error;
 mod format;
 mod generate;

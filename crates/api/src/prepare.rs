@@ -10,9 +10,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::task::Task;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
-use quillpath_prompt::{
-    Body, Counting, Day, Dialect, Kind, Pending, Prompt, Tokens, rendering_bytes,
-};
+use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, rendering_bytes};
 use tokio::time::Instant;
 
 use super::admission::account::Reservation;
@@ -54,6 +52,8 @@ pub struct Asked {
     pub stop: Vec<String>,
     pub is_streamed: bool,
     pub echoes_prompt: bool,
+    /// Its prompt is counted in another vocabulary than its engine's.
+    pub is_guessed: bool,
     /// `n` for each prompt of a batch.
     pub answers: u32,
     pub session: Option<String>,
@@ -196,6 +196,8 @@ impl<B: Backend> Service<B> {
             false => Default::default(),
         };
         let pending = encoder.begin(&body, &model, &namespace)?;
+        let is_guessed =
+            model.is_engine() && body.needs_tokenizer() && !encoder.tokenizer().is_models_own();
         let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
         let id = format!("{id:016x}");
         let envelope = Envelope { id, model: name, stream_options, aliases, echo };
@@ -212,41 +214,13 @@ impl<B: Backend> Service<B> {
             stop,
             is_streamed,
             echoes_prompt,
+            is_guessed,
             session,
             envelope,
             wordings,
             misfits,
         };
         Ok((asked, pending))
-    }
-
-    /// A body's tokens, by way of no memo, and its model's window.
-    pub async fn tokens(
-        &self,
-        kind: Kind,
-        tenant: &Tenant,
-        body: &mut Upload,
-        room: &mut Reservation,
-    ) -> Result<(Tokens, Option<u32>), ApiError> {
-        let Received { bytes, patience, .. } = self.receive(tenant, body, room).await?;
-        let held = bytes.len();
-        room.hold(held + rendering_bytes(&bytes))?;
-        let service = self.clone();
-        let work = move || {
-            let mut body = Body::parse(kind, bytes.clone())?;
-            let served = service.resolve_for(&body)?;
-            let model = &served.model;
-            body.dialect = dialect(service.backend.catalog(model));
-            let counting =
-                Counting::new(service.api.encoder(&model.name).tokenizer(), &body, model)?;
-            Ok((counting.peak_bytes(&bytes), counting, window(&served)))
-        };
-        // A template may take long over the shortest body.
-        let (peak, counting, window) =
-            room.account.turns.on_thread(Line::Parse, patience, work).await?;
-        room.hold(held + peak)?;
-        let finish = move || Ok((counting.finish()?, window));
-        room.account.turns.on_thread(Line::Tokenise, patience, finish).await
     }
 }
 

@@ -9,7 +9,7 @@ use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use quillpath_core::ledger::Sense;
 use quillpath_core::task::Task;
-use quillpath_prompt::{Kind, write_ids};
+use quillpath_prompt::Kind;
 use serde_json::json;
 
 use super::admission::intake::Upload;
@@ -190,27 +190,8 @@ impl<B: Backend> Service<B> {
             Endpoint::Prefetch(shape) => Ok(self.prefetch(shape, head, body, connection).await),
             // Boxed, so that other requests carry no room for it.
             Endpoint::Task(task) => Ok(Box::pin(self.task(task, head, body, connection)).await),
-            Endpoint::Tokenize => {
-                let mut room = reserve()?;
-                let (tokens, window) =
-                    self.tokens(Kind::Tokenize, head.tenant()?, body, &mut room).await?;
-                if !tokens.is_rendered || !tokens.knows_vocabulary {
-                    let message = "only this model's engine can tell how it tokenises this request";
-                    return Err(ApiError::bad_request(message));
-                }
-                let list = token_list(&tokens.ids, window);
-                room.hold(list.capacity())?;
-                Ok(body::long_json(list, async move { drop(room) }))
-            }
-            Endpoint::CountTokens => {
-                let (tokens, _) =
-                    self.tokens(Kind::CountTokens, head.tenant()?, body, &mut reserve()?).await?;
-                if tokens.has_media {
-                    let message = "only this model's engine can count the tokens of an image";
-                    return Err(ApiError::bad_request(message));
-                }
-                Ok(body::json(json!({"input_tokens": tokens.ids.len()}).to_string()))
-            }
+            Endpoint::Tokenize => self.count(Kind::Tokenize, head, body, reserve()?).await,
+            Endpoint::CountTokens => self.count(Kind::CountTokens, head, body, reserve()?).await,
             Endpoint::Preflight => Ok(body::json("{}")),
             Endpoint::Models(name) => self.models(head, name.as_deref()),
             Endpoint::Health if self.backend.is_ready() && self.backend.names().has_workers() => {
@@ -245,12 +226,4 @@ impl<B: Backend> Service<B> {
         let data: Vec<_> = names.iter().flat_map(|name| describe(name)).collect();
         Ok(body::json(json!({"object": "list", "data": data, "has_more": false}).to_string()))
     }
-}
-
-fn token_list(tokens: &[u32], window: Option<u32>) -> Vec<u8> {
-    let (count, window) = (tokens.len(), json!(window));
-    let mut out = format!(r#"{{"count":{count},"max_model_len":{window},"tokens":"#).into_bytes();
-    write_ids(tokens, &mut out);
-    out.push(b'}');
-    out
 }

@@ -157,6 +157,7 @@ impl<B: Backend> Service<B> {
             wordings: Wordings::verbatim(bytes),
             unread: Unread { share: account.memory.clone(), reserved },
             meter: None,
+            wants_counts: false,
         };
         *headers = self.ask_limits(&mut request, likely_tokens, head, tally).await?;
         // Engines show that they lack a task only when they are first asked for it.

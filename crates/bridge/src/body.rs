@@ -10,7 +10,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::relay::{CallWatch, Evidence, Truncation};
+use super::relay::{CallWatch, Evidence, RunningCounts, Truncation};
 use super::scrub::{passes, without_media_ids};
 
 /// Fields that would make a notice more than one unstreamed token.
@@ -58,6 +58,8 @@ pub struct Outgoing {
     pub truncation: Option<Truncation>,
     /// Only if the engine may not say that it has cut a call.
     pub calls: Option<CallWatch>,
+    /// Only if the router wants them, and the engine can give them.
+    pub running: Option<RunningCounts>,
 }
 
 /// The prompts of a batch, without reading a lone prompt's ids.
@@ -85,6 +87,8 @@ pub struct Changes<'a> {
     pub is_vllm: bool,
     pub is_sglang: bool,
     pub is_converted: bool,
+    /// The router needs a stream's counts as they rise.
+    pub needs_counts: bool,
 }
 
 /// Asks for the answer's token ids, if they are needed to tell a cut call from a whole one.
@@ -173,16 +177,19 @@ impl Outgoing {
         // A batch's count is a sum, which can pass the limit although no prompt does.
         let longest = batch.and_then(|it| it.into_iter().map(most_tokens).max());
         let cut_at = cuts_prompts_at.filter(|&at| longest.is_none_or(|it| it >= at as usize));
-        if stream && (!wants_usage || cut_at.is_some()) {
+        let is_counted = stream && changes.needs_counts && (changes.is_vllm || changes.is_sglang);
+        if stream && (!wants_usage || cut_at.is_some() || is_counted) {
             options.remove("continuous_usage_stats");
-            if cut_at.is_some() {
-                // A cut then shows with the first token, before the client has any.
+            // A cut then shows with the first token, before the client has any.
+            if cut_at.is_some() || is_counted {
                 set(&mut options, "continuous_usage_stats", &true)?;
             }
             set(&mut options, "include_usage", &true)?;
             set(&mut fields, "stream_options", &options)?;
         }
-        let answers = prompts.saturating_mul(field(&given, "n").unwrap_or(1));
+        let each = field(&given, "n").unwrap_or(1);
+        let answers = prompts.saturating_mul(each);
+        let running = is_counted.then(|| RunningCounts::new(each, !wants_counts));
         let kept_tokens = field(&given, "truncate_prompt_tokens");
         let truncation = cut_at.map(|at| Truncation::new(at, prompts > 1, !wants_counts));
         let calls = match changes {
@@ -192,7 +199,7 @@ impl Outgoing {
             _ => None,
         };
         let body = serde_json::to_vec(&fields)?.into();
-        Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation, calls })
+        Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation, calls, running })
     }
 
     /// Whether the engine computes only part of a prompt of so many tokens.
@@ -289,13 +296,6 @@ pub fn with_trailing_fields(chunk: &[u8], usage: &[u8]) -> Option<Bytes> {
     moved.first_key_value()?;
     fields.append(&mut moved);
     Some([b"data: ", &serde_json::to_vec(&fields).ok()?[..], b"\n\n"].concat().into())
-}
-
-/// An event's data as it would be if nobody had asked for counts in each event.
-pub fn without_usage(data: &[u8]) -> Option<Bytes> {
-    let mut fields = object(data).ok()?;
-    set(&mut fields, "usage", &Value::Null).ok()?;
-    Some(serde_json::to_vec(&fields).ok()?.into())
 }
 
 /// The status of an error that the engine has put in a stream.

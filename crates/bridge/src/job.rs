@@ -229,8 +229,10 @@ impl RelayJob {
             )
         };
         let (is_vllm, is_sglang) = (kind == EngineKind::Vllm, kind.is_sglang());
-        let (own_salt, transfer_params, is_notice, is_converted) =
-            (salt.clone(), self.transfer_params(), *is_notice, self.relay.is_converted);
+        let only_counts = [Relay::TOKENS_PATH, Relay::COUNT_PATH].contains(&&**path);
+        let (is_notice, needs_counts) = (*is_notice || only_counts, self.relay.wants_counts);
+        let (own_salt, transfer_params, is_converted) =
+            (salt.clone(), self.transfer_params(), self.relay.is_converted);
         let rewriting = work_on(body.clone(), move |body| {
             let (salt, model) = (own_salt.as_deref(), Some(&*model));
             Outgoing::new(
@@ -244,6 +246,7 @@ impl RelayJob {
                     is_vllm,
                     is_sglang,
                     is_converted,
+                    needs_counts,
                 },
             )
         });
@@ -253,6 +256,8 @@ impl RelayJob {
         };
         if let Some(refusal) = self.check_template(&mut request.body).await? {
             return Ok(refusal);
+        } else if only_counts {
+            return self.relay_tokens(request.body).await;
         }
         {
             let mut state = self.bridge.state.lock();

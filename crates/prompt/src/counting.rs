@@ -49,6 +49,15 @@ impl Counting {
         Ok(Self { pieces: source.as_ref().map(pieces).unwrap_or_default(), source, reader, tokens })
     }
 
+    /// Whether its tokens will be the model's own.
+    pub fn is_exact(&self) -> bool {
+        self.tokens.is_rendered && self.tokens.knows_vocabulary
+    }
+
+    pub fn has_media(&self) -> bool {
+        self.tokens.has_media
+    }
+
     /// An upper estimate of the memory that finishing takes.
     pub fn peak_bytes(&self, body: &[u8]) -> usize {
         let lengths = || self.pieces.iter().map(Range::len);

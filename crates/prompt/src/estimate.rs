@@ -1,4 +1,4 @@
-//! How few tokens a model can have needed for a text, if its vocabulary is not known.
+//! How few tokens a model can have needed for a text, if that is too long to tokenise.
 //!
 //! Tokenisers first split a text into runs of letters, of digits and of punctuation, and no token
 //! spans two runs. So each run takes a token, and a long one takes more.

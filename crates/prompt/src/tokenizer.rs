@@ -187,11 +187,15 @@ impl Tokenizer {
         self.encode(&Body::parse(Kind::Chat, format!(r#"{{"messages":{messages}}}"#).into())?)
     }
 
-    /// The tokens that a model has needed to write `text`. Without the model's vocabulary, it is the
-    /// fewest that any would need. So it is for the end of a text that would hold up an I/O thread.
+    /// Whether its vocabulary is that of the model's own folder.
+    pub fn is_models_own(&self) -> bool {
+        self.origin == Origin::Model
+    }
+
+    /// The tokens that its model has needed to write `text`. For the end of a text that would hold
+    /// up an I/O thread, it is the fewest that any would need.
     pub fn count_answer(&self, text: &str) -> u32 {
-        let most = if self.origin == Origin::Model { MAX_COUNTED_BYTES } else { 0 };
-        let (start, rest) = text.split_at(text.floor_char_boundary(most));
+        let (start, rest) = text.split_at(text.floor_char_boundary(MAX_COUNTED_BYTES));
         let counted =
             self.tokens(start, false).map_or_else(|_| fewest_tokens(start), |it| it.len());
         (counted + fewest_tokens(rest)) as u32

@@ -19,7 +19,7 @@ use super::staging::Piece;
 use super::{Discipline, Worker};
 use quillpath_core::model::Seed;
 use quillpath_core::scheduler::{self, Work};
-use quillpath_core::wire::{TokenSources, Update};
+use quillpath_core::wire::{TokenSources, UNREPORTED_TOKENS, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 
 /// The lane looks for more urgent work this often.
@@ -27,8 +27,6 @@ const SLICE: Duration = Duration::from_millis(8);
 /// A long job's blocks go to the store so many at a time, a quarter of a second's worth. If its worker is
 /// lost, there would be no time to compute a whole large prompt again.
 const UNSAVED_BLOCKS: usize = 256;
-/// A job's router is told whenever so many more of its tokens have been computed.
-const UNREPORTED_TOKENS: u32 = 1024;
 
 /// What the lane is computing.
 pub struct Slice {

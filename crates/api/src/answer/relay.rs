@@ -33,8 +33,9 @@ pub async fn next_relayed(
     match next_piece(answer, tally).await? {
         Some(Piece::Relayed(bytes)) => {
             match answer.engine_usage() {
-                Some(usage) => tally.correct(usage),
-                None => events(&bytes).for_each(|json| tally.count_event(json)),
+                Some(usage) if usage.after_events.is_none() => tally.correct(usage),
+                Some(usage) if tally.take_running_counts(usage) => {}
+                _ => events(&bytes).for_each(|json| tally.count_event(json)),
             }
             Ok(Some(bytes))
         }

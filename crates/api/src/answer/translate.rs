@@ -5,7 +5,7 @@ use std::mem::take;
 
 use hyper::StatusCode;
 use memchr::memmem;
-use quillpath_core::wire::EngineUsage;
+use quillpath_core::wire::{EngineUsage, in_proportion};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
@@ -218,9 +218,11 @@ impl<A: Answer> Translated<A> {
         if let Some(counts) = chunk.usage {
             let cached = counts.prompt_tokens_details.and_then(|it| it.cached_tokens);
             let reasoning = counts.completion_tokens_details.and_then(|it| it.reasoning_tokens);
+            let Usage { cached_tokens, prompt_tokens, .. } = self.usage;
+            let predicted = in_proportion(cached_tokens, prompt_tokens, counts.prompt_tokens);
             self.usage = Usage {
                 prompt_tokens: counts.prompt_tokens,
-                cached_tokens: cached.unwrap_or(self.usage.cached_tokens).min(counts.prompt_tokens),
+                cached_tokens: cached.unwrap_or(predicted).min(counts.prompt_tokens),
                 output_tokens: counts.completion_tokens.unwrap_or(self.usage.output_tokens),
                 reasoning_tokens: reasoning.unwrap_or(0),
             };
@@ -270,7 +272,7 @@ impl<A: Answer> Source for Translated<A> {
             self.answer = None;
             let Usage { prompt_tokens: prompt, output_tokens: completion, .. } = self.usage;
             let cached = Some(self.usage.cached_tokens);
-            tally.correct(EngineUsage { prompt, cached, completion });
+            tally.correct(EngineUsage { prompt, cached, completion, after_events: None });
         }
         tally.count_output(self.usage.output_tokens);
         let Usage { prompt_tokens, output_tokens, .. } = self.usage;

@@ -1,10 +1,12 @@
 //! Accounts for each request's work, in its tenant's limits, the metrics and the log.
 
 pub mod batches;
+pub mod guess;
 pub mod limits;
 mod log;
 pub mod meter;
 pub mod observer;
+mod prompt;
 pub mod streamed;
 pub mod tally;
 

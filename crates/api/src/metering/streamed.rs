@@ -1,4 +1,4 @@
-//! Counts an engine's stream, in case it ends before the engine has given its own count.
+//! Counts an engine's stream in its model's vocabulary, in case it ends before the engine's usage.
 //!
 //! Most events have at least one token. They have more under an engine's stream interval, with speculative
 //! decoding, and when the engine's server falls behind. So the events' text is counted too.

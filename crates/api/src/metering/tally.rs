@@ -17,6 +17,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use super::Metering;
 use super::batches::DoubtfulBatch;
 use super::meter::Meter;
+use super::prompt::PromptCount;
 use super::streamed::{StreamedText, has_token};
 use crate::admission::account::Reservation;
 use crate::body::long_json;
@@ -44,16 +45,13 @@ pub struct Tally {
     /// Kept until an engine has given its own counts.
     unserved: Option<Start>,
     pub outcome: Outcome,
-    sources: TokenSources,
-    /// The sources are only a prediction, until an engine gives its own counts.
-    is_predicted: bool,
+    pub prompt: PromptCount,
     /// A router that stops waits for the token.
     meter: Option<(Meter, TaskTrackerToken)>,
-    /// The part of the meter's total that came with the answer, and so is among the sources.
-    announced: u32,
     output_tokens: u32,
-    /// Those of an engine's stream.
+    /// Those of an engine's stream: its last running count, and one for each event since.
     events: u32,
+    running: Option<EngineUsage>,
     /// Only for a request that has a meter, and until its engine has given its own count.
     pub streamed: Option<Box<StreamedText>>,
     /// The tokens at which an engine would cut its answers short.
@@ -115,11 +113,10 @@ impl Tally {
             has_begun: false,
             unserved: None,
             outcome: Outcome::Cancelled,
-            sources: TokenSources::default(),
-            is_predicted: false,
-            announced: 0,
+            prompt: PromptCount::default(),
             output_tokens: 0,
             events: 0,
+            running: None,
             streamed: None,
             most_output: u32::MAX,
             arrived: clock::now(),
@@ -182,12 +179,14 @@ impl Tally {
     }
 
     pub fn began(&mut self, answer: &impl Answer) {
-        self.count_prompt(answer.sources());
-        (self.has_begun, self.announced) = (true, self.sources.computed);
+        let (prompt, sources) = (&mut self.prompt, answer.sources());
+        (prompt.sources, prompt.announced) = (sources, sources.computed);
+        (prompt.earlier, self.has_begun) = (answer.earlier_tries(), true);
+        self.charge_prompt();
         if let Some(job) = &self.job {
-            self.is_predicted = job.model.is_engine();
+            self.prompt.is_predicted = job.model.is_engine();
             self.observer.began(job, self.unserved.insert(Start::of(answer)));
-            if !self.is_predicted {
+            if !self.prompt.is_predicted {
                 self.served();
             }
         }
@@ -199,15 +198,25 @@ impl Tally {
 
     fn served(&mut self) {
         if let (Some(job), Some(start)) = (&self.job, self.unserved.take()) {
-            self.observer.served(&Served { job, start, sources: self.sources });
+            self.observer.served(&Served { job, start, sources: self.prompt.sources });
         }
     }
 
-    fn count_prompt(&mut self, sources: TokenSources) {
-        self.sources = sources;
+    fn charge_prompt(&mut self) {
         if let Some(permit) = &mut self.permit {
-            permit.charge(Measure::ComputedTokens, sources.computed.into());
+            permit.charge(Measure::ComputedTokens, self.prompt.sources.computed.into());
         }
+    }
+
+    /// Takes an engine's counts up to the end of a piece, unless they are of an earlier one.
+    pub fn take_running_counts(&mut self, usage: EngineUsage) -> bool {
+        let are_new = self.running.replace(usage) != Some(usage);
+        if are_new {
+            self.prompt.guess.iter_mut().for_each(|guess| guess.correct(usage.prompt));
+            self.events = usage.completion;
+            self.count_output(self.events);
+        }
+        are_new
     }
 
     /// Counts an event of an engine's stream, in case the client leaves before the end.
@@ -235,9 +244,9 @@ impl Tally {
 
     /// An engine's own counts replace the router's estimates.
     pub fn correct(&mut self, usage: EngineUsage) {
-        let cached = usage.cached.unwrap_or(self.sources.cached());
-        self.count_prompt(self.sources.with_counts(usage.prompt, cached));
-        (self.is_predicted, self.streamed) = (false, None);
+        self.prompt.correct(usage);
+        self.charge_prompt();
+        self.streamed = None;
         if let Some(room) = &self.room {
             room.account.note_answer(usage.completion, self.most_output);
         }
@@ -275,9 +284,8 @@ impl Tally {
         if !(is_unseen && self.outcome == Outcome::Cancelled && self.output_tokens == 0) {
             permit.charge(Measure::OutputTokens, self.output_tokens.into());
         }
-        if meter.is_settled() {
-            let sources = all_sources(self.sources, self.announced, meter);
-            permit.charge(Measure::ComputedTokens, sources.computed.into());
+        if meter.is_settled() && !self.prompt.needs_engine(meter) {
+            permit.charge(Measure::ComputedTokens, self.prompt.total(meter).computed.into());
         }
     }
 
@@ -291,7 +299,8 @@ impl Tally {
             _ = timeout(REPORT_TIME, meter.settled()).await;
         }
         self.forget_if_refused();
-        let prompt_tokens = all_sources(self.sources, self.announced, &meter);
+        self.prompt.ask_engine(&meter).await;
+        let prompt_tokens = self.prompt.total(&meter);
         if let Some(entry) = self.finished_entry() {
             log.add(&Entry { prompt_tokens, ..entry });
         }
@@ -315,8 +324,8 @@ impl Tally {
         if was_refused {
             self.output_tokens = 0;
         }
-        if was_refused && self.is_predicted {
-            self.sources = TokenSources::default();
+        if was_refused && self.prompt.is_predicted {
+            self.prompt.sources = TokenSources::default();
         }
         was_refused
     }
@@ -351,12 +360,6 @@ impl Tally {
     }
 }
 
-/// The answer's `sources`, and what other workers than its own have computed.
-fn all_sources(sources: TokenSources, announced: u32, meter: &Meter) -> TokenSources {
-    let elsewhere = meter.computed().saturating_sub(announced);
-    TokenSources { computed: sources.computed + elsewhere, ..sources }
-}
-
 impl Drop for Tally {
     fn drop(&mut self) {
         if self.outcome == Outcome::Cancelled && self.metering.closing.is_cancelled() {
@@ -378,9 +381,8 @@ impl Drop for Tally {
         let Some((meter, _unsettled)) = self.meter.take() else { return };
         let mut permit = self.permit.take();
         let line = self.finished_entry().zip(self.metering.log.clone());
-        let (sources, announced) = (self.sources, self.announced);
-        let settle = move |meter: &Meter| {
-            let prompt_tokens = all_sources(sources, announced, meter);
+        let mut prompt = std::mem::take(&mut self.prompt);
+        let settle = move |prompt_tokens: TokenSources| {
             if let Some(permit) = &mut permit {
                 permit.charge(Measure::ComputedTokens, prompt_tokens.computed.into());
             }
@@ -388,13 +390,14 @@ impl Drop for Tally {
                 log.add(&Entry { prompt_tokens, ..entry });
             }
         };
-        if meter.is_settled() {
-            return settle(&meter);
+        if meter.is_settled() && !prompt.needs_engine(&meter) {
+            return settle(prompt.total(&meter));
         }
         let closed = self.metering.closed.clone();
         self.metering.unsettled.spawn(async move {
             closed.run_until_cancelled(meter.settled()).await;
-            settle(&meter);
+            closed.run_until_cancelled(prompt.ask_engine(&meter)).await;
+            settle(prompt.total(&meter));
         });
     }
 }

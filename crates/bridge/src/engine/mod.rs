@@ -6,6 +6,7 @@ mod listing;
 mod reasoning;
 mod rendering;
 mod tasks;
+mod tokenising;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -34,6 +35,7 @@ use self::endings::EndToken;
 pub use self::listing::Listing;
 pub use self::reasoning::declared_reasoning;
 pub use self::tasks::lacks_endpoint;
+pub use self::tokenising::Tokenised;
 use super::body::Usage;
 use super::gauges;
 use super::sources::Target;

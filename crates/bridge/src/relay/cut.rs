@@ -138,7 +138,7 @@ impl RelayJob {
                 (None, false) => {
                     body.add_choices(chunk.get_mut("choices").map(Value::take).unwrap_or_default())
                 }
-                (Some(counts), _) => body.add(&counts.with_saving(self.saving(forecast))),
+                (Some(counts), _) => body.add(&self.corrector(forecast)(counts)),
                 (None, true) => body.add(&data),
             }
             usage = counts.as_ref().map(Counted::of).or(usage);

@@ -2,9 +2,11 @@
 
 mod calls;
 mod cut;
+mod running;
 mod sse;
 mod stream;
 mod tasks;
+mod tokens;
 mod truncation;
 
 use std::time::Duration;
@@ -14,13 +16,14 @@ use bytes::Bytes;
 use hyper::Response;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
-use quillpath_core::wire::{EngineResponse, EngineUsage, Update};
+use quillpath_core::wire::{EngineResponse, EngineUsage, Relay, Update};
 use quillpath_engine::Counts;
 use serde_json::json;
 use tokio::time::sleep;
 
 use self::calls::UnknownEnding;
 pub use self::calls::{CallWatch, Evidence};
+pub use self::running::RunningCounts;
 pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};
 use super::body::{Outgoing, Usage};
@@ -43,12 +46,6 @@ pub struct Forecast {
     pub at_first_try: Option<u32>,
     /// The engine is to compute only part of it, so the router's keys and count do not describe it.
     pub is_truncated: bool,
-}
-
-impl Forecast {
-    fn may_hit_own_work(&self) -> bool {
-        self.sliced > 0 || self.at_first_try.is_some()
-    }
 }
 
 /// What is kept of an engine's usage, without the message that held it.
@@ -87,11 +84,11 @@ impl RelayJob {
             }
             body => body?,
         };
-        let saving = self.saving(forecast);
+        let correct = self.may_hit_own_work(forecast).then(|| self.corrector(forecast));
         let reading = work_on(body, move |body| {
             Choices::default().read(&body)?;
             let Some(usage) = Usage::find(&body) else { return Ok((None, body)) };
-            let corrected = forecast.may_hit_own_work().then(|| usage.with_saving(saving));
+            let corrected = correct.map(|correct| correct(&usage));
             anyhow::Ok((Some(Counted::of(&usage)), corrected.map_or(body, Bytes::from)))
         });
         let (usage, body) = match reading.await? {
@@ -240,6 +237,21 @@ impl RelayJob {
         move |hits| hits.saturating_sub(forecast.sliced).min(most)
     }
 
+    fn may_hit_own_work(&self, forecast: Forecast) -> bool {
+        forecast.sliced > 0 || forecast.at_first_try.is_some() || self.relay.earlier.computed > 0
+    }
+
+    /// Rewrites a message's hits for the client, without those of its tries at other engines either.
+    /// Routers take those out of their own figures, since they have charged for them.
+    fn corrector(&self, forecast: Forecast) -> impl FnOnce(&Usage) -> Vec<u8> + use<> {
+        let (saving, Relay { earlier, prompt_tokens, .. }) = (self.saving(forecast), &*self.relay);
+        let (earlier, guessed) = (*earlier, *prompt_tokens);
+        move |usage| {
+            let earlier = earlier.rescaled(guessed, usage.counts.prompt);
+            usage.with_saving(|hits| earlier.saving(saving(hits)))
+        }
+    }
+
     fn begin_answer(&self, content_type: String, hits: u32, forecast: Forecast) {
         // The head covers all its tries in this engine, and routers have counted the earlier ones.
         if forecast.at_first_try.is_some() {
@@ -256,7 +268,8 @@ impl RelayJob {
     fn send_usage(&self, usage: &Counted, forecast: Forecast) {
         let (prompt, completion) = (usage.counts.prompt, usage.completion_tokens);
         let cached = usage.counts.cached.map(self.saving(forecast));
-        self.router.send(self.id, Update::RelayUsage(EngineUsage { prompt, cached, completion }));
+        let usage = EngineUsage { prompt, cached, completion, after_events: None };
+        self.router.send(self.id, Update::RelayUsage(usage));
     }
 }
 

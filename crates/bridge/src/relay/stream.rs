@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::Response;
 use hyper::body::Incoming;
 use quillpath_core::PROMISED_WAIT;
-use quillpath_core::wire::Update;
+use quillpath_core::wire::{EngineUsage, Update};
 use quillpath_engine::Seating;
 use tokio::time::timeout;
 
@@ -34,12 +34,15 @@ pub(super) struct Stream<'a> {
     has_begun: bool,
     /// The job's own time at the last keep-alive.
     own: Duration,
+    /// Running counts that the router has yet to be told.
+    counts: Option<EngineUsage>,
 }
 
 impl<'a> Stream<'a> {
     pub fn new(job: &'a RelayJob, response: &Response<Incoming>, forecast: Forecast) -> Self {
-        let (held, has_begun, own) = Default::default();
-        Self { job, forecast, content_type: Some(content_type(response)), held, has_begun, own }
+        let (held, has_begun, own, counts) = Default::default();
+        let content_type = Some(content_type(response));
+        Self { job, forecast, content_type, held, has_begun, own, counts }
     }
 
     pub async fn send(&mut self, event: Option<Bytes>) {
@@ -49,7 +52,11 @@ impl<'a> Stream<'a> {
             job.bridge.state.lock().streaming.insert(job.ticket);
         }
         let held = Some(Bytes::from(std::mem::take(&mut self.held))).filter(|it| !it.is_empty());
-        for bytes in held.into_iter().chain(event) {
+        let mut pieces = held.into_iter().chain(event).peekable();
+        while let Some(bytes) = pieces.next() {
+            if let Some(counts) = self.counts.take_if(|_| pieces.peek().is_none()) {
+                job.router.send_in_turn(job.id, Update::RelayUsage(counts)).await;
+            }
             job.router.send_in_turn(job.id, Update::RelayBody(bytes)).await;
         }
     }
@@ -116,7 +123,7 @@ impl RelayJob {
         &self,
         response: Response<Incoming>,
         forecast: Forecast,
-        Outgoing { wants_usage, mut truncation, mut calls, .. }: Outgoing,
+        Outgoing { wants_usage, mut truncation, mut calls, mut running, .. }: Outgoing,
     ) -> anyhow::Result<Update> {
         let mut stream = Stream::new(self, &response, forecast);
         let mut events = Events::new(response.into_body());
@@ -141,13 +148,22 @@ impl RelayJob {
                 Some(at) => timeout(at - now(), events.next()).await.ok(),
                 None => Some(events.next().await),
             };
-            let event = match (event.transpose()?, &mut truncation) {
+            let event = event.transpose()?;
+            let counts = match (&event, &mut running) {
+                (Some(Event::Data(data)), Some(running)) => running.read(data),
+                _ => None,
+            };
+            let event = match (event, &mut truncation) {
                 (None, _) => continue,
                 (Some(Event::Data(data)), Some(truncation)) => match truncation.check_event(data) {
                     Ok(data) => Event::Data(data),
                     Err(error) => return Ok(stream.fail(400, error)),
                 },
                 (Some(event), _) => event,
+            };
+            let event = match (event, &running) {
+                (Event::Data(data), Some(running)) => Event::Data(running.hide(data)),
+                (event, _) => event,
             };
             if let Some(chunk) = last_chunk.take() {
                 let whole = match &event {
@@ -158,6 +174,7 @@ impl RelayJob {
                 };
                 stream.send(Some(whole.unwrap_or(chunk))).await;
             }
+            stream.counts = counts.or(stream.counts);
             let data = match event {
                 Event::Data(data) => match &mut calls {
                     Some(watch) => self.settle_calls(data, watch).await?,
@@ -206,8 +223,8 @@ impl RelayJob {
                 last_usage = Some(Counted::of(&usage));
                 if usage.stands_alone() && !wants_usage {
                     continue;
-                } else if forecast.may_hit_own_work() {
-                    event = data_event(&usage.with_saving(self.saving(forecast)));
+                } else if self.may_hit_own_work(forecast) {
+                    event = data_event(&self.corrector(forecast)(&usage));
                 }
             } else if !wants_usage && choices.have_finished() {
                 last_chunk = Some(event);

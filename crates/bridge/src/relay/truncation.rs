@@ -4,7 +4,8 @@
 use bytes::Bytes;
 
 use super::error_body;
-use crate::body::{Usage, without_usage};
+use super::running::without_counts;
+use crate::body::Usage;
 
 /// Watches the counts of one request.
 #[derive(Clone, Copy)]
@@ -39,7 +40,7 @@ impl Truncation {
         }
         self.has_counts = true;
         self.check(usage.counts.prompt, "")?;
-        Ok(self.hides_counts.then(|| without_usage(&data)).flatten().unwrap_or(data))
+        Ok(if self.hides_counts { without_counts(data) } else { data })
     }
 
     /// Coding agents shorten their history when they see the words "context length".

@@ -332,6 +332,8 @@ impl Rig {
             is_evicted: false,
             plan: <_>::default(),
             is_notice: false,
+            wants_counts: false,
+            earlier: <_>::default(),
             short_hashes: root.chain(&vec![0; cached]).map(BlockKey::short_hash).collect(),
             terms: Terms { rank: Rank(id.0), max_wait: patience, ..Terms::default() },
             time_left: patience,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::frame::MAX_FRAME_BYTES;
-use super::{Load, Member, packed};
+use super::{EarlierTries, Load, Member, packed};
 use crate::model::OutputToken;
 use crate::scheduler::{Claim, Standing};
 use crate::{BLOCK_TOKENS, Namespace, ShortHash, Span};
@@ -96,7 +96,7 @@ pub enum Update {
         sources: TokenSources,
     },
     RelayBody(Bytes),
-    /// The engine's own counts, just before the end of its response.
+    /// The engine's own counts, just before the end of its response, and earlier if they are wanted.
     RelayUsage(EngineUsage),
     /// The last bytes of an engine's response. They come with the news that it is complete, or a
     /// broken link could put an error after `[DONE]`.
@@ -246,9 +246,19 @@ pub struct Relay {
     pub terms: Terms,
     /// Until the request's deadline, when the order was made.
     pub time_left: Duration,
+    /// The router cannot count a stream's tokens, so it wants the engine's counts as they rise.
+    #[serde(default)]
+    pub wants_counts: bool,
+    #[serde(default)]
+    pub earlier: EarlierTries,
 }
 
 impl Relay {
+    /// With this path it is not answered. The response is a list of its prompt's tokens.
+    pub const TOKENS_PATH: &str = "/tokenize";
+    /// The same, but the response is only their number.
+    pub const COUNT_PATH: &str = "/count";
+
     pub fn weight(body_bytes: usize, blocks: usize) -> usize {
         body_bytes + blocks * size_of::<ShortHash>()
     }
@@ -267,6 +277,9 @@ pub struct EngineUsage {
     /// Engines report this only if configured to.
     pub cached: Option<u32>,
     pub completion: u32,
+    /// If the answer goes on, how many of its events these count. The last of them follows.
+    #[serde(default)]
+    pub after_events: Option<u32>,
 }
 
 /// Where a worker got the tokens of a prompt.

@@ -36,6 +36,7 @@ mod job;
 mod load;
 pub mod packed;
 mod stream;
+mod tries;
 
 pub use blocks::*;
 pub use bulk::*;
@@ -44,6 +45,7 @@ pub use greeting::*;
 pub use job::*;
 pub use load::*;
 pub use stream::*;
+pub use tries::*;
 
 /// Names the encoding and the handshake. Nodes that differ in it refuse each other, so it is not for
 /// changes to messages.

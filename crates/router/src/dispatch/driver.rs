@@ -8,7 +8,9 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use quillpath_core::PROMISED_WAIT;
-use quillpath_core::wire::{EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources};
+use quillpath_core::wire::{
+    EarlierTries, EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources,
+};
 use quillpath_core::{BLOCK_TOKENS, Time};
 use quillpath_routing::{
     self as routing, AttemptId, Command, Demands, Head, Input, Obstacle, Output, Pool, Query,
@@ -30,6 +32,7 @@ pub struct Driver {
     worker: Option<Arc<str>>,
     exchange: Option<Exchange>,
     credit: Credit,
+    earlier: EarlierTries,
     first: Option<Piece>,
     /// The client has been sent tokens since the last piece was asked for.
     was_delivered: bool,
@@ -45,6 +48,8 @@ struct Context {
     stalled: Duration,
     /// One for each open attempt, oldest first.
     jobs: Vec<(AttemptId, OpenJob)>,
+    /// Of the attempts that have ended.
+    ended: EarlierTries,
 }
 
 impl Surroundings for Context {
@@ -109,6 +114,7 @@ impl Driver {
             request,
             stalled,
             jobs: Vec::with_capacity(1),
+            ended: EarlierTries::default(),
         };
         let mut driver = Self {
             state,
@@ -116,6 +122,7 @@ impl Driver {
             worker,
             exchange: None,
             credit,
+            earlier: EarlierTries::default(),
             first,
             was_delivered,
             lookup_time: Directory::PATIENCE,
@@ -207,6 +214,9 @@ impl Driver {
                     [route.held, route.held_anywhere.max(route.plan.store_to)]
                         .map(|blocks| blocks * BLOCK_TOKENS as u32);
                 self.credit = Credit { at_worker, anywhere };
+                if context.tries_besides(Some(id)).computed == 0 {
+                    context.ended.cached = anywhere.max(at_worker);
+                }
                 let job = context.begin(route, self.state.output(), self.state.deadline()).await;
                 context.jobs.push((id, job.ok_or(id)?));
             }
@@ -223,6 +233,9 @@ impl Driver {
             }
             Command::SendPlan(id, plan) => _ = context.job(id).map(|it| it.send(Order::Plan(plan))),
             Command::Choose(id) => {
+                if self.worker.is_none() {
+                    self.earlier = context.tries_besides(Some(id));
+                }
                 if let Some(job) = context.job(id) {
                     self.worker.get_or_insert_with(|| job.worker.name.clone());
                     self.exchange = job.exchange.take();
@@ -265,7 +278,14 @@ impl Context {
     }
 
     fn take_job(&mut self, id: AttemptId) -> Option<OpenJob> {
-        self.jobs.extract_if(.., |it| it.0 == id).next().map(|(_, job)| job)
+        let (_, job) = self.jobs.extract_if(.., |it| it.0 == id).next()?;
+        self.ended.computed = self.ended.computed.saturating_add(job.updates.computed());
+        Some(job)
+    }
+
+    fn tries_besides(&self, id: Option<AttemptId>) -> EarlierTries {
+        let open = self.jobs.iter().filter(|it| Some(it.0) != id).map(|it| it.1.updates.computed());
+        EarlierTries { computed: open.fold(self.ended.computed, u32::saturating_add), ..self.ended }
     }
 
     /// None if the worker has left since it was chosen.
@@ -313,6 +333,8 @@ impl Context {
                 short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
                 terms,
                 time_left: deadline - clock::now(),
+                wants_counts: self.request.wants_counts,
+                earlier: self.tries_besides(None),
             })));
         }
         let prompt =
@@ -352,6 +374,10 @@ impl Answer for Driver {
 
     fn credit(&self) -> Credit {
         self.credit
+    }
+
+    fn earlier_tries(&self) -> EarlierTries {
+        self.earlier
     }
 
     fn relay_head(&self) -> Option<(u16, &str)> {

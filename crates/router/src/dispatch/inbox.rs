@@ -1,10 +1,12 @@
 //! Where a job's updates wait for its client.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
-use quillpath_core::wire::{Slot, Update};
+use quillpath_core::wire::{Slot, UNREPORTED_TOKENS, Update};
 use tokio::sync::{Semaphore, mpsc};
 
 use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
@@ -23,17 +25,19 @@ pub struct Inbox {
     memory: Memory,
     /// The [numbered](Update::is_numbered) updates that it has been given.
     pub taken: u64,
+    computed: Arc<AtomicU32>,
 }
 
 /// It ends when its inbox is dropped.
-pub struct Updates(mpsc::Receiver<News>, Memory);
+pub struct Updates(mpsc::Receiver<News>, Memory, Arc<AtomicU32>);
 
 pub fn open(request: &Request) -> (Inbox, Updates) {
     let is_engine = request.model.is_engine();
     let memory = is_engine.then(|| Arc::new(Mutex::new(request.unread.backlog())));
     let (sender, receiver) =
         mpsc::channel(if is_engine { Semaphore::MAX_PERMITS } else { UNREAD_UPDATES });
-    (Inbox { sender, memory: memory.clone(), taken: 0 }, Updates(receiver, memory))
+    let updates = Updates(receiver, memory.clone(), Arc::default());
+    (Inbox { sender, memory, taken: 0, computed: updates.2.clone() }, updates)
 }
 
 /// A whole response is counted when it is taken, which is at once.
@@ -52,12 +56,26 @@ impl Inbox {
             && self.sender.try_send(News::Update(update)).is_ok()
     }
 
+    /// Takes an [`Update::Computed`], which need not wake the request.
+    pub fn set_computed(&mut self, tokens: u32) {
+        self.taken += 1;
+        // A stand-in goes on to its next report, and that may be on its way.
+        let unreported = if self.memory.is_some() { 0 } else { 2 * UNREPORTED_TOKENS };
+        // An engine that turns a request down is paid nothing, but may have cached its prompt.
+        self.computed.fetch_max(tokens.saturating_add(unreported), Relaxed);
+    }
+
     pub fn relinked(&self, slot: Slot) {
         _ = self.sender.try_send(News::Relinked(slot));
     }
 }
 
 impl Updates {
+    /// The prompt tokens that may have been computed for the job so far.
+    pub fn computed(&self) -> u32 {
+        self.2.load(Relaxed)
+    }
+
     pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<News>> {
         let news = ready!(self.0.poll_recv(task));
         if let (Some(memory), Some(News::Update(update))) = (&self.1, &news) {

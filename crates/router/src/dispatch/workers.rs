@@ -202,7 +202,7 @@ impl Watcher for Workers {
         match update {
             Update::Computed(tokens) => {
                 worker.meters.lock().entry(id).and_modify(|meter| meter.set(tokens));
-                _ = worker.jobs.lock().open.get_mut(&id).map(|job| job.taken += 1);
+                _ = worker.jobs.lock().open.get_mut(&id).map(|job| job.set_computed(tokens));
                 return;
             }
             Update::Cancelled { computed } => {

@@ -1,0 +1,168 @@
+//! `/tokenize` and `count_tokens`, which give the model's own tokens. A router that cannot make
+//! those asks an engine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use hyper::Response;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::names::{Served, Wish};
+use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
+use quillpath_core::{Namespace, Tenant};
+use quillpath_node::clock;
+use quillpath_prompt::{Body, Counting, Kind, Prompt, rendering_bytes, write_ids};
+use serde_json::json;
+
+use super::admission::account::Reservation;
+use super::admission::intake::Upload;
+use super::admission::offload::Line;
+use super::answer::refusals::engine_error;
+use super::answer::relay;
+use super::answer::reply::broken_off;
+use super::body::{self, Reply};
+use super::error::ApiError;
+use super::head::Head;
+use super::metering::guess::Guess;
+use super::naming::check_tenant;
+use super::prepare::{Received, suit_engines, window};
+use super::service::Service;
+use super::wording::{Misfits, Wordings};
+use super::{Answer, Backend, Piece, Request, Unread};
+
+/// Who makes a body's tokens.
+enum Counter {
+    Router(Counting),
+    Engine(Namespace, Wordings, Misfits),
+}
+
+impl<B: Backend> Service<B> {
+    pub async fn count(
+        &self,
+        kind: Kind,
+        head: &Head,
+        body: &mut Upload,
+        mut room: Reservation,
+    ) -> Result<Response<Reply>, ApiError> {
+        let Received { bytes, arrived, patience } =
+            self.receive(head.tenant()?, body, &mut room).await?;
+        let (held, account) = (bytes.len(), room.account.clone());
+        room.hold(held + rendering_bytes(&bytes))?;
+        let (service, tenant) = (self.clone(), head.tenant()?.clone());
+        // A template may take long over the shortest body.
+        let choose = move || service.choose_counter(kind, tenant, bytes);
+        let (served, counter, peak) =
+            account.turns.on_thread(Line::Parse, patience, choose).await?;
+        room.hold(held + peak)?;
+        let (count, list) = match counter {
+            Counter::Router(counting) => {
+                let finish = move || Ok(counting.finish()?.ids);
+                let ids = account.turns.on_thread(Line::Tokenise, patience, finish).await?;
+                let mut list = Vec::new();
+                (kind == Kind::Tokenize).then(|| write_ids(&ids, &mut list));
+                (ids.len(), Bytes::from(list))
+            }
+            Counter::Engine(namespace, wordings, misfits) => {
+                let wish = Wish { answer_tokens: Some(0), ..Wish::default() };
+                let mut needs = served.needs(wish, &namespace);
+                wordings.narrow(misfits, &served, &namespace.tenant, &mut needs)?;
+                let request = Request {
+                    model: served.model.clone(),
+                    pass: head.pass(&self.api),
+                    share: self.api.tenants.share(&namespace.tenant),
+                    max_wait: self.api.max_wait(&namespace.tenant),
+                    prompt: no_prompt(&namespace, &served.model),
+                    namespace,
+                    needs,
+                    output: 0..1,
+                    max_tokens: Some(1),
+                    is_streamed: false,
+                    batch: Duration::ZERO,
+                    arrived,
+                    in_socket: None,
+                    path: if kind == Kind::Tokenize {
+                        Relay::TOKENS_PATH
+                    } else {
+                        Relay::COUNT_PATH
+                    },
+                    headers: Vec::new(),
+                    wordings,
+                    unread: Unread { share: account.memory.clone(), reserved: 0 },
+                    meter: None,
+                    wants_counts: false,
+                };
+                let reply = self.ask_engine(request).await?;
+                let listed =
+                    || memchr::memchr_iter(b',', &reply).count() + usize::from(reply != "[]");
+                (serde_json::from_slice(&reply).unwrap_or_else(|_| listed()), reply)
+            }
+        };
+        if kind != Kind::Tokenize {
+            return Ok(body::json(json!({"input_tokens": count}).to_string()));
+        }
+        room.hold(2 * list.len())?;
+        let window = json!(window(&served));
+        let opening = format!(r#"{{"count":{count},"max_model_len":{window},"tokens":"#);
+        Ok(body::long_json([opening.as_bytes(), &list, b"}"].concat(), async move { drop(room) }))
+    }
+
+    /// Also gives the memory that counting takes.
+    fn choose_counter(
+        &self,
+        kind: Kind,
+        tenant: Tenant,
+        bytes: Bytes,
+    ) -> Result<(Arc<Served>, Counter, usize), ApiError> {
+        let mut body = Body::parse(kind, bytes.clone())?;
+        let served = self.resolve_for(&body)?;
+        let (model, encoder) = (&served.model, self.api.encoder(&served.model.name));
+        let mut namespace = Namespace { tenant, salt: String::new() };
+        suit_engines(&served, self.backend.catalog(model), &mut body, &mut namespace);
+        let counting = Counting::new(encoder.tokenizer(), &body, model)?;
+        if counting.has_media() {
+            return Err(ApiError::bad_request("an image's tokens are counted only in an answer"));
+        } else if counting.is_exact() || !model.is_engine() {
+            let peak = counting.peak_bytes(&bytes);
+            return Ok((served, Counter::Router(counting), peak));
+        }
+        check_tenant(&served, &namespace.tenant)?;
+        body.model = Some(served.name.to_string());
+        let (wordings, misfits) = Wordings::of(&mut body, &served, &namespace.tenant, encoder);
+        if wordings.longest_bytes() > MAX_ORDER_WEIGHT {
+            return Err(ApiError::too_large(
+                "the request is too large for an engine to count".into(),
+            ));
+        }
+        let held = wordings.held_bytes();
+        Ok((served, Counter::Engine(namespace, wordings, misfits), held))
+    }
+
+    /// The router's count of a request's prompt, with the means to ask an engine for the true one.
+    pub fn guess(&self, request: &Request) -> Guess {
+        let (service, mut question) = (self.clone(), request.clone());
+        let ask = move || {
+            question.prompt = no_prompt(&question.namespace, &question.model);
+            (question.path, question.output, question.is_streamed) =
+                (Relay::COUNT_PATH, 0..1, false);
+            (question.arrived, question.in_socket, question.meter) = (clock::now(), None, None);
+            async move { serde_json::from_slice(&service.ask_engine(question).await.ok()?).ok() }
+                .boxed()
+        };
+        Guess::new(request.prompt.token_count() as u32, Box::new(ask))
+    }
+
+    async fn ask_engine(&self, request: Request) -> Result<Bytes, ApiError> {
+        let mut answer = self.backend.start(request).await?;
+        let Some(Piece::Relayed(reply)) = answer.next().await? else { return Err(broken_off()) };
+        match relay::head(&answer)?.0 {
+            status if status.is_success() => Ok(reply),
+            status => Err(engine_error(status, &reply, false)),
+        }
+    }
+}
+
+/// A count gives the engine's model no work.
+fn no_prompt(namespace: &Namespace, model: &ModelSpec) -> Arc<Prompt> {
+    Prompt::from_tokens(namespace.root(model), vec![0]).into()
+}

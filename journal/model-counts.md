@@ -1,0 +1,37 @@
+# Counts without the model's tokeniser
+
+**The problem.** A router without `--tokenizer` keys prompts with an embedded vocabulary of 8,000 tokens. Independent tests (by models) found its counts reaching clients and bills: `count_tokens` said 2,507 for a live
+vLLM's 3,529, and a broken stream of hexadecimal text was charged up to 4.8 times its tokens. Reading the code showed two more. A cancelled request's prompt was charged in that vocabulary. And where an engine gives no hits, the
+predicted ones were taken from its true length unconverted, so a prompt that was wholly cached could be charged 29% of itself.
+
+## Prompts
+
+`/tokenize` and `count_tokens` go to an engine as an ordinary relayed job with a prompt of one token, which the bridge answers before any turn. That reuses routing, retries, the wording for each kind of engine and the check of its template.
+
+| Engine | How |
+|---|---|
+| vLLM | `/tokenize`. It ignores `reasoning_effort` in 0.32, so the bridge passes that to the template. It does not use Harmony's library as chats do, so gpt-oss needs `/v1/chat/completions/render`, or is refused |
+| SGLang | `/tokenize`, which renders as a chat does unless `add_generation_prompt` is given |
+| llama.cpp | `/apply-template`, then `/tokenize` |
+
+A completion of one token would be exact everywhere, but computes the prompt, and agents count often.
+
+A metered request that ends without usage asks the same question afterwards, and its work is converted in proportion. Counting every request beforehand would double the engines' tokenising for the few that need it.
+
+## Streams
+
+| Option | Verdict |
+|---|---|
+| The fewest tokens that any vocabulary needs for the text | What we had. It assumed that no token spans letters and digits, which is a guess about the model |
+| One token for each event | Never too much, but an engine's stream interval then [lets cancelled streams dodge limits](bugs/stream_interval_dodges_limit.md). Kept for engines that give nothing better |
+| Have the engine tokenise the text afterwards | The engine may be what broke, hidden reasoning is missed, and a model need not write the canonical tokens |
+| **`continuous_usage_stats`** | Chosen. It is the engine's own count, and is at the router before the event that it covers |
+
+The bridge asks for those only if the request is metered and the router lacks the vocabulary. It finds them without parsing the event, and tells the router only when an event is not exactly one token. The router no longer parses such
+streams' events to count them. The cost was not measured.
+
+**Left.** The header of sources and a Messages stream's first usage go out before the engine has counted. Images are not counted: SGLang's `/tokenize` was not shown to expand them, and there was no live engine to check vLLM's.
+
+**Tests.** `tests/test_counts.py`.
+
+**Live.** With no tokeniser at the router, vLLM 0.32.0 and llama.cpp with SmolLM2 each gave 438 for `count_tokens` and 421 for `/tokenize`, as their answers' usage did. A stream that was cancelled after ten events was logged with 10 tokens. SGLang was not run.
