@@ -46,7 +46,10 @@ class Handler(BaseHTTPRequestHandler):
         gauges = (
             f'vllm:num_requests_running{{engine="{n}"}} {engine.running}' for n in engine.ranks
         )
-        pages = {"/metrics": "\n".join(gauges), "/v1/models": {"data": engine.cards}}
+        # These show that no cache lies behind it, as vLLM and as SGLang.
+        metrics = "\n".join([*gauges, "vllm:external_prefix_cache_queries_total 0"])
+        info = {"launch_command": "--model-path m"} | (engine.settings or {})
+        pages = {"/metrics": metrics, "/server_info": info, "/v1/models": {"data": engine.cards}}
         self.reply(200 if engine.is_loaded else 503, pages.get(self.path, engine.settings))
 
     def do_POST(self):
