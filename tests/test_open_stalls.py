@@ -9,6 +9,7 @@ from engine import Engine, Rank
 from fleet import Fleet, ask, credit, in_background, known_bug, own_host, pair, promise
 from test_stalls import (
     bridged,
+    cached_tokens,
     has_answered,
     ids,
     lost_of_a_mix,
@@ -144,3 +145,17 @@ def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_second
     router, [engine] = without_signs(nodes, 8)
     engine.on_request = lambda handler, _: handler.rank.awake.clear()
     promise(ask(router, ids(1, 300), timeout=11).status == 429)
+
+
+def test_a_request_that_moves_between_engines_with_one_cache_saves_nothing_by_that(nodes):
+    def compute_in_vain_once(handler, body):
+        if sum(len(it.seen) for it in engines) == 1:
+            handler.rank.prefill(body["prompt"], body.get("cache_salt"))
+            for it in engines:
+                it.ranks[0].cache |= handler.rank.cache
+            return handler.reply({}, 503)
+
+    router, engines = bridged(nodes, 2, on_request=compute_in_vain_once)
+    answer = ask(router, ids(1, 1000))
+    assert has_answered(answer, 4) and all(it.seen for it in engines)
+    promise(cached_tokens(answer) == 0)
