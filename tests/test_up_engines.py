@@ -33,7 +33,7 @@ def advice(cluster):
     return cluster.routers[0].call("/status").json()["advice"]
 
 
-@pytest.mark.parametrize("owner", ["vllm", "sglang"])
+@pytest.mark.parametrize("owner", ["vllm", "sglang", "llamacpp"])
 def test_conversations_stay_on_their_engines_with_any_key_and_no_tokenizer(nodes, pool, owner):
     engines = [nodes.engine(owner=owner, on_request=without_hits, pace=20_000) for _ in range(2)]
     with up("--engines", urls(*engines)) as cluster:

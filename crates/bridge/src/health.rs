@@ -150,7 +150,10 @@ impl Bridge {
 
     fn offer(&self, listing: Listing) {
         if self.state.lock().listing != listing {
-            self.change(|state| state.listing = listing);
+            self.change(|state| {
+                state.listing = listing;
+                self.heed(state, &self.uplink.ledger().get());
+            });
         }
     }
 

@@ -25,7 +25,7 @@ use super::blocks::Permit;
 use super::body::{Changes, Outgoing, with_effort_for_switches};
 use super::engine::read_whole;
 use super::health::TICK;
-use super::relay::{Forecast, JSON, is_event_stream};
+use super::relay::{Forecast, JSON, is_event_stream, refer};
 use super::state::State;
 use quillpath_node::clock::now;
 use quillpath_node::uplink::RouterLink;
@@ -209,12 +209,13 @@ impl RelayJob {
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
         let Relay { namespace, path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
         let waits = self.bridge.state.lock().isolation.check() == SaltCheck::Pending;
-        if let Err(barred) = self.admit().await {
-            // Its router could not know this verdict, and may have another engine.
-            return Ok(if waits {
-                self.hand_back()
-            } else {
-                self.reject(403, &barred.to_string())
+        if let Err(barred) = self.bridge.admit(&self.relay.namespace).await {
+            return Ok(match barred {
+                // Its router could not know these, and may have another engine.
+                _ if waits => self.hand_back(),
+                Barred::Tenant(ref it) if it.has_keyless_name() => refer(403, &barred.to_string()),
+                Barred::Unrecorded(_) => refer(503, &barred.to_string()),
+                _ => self.reject(403, &barred.to_string()),
             });
         }
         let (salt, model, cuts_prompts_at, kind) = {
@@ -301,18 +302,6 @@ impl RelayJob {
         }
     }
 
-    /// Waits for any trial that is under way.
-    async fn admit(&self) -> Result<(), Barred> {
-        loop {
-            if let isolation = &mut self.bridge.state.lock().isolation
-                && isolation.check() != SaltCheck::Pending
-            {
-                return isolation.admit(&self.relay.namespace);
-            }
-            sleep(TICK / 10).await;
-        }
-    }
-
     fn transfer_params(&self) -> Option<serde_json::Value> {
         self.permit.as_deref().map(Permit::params)
     }
@@ -333,7 +322,7 @@ impl RelayJob {
         loop {
             let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
             // The engine may have been replaced meanwhile. The router then finds another.
-            self.admit().await?;
+            self.bridge.admit(&self.relay.namespace).await?;
             let (Turn::Slice { cached, .. } | Turn::Whole { cached }) = turn;
             let at_first_try = *earlier
                 .get_or_insert_with(|| bridge.state.lock().tries.begin(&self.relay, cached));

@@ -6,6 +6,7 @@
 mod admin;
 mod blocks;
 mod body;
+mod claiming;
 mod crew;
 mod ending;
 mod engine;
@@ -101,8 +102,8 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub engine_seats: Option<u32>,
 
-    /// Serve only this tenant. An engine that ignores cache_salt otherwise serves only requests
-    /// without a key
+    /// Serve only this tenant. An engine that ignores cache_salt otherwise serves the first to use
+    /// it, if the routers have no tenants file. Empty the engine's caches before changing this
     #[arg(long, value_name = "NAME")]
     pub tenant: Option<String>,
 

@@ -156,7 +156,7 @@ impl Post {
         let model = network.keyed(ModelSpec::engine(&name));
         // Routers take workers with one address for the ranks of one engine.
         let address: Arc<str> = match self.args.is_listed() {
-            true => format!("{}/{}", network.advertised(), self.engine.target.address()).into(),
+            true => format!("{} for {}", network.advertised(), self.engine.target).into(),
             false => network.advertised(),
         };
         let mut engine = self.engine.afresh();
@@ -177,7 +177,8 @@ impl Post {
                 uplink.declare_block_secret(mover.transfer.secret_id());
                 tokio::spawn(uplink.clone().report_unreached_stores());
             }
-            Ok(Bridge::new(args, model.clone(), kind, engine, uplink, mover, self.metrics.clone()))
+            let links = (uplink, network.clone().for_routers());
+            Ok(Bridge::new(args, model.clone(), kind, engine, links, mover, self.metrics.clone()))
         };
         let ranks = (0..).zip(&numbers).map(start_rank).collect::<anyhow::Result<Vec<_>>>()?;
         self.ranks.lock().clone_from(&ranks);

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use quillpath_core::ledger::{Ledger, Retired};
+use quillpath_core::ledger::{Claimed, Ledger, Retired};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::task::{Task, Tasks};
@@ -25,6 +25,7 @@ use super::metrics::Metrics;
 use super::salt_check::Planted;
 use super::tries::Tries;
 use quillpath_node::clock::now;
+use quillpath_node::link::Network;
 use quillpath_node::uplink::{Holder, RouterId, RouterLink, Uplink};
 
 /// So many prompts of unfinished jobs are remembered, which is more than one step has.
@@ -39,6 +40,9 @@ pub struct Bridge {
     pub model: ModelSpec,
     pub engine: Engine,
     pub uplink: Uplink,
+    pub network: Network,
+    /// Held while the engine's first tenant is being recorded.
+    pub claiming: tokio::sync::Mutex<()>,
     pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
     pub is_up: watch::Sender<bool>,
@@ -214,7 +218,7 @@ impl Bridge {
         model: ModelSpec,
         kind: EngineKind,
         engine: Engine,
-        uplink: Uplink,
+        (uplink, network): (Uplink, Network),
         mover: Option<Arc<Mover>>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
@@ -227,6 +231,8 @@ impl Bridge {
             model,
             engine,
             uplink,
+            network,
+            claiming: Default::default(),
             mover,
             metrics,
         })
@@ -304,8 +310,12 @@ impl Bridge {
         }
     }
 
-    fn heed(&self, state: &mut State, ledger: &Ledger) {
-        state.isolation.follow(ledger);
+    pub(super) fn heed(&self, state: &mut State, ledger: &Ledger) {
+        // Most engines serve all tenants, and this is on each request's path.
+        if state.isolation.check() != SaltCheck::Honoured {
+            let worker = Claimed::worker(&self.args.holder.node.name);
+            state.isolation.follow(ledger, [&Claimed::weights(&state.listing.weights), &worker]);
+        }
         let shares_cache = self.args.trust_engine_cache;
         if ledger.nonce().is_some_and(|nonce| state.mirror.follow_nonce(nonce, shares_cache)) {
             self.signals.gap.notify_one();
@@ -358,7 +368,7 @@ impl Bridge {
             reasoning,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
             ignores_salts: state.isolation.ignores_salts(),
-            holder: Some(state.isolation.holder().clone()),
+            holder: state.isolation.holder().cloned(),
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),

@@ -42,8 +42,9 @@ impl Catalog {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Barred {
     #[error(
-        "this model's engine serves one tenant only, and not `{0}`. If it is meant for this \
-         tenant, start its bridge with --tenant {0}"
+        "this model's engine serves one tenant only, and not `{0}`. Without a tenants file each key \
+         is a tenant, so send the key that used it first. Or empty its caches and start its bridge \
+         with --tenant {0}"
     )]
     Tenant(Tenant),
     #[error("this model's engine does not keep salts or adapters apart, so it takes neither")]
@@ -63,4 +64,11 @@ pub enum Barred {
          other weights have used that cache, start its bridge with --trust-engine-cache"
     )]
     Version,
+    #[error(
+        "several tenants may have used this model's engines, which cannot keep them apart. Empty \
+         their caches, and give each bridge a --tenant"
+    )]
+    Contested,
+    #[error("this model's engine serves only its first tenant, and cannot record who that is: {0}")]
+    Unrecorded(String),
 }

@@ -65,7 +65,7 @@ pub struct Offer {
     pub adapters: BTreeSet<String>,
     /// Its template has no tool calls, so it answers in text when one is required.
     pub cannot_force_calls: bool,
-    /// The name of the one tenant that it serves, if it does not serve all.
+    /// The name of the one tenant that it serves, if it does not serve all. See [`FIRST_TENANT`].
     pub only_tenant: Option<String>,
     /// It has one cache for all that it serves. So it takes no salt, and no other id of its
     /// tenant's name than that of `holder`.
@@ -86,6 +86,14 @@ pub struct Offer {
     pub unserved: Tasks,
     #[serde(default)]
     pub reasoning: Reasoning,
+}
+
+/// The `only_tenant` of an engine that goes to whoever comes first, if there is no tenants file.
+pub const FIRST_TENANT: &str = "(the first to come)";
+
+pub fn admits(only_tenant: Option<&str>, tenant: &Tenant) -> bool {
+    only_tenant
+        .is_none_or(|it| it == tenant.as_str() || it == FIRST_TENANT && tenant.has_keyless_name())
 }
 
 impl Offer {
@@ -111,6 +119,6 @@ impl Offer {
     }
 
     pub fn serves(&self, tenant: &Tenant) -> bool {
-        self.only_tenant.as_ref().is_none_or(|name| name == tenant.as_str())
+        admits(self.only_tenant.as_deref(), tenant)
     }
 }

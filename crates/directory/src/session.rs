@@ -85,6 +85,15 @@ impl Reception {
             Ok(Some(ToRouter::Quota(hello))) => {
                 self.directory.quotas.clone().answer(*hello, link).await
             }
+            Ok(Some(ToRouter::Claim { claimed, claim })) => {
+                let ledger = &self.directory.ledger;
+                if !claim.is_empty() {
+                    ledger.change(|it| it.add_first_claim(&claimed, &claim));
+                }
+                let claim = ledger.get().claim_on(&claimed);
+                let is_saved = !claim.is_empty() && ledger.saved().await;
+                let _ = link.0.send(&FromRouter::Claim { claim, is_saved });
+            }
             Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
             Ok(Some(ToRouter::Summary(mut summary))) => loop {
                 self.directory.keep_summary(summary);

@@ -4,7 +4,8 @@
 //! they report says so. A bridge therefore sends one prompt under two salts and looks at the hits.
 
 pub use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::Ledger;
+use quillpath_core::ledger::{Claim, Claimed, Ledger};
+use quillpath_core::offer::{FIRST_TENANT, admits};
 use quillpath_core::{Namespace, Tenant, TenantId};
 
 /// What the trials have shown.
@@ -36,17 +37,24 @@ impl SaltCheck {
     }
 }
 
-/// The one tenant of an engine that ignores salts is named by the operator, never the first to
-/// come. A restarted bridge could not know who that was, and engines that share a cache would each
-/// choose their own.
+/// The one tenant of an engine that ignores salts is named by the operator. Without a tenants file
+/// it may also be the first to come, once the ledger has that on record.
 pub struct Isolation {
     check: SaltCheck,
     reserved_for: Option<String>,
     /// A name can be given out again, so the operator gives the id too. Without one, the tenant is
     /// that of a router which has no tenants file.
     id: Option<TenantId>,
-    holder: Tenant,
-    /// Whether the engine has been given what that holder could not have sent. A retrial does not
+    /// None while an engine that is not reserved has no claim, or several.
+    holder: Option<Tenant>,
+    /// Those who may have used the engine, by the ledger, and the weights that they claimed.
+    claim: Claim,
+    weights: Claimed,
+    /// The weights whose claim a router has been seen to have on its disk.
+    recorded: Option<Claimed>,
+    /// The first whom this bridge has served, as long as the engine may have their prompts.
+    served: Option<Tenant>,
+    /// Whether the engine has been given what that tenant could not have sent. A retrial does not
     /// end that, since a cache behind an engine outlives even its restart.
     is_mixed: bool,
     /// The engine has failed a health check since it was last given such a request. Otherwise the
@@ -62,12 +70,16 @@ impl Isolation {
             check: SaltCheck::Pending,
             reserved_for,
             id,
-            holder: Tenant::new(Tenant::OPEN),
+            holder: None,
+            claim: Claim::default(),
+            weights: Claimed::default(),
+            recorded: None,
+            served: None,
             is_mixed: false,
             was_out: false,
             relies_on_salt: false,
         };
-        isolation.follow(&Ledger::default());
+        isolation.follow(&Ledger::default(), [&Claimed::default(); 2]);
         isolation
     }
 
@@ -91,11 +103,18 @@ impl Isolation {
 
     /// The engine's predecessors are known to have left no prompt within its reach.
     pub fn unmix(&mut self) {
-        self.is_mixed &= !self.was_out;
+        if self.was_out {
+            (self.is_mixed, self.served) = (false, None);
+        }
     }
 
-    pub fn is_mixed(&self) -> bool {
-        self.is_mixed
+    /// Whether it has served anyone who would lose it if its pass ended.
+    pub fn relies_on_pass(&self) -> bool {
+        let keeps = |it: &Tenant| match &self.holder {
+            Some(holder) => holder.has_id_of(it),
+            None => it.as_str() == Tenant::OPEN,
+        };
+        self.is_mixed || !self.served.as_ref().is_none_or(keeps)
     }
 
     /// Its weights have a version, and a cache behind it may be shared with others or outlast them.
@@ -105,12 +124,14 @@ impl Isolation {
 
     /// The name of the only tenant that the engine serves, if it does not serve all.
     pub fn only_tenant(&self) -> Option<&str> {
-        (self.ignores_salts() || self.reserved_for.is_some()).then(|| self.one_tenant())
+        let name = self.holder.as_ref().map_or(FIRST_TENANT, Tenant::as_str);
+        (self.ignores_salts() || self.reserved_for.is_some()).then_some(name)
     }
 
     /// The name whose old blocks a new salt, as after a purge, may leave within reach.
     pub fn unforgotten(&self) -> Option<&str> {
-        (self.check != SaltCheck::Honoured).then(|| self.one_tenant())
+        let tenant = self.holder.as_ref().or(self.served.as_ref());
+        tenant.filter(|_| self.check != SaltCheck::Honoured).map(Tenant::as_str)
     }
 
     pub fn ignores_salts(&self) -> bool {
@@ -118,42 +139,64 @@ impl Isolation {
     }
 
     /// The only tenant that it may serve while it ignores salts.
-    pub fn holder(&self) -> &Tenant {
-        &self.holder
+    pub fn holder(&self) -> Option<&Tenant> {
+        self.holder.as_ref()
     }
 
-    /// The ledger has the id of a cluster without a tenants file.
-    pub fn follow(&mut self, ledger: &Ledger) {
-        let name = self.one_tenant();
-        self.holder =
-            ledger.tenant(name.into(), self.id.unwrap_or_else(|| ledger.keyless_id(name)));
+    /// The ledger has the claims, and the id of a cluster without a tenants file.
+    pub fn follow(&mut self, ledger: &Ledger, [weights, worker]: [&Claimed; 2]) {
+        self.weights.clone_from(weights);
+        self.claim = match self.reserved_for {
+            Some(_) => ledger.claim_on(worker),
+            None => ledger.claim_on(weights).and(&ledger.claim_on(worker)),
+        };
+        self.holder = self.reserved_for.as_deref().or(self.claim.sole_tenant()).map(|name| {
+            ledger.tenant(name.into(), self.id.unwrap_or_else(|| ledger.keyless_id(name)))
+        });
     }
 
-    fn one_tenant(&self) -> &str {
-        self.reserved_for.as_deref().unwrap_or(Tenant::OPEN)
+    pub fn note_recorded(&mut self, weights: Claimed) {
+        self.recorded = Some(weights);
+    }
+
+    pub fn is_recorded(&self) -> bool {
+        self.recorded.as_ref() == Some(&self.weights)
+    }
+
+    /// What the ledger lacks of a reserved engine's use. It keeps a bridge that has lost its flag
+    /// from giving the engine to another.
+    pub fn take_reservation(&mut self) -> Option<Claim> {
+        let own = Claim::of(self.reserved_for.as_deref().filter(|_| self.ignores_salts())?);
+        let all = self.claim.clone().and(&own);
+        (std::mem::replace(&mut self.claim, all) != self.claim).then_some(own)
     }
 
     /// Must be asked just before each request goes to the engine, once no trial is pending.
     pub fn admit(&mut self, Namespace { tenant, salt }: &Namespace) -> Result<(), Barred> {
-        let serves_all = self.check == SaltCheck::Honoured && self.reserved_for.is_none();
-        if !serves_all && tenant.as_str() != self.one_tenant() {
-            Err(Barred::Tenant(tenant.clone()))
-        } else if self.check == SaltCheck::Honoured {
-            if !salt.is_empty() || !self.holder.has_id_of(tenant) {
-                (self.is_mixed, self.was_out) = (true, false);
-            }
-            Ok(())
-        } else if self.is_mixed {
-            Err(Barred::Mixed)
-        } else if self.relies_on_salt {
-            Err(Barred::Version)
-        } else if !salt.is_empty() {
-            Err(Barred::Salt)
-        } else if !self.holder.has_id_of(tenant) {
-            Err(Barred::Predecessor)
-        } else {
-            Ok(())
+        if !admits(self.only_tenant(), tenant) {
+            return Err(Barred::Tenant(tenant.clone()));
         }
+        let is_another = self.served.as_ref().is_some_and(|it| !it.has_id_of(tenant));
+        if self.check == SaltCheck::Honoured {
+            self.is_mixed |= is_another || !salt.is_empty();
+        } else if self.is_mixed {
+            return Err(Barred::Mixed);
+        } else if self.relies_on_salt {
+            return Err(Barred::Version);
+        } else if !salt.is_empty() {
+            return Err(Barred::Salt);
+        } else if self.holder.as_ref().is_some_and(|it| !it.has_id_of(tenant)) {
+            return Err(Barred::Predecessor);
+        } else if is_another {
+            return Err(Barred::Tenant(tenant.clone()));
+        } else if self.holder.is_none() && !self.claim.is_empty() {
+            return Err(Barred::Contested);
+        } else if self.reserved_for.is_none() && !(self.holder.is_some() && self.is_recorded()) {
+            return Err(Barred::Unrecorded(String::new()));
+        }
+        self.served.get_or_insert_with(|| tenant.clone());
+        self.was_out = false;
+        Ok(())
     }
 }
 
@@ -162,8 +205,38 @@ mod tests {
     use super::*;
 
     fn served(isolation: &mut Isolation) -> [bool; 4] {
+        claim(isolation, &["default"]);
         [("default", ""), ("acme", ""), ("acme", "salt"), ("globex", "")]
             .map(|(tenant, salt)| isolation.admit(&Namespace::new(tenant, salt)).is_ok())
+    }
+
+    fn claim(isolation: &mut Isolation, names: &[&str]) {
+        let (mut ledger, weights) = (Ledger::default(), Claimed::weights("w"));
+        names.iter().for_each(|name| ledger.add_claim(&weights, &Claim::of(name)));
+        isolation.follow(&ledger, [&weights, &Claimed::worker("b")]);
+        isolation.note_recorded(weights);
+    }
+
+    #[test]
+    fn the_first_tenant_is_served_only_once_it_alone_is_on_record() {
+        let [first, second] = ["0123456789abcdef", "default"].map(|it| Namespace::new(it, ""));
+        let mut isolation = Isolation::new(None, None);
+        isolation.record(SaltCheck::Unproven);
+        assert!(matches!(isolation.admit(&first), Err(Barred::Unrecorded(_))));
+        assert!(matches!(isolation.admit(&Namespace::new("acme", "")), Err(Barred::Tenant(_))));
+        claim(&mut isolation, &[first.tenant.as_str()]);
+        assert_eq!([&first, &second].map(|it| isolation.admit(it).is_ok()), [true, false]);
+        claim(&mut isolation, &[first.tenant.as_str(), "default"]);
+        assert_eq!([&first, &second].map(|it| isolation.admit(it).is_ok()), [false, false]);
+    }
+
+    #[test]
+    fn a_tenant_that_was_served_before_a_pass_ended_keeps_others_out() {
+        let mut isolation = Isolation::new(None, None);
+        isolation.record(SaltCheck::Honoured);
+        assert_eq!(isolation.admit(&Namespace::new("0123456789abcdef", "")), Ok(()));
+        isolation.record(SaltCheck::Backed);
+        assert_eq!(served(&mut isolation), [false; 4]);
     }
 
     #[test]

@@ -20,6 +20,8 @@ const SGLANG_UNCOUNTED: u32 = 8;
 #[derive(Clone, Default, PartialEq)]
 pub struct Listing {
     pub name: String,
+    /// The engine's name for its base model, whichever of its names the bridge offers.
+    pub weights: String,
     /// The model that this one is an adapter of.
     base: Option<String>,
     pub kind: EngineKind,
@@ -100,16 +102,19 @@ impl Listing {
         let model = named.unwrap_or(first);
         let own_name = name.filter(|_| named.is_some()).unwrap_or(&model.id).to_owned();
         let is_foreign = model.kind() == EngineKind::Other && model.owned_by.is_some();
-        let listing = Self { name: own_name, kind: model.kind(), is_foreign, ..Self::default() };
         // vLLM may give a name that it does not list as an adapter's parent.
         let base_of = |adapter: &Card| {
             let base = models.iter().find(|it| Some(&it.id) == adapter.parent.as_ref());
             base.copied().unwrap_or(first)
         };
+        let base = if model.parent.is_some() { base_of(model) } else { model };
+        let alike = models.iter().find(|it| it.has_weights_of(base)).copied().unwrap_or(base);
+        let weights = alike.rest["root"].as_str().unwrap_or(&alike.id).to_owned();
+        let listing =
+            Self { name: own_name, weights, kind: model.kind(), is_foreign, ..Self::default() };
         if model.parent.is_some() {
             // The engine's other names stand for other weights.
-            let (base, window) = (base_of(model), model.window());
-            let window = window.or(base.window());
+            let window = model.window().or(base.window());
             return Ok(Self { base: model.parent.clone(), kind: base.kind(), window, ..listing });
         }
         let aliases = models.iter().filter(|it| it.has_weights_of(model)).flat_map(|it| it.names());
@@ -140,7 +145,8 @@ impl Listing {
             || matches!(settings.get("enable_lora"), Some(Value::Null | Value::Bool(false)));
         if self.kind.is_sglang() && self.name != model && !has_no_lora {
             let (name, base) = (model.to_owned(), Some(self.name));
-            self = Self { name, base, kind: self.kind, window: self.window, ..Self::default() };
+            let Self { weights, kind, window, .. } = self;
+            self = Self { name, base, weights, kind, window, ..Self::default() };
         }
         let number = |path| settings.pointer(path)?.as_u64()?.try_into().ok();
         // llama.cpp divides its context between its slots, and SGLang's memory may hold less than

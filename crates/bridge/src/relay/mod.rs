@@ -143,9 +143,7 @@ impl RelayJob {
             // The key, the path and the model are not the client's to get wrong here.
             401 | 403 | 404 => {
                 self.note_engine_error(status);
-                let message = format!("the engine answered its bridge with status {status}");
-                let body = error_body(&message, "server_error");
-                Update::EngineError(EngineResponse { status: 502, content_type: JSON.into(), body })
+                refer(502, &format!("the engine answered its bridge with status {status}"))
             }
             400..500 => {
                 self.bridge.metrics.client_errors.inc();
@@ -271,6 +269,13 @@ impl RelayJob {
         let usage = EngineUsage { prompt, cached, completion, after_events: None };
         self.router.send(self.id, Update::RelayUsage(usage));
     }
+}
+
+/// An error that the client gets unless one other engine answers.
+pub(super) fn refer(status: u16, message: &str) -> Update {
+    let kind = if status < 500 { "invalid_request_error" } else { "server_error" };
+    let body = error_body(message, kind);
+    Update::EngineError(EngineResponse { status, content_type: JSON.into(), body })
 }
 
 pub(super) fn error_body(message: &str, kind: &str) -> Bytes {

@@ -68,7 +68,7 @@ impl Bridge {
             }
         }
         // A full engine proves nothing, and that verdict would turn every tenant away for good.
-        let waits = self.change(|state| state.is_retried && state.isolation.is_mixed());
+        let waits = self.change(|state| state.is_retried && state.isolation.relies_on_pass());
         ensure!(
             !waits || finding != SaltCheck::Unproven,
             "it loses a prompt at once, or reports no hits. Requests wait until it passes again"
@@ -161,13 +161,14 @@ impl Bridge {
             let before = state.isolation.check();
             state.isolation.record(check);
             state.is_retried = false;
+            self.heed(state, &self.uplink.ledger().get());
             let tenant = state.isolation.only_tenant();
             match state.isolation.check() {
                 now if now == before => {}
                 SaltCheck::Ignored => tracing::warn!(
                     tenant,
                     "the engine, or a cache behind it, ignores cache_salt, so it serves one tenant \
-                     only; --tenant says which"
+                     only: the first to use it, or --tenant"
                 ),
                 SaltCheck::Unproven => tracing::warn!(
                     tenant,

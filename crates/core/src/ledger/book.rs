@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::claims::Claim;
 use super::shards::Shards;
+use super::table::{self, Table};
 use super::tenure::Tenure;
 
 /// Is lost with the last copy of the ledger. The least wins, which is usually the oldest.
@@ -22,6 +24,8 @@ pub(super) struct Book {
     pub nonce: Option<Nonce>,
     /// The id that release 92908b1b drew for the keys of a cluster without a tenants file.
     pub keyless_id: Option<u64>,
+    #[serde(default)]
+    pub claims: Table<Claim>,
 }
 
 fn least<T: Ord>(one: Option<T>, other: Option<T>) -> Option<T> {
@@ -38,6 +42,7 @@ impl Book {
         self.has_earlier_caches |= other.has_earlier_caches;
         self.nonce = least(self.nonce, other.nonce);
         self.keyless_id = least(self.keyless_id, other.keyless_id);
+        table::merge(&mut self.claims, &other.claims);
         for (tag, theirs) in other.tenures.iter() {
             self.tenures.update(tag, |ours| ours.merge(theirs));
         }
@@ -54,11 +59,13 @@ impl Book {
                 tenures.update(tag, |news: &mut Tenure| *news = ours.clone());
             }
         }
-        let is_news = self.has_purge && !known.has_purge
+        let claims = table::news(&self.claims, &known.claims);
+        let is_news = !claims.is_empty()
+            || self.has_purge && !known.has_purge
             || self.has_earlier_caches && !known.has_earlier_caches
             || least(self.nonce, known.nonce) != known.nonce
             || least(self.keyless_id, known.keyless_id) != known.keyless_id
             || tenures.iter().next().is_some();
-        is_news.then_some(Self { tenures, ..*self })
+        is_news.then_some(Self { tenures, claims, ..*self })
     }
 }

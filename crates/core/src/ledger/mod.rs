@@ -5,6 +5,7 @@
 //! no consensus is needed, and a node that was down learns what it missed from any other.
 
 mod book;
+mod claims;
 mod earlier;
 mod listing;
 mod models;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::book::Book;
+pub use self::claims::{Claim, Claimed};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::models::{Models, TokenizerId};
 pub use self::outline::Outline;

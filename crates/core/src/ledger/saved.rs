@@ -6,8 +6,8 @@ use serde::Deserialize;
 
 use super::book::Book;
 use super::earlier::{CountedTenure, HoldersBook};
-use super::{ClusterId, Ledger, Models};
-use crate::Owner;
+use super::{Claim, Claimed, ClusterId, Ledger, Models};
+use crate::{Owner, Tenant};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -42,11 +42,17 @@ impl Saved {
     /// What a node of `cluster` believes of it. Another cluster's definitions would turn every
     /// worker away. Its books are kept, since they say nothing of this cluster's blocks.
     pub fn in_cluster(self, cluster: ClusterId) -> Ledger {
+        let is_earlier = self.is_of_earlier_release();
         let is_own = self.cluster.is_none_or(|it| it == cluster);
         let models = if is_own { self.models } else { Models::default() };
         let mut books = self.facts.unwrap_or_default();
         books.extend(self.books.iter().flatten().map(|(&cluster, old)| (cluster, old.facts())));
         books.extend(self.tenants.map(|old| (cluster, CountedTenure::facts(&old))));
+        if is_earlier {
+            // Its engines that ignore salts served the requests without a key.
+            let claims = &mut books.entry(cluster).or_default().claims;
+            claims.insert(Claimed::REST.into(), Claim::of(Tenant::OPEN));
+        }
         books.retain(|_, book| *book != Book::default());
         Ledger { cluster, books, models, writer: 0 }
     }

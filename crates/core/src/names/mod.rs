@@ -17,6 +17,7 @@ pub use self::needs::{Needs, Wish};
 use crate::Tenant;
 use crate::ledger::{Sense, Traits};
 use crate::model::ModelSpec;
+use crate::offer::admits;
 
 /// Every name that the cluster has ever served, at one moment.
 #[derive(Debug, Default)]
@@ -136,7 +137,7 @@ impl Served {
     }
 
     fn workers_for(&self, tenant: &Tenant) -> impl Iterator<Item = &(Traits, Reach)> + Clone {
-        let serves = |it: &Traits| it.only_tenant.as_ref().is_none_or(|it| it == tenant.as_str());
+        let serves = |it: &Traits| admits(it.only_tenant.as_deref(), tenant);
         self.workers.iter().filter(move |(traits, _)| serves(traits))
     }
 }

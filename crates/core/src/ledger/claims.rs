@@ -1,0 +1,96 @@
+//! Whose prompts lie in engines that cannot keep tenants apart.
+//!
+//! An engine outlives its bridge, can be reached under many addresses, and may share a cache with
+//! others of its weights. So a claim is on the weights: all such engines have one tenant.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use super::table::Entry;
+use crate::Tenant;
+
+/// What is claimed: the engines of some weights, or one that an operator had reserved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimed(Arc<str>);
+
+impl Claimed {
+    /// Stands for all weights that have no claim of their own.
+    pub(super) const REST: &str = "*";
+
+    pub fn weights(name: &str) -> Self {
+        Self(format!("weights {name}").into())
+    }
+
+    pub fn worker(name: &str) -> Self {
+        Self(format!("worker {name}").into())
+    }
+}
+
+/// The names of the tenants that may have been served. A name is never taken back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim(BTreeSet<Arc<str>>);
+
+impl Entry for Claim {
+    fn merge(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+}
+
+impl Claim {
+    pub fn of(name: &str) -> Self {
+        Self([name.into()].into())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn sole_tenant(&self) -> Option<&str> {
+        self.0.first().filter(|_| self.0.len() == 1).map(|it| &**it)
+    }
+
+    pub fn and(mut self, other: &Self) -> Self {
+        self.merge(other);
+        self
+    }
+}
+
+impl Tenant {
+    /// Whether a router without a tenants file could have given it its name.
+    pub fn has_keyless_name(&self) -> bool {
+        let name = self.as_str();
+        name == Self::OPEN || name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit())
+    }
+}
+
+impl Ledger {
+    /// The books of other secrets count too, since a new secret empties no engine.
+    pub fn claim_on(&self, Claimed(key): &Claimed) -> Claim {
+        let on = |key: &str| {
+            self.books
+                .values()
+                .filter_map(|it| it.claims.get(key))
+                .fold(Claim::default(), Claim::and)
+        };
+        match on(key) {
+            none if none.is_empty() && key.starts_with("weights ") => on(Claimed::REST),
+            claim => claim,
+        }
+    }
+
+    pub fn add_first_claim(&mut self, claimed: &Claimed, claim: &Claim) {
+        if self.claim_on(claimed).is_empty() {
+            self.add_claim(claimed, claim);
+        }
+    }
+
+    pub fn add_claim(&mut self, Claimed(key): &Claimed, claim: &Claim) {
+        if !claim.is_empty() {
+            let book = self.books.entry(self.cluster).or_default();
+            book.claims.entry(key.clone()).or_default().merge(claim);
+        }
+    }
+}

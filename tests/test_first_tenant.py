@@ -1,0 +1,141 @@
+"""Without a tenants file, an engine that cannot keep tenants apart serves the first to use it."""
+
+import contextlib
+import hashlib
+import shutil
+import signal
+
+import pytest
+from cluster import eventually
+from fleet import ask
+
+UNPROVED = {
+    "llama.cpp": {"owner": "llamacpp"},
+    "ignored": {"honours_salts": False},
+    "backed": {"is_backed": True},
+}
+
+
+def name(tenant):
+    return hashlib.sha256(f"sk-{tenant}-1".encode()).hexdigest()[:16]
+
+
+def serve(nodes, count=1, routers=1, **settings):
+    routers = [nodes.router() for _ in range(routers)]
+    engines = [nodes.engine(**settings or UNPROVED["llama.cpp"]) for _ in range(count)]
+    bridges = [nodes.bridge(engine) for engine in engines]
+    nodes.ready()
+    return routers, engines, bridges
+
+
+def status(router, tenant, **more):
+    """The tenant's name is in the request, so that the engine's record shows whom it has served."""
+    return ask(router, [1, 2], tenant, user=str(tenant), **more).status
+
+
+def served(*engines):
+    return {body["user"] for engine in engines for body in engine.seen}
+
+
+def await_service(router, tenant):
+    eventually(lambda: status(router, tenant) == 200, f"an answer for {tenant}")
+
+
+@pytest.mark.parametrize("kind", UNPROVED)
+def test_the_first_key_is_served_and_a_second_is_told_what_to_change(nodes, kind):
+    [router], engines, _ = serve(nodes, 2, **UNPROVED[kind])
+    assert [status(router, "ann") for _ in range(3)] == [200] * 3
+    for stranger in ["bob", None]:
+        refused = ask(router, [1], stranger, user="stranger")
+        assert refused.status == 403 and "send the key that used it first" in refused.body
+        assert f"--tenant {name(stranger) if stranger else 'default'}" in refused.body
+    assert served(*engines) == {"ann"}
+
+
+def test_of_many_that_come_at_once_one_gets_every_engine(nodes, pool):
+    routers, engines, _ = serve(nodes, 3, routers=2)
+    askers = [(routers[it % 2], f"t{it % 7}") for it in range(42)]
+    statuses = list(pool.map(lambda it: status(*it), askers))
+    [first] = served(*engines)
+    assert {it for it, (_, who) in zip(statuses, askers, strict=True) if who == first} == {200}
+    assert 200 not in {it for it, (_, who) in zip(statuses, askers, strict=True) if who != first}
+
+
+def test_the_record_is_on_disk_before_the_prompt_and_outlasts_every_node(nodes):
+    def crash(handler, body):
+        engine.on_request = lambda *_: None
+        on_disk.append((nodes.folder / "router-0/ledger.json").read_text())
+        router.kill(), bridge.kill()
+
+    on_disk = []
+    [router], [engine], [bridge] = serve(nodes, owner="llamacpp", on_request=crash)
+    status(router, "ann")
+    assert name("ann") in on_disk[0]
+    eventually(lambda: not bridge.is_running, "the crash")
+    # A new secret, another bridge, and another name for the model change nothing.
+    (nodes.folder / "secret").write_text("a new secret of this test's cluster, for all nodes")
+    secret = ["--cluster-secret-file", nodes.folder / "secret"]
+    router.start(*secret)
+    nodes.node("bridge", [f"--engines=http://{engine.address}"], ["--model=other", *secret])
+    eventually(lambda: status(router, "bob", model="other") == 403, "a refusal")
+    eventually(lambda: status(router, "ann", model="other") == 200, "an answer")
+    assert served(engine) == {"ann"}
+
+
+def test_a_router_that_may_have_the_record_must_answer_before_another_is_made(nodes):
+    [first, second], [engine], [bridge] = serve(nodes, routers=2)
+    assert status(first, "ann") == 200
+    for node in (first, second, bridge):
+        node.kill()
+    shutil.rmtree(nodes.folder / second.name)
+    second.start(), bridge.start()
+    bridge.answers("/ready")
+    eventually(lambda: first.listen in ask(second, [1], "bob", user="bob").body, "the reason")
+    assert status(second, "bob") == 503
+    first.start()
+    eventually(lambda: status(second, "bob") == 403, "the record")
+    first.kill(), bridge.restart(how=signal.SIGKILL)
+    await_service(second, "ann")
+    assert served(engine) == {"ann"}
+
+
+def test_a_record_that_cannot_be_saved_gives_the_engine_to_nobody(nodes):
+    [router], [engine], _ = serve(nodes)
+    obstacle = nodes.folder / "router-0/ledger.draft"
+
+    def obstruct():
+        with contextlib.suppress(FileExistsError):
+            return obstacle.mkdir() is None
+
+    eventually(obstruct, "no write to be under way")
+    assert status(router, "ann") in (429, 503) and not engine.seen
+    obstacle.rmdir()
+    await_service(router, "ann")
+
+
+def test_a_second_tenant_goes_to_an_engine_that_is_proved_or_has_other_weights(nodes):
+    [router], [unproved], _ = serve(nodes)
+    assert status(router, "ann") == 200
+    nodes.bridge(nodes.engine()), nodes.bridge(nodes.engine(owner="llamacpp", model="other"))
+    nodes.ready()
+    for model in ["coder", "other"]:
+        assert [status(router, "bob", model=model) for _ in range(5)] == [200] * 5
+    assert served(unproved) == {"ann"}
+
+
+def test_a_hand_over_by_flag_is_not_undone_by_dropping_the_flag(nodes):
+    [router], [engine], [bridge] = serve(nodes)
+    assert status(router, "ann") == 200
+    engine.stop(), engine.start(), engine.seen.clear()
+    bridge.restart("--tenant", name("bob"))
+    await_service(router, "bob")
+    bridge.restart().answers("/ready")
+    for tenant in ["ann", "cy"]:
+        eventually(lambda it=tenant: "--tenant" in ask(router, [1], it, user=it).body, "a refusal")
+    assert served(engine) == {"bob"}
+
+
+def test_with_a_tenants_file_nobody_gets_it_by_coming_first(nodes):
+    nodes.list_tenants("acme")
+    [router], [engine], _ = serve(nodes)
+    assert status(router, "acme") == 403 and not engine.seen
