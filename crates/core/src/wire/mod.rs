@@ -16,15 +16,19 @@
 //!    older node has the default, which must therefore mean what that node does.
 //! 2. **A new variant goes last.** An older node passes over the whole message that holds it, or just
 //!    the item in a list of [`codec::known_items`]. The link goes on.
-//! 3. **Nothing is removed, moved, or given another type or meaning.** Renaming is free.
+//! 3. **Nothing is removed, moved, or given another type or meaning.** To rename something, keep its
+//!    old name with `#[serde(rename)]`.
 //! 4. **If ignoring it would do harm, add a [`Feature`],** and send it only where the link `knows`
 //!    that. This covers a request that awaits a reply, and a field that changes an answer. Otherwise
 //!    do as the previous release did, choose another node, or refuse.
 //! 5. **An older node drops what it does not know from all that it relays or saves.** So a new field
-//!    of the ledger must merge with its default as the least value, and be harmless to lose. One that
-//!    is not, or a new variant there, is only read and kept in one release, and written from the next.
+//!    of the ledger must merge with its default as the least value. If losing it would do harm, one
+//!    release only reads, merges and saves it, and the next begins to set it. The ledger's enums gain
+//!    no variant, since one would make a whole ledger unreadable.
 //!
 //! Raw records may follow a request on a bulk link, so an unknown one ends that link at once.
+//!
+//! `tests/pins` holds the messages to the last release's. Record them again with each release.
 
 mod blocks;
 mod bulk;

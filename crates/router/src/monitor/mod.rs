@@ -7,6 +7,8 @@ mod cache_loss;
 mod health;
 mod models;
 mod peers;
+#[cfg(test)]
+mod pins;
 mod roster;
 #[cfg(test)]
 mod tests;
