@@ -44,6 +44,13 @@ impl Wire {
         self
     }
 
+    /// The name, the reader and the bytes of a line of `frames`.
+    fn frame<'a>(&self, line: &'a str) -> (&'a str, Read, Vec<u8>) {
+        let (name, body) = line.split_once(" = ").unwrap();
+        let (_, read) = self.readers.iter().find(|(root, _)| name.starts_with(root)).unwrap();
+        (name, *read, hex::decode(body).unwrap())
+    }
+
     fn of_this_build() -> Self {
         Self::default()
             .with::<Greeting>("Greeting")
@@ -100,9 +107,7 @@ fn every_field_and_variant_of_the_last_release_keeps_its_place_and_type() {
 fn every_frame_of_the_last_release_is_read() {
     let now = Wire::of_this_build();
     let unread = |line: &str| {
-        let (name, body) = line.split_once(" = ").unwrap();
-        let (_, read) = now.readers.iter().find(|(root, _)| name.starts_with(root)).unwrap();
-        let body = hex::decode(body).unwrap();
+        let (name, read, body) = now.frame(line);
         match read(&body) {
             Err(error) => Some(format!("{name}: {error}")),
             // New fields can only add to it.
@@ -133,4 +138,19 @@ fn the_encoding_of_values_never_changes() {
     assert_eq!(found.map(hex::encode), expected, "{RULES}");
     assert_eq!(long[1..7], [0xca, 0x81, 0x80, 0, 0xc8, 1], "{RULES}");
     assert_eq!(VERSION, 10, "nodes that differ in this refuse each other");
+}
+
+#[test]
+fn a_frame_with_any_byte_damaged_is_refused_or_is_a_message_that_round_trips() {
+    let now = Wire::of_this_build();
+    for (_, read, body) in now.frames.lines().map(|line| now.frame(line)) {
+        for at in 0..body.len() {
+            assert!(read(&body[..at]).is_err());
+            for byte in [0, 1, body[at].wrapping_sub(1), body[at].wrapping_add(1), 0x7f, 0xff] {
+                if let Ok(message) = read(&[&body[..at], &[byte], &body[at + 1..]].concat()) {
+                    assert_eq!(read(&message).unwrap(), message);
+                }
+            }
+        }
+    }
 }
