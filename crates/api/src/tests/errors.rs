@@ -99,9 +99,13 @@ async fn the_key_alone_decides_the_tenant_and_the_file_is_followed() {
     router.post("/tokenize", &[], completion(json!({}))).await.assert_error(401, "no API key");
     assert_eq!(router.get("/health").await.status, 200);
 
-    std::fs::write(&file, "[tenants.acme]\nkeys = [\"new").unwrap();
-    tokio::time::sleep(Duration::from_millis(1500)).await;
-    assert_eq!(ask("Bearer old").await.status, 200);
+    // A bad file grants no key, and revokes just those that it lacks.
+    for (keys, old) in [("\"old\", \"new", 200), ("\"new", 401)] {
+        std::fs::write(&file, format!("[tenants.acme]\nkeys = [{keys}")).unwrap();
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        assert_eq!(ask("Bearer old").await.status, old);
+        assert_eq!(ask("Bearer new").await.status, 401);
+    }
     std::fs::write(&file, "[tenants.acme]\nkeys = [\"new\"]").unwrap();
     eventually("the new key works", async || ask("Bearer new").await.status == 200).await;
     assert_eq!(ask("Bearer old").await.status, 401);
