@@ -15,6 +15,7 @@ the release knows the field. Three renderings show whether the prompt opens a th
 An engine that says nothing is taken to have reasoning only in text that begins with the opening tag, which loses no other text.
 
 On live vLLM 0.32 with Qwen 3.6's template and no parser, an answer with 50 words of reasoning gave the same 46 tokens as one without.
+With a parser, a mention got a false 400 at first: vLLM's `/tokenize` ignores `reasoning_content`, which its chats take, so the bridge's check saw a cut that would not happen. The check now sends both names.
 
 **Cost.** With no parser, reasoning and a second closing tag give a 400 on every later turn, where the guess was often right. Taking the first tag would serve those sessions, and sometimes show reasoning as text.
 The request's own switch stands for that of earlier turns, so turning thinking off in mid-session keeps their reasoning as text, and turning it on cuts an earlier single mention.

@@ -24,6 +24,10 @@ def reasoning_engine(nodes, owner, has_parser, opens, *flags):
 
     def on_probe(handler, body):
         if handler.path == "/tokenize":
+            if owner == "vllm":
+                # Unlike its chat completions, this knows only the newer name.
+                for message in body["messages"]:
+                    message["reasoning_content"] = message.get("reasoning")
             is_open = opens and body.get("chat_template_kwargs", {}).get("enable_thinking", True)
             prompt = json.dumps(shown(body)) + "<think>" * is_open
             return handler.reply({"tokens": list(prompt.encode())})

@@ -100,6 +100,8 @@ impl Marker {
         // Models expect the reasoning of earlier turns to be dropped.
         if let Some(reasoning) = message.get_mut("reasoning_content").filter(|it| **it != "") {
             *reasoning = "reasoning".into();
+            // vLLM takes the first name when it answers a chat, but only this when it renders one.
+            message["reasoning"] = "reasoning".into();
         }
         let calls = message.get_mut("tool_calls").and_then(Value::as_array_mut);
         for (place, call) in
