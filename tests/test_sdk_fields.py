@@ -173,6 +173,8 @@ class Echo(Front):
         body = json.loads(self.rfile.read(int(self.headers["content-length"])))
         if "messages" not in body:
             return self.pass_on(body)
+        if self.path == "/tokenize":
+            return self.reply('{"tokens": [1]}')
         said = {"content": json.dumps(body)}
         if any(it["function"]["name"] == "final_answer" for it in body.get("tools", [])):
             function = {"name": "final_answer", "arguments": json.dumps({"answer": body})}

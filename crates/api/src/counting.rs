@@ -119,6 +119,12 @@ impl<B: Backend> Service<B> {
         let (model, encoder) = (&served.model, self.api.encoder(&served.model.name));
         let mut namespace = Namespace { tenant, salt: String::new() };
         suit_engines(&served, self.backend.catalog(model), &mut body, &mut namespace);
+        body.model = Some(served.name.to_string());
+        // This also fits the body to the engine that would answer it.
+        let (wordings, misfits) = match model.is_engine() {
+            true => Wordings::of(&mut body, &served, &namespace.tenant, encoder),
+            false => Default::default(),
+        };
         let counting = Counting::new(encoder.tokenizer(), &body, model)?;
         if counting.has_media() {
             return Err(ApiError::bad_request("an image's tokens are counted only in an answer"));
@@ -127,8 +133,6 @@ impl<B: Backend> Service<B> {
             return Ok((served, Counter::Router(counting), peak));
         }
         check_tenant(&served, &namespace.tenant)?;
-        body.model = Some(served.name.to_string());
-        let (wordings, misfits) = Wordings::of(&mut body, &served, &namespace.tenant, encoder);
         if wordings.longest_bytes() > MAX_ORDER_WEIGHT {
             return Err(ApiError::too_large(
                 "the request is too large for an engine to count".into(),
