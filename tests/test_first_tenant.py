@@ -139,3 +139,13 @@ def test_with_a_tenants_file_nobody_gets_it_by_coming_first(nodes):
     nodes.list_tenants("acme")
     [router], [engine], _ = serve(nodes)
     assert status(router, "acme") == 403 and not engine.seen
+
+
+def test_a_files_default_gets_it_and_that_names_next_holder_does_not(nodes):
+    nodes.list_tenants("default")
+    [router], [engine], [bridge] = serve(nodes)
+    assert status(router, "default") == 200
+    nodes.tenants.write_text('[tenants.default]\nkeys = ["sk-heir-1"]\n')
+    router.restart(), bridge.restart()
+    eventually(lambda: status(router, "heir") == 403, "a refusal")
+    assert served(engine) == {"default"}

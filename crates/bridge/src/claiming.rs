@@ -56,7 +56,9 @@ impl Bridge {
         if self.state.lock().isolation.is_recorded() {
             return Ok(());
         }
-        let recorded = self.record_claim(&weights, Claim::of(namespace.tenant.as_str())).await;
+        let wanted = self.uplink.ledger().get().claim_by(&namespace.tenant);
+        let wanted = wanted.ok_or_else(|| Barred::Tenant(namespace.tenant.clone()))?;
+        let recorded = self.record_claim(&weights, wanted).await;
         self.change(|state| {
             if recorded.is_ok() {
                 state.isolation.note_recorded(weights);

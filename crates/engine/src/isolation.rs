@@ -150,9 +150,12 @@ impl Isolation {
             Some(_) => ledger.claim_on(worker),
             None => ledger.claim_on(weights).and(&ledger.claim_on(worker)),
         };
-        self.holder = self.reserved_for.as_deref().or(self.claim.sole_tenant()).map(|name| {
-            ledger.tenant(name.into(), self.id.unwrap_or_else(|| ledger.keyless_id(name)))
-        });
+        self.holder = match self.reserved_for.as_deref() {
+            Some(name) => {
+                Some(ledger.tenant(name.into(), self.id.unwrap_or_else(|| ledger.keyless_id(name))))
+            }
+            None => ledger.claimant(&self.claim),
+        };
     }
 
     pub fn note_recorded(&mut self, weights: Claimed) {

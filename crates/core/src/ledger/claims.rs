@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::table::Entry;
-use crate::Tenant;
+use crate::{Generation, Tenant};
 
 /// What is claimed: the engines of some weights, or one that an operator had reserved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,8 @@ impl Claimed {
     }
 }
 
-/// The names of the tenants that may have been served. A name is never taken back.
+/// The names of the tenants that may have been served. A name is never taken back. One from a
+/// tenants file is followed by a space and a generation of its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim(BTreeSet<Arc<str>>);
 
@@ -46,10 +47,6 @@ impl Claim {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub fn sole_tenant(&self) -> Option<&str> {
-        self.0.first().filter(|_| self.0.len() == 1).map(|it| &**it)
     }
 
     pub fn and(mut self, other: &Self) -> Self {
@@ -79,6 +76,25 @@ impl Ledger {
             none if none.is_empty() && key.starts_with("weights ") => on(Claimed::REST),
             claim => claim,
         }
+    }
+
+    /// What `tenant` would claim. Of a tenants file's, only `default` gets an engine unasked.
+    pub fn claim_by(&self, tenant: &Tenant) -> Option<Claim> {
+        let (name, id) = (tenant.as_str(), tenant.generation().0);
+        match self.keyless(name.into()).has_id_of(tenant) {
+            true => Some(Claim::of(name)),
+            false => (name == Tenant::OPEN).then(|| Claim::of(&format!("{name} {id}"))),
+        }
+    }
+
+    /// The tenant of a claim that has only one.
+    pub fn claimant(&self, Claim(names): &Claim) -> Option<Tenant> {
+        let only = names.first().filter(|_| names.len() == 1)?;
+        let id = only.strip_prefix(Tenant::OPEN).and_then(|it| it.strip_prefix(' ')?.parse().ok());
+        Some(match id {
+            Some(id) => Tenant::of(Tenant::OPEN.into(), Generation(id)),
+            None => self.keyless(only.clone()),
+        })
     }
 
     pub fn add_first_claim(&mut self, claimed: &Claimed, claim: &Claim) {
