@@ -6,7 +6,7 @@ import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
 from fleet import metric
-from tenancy import cached, change, id_of, list_keys, purge, send, show, takes, with_id
+from tenancy import cached, change, id_of, list_keys, purge, send, show, takes, tenant, with_id
 from test_purges import begin_stream
 from test_store_damage import on_disk
 
@@ -14,19 +14,18 @@ PROMPT, WHOLE = prompt_of(1, 1025), 1024
 BLOCKS = WHOLE // 16
 
 
-def is_confirmed(receipt):
-    return receipt["durable"] and not receipt["pending"]
-
-
 def remove(nodes, router, name):
-    """The file keeps the entry, as one that lags does."""
-    assert is_confirmed(router.call("/remove", {"tenant": name, "id": id_of(nodes, name)}).json())
+    """The command edits a copy, so the routers' file keeps the entry, as one that lags does."""
+    copy = shutil.copy(nodes.tenants, nodes.folder / "operators.toml")
+    done = quillpath("tenant", "remove", name, "--tenants", copy, "--admin", router.admin)
+    assert done.returncode == 0, done
 
 
-def prune(router):
-    tags = [it["tag"] for it in router.call("/leftovers").json()["names"]]
-    assert is_confirmed(router.call("/prune", {"tags": tags}).json())
-    return len(tags)
+def prune(nodes, router):
+    """Gives how many names there were."""
+    names = router.call("/leftovers").json()["names"]
+    tenant(nodes, "prune", "--yes", "--admin", router.admin)
+    return len(names)
 
 
 def filled(nodes, *flags):
@@ -83,7 +82,7 @@ def test_a_router_that_was_cut_off_from_a_removal_ends_its_streams_when_it_hears
     stream = begin_stream(pool, far, "a", 2000)
     with way.cut():
         receipt = near.call("/remove", {"tenant": "acme", "id": id_of(nodes, "acme")}).json()
-        assert not is_confirmed(receipt)
+        assert receipt["pending"]
     assert "event: error" in stream.result().body
     eventually(lambda: not takes(far, "a"), "the key to be refused")
 
@@ -116,7 +115,7 @@ def test_a_deleted_entry_keeps_its_blocks_which_status_counts_until_they_are_pru
     assert request(router.admin + "/prune", {"tags": [left["tag"]]}).status == 409
 
     change(nodes, router, other=["o"])
-    assert prune(router) == 1 and "tenant prune" not in status()
+    assert prune(nodes, router) == 1 and "tenant prune" not in status()
     assert not on_disk(store, "acme", [PROMPT]) and metric(worker, "worker_blocks ") == BLOCKS
     show(router, nodes.tenants, text)
     assert [cached(router, key, PROMPT) for key in "ao"] == [0, WHOLE]
@@ -153,5 +152,5 @@ def test_blocks_of_an_earlier_secret_are_erased(nodes, how):
     nodes.ready()
     # A store confirms this only once it has acted on the whole ledger.
     assert purge(router, "a-stranger").returncode == 0
-    assert prune(router) == ("prune" in how)
+    assert prune(nodes, router) == ("prune" in how)
     assert not on_disk(store, "acme", [PROMPT]) and on_disk(store, "other", [PROMPT])
