@@ -197,21 +197,21 @@ def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cac
         awake, absent = cluster.routers
         served(awake, KEYS["acme"])
         stored(cluster, "acme")
-        list_tenants(cluster, **KEYS | {"acme": f"{KEYS['acme']} sk-rotated"})
-        eventually(lambda: is_known(absent, "sk-rotated"), "the new key to work")
-        list_tenants(cluster, **KEYS | {"acme": "sk-rotated"})
+        file = ["--tenants", cluster.folder / "tenants.toml"]
+        rotated = quillpath("tenant", "rotate", "acme", *file).stdout.strip()
         eventually(lambda: not is_known(absent, KEYS["acme"]), "the old key to be refused")
-        assert sources(served(absent, "sk-rotated"))["computed"] == 0
-        served(awake, "sk-rotated")
+        assert sources(served(absent, rotated))["computed"] == 0
+        served(awake, rotated)
         kill(absent)
 
         with ThreadPoolExecutor() as pool:
-            endless = pool.submit(ask, awake, "sk-rotated", max_tokens=100_000, stream=True)
+            endless = pool.submit(ask, awake, rotated, max_tokens=100_000, stream=True)
             eventually(lambda: tokens_served(awake) == 3 * len(PROMPT), "the stream to begin")
-            list_tenants(cluster, globex=KEYS["globex"])
+            removed = quillpath("tenant", "remove", "acme", *file, "--dir", cluster.folder)
+            assert removed.returncode == 0, removed
             assert "event: error" in endless.result().text
         holders = cluster.workers + cluster.stores
-        eventually(lambda: not any(map(blocks, holders)), "every node to drop the blocks")
+        assert not any(map(blocks, holders))
 
         # This router saw no removal, and it has lost its folder too.
         list_tenants(cluster, **KEYS | {"acme": "sk-newcomer"})

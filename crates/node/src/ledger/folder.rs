@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -27,6 +28,13 @@ pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, bool)> 
         ledger.merge(&old.load::<Saved>()?.in_cluster(cluster).without_models());
     }
     Ok((ledger, is_current))
+}
+
+/// Whether this release has written the folder's ledger. Only its opening is read, since it may be large.
+pub fn is_current(folder: &Path) -> bool {
+    let mut opening = String::new();
+    _ = fs::File::open(folder.join(FILE)).and_then(|it| it.take(128).read_to_string(&mut opening));
+    opening.contains(r#""facts":"#)
 }
 
 /// Notes that a store's folder has blocks of a release that kept no ledger. Call before they are
@@ -81,4 +89,59 @@ pub fn merge_folders(backup: &Path, folder: &Path) -> Result<()> {
         StateFile::new(folder, FILE).save(&all)?;
     }
     owners_file(folder).save(&Vec::from_iter(owners)).context("cannot keep the blocks' owners")
+}
+
+#[cfg(test)]
+mod tests {
+    use quillpath_core::{Generation, Tenant};
+    use serde_json::json;
+    use tempfile::tempdir;
+
+    use super::*;
+
+    fn counted(folder: &Path, generation: u64) -> Vec<u8> {
+        let old = json!({"tenants": {"acme": {"generation": generation, "purged": true}}});
+        StateFile::new(folder, FILE).save(&old).unwrap();
+        fs::read(folder.join(FILE)).unwrap()
+    }
+
+    fn opened(folder: &Path) -> Ledger {
+        read(folder, ClusterId::default()).unwrap().0
+    }
+
+    #[test]
+    fn an_earlier_ledger_is_kept_for_good_and_stands_in_for_a_lost_one() {
+        let (folder, ended) = (tempdir().unwrap(), Tenant::of("acme".into(), Generation(2)));
+        let (folder, first) = (folder.path(), counted(folder.path(), 3));
+        assert!(!is_current(folder) && opened(folder).is_retired(&ended));
+        StateFile::new(folder, FILE).save(&opened(folder)).unwrap();
+        assert!(is_current(folder));
+        // The earlier release is started again, and writes over it.
+        counted(folder, 0);
+        assert!(opened(folder).is_retired(&ended));
+        fs::write(folder.join(FILE), "damage").unwrap();
+        assert!(opened(folder).is_retired(&ended));
+        assert_eq!(fs::read(folder.join(OLD_FILE)).unwrap(), first);
+    }
+
+    #[test]
+    fn a_restore_keeps_the_purges_and_owners_of_both_folders() {
+        let [backup, folder] = [(); 2].map(|()| tempdir().unwrap());
+        let owners = ["backup's", "folder's"].map(Tenant::new);
+        for (tenant, place) in owners.iter().zip([backup.path(), folder.path()]) {
+            let mut ledger = Ledger::default();
+            ledger.purge(tenant.as_str());
+            StateFile::new(place, FILE).save(&ledger).unwrap();
+            owners_file(place).save(&[(tenant.owner(), 7)]).unwrap();
+        }
+        merge_folders(backup.path(), folder.path()).unwrap();
+        assert!(owners.iter().all(|it| opened(folder.path()).is_retired(it)));
+        assert_eq!(read_owners(folder.path()).unwrap().len(), 2);
+
+        let old = counted(backup.path(), 3);
+        merge_folders(backup.path(), folder.path()).unwrap();
+        let ledger = opened(folder.path());
+        assert!(ledger.is_retired(&Tenant::new("acme")) && ledger.is_retired(&owners[1]));
+        assert_eq!(fs::read(folder.path().join(OLD_FILE)).unwrap(), old);
+    }
 }

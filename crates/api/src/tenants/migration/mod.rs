@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use quillpath_core::{Generation, IdBasis, KeyHash, TenantId};
+use quillpath_node::ledger::is_current;
 use quillpath_node::state::StateFile;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -155,7 +156,8 @@ fn nodes_in(folder: &Path) -> impl Iterator<Item = PathBuf> {
 pub fn ensure_migrated(path: &Path, folder: &Path) -> Result<()> {
     let mut old = OldCaches::default();
     // A node starts without a ledger that is damaged, and says so.
-    let nodes = nodes_in(folder).filter(|node| old.add(node, LEDGER).unwrap_or(false));
+    let nodes = nodes_in(folder).filter(|node| !is_current(node));
+    let nodes = nodes.filter(|node| old.add(node, LEDGER).unwrap_or(false));
     if nodes.count() == 0 {
         return Ok(());
     }
