@@ -1,5 +1,7 @@
 # One trail of claims for each holder
 
+All of this has since been replaced by [declared identity](identity.md).
+
 This replaced the [trails of lists](bugs/revoked_key_inherits_cache.md), which leaked in four ways and grew without bound.
 
 **What was wrong with them.** They recorded only *changes* of a file. A router that read an unchanged list, after it had heard that another router had a key more, said nothing. Yet that reading

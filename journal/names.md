@@ -1,6 +1,6 @@
 # What a name stands for
 
-What this says of tenants has since been [replaced](bugs/name_handed_over_between_reads.md).
+What this says of tenants has since been [replaced](identity.md).
 
 **The problem.** Two names had no fixed meaning.
 

@@ -1,5 +1,7 @@
 # A store with another cluster's disk turned every cache cold
 
+**Closed** by [declared identity](../identity.md). A foreign disk brings no rival cache any more. Under the same secret it still brings its purges, since it cannot be told from a late store. That is a documented limit, which `tests/test_rival_ledgers.py` asserts. What follows is from before that.
+
 **Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
 
 **Found by** the fault check (`foreign-disk`), and in two other forms by an independent test of tenants (by a model).

@@ -1,5 +1,7 @@
 # After a full restart, an engine served a former holder's and a purged tenant's blocks
 
+**Closed** by [declared identity](../identity.md). Every request to an engine is salted with the ledger's nonce, with or without a key. `tests/test_purges.py` tests it. What follows is from before that.
+
 **Found by** an independent test of the operator's tools (by a model).
 
 **How it showed.** A cluster of engines with no store was restarted with empty router folders, while the engine ran on. A name's new

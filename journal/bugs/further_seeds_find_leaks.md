@@ -1,4 +1,6 @@
-# The seeded histories fail beyond their usual seeds (partly open)
+# The seeded histories fail beyond their usual seeds
+
+**Closed** by [declared identity](../identity.md). Other keys give another id, and an entry that reads exactly as before is that tenant again, which is now the documented rule. `test_other_keys_never_reach_a_cache_whatever_a_router_saw` in `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** running twelve times as many seeds, 39,600 in all.
 

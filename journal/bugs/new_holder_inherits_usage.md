@@ -1,5 +1,7 @@
 # A name's new holder inherits the last one's minute of usage
 
+**Closed** by [declared identity](../identity.md). Limits count by name and id. `tests/test_accounts.py` and `tests/test_tenants.py` test it. What follows is from before that.
+
 **Found by** an independent test of the operator's tools (by a model). It is still open.
 
 **How it shows.** For up to a minute after a hand-over, the new holder can get a 429 for what the last one used, and sees that usage in its headers.

@@ -1,4 +1,6 @@
-# A tenant that is deleted as every router loses its folder is not erased (partly open)
+# A tenant that is deleted as every router loses its folder is not erased
+
+**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/test_removals.py` tests both. What follows is from before that.
 
 **Found by** an independent test of the clients (by a model).
 

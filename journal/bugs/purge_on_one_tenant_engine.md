@@ -1,5 +1,7 @@
 # On an engine that ignores salts, a purge locked its tenant out and was not true
 
+**Closed** by [declared identity](../identity.md). The bridge is told the id by `--tenant-id`, so no ledger has to remember it. `tests/test_tenants.py` tests it. What follows is from before that.
+
 **Found by** independent tests of tenants and of the connectors (by models).
 
 **How it showed.** With llama.cpp, `purge` succeeded and the tenant then got 403 for good, even beside an engine that could serve it. Restarting the bridge

@@ -1,5 +1,7 @@
 # Two rotations lose the cache beside a file that is two steps late and then skips
 
+**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+
 **Found by** an independent test of the [trails](revoked_key_inherits_cache.md) (by a model).
 
 **How it showed.** One router read "A, AB, B, BC, C". Another read B after the first had read BC, and then skipped to C. The tenant went cold. 505a473 kept the cache.

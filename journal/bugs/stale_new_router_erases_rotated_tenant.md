@@ -1,5 +1,7 @@
 # Stale new router erases rotated tenant
 
+**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+
 **Found by** an independent test of the second fixes to tenants (by a model). Against the last release: not in 9bb35fe.
 
 **How it showed.** One router has AB. A replaced one starts on the stale A, and reads B before the first does: the cache is lost. With its folder kept, it is not. A and B are keys, and a router that is replaced starts with an empty folder.
