@@ -29,6 +29,7 @@ use super::folder::Folder;
 use super::gate::Gate;
 use super::log::cost;
 use super::metrics::Metrics;
+use super::owners::SeedFile;
 use super::pending::{Change, Pending};
 use super::reader::{self, READERS, ReadTask};
 use super::room::Room;
@@ -60,7 +61,7 @@ pub struct Shard {
     pub(super) reopened: Notify,
     /// Chunks share these by their hashes. With only one, each block would wake every writer.
     pub(super) file_arrived: [Condvar; 64],
-    pub(super) seeds_changed: Notify,
+    pub(super) seed_file: SeedFile,
     pub(super) folder: Arc<Folder>,
     pub(super) room: Room,
     /// For reading and writing engines' files.
@@ -163,7 +164,7 @@ impl Shard {
             wake_writer: Condvar::new(),
             wake_checker: Condvar::new(),
             reopened: Notify::new(),
-            seeds_changed: Notify::new(),
+            seed_file: SeedFile::default(),
             file_arrived: [const { Condvar::new() }; _],
             room,
             gate: Gate::new(),
@@ -209,6 +210,7 @@ impl Shard {
         while !self.state.lock().arriving.is_empty() && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(5));
         }
+        self.save_seeds();
     }
 
     pub fn ranges(&self, prompt: &[BlockKey]) -> Vec<Range<usize>> {
