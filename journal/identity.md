@@ -101,4 +101,6 @@ One router and one worker on a busy machine, with 300,000 tenants. 92908b1b had 
 | Now, with an id and a check in each entry | 1.6 to 2.2, median 2.0 | 1.7 to 2.0 |
 | The same before the file was parsed in parts | 2.3 to 3.0 | 2.7 to 2.8 |
 
+A purged name takes 250 bytes on each node, where we had estimated 50: with 300,000 of them a worker grew from 27 to 102 MB.
+
 The builds took turns. At 300 workers and 4 routers, 300 tenants' first requests took 9.8 CPU-s, and their second ones 9.0.

@@ -19,7 +19,7 @@ use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::quota::Limits;
-use quillpath_core::{KeyHash, Tenant, TenantTag};
+use quillpath_core::{KeyHash, Tenant, TenantId, TenantTag};
 use quillpath_routing::admission::Share;
 use tokio_util::sync::CancellationToken;
 
@@ -153,7 +153,9 @@ impl Tenants {
     /// The tenant that an operator means by `text`, which is taken for a key only if it is no name.
     pub fn by_name_or_key(&self, text: &str) -> Tenant {
         let by_key = (!self.is_name(text)).then(|| self.listed(Some(text.as_bytes()))).flatten();
-        by_key.or_else(|| self.named(text)).unwrap_or_else(|| Tenant::new(text))
+        // No request reaches a cache of a name that the file lacks.
+        let nobody = || self.ledger.get().tenant(text.into(), TenantId::default());
+        by_key.or_else(|| self.named(text)).unwrap_or_else(nobody)
     }
 
     /// The names that a purge of `text` is meant for. Without a file, a key may look like a name,
