@@ -39,6 +39,12 @@ An engine's file now gets its tag after its bytes. It had been the other way rou
 - `many_clients_get_only_right_blocks_from_small_stores_that_restart` failed once. A file that arrived during a clean stop stayed on disk, and the list of loose files had hidden that. A stopping store now deletes it.
 - The model test stopped moving runs, and its own guard said so. The empty segments that the timer kept had been what filled its disk. It now also makes the disk short for a moment.
 
+## What an independent test (by a model) found
+
+- A restore merged the backup's ledger into the folder's even if the folder had none. That rewrote an earlier release's ledger, so `up` no longer asked for its migration, and started cold. A folder with no ledger now takes the backup's as it is.
+- A restore was refused if `blocks-v3` led to another disk, which is where terabytes of engines' blocks tend to be. Copying them across after the commit would have needed their room on both disks. They are now gathered on their own disk, and the draft has a link to them, so one rename still commits all.
+- With `--from` and `--data` swapped, it filled the backup's folder and reported success.
+
 ## Open files
 
 A long run showed a store's open files rising from 86 to 130 in ten minutes. A store keeps one open for each segment, and a segment is 1/128 of its disk allowance, so the count rises for as long as the store is filling. In `test_a_stores_open_files_level_off_once_it_is_full`, 92908b1b went from 18 files to 95 as it filled, and had between 93 and 102 through two more turnovers. Above 32 GiB there is one for each 256 MiB, and small segments from restarts are merged once there are 256 too many. So it is bounded, and nothing was changed.

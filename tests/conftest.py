@@ -1,9 +1,12 @@
+import os
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from clients import KEYS
-from cluster import ROOT, up
+from cluster import ROOT, binary, up
 from fleet import Fleet
 
 
@@ -40,3 +43,18 @@ def fast_clock(tmp_path):
     source = ROOT / "bench/faults/skew.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
     return {"LD_PRELOAD": str(library), "SKEW_MS": "600000"}
+
+
+@pytest.fixture
+def killed_at(tmp_path):
+    """Runs a subcommand until its nth sync, rename or deletion. Gives whether it got so far."""
+    library, source = tmp_path / "kill.so", Path(__file__).with_name("kill.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+
+    def run(step, *arguments):
+        environment = os.environ | {"LD_PRELOAD": str(library), "KILL_AT": str(step)}
+        ended = subprocess.run([binary(), "store", *arguments], env=environment).returncode
+        assert ended in (0, -signal.SIGKILL)
+        return ended != 0
+
+    return run

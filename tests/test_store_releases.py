@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from clients import complete, expected, sources, text_of
+from clients import complete, expected, quillpath, sources, text_of
 from cluster import up
 from fleet import metric
 from releases.record import FLAGS, REQUESTS
@@ -32,6 +32,8 @@ def test_each_releases_blocks_are_restored_whole_or_not_at_all(release, is_plain
         restored = restore(backup, data)
         assert restored.returncode == 0, restored.stderr
 
+    forgot = quillpath("up", "--dir", cluster_folder, "--port", 0, *FLAGS, "--tenants", tenants)
+    assert forgot.returncode == 1 and "tenant migrate" in forgot.stderr, forgot
     tenant("migrate", "--tenants", tenants, "--from", cluster_folder)
     packed = shutil.make_archive(tmp_path / "restored", "gztar", cluster_folder)
     with up(*FLAGS, *SLOW, "--tenants", tenants, unpack=packed) as cluster:

@@ -1,7 +1,6 @@
 """`quillpath store backup` and `restore`. The store's Rust tests damage each file of a backup."""
 
 import itertools
-import os
 import resource
 import shutil
 import signal
@@ -154,21 +153,6 @@ def test_a_disk_that_fills_changes_nothing_and_leaves_no_backup(nodes):
     assert tree(scene.data) == before and not tree(nodes.folder / "second")
 
 
-@pytest.fixture
-def killed_at(tmp_path):
-    """Runs a subcommand until its nth sync, rename or deletion. Gives whether it got so far."""
-    library, source = tmp_path / "kill.so", Path(__file__).with_name("kill.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-
-    def run(step, *arguments):
-        environment = os.environ | {"LD_PRELOAD": str(library), "KILL_AT": str(step)}
-        ended = subprocess.run([binary(), "store", *arguments], env=environment).returncode
-        assert ended in (0, -signal.SIGKILL)
-        return ended != 0
-
-    return run
-
-
 def test_a_kill_at_any_step_of_a_restore_leaves_all_that_was_there_or_all_of_the_backup(
     nodes, killed_at
 ):
@@ -229,3 +213,11 @@ def test_a_purge_erases_purged_records_that_were_put_back_by_hand(nodes, is_runn
         nodes.ready()
     assert purge(scene.router, "acme").returncode == 0 and not on_disk(scene.store, "acme", ACME)
     assert scene.whole("globex", GLOBEX) == on_disk(scene.store, "globex", GLOBEX) == 4
+
+
+def test_a_restore_with_its_folders_swapped_leaves_the_backup_alone(nodes):
+    scene = Scene(nodes)
+    scene.store.stop()
+    before, refused = tree(scene.backup), restore(scene.data, scene.backup, "--replace")
+    assert refused.returncode == 1 and "is a backup" in refused.stderr
+    assert tree(scene.backup) == before

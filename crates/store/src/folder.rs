@@ -20,7 +20,7 @@ const SEGMENT: &str = "blocks-v2-";
 const MAX_SEGMENTS: u32 = u32::MAX / 2;
 /// The folder of engines' blocks. Every store has it, which keeps out releases up to 4998ff3: they
 /// would misread those blocks' heads, and delete converted blocks.
-const FILES: &str = "blocks-v3";
+pub const FILES: &str = "blocks-v3";
 /// An empty file, present while runs overlap. Earlier releases would delete the newer ones.
 const OVERLAPS: &str = "blocks-v4";
 /// Holds a number above that of every segment so far, including those that have been deleted.

@@ -3,15 +3,18 @@
 //! The new files are gathered in a draft, and renaming the draft commits them. [`recover`] does the
 //! rest, and runs again whenever the folder is next claimed. So after a kill or a power cut, a store
 //! finds either all that it had or all of the backup.
+//!
+//! No rename crosses disks. So if engines' blocks have a disk of their own, the new ones are gathered
+//! in an *annex* there, to which the draft has a link.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::folder::Folder;
+use crate::folder::{FILES, Folder};
 use crate::segment::{unless_deleted, zero_all_but};
 
 const DRAFT: &str = "restore-draft";
@@ -36,14 +39,19 @@ impl Draft {
             .iter()
             .try_for_each(fs::create_dir_all)
             .with_context(|| format!("cannot make {}", draft.path.display()))?;
-        for home in folder.files.folders().filter(|it| it.is_dir()) {
-            // The system compares the mounts before it looks for the file.
-            let tried = fs::rename(draft.scratch().join("none"), home.join("none"));
+        let (root, mut source) = (folder.files.root(), draft.scratch());
+        if are_apart(&source, root) {
+            source = annex_of(folder.path());
+            fs::create_dir(&source)
+                .and_then(|()| symlink(annex_of("../..".as_ref()), draft.files().join(FILES)))
+                .with_context(|| format!("cannot make {}", source.display()))?;
+        }
+        for home in folder.files.folders() {
             ensure!(
-                !tried.is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices),
+                !are_apart(&source, &home),
                 "{} is on another disk than {}, so its files cannot be replaced at once",
                 home.display(),
-                draft.folder.display()
+                root.display()
             );
         }
         Ok(draft)
@@ -54,6 +62,12 @@ impl Draft {
         self.path.join(WAITING)
     }
 
+    /// The folder on whose disk the file with this `name` is gathered.
+    pub fn disk_for(&self, name: &Path) -> PathBuf {
+        let annex = annex_of(&self.folder);
+        if name.starts_with(FILES) && annex.is_dir() { annex } else { self.folder.clone() }
+    }
+
     /// What is put here is erased.
     pub fn scratch(&self) -> PathBuf {
         self.path.join(SCRATCH)
@@ -61,19 +75,36 @@ impl Draft {
 
     pub fn commit(self) -> io::Result<()> {
         let home = self.folder.metadata()?;
-        // Otherwise the store's user could not open what root has restored.
-        if rustix::process::geteuid().is_root() {
-            walk(&self.path, &mut |path, _| lchown(path, Some(home.uid()), Some(home.gid())))?;
+        let annex = Some(annex_of(&self.folder)).filter(|it| it.is_dir());
+        for part in annex.iter().chain([&self.path]) {
+            // Otherwise the store's user could not open what root has restored.
+            if rustix::process::geteuid().is_root() {
+                walk(part, &mut |path, _| lchown(path, Some(home.uid()), Some(home.gid())))?;
+            }
+            sync_folders(part)?;
+            File::open(part.join(".."))?.sync_all()?;
         }
-        sync_folders(&self.path)?;
         fs::rename(&self.path, self.folder.join(COMMITTED))
     }
 }
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        _ = erase(&self.path);
+        if self.path.exists() {
+            _ = erase(&self.path);
+            _ = erase(&annex_of(&self.folder));
+        }
     }
+}
+
+fn annex_of(folder: &Path) -> PathBuf {
+    folder.join(FILES).join(DRAFT)
+}
+
+fn are_apart(one: &Path, other: &Path) -> bool {
+    // The system compares the mounts before it looks for the file.
+    let tried = fs::rename(one.join("none"), other.join("none"));
+    tried.is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices)
 }
 
 /// Finishes a restore that was committed, and erases one that was not. The caller holds the lock.
@@ -99,13 +130,19 @@ pub fn recover(folder: &Folder) -> io::Result<()> {
             folder.sync()?;
         }
     }
+    let annex = annex_of(folder.path());
+    if annex.is_dir() {
+        erase(&annex)?;
+        folder.files.sync_names()?;
+    }
     Ok(())
 }
 
 fn move_into(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
         let home = to.join(entry.file_name());
-        if entry.file_type()?.is_dir() && home.is_dir() {
+        let kind = entry.file_type()?;
+        if kind.is_symlink() || kind.is_dir() && home.is_dir() {
             move_into(&entry.path(), &home)?;
         } else {
             fs::rename(entry.path(), home)?;

@@ -8,6 +8,7 @@ pub(super) mod commit;
 mod inspect;
 pub(super) mod manifest;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -108,6 +109,12 @@ pub(super) fn prepare(
 ) -> Result<(Folder, Draft, Manifest)> {
     let backup = from.canonicalize().with_context(|| format!("cannot open {}", from.display()))?;
     ensure!(data.canonicalize().ok() != Some(backup), "--from and --data are the same folder");
+    let is_backup = Manifest::load(data).is_ok_and(|it| it.is_some());
+    ensure!(
+        !is_backup,
+        "{} is a backup. Give it as --from, and the store's folder as --data",
+        data.display()
+    );
     let manifest = Manifest::load(from)?;
     let source = Folder::lock(&manifest.as_ref().map_or(from.into(), |_| from.join(CONTENTS)))?;
     source.ensure_known_format()?;
@@ -123,17 +130,9 @@ pub(super) fn prepare(
         let is_file = File::open(&path).and_then(|it| it.metadata()).is_ok_and(|it| it.is_file());
         ensure!(is_file, "cannot read {}. Repair it or delete it", path.display());
     }
-    let sizes = names.iter().flat_map(|name| source.path().join(name).metadata());
-    let (needed, free) = (sizes.map(|it| it.len()).sum::<u64>(), folder.free()?.bytes);
-    ensure!(
-        needed <= free,
-        "the backup needs {} MB of free disk, and {} has {} MB",
-        needed.div_ceil(1_000_000),
-        data.display(),
-        free / 1_000_000
-    );
 
     let draft = Draft::begin(&folder)?;
+    ensure_room(source.path(), &names, &draft)?;
     let copied = Manifest::of_copy(source.path(), &names, &draft.files())?;
     let shown = from.display();
     match manifest {
@@ -152,8 +151,32 @@ pub(super) fn prepare(
     Ok((folder, draft, copied))
 }
 
+fn ensure_room(source: &Path, names: &[PathBuf], draft: &Draft) -> Result<()> {
+    let mut needs = BTreeMap::<_, u64>::new();
+    for name in names {
+        let bytes = source.join(name).metadata().map_or(0, |it| it.len());
+        *needs.entry(draft.disk_for(name)).or_default() += bytes;
+    }
+    for (path, needed) in needs {
+        let disk = rustix::fs::statvfs(&path)?;
+        let free = disk.f_bavail * disk.f_frsize;
+        ensure!(
+            needed <= free,
+            "the backup needs {} MB of free disk, and {} has {} MB",
+            needed.div_ceil(1_000_000),
+            path.display(),
+            free / 1_000_000
+        );
+    }
+    Ok(())
+}
+
 /// Gives the draft the folder's own ledger, and adds what only the backup's knows.
 fn keep_purges(folder: &Folder, draft: &Draft) -> Result<()> {
+    // An earlier release's folder then comes back as it was, so that `up` asks for its migration.
+    if ledgers_in(folder.path()).is_empty() {
+        return Ok(());
+    }
     let (files, theirs) = (draft.files(), draft.scratch());
     for name in ledgers_in(&files) {
         fs::rename(files.join(&name), theirs.join(name))?;
