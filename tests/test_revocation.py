@@ -1,5 +1,6 @@
 """A key that has left the tenants file stops working, whatever else the file has."""
 
+import os
 import time
 
 import pytest
@@ -154,3 +155,17 @@ def test_prune_lists_the_blocks_that_no_entry_has_and_erases_them_only_with_yes(
     assert spared.returncode == 0 and metric(nodes["store-0"], "store_blocks ") == 24
     tenant(nodes, "prune", "--yes", "--admin", router.admin)
     assert metric(nodes["store-0"], "store_blocks ") == 8
+
+
+def test_a_router_that_sees_only_the_copy_that_a_command_replaced_reports_it(nodes):
+    """An open file's path leads to the old copy, as the mount of one file in a container does."""
+    key = tenant(nodes, "add", "acme")
+    held = nodes.enter_context(nodes.tenants.open())
+    router = nodes.router("--tenants", f"/proc/{os.getpid()}/fd/{held.fileno()}")
+    nodes.worker()
+    nodes.ready()
+    assert statuses(router, key) == [200] and not metric(router, "tenants_file_bad")
+    tenant(nodes, "rotate", "acme")
+    eventually(lambda: metric(router, "tenants_file_bad"), "the report")
+    status = quillpath("status", "--admin", router.admin)
+    assert status.returncode == 1 and "mount its folder" in status.stdout, status

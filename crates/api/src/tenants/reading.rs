@@ -1,5 +1,6 @@
 //! Following the tenants file.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,6 +82,14 @@ impl Edit {
 type Contents = Result<Vec<u8>, String>;
 
 async fn read(path: &Path) -> Contents {
+    // A mount of the file alone stays with the old copy when a new one is renamed over it.
+    if tokio::fs::metadata(path).await.is_ok_and(|found| found.nlink() == 0) {
+        return Err(
+            "it has been replaced, and this router sees only the old copy; mount its folder \
+                    in place of the file"
+                .into(),
+        );
+    }
     tokio::fs::read(path).await.map_err(|error| error.to_string())
 }
 
