@@ -1,5 +1,6 @@
 """Only a command erases a tenant, and what it has confirmed stays true."""
 
+import os
 import shutil
 
 import pytest
@@ -50,6 +51,36 @@ def test_a_removal_ends_streams_and_refuses_keys_at_a_router_whose_file_lags(nod
     assert "event: error" in stream.result().body and bystander.result().is_whole
     change(nodes, far, acme=with_id("next", "a"))
     assert [cached(far, "a", PROMPT) for _ in range(2)] == [0, WHOLE]
+
+
+#: The entry in a file that lags, whether a command gave it an id, and the edit that it missed.
+EARLIER_ENTRIES = {
+    "before a migration": (["a", "b"], False, ("keys", "id = 'old-0-00000000000000ff'\nkeys")),
+    "before a key was added by hand": (["a", "b"], False, ("'b'", "'b', 'c'")),
+    "before a key was dropped by hand": (["a", "b"], False, (", 'b'", "")),
+    "with an id, before a key was added by hand": (["a"], True, ("'a'", "'a', 'b'")),
+    "with an id, before a shut-out": (["a"], True, ("'a'", "")),
+}
+
+
+@pytest.mark.parametrize("story", EARLIER_ENTRIES)
+def test_a_removed_key_stops_where_a_file_lags_from_before_its_id_changed(nodes, story):
+    keys, has_id, edit = EARLIER_ENTRIES[story]
+    list_keys(nodes, acme=keys, other=["o"])
+    if has_id:
+        tenant(nodes, "keep", "acme")
+    copy = shutil.copy(nodes.tenants, nodes.folder / "copy.toml")
+    nodes.tenants.write_text(copy.read_text().replace(*edit, 1))
+    near, far, _ = nodes.router(), nodes.router("--tenants", copy), nodes.worker()
+    nodes.ready()
+    assert takes(far, "a")
+    tenant(nodes, "remove", "acme", "--admin", near.admin)
+    refused = send(far, "a", PROMPT)
+    assert refused.status == 401 and "was removed" in refused.body and takes(far, "o"), refused
+
+    for key, entry in [("a", with_id("next", "a")), ("x", "keys = ['x', 'y']")]:
+        show(far, copy, f"[tenants.acme]\n{entry}")
+        assert [cached(far, key, PROMPT) for _ in range(2)] == [0, WHOLE]
 
 
 @pytest.mark.parametrize("survivor", ["router", "worker", "store"])
@@ -124,6 +155,8 @@ def test_a_deleted_entry_keeps_its_blocks_which_status_counts_until_they_are_pru
 def test_a_store_that_does_not_answer_is_named_among_the_leftovers(nodes):
     router, _, store = filled(nodes)
     with store.paused():
+        # On a busy machine its threads can run on for a moment after the signal.
+        os.waitid(os.P_PID, store.pid, os.WSTOPPED | os.WNOWAIT)
         assert router.call("/leftovers").json()["pending"] == [store.name]
 
 
@@ -154,3 +187,20 @@ def test_blocks_of_an_earlier_secret_are_erased(nodes, how):
     assert purge(router, "a-stranger").returncode == 0
     assert prune(nodes, router) == ("prune" in how)
     assert not on_disk(store, "acme", [PROMPT]) and on_disk(store, "other", [PROMPT])
+
+
+def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nodes):
+    secret, state = nodes.folder / "secret", {"XDG_STATE_HOME": str(nodes.folder / "state")}
+    secret.write_text("the first secret of this cluster")
+    router, worker, store = filled(nodes, "--cluster-secret-file", secret)
+    store.stop(), router.kill()
+    del router.argv[(at := router.argv.index("--data")) : at + 2]
+    router.start(env=state)
+    nodes.ready()
+    remove(nodes, router, "acme")
+    router.stop(), worker.stop()
+    secret.write_text("the second secret of this cluster")
+    assert on_disk(store.start().answers("/live"), "acme", [PROMPT])
+    router.start(env=state)
+    eventually(lambda: not on_disk(store, "acme", [PROMPT]), "the erasure")
+    assert on_disk(store, "other", [PROMPT])

@@ -80,6 +80,21 @@ pub enum IdBasis {
 #[derive(Clone, Copy)]
 pub struct Fingerprint([u8; 32]);
 
+impl TenantId {
+    /// The default id of an entry with just this key. A removal closes it for each of the entry's
+    /// keys, which bars the key from every default id of the name.
+    pub fn of_key(name: &str, key: KeyHash) -> Self {
+        Fingerprint::of(name, &mut [key]).id(None, None).0
+    }
+}
+
+impl IdBasis {
+    /// Whether the id is the hash of the entry's name and keys.
+    pub fn is_from_keys(self) -> bool {
+        matches!(self, Self::Default | Self::Stale)
+    }
+}
+
 impl Fingerprint {
     /// Sorts `keys`.
     pub fn of(name: &str, keys: &mut [KeyHash]) -> Self {

@@ -68,10 +68,14 @@ impl Directory {
         self.end_caches(Vec::new(), tags, Ledger::purge_tag).await
     }
 
-    /// Purges a name, and closes its id.
-    pub async fn remove(&self, name: Arc<str>, id: TenantId) -> PurgeReceipt {
+    /// Purges a name, and closes its id and the `earlier` ones.
+    pub async fn remove(&self, name: Arc<str>, id: TenantId, earlier: &[TenantId]) -> PurgeReceipt {
         let tags = vec![TenantTag::of(&name)];
-        self.end_caches(vec![name], tags, move |ledger, tag| ledger.remove(tag, id)).await
+        let end = |ledger: &mut Ledger, tag| {
+            ledger.remove(tag, id);
+            ledger.close(tag, earlier);
+        };
+        self.end_caches(vec![name], tags, end).await
     }
 
     async fn end_caches(

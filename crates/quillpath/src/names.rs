@@ -50,10 +50,16 @@ pub async fn purge(PurgeArgs { tenant, routers }: PurgeArgs) -> anyhow::Result<(
     conclude(receipt, &format!("Purged {:?}{note}.", name.as_deref().unwrap_or(&tenant)))
 }
 
-/// Purges `name` and closes `id`. It succeeds only once that is confirmed.
-pub async fn remove(routers: &RouterArgs, name: &str, id: TenantId) -> anyhow::Result<()> {
-    let receipt =
-        ask(routers, "/remove", &Remove { tenant: name.into(), id: id.to_string() }).await?;
+/// Purges `name` and closes `id` and the `earlier` ones. It succeeds only once that is confirmed.
+pub async fn remove(
+    routers: &RouterArgs,
+    name: &str,
+    id: TenantId,
+    earlier: &[TenantId],
+) -> anyhow::Result<()> {
+    let earlier_ids = earlier.iter().map(TenantId::to_string).collect();
+    let removal = Remove { tenant: name.into(), id: id.to_string(), earlier_ids };
+    let receipt = ask(routers, "/remove", &removal).await?;
     conclude(receipt, &format!("Purged {name:?}, and closed its id {id}."))
 }
 
@@ -79,8 +85,8 @@ fn conclude(receipt: PurgeReceipt, done: &str) -> anyhow::Result<()> {
     ensure!(
         cannot_forget.is_empty(),
         "the engines of {} ignore salts, or have yet to pass their trial. So the tenant's blocks \
-         may stay within its reach until you empty their caches. The other nodes have been told \
-         to erase theirs",
+         may stay within its reach until you empty their caches, and this is confirmed only \
+         once those bridges are stopped. The other nodes have been told to erase theirs",
         cannot_forget.join(", ")
     );
     check(&receipt)?;

@@ -48,7 +48,7 @@ pub struct Tenants {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unserved {
     Unlisted,
-    /// The file has it, under an id that is closed.
+    /// The file has it, but its tenant was removed.
     Removed,
 }
 
@@ -123,7 +123,23 @@ impl Tenants {
     /// The tenant of a request that bears `key`. Wait until the file is [`fresh`](Self::fresh) first.
     pub fn identify(&self, key: Option<&[u8]>) -> Result<Tenant, Unserved> {
         let tenant = self.listed(key).ok_or(Unserved::Unlisted)?;
-        if self.ledger.get().is_removed(&tenant) { Err(Unserved::Removed) } else { Ok(tenant) }
+        if self.is_removed(&tenant, || key.map(hash)) { Err(Unserved::Removed) } else { Ok(tenant) }
+    }
+
+    /// An id that follows from keys changes with any edit of them, so a file that lags may have one
+    /// that the removal never saw. There the key decides.
+    fn is_removed(&self, tenant: &Tenant, key: impl Fn() -> Option<KeyHash>) -> bool {
+        let ledger = self.ledger.get();
+        let has_id_from_keys = || {
+            self.file.as_ref().is_some_and(|(_, listing)| {
+                listing
+                    .read()
+                    .tenants
+                    .get(tenant.as_str())
+                    .is_some_and(|it| it.basis.is_from_keys())
+            })
+        };
+        ledger.is_removed(tenant) || ledger.has_removed_key(tenant, key) && has_id_from_keys()
     }
 
     /// Whether the cache that a request was given has been ended since.
@@ -219,8 +235,7 @@ impl Tenants {
 
     /// Ends the requests of closed ids, however late this router hears of them.
     pub fn end_removed(&self) {
-        let ledger = self.ledger.get();
-        self.cancel_watches(|it| ledger.is_removed(&it.tenant));
+        self.cancel_watches(|it| self.is_removed(&it.tenant, || it.key));
     }
 
     fn cancel_watches(&self, is_ended: impl Fn(&Watched) -> bool) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::book::{Book, Nonce};
 use super::tenure::{Tenure, hash, number_of};
 use super::{Ledger, millis};
-use crate::{Tenant, TenantId, TenantTag};
+use crate::{KeyHash, Tenant, TenantId, TenantTag};
 
 static NO_BOOK: LazyLock<Book> = LazyLock::new(Book::default);
 static NO_TENURE: LazyLock<Tenure> = LazyLock::new(Tenure::default);
@@ -70,6 +70,13 @@ impl Ledger {
         self.tenure(tenant.tag()).is_removed(tenant.generation())
     }
 
+    /// Whether an entry of this name had the key when it was removed. Most names need no `key`.
+    pub fn has_removed_key(&self, tenant: &Tenant, key: impl Fn() -> Option<KeyHash>) -> bool {
+        let tenure = self.tenure(tenant.tag());
+        !tenure.closed.is_empty()
+            && key().is_some_and(|key| tenure.is_closed(TenantId::of_key(tenant.as_str(), key)))
+    }
+
     /// Ends the cache of every id that a name has had.
     pub fn purge(&mut self, name: &str) {
         self.purge_tag(TenantTag::of(name));
@@ -85,7 +92,13 @@ impl Ledger {
     /// the cache.
     pub fn remove(&mut self, tag: TenantTag, id: TenantId) {
         self.purge_tag(tag);
-        self.book_mut().tenures.update(tag, |tenure| tenure.close(number_of(id)));
+        self.close(tag, &[id]);
+    }
+
+    pub fn close(&mut self, tag: TenantTag, ids: &[TenantId]) {
+        let closed = ids.iter().copied().map(number_of).collect();
+        let news = Tenure { closed, ..Tenure::default() };
+        self.book_mut().tenures.update(tag, |tenure| tenure.merge(&news));
     }
 
     pub fn has_earlier_caches(&self) -> bool {

@@ -166,10 +166,7 @@ fn add(Named { name, file }: &Named) -> Result<()> {
 fn id_in_force(file: &LockedFile, name: &str) -> Result<TenantId> {
     let settings = file.tenant(name)?;
     let has_keys = || file.listing.keys.values().any(|it| **it == *name);
-    match settings.basis {
-        IdBasis::Default | IdBasis::Stale if !has_keys() => new_id(),
-        _ => Ok(settings.id),
-    }
+    if settings.basis.is_from_keys() && !has_keys() { new_id() } else { Ok(settings.id) }
 }
 
 fn rotate(rotation: &Rotation) -> Result<()> {
@@ -207,7 +204,7 @@ fn rotate(rotation: &Rotation) -> Result<()> {
 fn keep(Named { name, file }: &Named) -> Result<()> {
     let file = LockedFile::open(&file.path)?;
     let (mut id, basis) = (id_in_force(&file, name)?, file.tenant(name)?.basis);
-    if matches!(basis, IdBasis::Default | IdBasis::Stale) {
+    if basis.is_from_keys() {
         let text = text::edit_one(&file.text, name, |entry| {
             id = entry.written_id().unwrap_or(id);
             entry.sign(id);
@@ -221,10 +218,14 @@ fn keep(Named { name, file }: &Named) -> Result<()> {
 async fn remove(Named { name, file }: &Named, routers: &RouterArgs) -> Result<()> {
     let file = LockedFile::open(&file.path)?;
     let (id, text) = (file.tenant(name)?.id, text::remove(&file.text, name)?);
+    // A file that lags, or is rolled back, may give these keys another id than this one does.
+    let keys = file.listing.keys.iter().filter(|it| **it.1 == **name);
+    let mut earlier = Vec::from_iter(keys.map(|(&key, _)| TenantId::of_key(name, key)));
+    text::edit_one(&file.text, name, |entry| earlier.extend(entry.written_id()))?;
     let draft = file.draft(text)?;
     let unconfirmed =
         "the removal is not confirmed, so the entry stays; it is safe to run this again";
-    names::remove(routers, name, id).await.context(unconfirmed)?;
+    names::remove(routers, name, id, &earlier).await.context(unconfirmed)?;
     draft.commit()?;
     print([format!("Deleted the entry of {name:?}.")])
 }

@@ -38,6 +38,9 @@ pub struct Remove {
     pub tenant: String,
     /// The id in force, as `quillpath tenant list` prints it.
     pub id: String,
+    /// Those that an earlier version of the entry may have had.
+    #[serde(default)]
+    pub earlier_ids: Vec<String>,
 }
 
 /// What the stores hold for names that the router's tenants file lacks.
@@ -100,13 +103,15 @@ impl Parts {
 
     /// It does not ask its own file, which may lag or be ahead.
     async fn remove(&self, body: Bytes) -> Result<PurgeReceipt, Failure> {
-        let Remove { tenant, id } = serde_json::from_slice(&body).map_err(Failure::bad_request)?;
+        let Remove { tenant, id, earlier_ids } =
+            serde_json::from_slice(&body).map_err(Failure::bad_request)?;
         if id.trim().is_empty() {
             return Err(Failure::bad_request("`id` is blank"));
         }
         let id = TenantId::parse(&id);
         tracing::info!(%id, "removing a tenant");
-        Ok(self.directory.remove(tenant.into(), id).await)
+        let earlier = Vec::from_iter(earlier_ids.iter().map(|it| TenantId::parse(it)));
+        Ok(self.directory.remove(tenant.into(), id, &earlier).await)
     }
 
     /// `None` without a tenants file, where every name is in use.
