@@ -46,8 +46,21 @@ A token costs the bridge a lookup and an entry in a queue, and the router an add
 
 Both builds went through one bridged fault run with kills, a cut, and pauses of a router for 6.5 and 13 s. Eight streams ended in an error before, and four now. Each build refused two requests with room, when an engine was killed just after the burst that followed the long pause.
 
+## A proxy that restarts
+
+An independent test (by a model) found that a proxy which was down for 0.5 or 5 s cut every stream: the router gave up after 0.3 s, and the bridge took a refused connection for a dead router. Both were guesses that can be checked. Each greeting now carries the address that its sender sees, so both ends know whether a proxy lies between them. The router then dials that proxy itself, and the bridge's time runs only while those links pass. A bridge that is refused by a proxy's address keeps its jobs for 10 s. Direct links are as before.
+
+| Option | Verdict |
+|---|---|
+| The bridge dials the router's own address | That is often the proxy, or out of reach |
+| Every stream behind a proxy waits until its deadline | It would also cover a bridge that is held up, but a dead bridge's streams would end 9 s later |
+| The router tries the proxy | Chosen. If the router cannot reach it, as with a sidecar, a dead bridge's streams wait until their deadline and its other requests move after 2 s |
+
+Two cases remain. A bridge that is held up for over 0.3 s just when a proxy resets its link still looks dead (`reset_while_bridge_is_held_up`). And a proxy that takes connections and closes them for over a second looks to the bridge like a dead router (`proxy_turns_links_away`).
+
 ## What went wrong on the way
 
+- **A response that was sent again fell silent.** Its job had ended, so nothing reported on it while it waited in the new link's line. Three of four large responses were then computed again elsewhere. The line now repeats the job's last report.
 - **The round trip was first read from the latest echo.** An echo waits for the node's next report, for up to 0.5 s in a large fleet, so ten of them could have been 5 s. The shortest of the last eight was still too long: in the fault check a killed bridge's stream ended after 0.71 s. It now comes from pings on the job link, which are answered at once.
 - **Two of the four tests still failed, and the fault was theirs.** Their network's route had no source address, so a new connection left from 0.0.0.0 and was never answered, even with nothing cut. With an address, 92908b1b still cut 48 of 48 streams, and this design none of 48. The longest gaps were 8.0 s for a cut of 7 s, and 3.1 s for one of 2 s.
 - **The fault check's tap took a receipt's header for a length of 4 GiB,** and swallowed all that followed. Only stopping nodes had asked for receipts before. The usual bridged check passed all the same, because routers avoided the tapped bridge as silent. A run with a pause of 13 s showed it, as six streams that ended with no cause.

@@ -187,15 +187,22 @@ def test_a_silent_versions_sessions_go_to_the_other(nodes):
         assert ask(router, PROMPT).worker == old.name
 
 
-def test_the_sessions_of_a_version_whose_scheduler_hangs_move_once_its_health_check_fails(nodes):
+@pytest.mark.parametrize("exits", [True, False])
+def test_the_sessions_of_a_version_whose_scheduler_hangs_move_once_its_health_check_fails(
+    nodes, exits
+):
     router, hung = nodes.router(), nodes.engine()
     old = nodes.bridge(nodes.engine(), "--weights-version", "old")
     new = nodes.bridge(hung, "--weights-version", "new", "--session-percent", 100)
     nodes.ready()
     hung.ranks[0].awake.clear()
     eventually(lambda: status_of(f"{new.admin}/ready") == 503, "the hang to be seen")
-    assert ask(router, PROMPT).status in (429, 503)
-    hung.stop()
+    refused = ask(router, PROMPT)
+    assert refused.status in (429, 503) and "retry-after" in refused.headers and refused.ended < 10
+    if exits:
+        hung.stop()
+    else:
+        hung.on_get = lambda handler: handler.path == "/health" and handler.reply({}, 503)
     assert ask(router, PROMPT).worker == old.name
 
 

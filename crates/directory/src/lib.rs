@@ -13,6 +13,7 @@ mod names;
 mod pace;
 mod partitions;
 mod peers;
+mod proxy;
 mod purging;
 mod reader;
 mod session;
@@ -53,6 +54,7 @@ pub use self::purging::PurgeReceipt;
 use self::purging::Purging;
 use self::session::Reception;
 use crate::quota::Quotas;
+pub use proxy::Proxy;
 use quillpath_node::admin::on_scrape;
 use quillpath_node::args::Profile;
 use quillpath_node::clock;
@@ -145,7 +147,7 @@ pub trait Watcher: Send + Sync + 'static {
     }
 
     /// Comes after the worker's last update on this link, and before [`left`](Self::left).
-    fn link_ended(&self, _slot: Slot, _end: LinkEnd) {}
+    fn link_ended(&self, _slot: Slot, _end: LinkEnd, _proxy: Option<Proxy>) {}
 
     /// The worker's link has closed, or has been silent for long. The slot may be used again.
     fn left(&self, slot: Slot);
@@ -274,8 +276,7 @@ impl Directory {
         let mut listener = network.listen().await?;
         let (reader, reading) = reader::spawn(self.pace.clone())?;
         listener.serve_patient_links_on(reader.clone());
-        let reception =
-            Reception::new(self.clone(), watcher.clone(), network.advertised(), reader)?;
+        let reception = Reception::new(self.clone(), watcher.clone(), network.clone(), reader)?;
         self.spawn_indexers()?;
         tokio::spawn(self.clone().keep_house(network.clone(), watcher));
         tokio::spawn(self.clone().spread_promptly());

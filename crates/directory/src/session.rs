@@ -18,9 +18,9 @@ use tracing::{debug, info};
 use super::courier::Courier;
 use super::indexer::{Input, Queue};
 use super::members::Node;
-use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
+use super::{Directory, LinkEnd, Proxy, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
-use quillpath_node::link::{Peer, Receiver, STALL_LIMIT, Sender, Urgency};
+use quillpath_node::link::{Network, Peer, Receiver, STALL_LIMIT, Sender, Urgency};
 
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
 /// behind all of its writes.
@@ -38,7 +38,7 @@ pub struct Reception {
     directory: Arc<Directory>,
     watcher: Arc<dyn Watcher>,
     courier: Arc<Courier>,
-    address: Arc<str>,
+    network: Network,
     /// Stream links that wait for their job link, and whether each has only a store's secret.
     tickets: Mutex<HashMap<(Ticket, bool), oneshot::Sender<Link>>>,
     job_runtime: Handle,
@@ -50,14 +50,14 @@ impl Reception {
     pub fn new(
         directory: Arc<Directory>,
         watcher: Arc<dyn Watcher>,
-        address: Arc<str>,
+        network: Network,
         stream_runtime: Handle,
     ) -> std::io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             courier: Courier::spawn(watcher.clone(), directory.pace.clone())?,
             directory,
             watcher,
-            address,
+            network,
             tickets: Mutex::default(),
             job_runtime: Handle::current(),
             stream_runtime,
@@ -106,7 +106,7 @@ impl Reception {
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
                 let steps = self.directory.joining.steps();
-                let _ = link.0.send(&FromRouter::Met { address: self.address.clone(), steps });
+                let _ = link.0.send(&FromRouter::Met { address: self.network.advertised(), steps });
             }
             Ok(Some(ToRouter::Purge { names, news })) => {
                 self.directory.answer_purge(&names, &news, link.0).await
@@ -123,7 +123,7 @@ impl Reception {
         let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
         let Peer { is_store, ahead_ms, .. } = receiver.peer();
         self.tickets.lock().insert((ticket, is_store), waiting);
-        let (incarnation, address) = (self.directory.incarnation, self.address.clone());
+        let (incarnation, address) = (self.directory.incarnation, self.network.advertised());
         let ledger = &self.directory.ledger;
         let outline = ledger.get().outline().into();
         let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket, outline });
@@ -218,6 +218,7 @@ impl Reception {
                 let parts = Arc::new(Semaphore::new(parts));
                 let courier = watcher.map(|_| &*self.courier);
                 let session = Session { directory, queue, courier, slot, parts };
+                let proxy = receiver.peer().proxy;
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
@@ -232,7 +233,9 @@ impl Reception {
                 };
                 if let Some(courier) = courier {
                     let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
-                    self.watcher.link_ended(slot, LinkEnd { was_hung_up, round_trip });
+                    let proxy =
+                        proxy.map(|address| Proxy { network: self.network.clone(), address });
+                    self.watcher.link_ended(slot, LinkEnd { was_hung_up, round_trip }, proxy);
                     courier.left(slot).await;
                 }
                 info!("{name} has left");

@@ -1,6 +1,7 @@
 //! What a node says of itself before any message, so that each end knows what the other understands.
 
 use std::fmt;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,9 @@ pub struct Greeting {
     pub is_store: bool,
     pub urgency: Urgency,
     pub challenge: [u8; 32],
+    /// The other end's address as this one sees it, which shows whether a proxy lies between them.
+    #[serde(default)]
+    pub sees: Option<SocketAddr>,
 }
 
 impl Greeting {

@@ -11,6 +11,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -77,6 +78,8 @@ pub struct Peer {
     pub ahead_ms: i64,
     pub release: Release,
     pub revision: Revision,
+    /// The address that it sees in place of this end's own, if a proxy lies between the two.
+    pub proxy: Option<SocketAddr>,
 }
 
 pub struct Credentials {
@@ -100,7 +103,7 @@ impl Credentials {
             Side::Dialler(urgency) => (true, urgency),
             Side::Listener { .. } => (false, Urgency::Prompt),
         };
-        let (greeting, began) = (self.greeting(urgency)?, unix_ms());
+        let (greeting, began) = (self.greeting(urgency, tcp.peer_addr()?)?, unix_ms());
         let mut ours = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
         frame::encode(&greeting, &mut ours)?;
         tcp.write_all(&ours).await?;
@@ -115,6 +118,11 @@ impl Credentials {
             heard.uses_tls == greeting.uses_tls,
             "only one of the two nodes has --cluster-tls-cert"
         );
+        // A NAT changes a dialler's host and, as a rule, keeps its port. A proxy takes another port.
+        let own = tcp.local_addr()?;
+        let proxy = heard.sees.filter(|seen| {
+            seen.port() != own.port() || !dialling && seen.ip() != own.ip().to_canonical()
+        });
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
         if let (Side::Listener { patient, .. }, Urgency::Patient) = (side, asked) {
             runtime = patient;
@@ -152,11 +160,11 @@ impl Credentials {
             stream,
             urgency,
             runtime,
-            peer: Peer { is_store, ahead_ms, release, revision },
+            peer: Peer { is_store, ahead_ms, release, revision, proxy },
         })
     }
 
-    fn greeting(&self, urgency: Urgency) -> Result<Greeting> {
+    fn greeting(&self, urgency: Urgency, other_end: SocketAddr) -> Result<Greeting> {
         let mut challenge = [0; _];
         rand::fill(&mut challenge).ok().context("the system gave no random bytes")?;
         Ok(Greeting {
@@ -167,6 +175,7 @@ impl Credentials {
             is_store: self.keys.are_a_stores(),
             urgency,
             challenge,
+            sees: Some(other_end),
         })
     }
 }

@@ -13,7 +13,8 @@ use super::*;
 type Link = (Sender<Bytes>, Receiver<Bytes>);
 
 const SECRET: &str = "0123456789abcdef0123456789abcdef";
-const GREETING_BYTES: usize = 61;
+/// The magic, the version and the greeting's length.
+const OPENING_BYTES: usize = 9 + 4 + 4;
 const PROOF_BYTES: usize = 40;
 const TENANT: TenantTag = TenantTag(1);
 
@@ -190,6 +191,7 @@ async fn dial_mock(reply: Vec<u8>) -> (String, Vec<u8>) {
 
 fn greeting(version: u32, requires: Revision) -> Vec<u8> {
     let greeting = Greeting {
+        sees: None,
         release: Release { number: [7, 1, 0], commit: Some(0xabc) },
         knows: Revision(u32::MAX),
         requires,
@@ -265,15 +267,19 @@ async fn a_dialler_does_not_take_its_own_words_back_as_proof() {
 #[tokio::test]
 async fn a_proof_from_one_connection_fails_on_the_next() {
     let (address, mut links) = serve(&network(Some(SECRET), None)).await;
-    let mut old_greeting = vec![0; GREETING_BYTES];
-    TcpStream::connect(&*address).await.unwrap().read_exact(&mut old_greeting).await.unwrap();
+    let greeting_bytes = |sent: &[u8]| OPENING_BYTES + usize::from(sent[OPENING_BYTES - 4]);
+    let (mut old, mut old_greeting) =
+        (TcpStream::connect(&*address).await.unwrap(), vec![0; OPENING_BYTES]);
+    old.read_exact(&mut old_greeting).await.unwrap();
+    old_greeting.resize(greeting_bytes(&old_greeting), 0);
+    old.read_exact(&mut old_greeting[OPENING_BYTES..]).await.unwrap();
     let (_, recorded) = dial_mock([old_greeting, vec![0; PROOF_BYTES]].concat()).await;
-    assert_eq!(recorded.len(), GREETING_BYTES + PROOF_BYTES);
+    assert_eq!(recorded.len(), greeting_bytes(&recorded) + PROOF_BYTES);
 
     let (mut tcp, mut reply) = (TcpStream::connect(&*address).await.unwrap(), Vec::new());
     tcp.write_all(&recorded).await.unwrap();
     tcp.read_to_end(&mut reply).await.unwrap();
-    assert_eq!(reply[GREETING_BYTES..], [0; PROOF_BYTES]);
+    assert_eq!(reply[greeting_bytes(&reply)..], [0; PROOF_BYTES]);
     assert!(links.try_recv().is_err());
 }
 

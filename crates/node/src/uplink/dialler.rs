@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::io::ErrorKind::ConnectionRefused;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
@@ -120,8 +121,13 @@ impl Dialler {
                     (pause, last_error) = (SHORTEST_REDIAL, String::new());
                 }
                 Err(error) => {
-                    if error.chain().filter_map(|it| it.downcast_ref()).any(is_hang_up) {
-                        self.shared.ties.answered(&address, None);
+                    match error.chain().filter_map(|it| it.downcast_ref()).find(|it| is_hang_up(it))
+                    {
+                        Some(it) if it.kind() == ConnectionRefused => {
+                            self.shared.ties.refused(&address)
+                        }
+                        Some(_) => _ = self.shared.ties.answered(&address, None),
+                        None => {}
                     }
                     let error = format!("{error:#}");
                     if error != last_error {
@@ -161,7 +167,8 @@ impl Dialler {
         };
         // A balancer may have led to another router than the one whose jobs are waiting.
         shared.ties.answered(dialled, Some(incarnation)).into_iter().for_each(|it| self.target(it));
-        let at = Whereabouts { dialled: dialled.clone(), advertised: address.clone() };
+        let is_proxied = receiver.peer().proxy.is_some();
+        let at = Whereabouts { dialled: dialled.clone(), advertised: address.clone(), is_proxied };
         let (jobs, orders) = shared.network.dial(dialled).await?;
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
         let first = shared.links.send_if_modified(|links| {

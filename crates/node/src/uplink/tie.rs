@@ -13,7 +13,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quillpath_core::TenantTag;
-use quillpath_core::wire::{JobId, ToRouter, Update};
+use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, ToRouter, Update};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -52,6 +52,8 @@ struct Log {
     /// All after those that were taken.
     kept: VecDeque<Update>,
     bytes: usize,
+    /// What its latest [`Update::Progress`] said.
+    own: Duration,
     /// Waits while the next is in the link's line. Dropping it withdraws that.
     in_line: Option<AbortOnDropHandle<()>>,
 }
@@ -75,8 +77,8 @@ impl Log {
 
 impl Tie {
     pub fn open(&self, id: JobId, tenant: TenantTag) {
-        let (taken, sent, kept, bytes, in_line) = Default::default();
-        self.state.lock().logs.insert(id, Log { tenant, taken, sent, kept, bytes, in_line });
+        let (taken, sent, kept, bytes, own, in_line) = Default::default();
+        self.state.lock().logs.insert(id, Log { tenant, taken, sent, kept, bytes, own, in_line });
     }
 
     pub fn cancel(&self, id: JobId) {
@@ -114,6 +116,9 @@ impl Tie {
 
     /// Returns false if the job has an update in the link's line.
     fn keep(self: &Arc<Self>, state: &mut State, id: JobId, update: Update) -> bool {
+        if let Update::Progress(own) = update {
+            state.logs.entry(id).and_modify(|log| log.own = own);
+        }
         let Some(log) = state.logs.get_mut(&id).filter(|_| update.is_numbered()) else {
             _ = state.link.as_ref().map(|link| link.send(&ToRouter::Job(id, update)));
             return true;
@@ -145,7 +150,16 @@ impl Tie {
     }
 
     async fn await_turn(self: Arc<Self>, waiting: InLine, era: u64, id: JobId) {
-        waiting.left().await;
+        let mut left = pin!(waiting.left());
+        while timeout(PROGRESS_INTERVAL, &mut left).await.is_err() {
+            // A job that has ended reports no more, and its router would take the wait for silence.
+            let state = self.state.lock();
+            let ended =
+                state.logs.get(&id).filter(|it| it.kept.back().is_some_and(Update::is_last));
+            if let Some((link, log)) = state.link.as_ref().zip(ended) {
+                _ = link.send(&ToRouter::Job(id, Update::Progress(log.own)));
+            }
+        }
         let state = &mut *self.state.lock();
         if state.era == era
             && let Some((link, log)) = state.link.as_ref().zip(state.logs.get_mut(&id))

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_core::DEADLINE;
 use quillpath_core::wire::Incarnation;
 use tokio::time::sleep;
 
@@ -23,6 +24,7 @@ const STEP: Duration = Duration::from_millis(100);
 pub struct Whereabouts {
     pub dialled: Arc<str>,
     pub advertised: Arc<str>,
+    pub is_proxied: bool,
 }
 
 struct Entry {
@@ -31,6 +33,8 @@ struct Entry {
     at: Whereabouts,
     /// While it has no link: the last one, and for how much longer it is kept.
     loose: Option<(RouterId, Duration)>,
+    /// For how long it has had none.
+    waited: Duration,
 }
 
 #[derive(Default)]
@@ -46,7 +50,10 @@ impl Ties {
     ) -> (RouterId, Arc<Tie>) {
         let mut ties = self.0.lock();
         let (id, tie) = ties.remove(&router).map_or((link, Arc::default()), |it| (it.id, it.tie));
-        ties.insert(router, Entry { id, tie: tie.clone(), at, loose: None });
+        ties.insert(
+            router,
+            Entry { id, tie: tie.clone(), at, loose: None, waited: Duration::ZERO },
+        );
         (id, tie)
     }
 
@@ -70,20 +77,32 @@ impl Ties {
             loop {
                 {
                     let mut ties = ties.0.lock();
-                    let Entry { tie, loose, .. } = ties.get_mut(&router)?;
+                    let Entry { tie, loose, waited, .. } = ties.get_mut(&router)?;
                     let (_, left) = loose.as_mut().filter(|it| it.0 == link)?;
                     if left.is_zero() || !tie.has_jobs() {
                         tie.end();
                         return ties.remove(&router).map(|it| it.id);
                     }
-                    *left = left.saturating_sub(STEP);
+                    (*left, *waited) = (left.saturating_sub(STEP), *waited + STEP);
                 }
                 sleep(STEP).await;
             }
         }
     }
 
-    /// This address refused a connection, closed one, or led to the router `found`. Returns the own
+    /// Nothing listens at this address. If it is a proxy's, that says nothing of the router, whose
+    /// requests can wait until their deadline.
+    pub fn refused(&self, dialled: &str) {
+        for entry in self.0.lock().values_mut().filter(|it| *it.at.dialled == *dialled) {
+            let Some((_, left)) = &mut entry.loose else { continue };
+            *left = match entry.at.is_proxied {
+                true => DEADLINE.saturating_sub(entry.waited),
+                false => LAST_CHANCE.min(*left),
+            };
+        }
+    }
+
+    /// This address closed a connection, or led to the router `found`. Returns the own
     /// addresses of other routers whose jobs wait for it.
     pub fn answered(&self, dialled: &str, found: Option<Incarnation>) -> Vec<Arc<str>> {
         let mut ties = self.0.lock();
@@ -135,7 +154,8 @@ mod tests {
     const ROUTER: Incarnation = Incarnation(1);
 
     fn take_up(ties: &Ties, router: Incarnation, link: u64) -> (RouterId, Arc<Tie>) {
-        let at = Whereabouts { dialled: "balancer".into(), advertised: "own".into() };
+        let at =
+            Whereabouts { dialled: "balancer".into(), advertised: "own".into(), is_proxied: true };
         ties.take_up(router, RouterId(link), at)
     }
 
@@ -157,6 +177,18 @@ mod tests {
         send().await;
         assert_eq!((lapse.await.unwrap(), began.elapsed()), (Some(RouterId(0)), PATIENCE));
         assert!(!tie.has_jobs() && take_up(&ties, ROUTER, 1).0 == RouterId(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn jobs_wait_until_their_deadline_for_a_proxy_that_is_down() {
+        let ((ties, _), began) = (with_a_job(), Instant::now());
+        let lapse = tokio::spawn(ties.loosen(ROUTER, RouterId(0)));
+        ties.answered("balancer", None);
+        while !lapse.is_finished() {
+            ties.refused("balancer");
+            sleep(STEP / 3).await;
+        }
+        assert_eq!(began.elapsed().as_secs(), DEADLINE.as_secs());
     }
 
     #[tokio::test(start_paused = true)]

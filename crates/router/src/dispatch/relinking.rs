@@ -2,7 +2,10 @@
 //!
 //! A link that a proxy closes looks just like one whose bridge has died. But a live bridge dials again
 //! at once, so the wait is no longer than that takes, unless something shows that it may be held up.
+//! If it came through a proxy, that time runs only while the router's own links pass there.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use quillpath_core::Time;
@@ -38,7 +41,12 @@ impl Beat {
         }
     }
 
-    pub fn patience(&self, now: Time, end: LinkEnd) -> Patience {
+    pub fn patience(
+        &self,
+        now: Time,
+        end: LinkEnd,
+        proxy_passes: Option<Arc<AtomicBool>>,
+    ) -> Patience {
         let silence = now - self.heard;
         let hindrance = match end.was_hung_up {
             // A link that the kernel gives up early gets the time that any silent one does.
@@ -47,15 +55,18 @@ impl Beat {
             true => Duration::ZERO,
         };
         let left = REDIALLING + ROUND_TRIPS * end.round_trip.min(LONGEST_ROUND_TRIP) + hindrance;
-        Patience { left, looked: now }
+        Patience { whole: left, left, looked: now, proxy_passes, proxy_waited: Duration::ZERO }
     }
 }
 
 /// It counts only the time in which the router could have taken a link.
 #[derive(Default)]
 pub struct Patience {
+    whole: Duration,
     left: Duration,
     looked: Time,
+    proxy_passes: Option<Arc<AtomicBool>>,
+    proxy_waited: Duration,
 }
 
 impl Patience {
@@ -63,6 +74,10 @@ impl Patience {
     pub fn has_run_out(&mut self, now: Time) -> bool {
         let passed = now - std::mem::replace(&mut self.looked, now);
         let spent = if passed < 2 * Stalls::TICK { passed } else { Stalls::TICK / 5 };
+        if self.proxy_passes.as_ref().is_some_and(|it| !it.load(Relaxed)) {
+            (self.left, self.proxy_waited) = (self.whole, self.proxy_waited + spent);
+            return self.proxy_waited >= STALL_LIMIT;
+        }
         self.left = self.left.saturating_sub(spent);
         self.left.is_zero()
     }
@@ -81,7 +96,7 @@ mod tests {
         let mut beat = Beat::default();
         reports.iter().for_each(|&at| beat.hear(ms(at)));
         let end = LinkEnd { was_hung_up, round_trip: Duration::ZERO };
-        let mut patience = beat.patience(ms(ended), end);
+        let mut patience = beat.patience(ms(ended), end, None);
         (1..).find(|tick| patience.has_run_out(ms(ended + tick * tick_ms))).unwrap()
     }
 
@@ -97,6 +112,20 @@ mod tests {
     fn a_silent_bridge_gets_ten_seconds_whenever_its_link_is_given_up() {
         assert_eq!(ticks(&[500], 1500, false, 100), 93);
         assert_eq!(ticks(&[500], 11_000, false, 100), 3);
+    }
+
+    #[test]
+    fn a_bridges_time_begins_when_its_proxy_is_back_and_is_over_in_ten_seconds() {
+        for (down, expected) in [(0..0, 3), (0..50, 52), (2..50, 52), (0..1000, 100)] {
+            let end = LinkEnd { was_hung_up: true, round_trip: Duration::ZERO };
+            let passes = Arc::<AtomicBool>::default();
+            let mut patience = Beat::default().patience(ms(0), end, Some(passes.clone()));
+            let last = (1..).find(|tick| {
+                passes.store(!down.contains(tick), Relaxed);
+                patience.has_run_out(ms(tick * 100))
+            });
+            assert_eq!(last, Some(expected));
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ use super::models::{Model, Models};
 use super::naming::Naming;
 use super::relinking::{Beat, Patience};
 use quillpath_api::{Exchange, JobMeter, Request};
-use quillpath_directory::{LinkEnd, Watcher, WorkerLink};
+use quillpath_directory::{LinkEnd, Proxy, Watcher, WorkerLink};
 use quillpath_node::clock;
 use quillpath_node::ledger::SharedLedger;
 use quillpath_node::link::InLine;
@@ -64,7 +64,7 @@ impl Worker {
             jobs.open.values().for_each(|inbox| inbox.relinked(slot));
             jobs.beat.start(clock::now());
         }
-        jobs.link = Some(link);
+        (jobs.link, jobs.patience) = (Some(link), Patience::default());
     }
 
     /// Returns whether it has jobs that could go on over another link.
@@ -231,10 +231,11 @@ impl Watcher for Workers {
         self.get(slot).inspect(|worker| worker.model.pool.pong(clock::now(), slot, sent));
     }
 
-    fn link_ended(&self, slot: Slot, end: LinkEnd) {
+    fn link_ended(&self, slot: Slot, end: LinkEnd, proxy: Option<Proxy>) {
         if let Some(worker) = self.get(slot) {
             let jobs = &mut *worker.jobs.lock();
-            jobs.patience = jobs.beat.patience(clock::now(), end);
+            let proxy = proxy.filter(|_| worker.model.spec.is_engine() && !jobs.open.is_empty());
+            jobs.patience = jobs.beat.patience(clock::now(), end, proxy.map(Proxy::watch));
         }
     }
 
