@@ -464,15 +464,19 @@ def cached_tokens(answer):
 
 
 @pytest.mark.parametrize("is_streamed", [True, False], ids=["streamed", "whole"])
-@pytest.mark.parametrize("setback", ["handed back", "link reset"])
+@pytest.mark.parametrize("setback", ["handed back", "lost with its link"])
 def test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before(
     nodes, setback, is_streamed
 ):
     def compute_in_vain(handler, body):
         engine.on_request = lambda *_: None
         handler.rank.prefill(body["prompt"], body.get("cache_salt"))
-        if setback == "link reset":
+        if setback == "lost with its link":
+            # A job outlives a mere reset, so its bridge is turned away until it hangs up.
+            link.target = nodes.address()
             link.reset()
+            assert not handler.connection.recv(1)
+            link.target = router.listen
             eventually(lambda: len(engine.seen) == 3, "the next try")
         return handler.reply({}, 429)
 
