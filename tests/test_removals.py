@@ -6,7 +6,7 @@ import shutil
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
-from fleet import metric
+from fleet import known_bug, metric, promise
 from tenancy import cached, change, id_of, list_keys, purge, send, show, takes, tenant, with_id
 from test_purges import begin_stream
 from test_store_damage import on_disk
@@ -204,3 +204,15 @@ def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nod
     router.start(env=state)
     eventually(lambda: not on_disk(store, "acme", [PROMPT]), "the erasure")
     assert on_disk(store, "other", [PROMPT])
+
+
+@known_bug("new_secret_reopens_ids")
+def test_a_removed_key_stays_refused_through_a_change_of_secret_while_its_entry_is_listed(nodes):
+    """Another secret's removals may be another cluster's, which must lock out nobody here."""
+    secret = nodes.folder / "secret"
+    secret.write_text("the first secret of this cluster")
+    router, _, _ = filled(nodes, "--cluster-secret-file", secret)
+    remove(nodes, router, "acme")
+    secret.write_text("the second secret of this cluster")
+    assert takes(router.restart(), "o")
+    promise(not takes(router, "a"))

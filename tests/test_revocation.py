@@ -6,7 +6,7 @@ import time
 import pytest
 from clients import expected, prompt_of, quillpath
 from cluster import eventually
-from fleet import metric
+from fleet import known_bug, metric, promise
 from tenancy import cached, list_keys, send
 
 PROMPT = prompt_of("revocation", 256)
@@ -169,3 +169,14 @@ def test_a_router_that_sees_only_the_copy_that_a_command_replaced_reports_it(nod
     eventually(lambda: metric(router, "tenants_file_bad"), "the report")
     status = quillpath("status", "--admin", router.admin)
     assert status.returncode == 1 and "mount its folder" in status.stdout, status
+
+
+@known_bug("linked_file_keeps_revoked_key")
+def test_a_rotation_reaches_a_router_that_reads_a_hard_link(nodes):
+    key, link = tenant(nodes, "add", "acme"), nodes.folder / "link.toml"
+    link.hardlink_to(nodes.tenants)
+    router, _ = nodes.router("--tenants", link), nodes.worker()
+    nodes.ready()
+    tenant(nodes, "rotate", "acme")
+    time.sleep(1)
+    promise(statuses(router, key) == [401])
