@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import eventually
@@ -111,7 +112,9 @@ def test_answers_are_the_same_to_the_byte_while_links_break_again_and_again(node
     ]
     owed = [(PROMPT_TOKENS, shapes[number % len(shapes)][0][0]) for number in answers]
     assert sorted(charged) == sorted(owed)
-    unbroken = dict(zip(answers, pool.map(answer, answers), strict=True))
+    # In one burst some would ask both engines, and a second try's usage is written anew.
+    with ThreadPoolExecutor(len(clients)) as few:
+        unbroken = dict(zip(answers, few.map(answer, answers), strict=True))
     assert answers == unbroken and all(it[:2] == (200, True) for it in answers.values())
 
 
