@@ -97,10 +97,12 @@ No answer was wrong, no new customer hit an earlier one's cache, and no key was 
 
 ## What an independent test (by a model) found
 
-Six clients sent 34,857 requests in three runs of a minute, through 52 confirmed purges and removals, rotations, hand-overs and bad files, while nodes were killed, paused and cut off, routers lost their folders and stores were put back to an old backup. The record had no leak, undone purge, lost cache or revoked key that worked. A repeat after the fixes agreed, as did 6,655 requests through bridges, and the check caught a purge that was left out. Three things broke outside it.
+Six clients sent 34,857 requests in three runs of a minute, through 52 confirmed purges and removals, rotations, hand-overs and bad files, while nodes were killed, paused and cut off, routers lost their folders and stores were put back to an old backup. The record had no leak, undone purge, lost cache or revoked key that worked. A repeat after the fixes agreed, as did 6,655 requests through bridges, and the check caught a purge that was left out. Four things broke outside it.
 
 **A removed key worked where a file lagged.** `remove` closed the id in force. But a default id changes with any edit of the keys, and a migration or a stale check changes the id too, so the earlier version of the entry had one that was still open. Closing the default id of the present keys would have covered only the migration. So `remove` also closes the written `id`, and for each key the default id of an entry with just that key. A router refuses such a key in any entry of that name whose id follows from its keys. That needs no new fact in the ledger, and costs a hash only for names that have had a removal. An entry with a new `id` can still take the key.
 
 **A router never saw a rotation if the file was mounted alone.** The commands rename a new file over the old, and the mount stays with the old one. Writing in place would have cured that, but lets routers read half a file. The router cannot reach the new file, so it reports one that has no name left as bad. A hard link cannot be told from a file that nobody edits, and the page warns of it.
 
 **A new secret reopens closed ids.** This stays open. A node keeps the earlier secret's facts, but cannot tell them from those on another cluster's disk. Believing them would let a removal in a staging cluster lock out the same entry in production for good.
+
+**A purge of a revoked key succeeded, and erased nothing.** The ledger used to know every key, and now the text passed for a name that the file lacks. Those must stay purgeable, so a router refuses the shape of the commands' keys, and the keys that it has seen leave. That memory decides nothing about caches.

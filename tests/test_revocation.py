@@ -7,7 +7,7 @@ import pytest
 from clients import expected, prompt_of, quillpath
 from cluster import eventually
 from fleet import known_bug, metric, promise
-from tenancy import cached, list_keys, send
+from tenancy import cached, list_keys, purge, send
 
 PROMPT = prompt_of("revocation", 256)
 
@@ -180,3 +180,18 @@ def test_a_rotation_reaches_a_router_that_reads_a_hard_link(nodes):
     tenant(nodes, "rotate", "acme")
     time.sleep(1)
     promise(statuses(router, key) == [401])
+
+
+def test_a_purge_of_a_revoked_key_is_refused_since_it_would_erase_nothing(nodes):
+    def is_refused(key):
+        done = purge(router, key)
+        return done.returncode == 1 and "its tenant's name" in done.stderr
+
+    router, _ = start(nodes)
+    first = tenant(nodes, "rotate", "acme")
+    tenant(nodes, "rotate", "acme")
+    eventually(lambda: statuses(router, "sk-leaked") == [401], "the rotation")
+    nodes.tenants.write_text(nodes.tenants.read_text().replace("sk-globex", "") + "[")
+    eventually(lambda: statuses(router, "sk-globex") == [401], "the bad file")
+    assert all(map(is_refused, ["sk-leaked", "sk-globex", first]))
+    assert purge(router, "sk-telecom").returncode == 0

@@ -245,3 +245,10 @@ def test_a_purge_puts_blocks_that_name_no_owner_out_of_reach_and_says_where_they
         purged = quillpath("purge", "acme", "--dir", cluster.folder)
         assert purged.returncode == 0 and "--purge-unowned" in purged.stdout + purged.stderr
         assert blocks(cluster.stores) == before and held(cluster.routers[0], TRUNK) == 0
+
+
+def test_earlier_routers_are_barred_from_a_folder_that_has_served_a_tenants_file(nodes):
+    """They cannot read a folder in the place of this file, and exit."""
+    nodes.list_tenants("acme")
+    router = nodes.router().answers("/live")
+    assert (nodes.folder / router.name / "tenants.json").is_dir()

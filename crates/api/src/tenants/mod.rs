@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::quota::Limits;
@@ -32,12 +32,17 @@ use quillpath_node::ledger::SharedLedger;
 /// Without a file, a tenant is named after so much of its key's hash, or has this name if it has none.
 const NAME_BYTES: usize = 8;
 const KEYLESS: &str = Tenant::OPEN;
+/// The commands' keys are this, and so many random bytes in hexadecimal.
+pub const KEY_PREFIX: &str = "sk-";
+pub const KEY_BYTES: usize = 24;
 
 #[derive(Default)]
 pub struct Tenants {
     file: Option<(PathBuf, Arc<RwLock<Listing>>)>,
     /// What the file held at the start, until following it begins.
     first_contents: Mutex<Vec<u8>>,
+    /// The keys that have left the file since the start. They only explain a slip in a purge.
+    departed: Mutex<HashSet<KeyHash>>,
     freshness: Freshness,
     ledger: SharedLedger,
     next_watch: AtomicU64,
@@ -187,8 +192,19 @@ impl Tenants {
         Ok(match (self.is_name(text), by_key) {
             (true, Some(name)) if self.file.is_none() && text != KEYLESS => vec![text.into(), name],
             (false, Some(name)) => vec![name],
+            (false, None) if self.is_revoked_key(text) => {
+                bail!("that key is no longer in the tenants file; give its tenant's name")
+            }
             _ => vec![text.into()],
         })
+    }
+
+    /// Whether text that reaches no tenant is known to be a key, and not a name that the file lacks.
+    fn is_revoked_key(&self, text: &str) -> bool {
+        let (key, random) = (hash(text.as_bytes()), text.strip_prefix(KEY_PREFIX).map(hex::decode));
+        matches!(random, Some(Ok(bytes)) if bytes.len() == KEY_BYTES)
+            || self.departed.lock().contains(&key)
+            || self.file.as_ref().is_some_and(|(_, listing)| listing.read().revoked.contains(&key))
     }
 
     /// A tenant's weight and priority, as the file has them now.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use quillpath_core::KeyHash;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
@@ -62,6 +63,7 @@ impl Freshness {
 pub(super) struct Edit {
     new: Listing,
     gone: Vec<Arc<str>>,
+    gone_keys: Vec<KeyHash>,
     /// Those with a new `requests_ended`.
     ended: HashSet<Arc<str>>,
     is_news: bool,
@@ -75,7 +77,9 @@ impl Edit {
             now.requests_ended.is_some() && now.requests_ended != before()
         });
         let ended = ended.map(|(name, _)| name.clone()).collect();
-        Self { gone: gone.cloned().collect(), ended, is_news: new != *old, new }
+        let gone_keys =
+            old.keys.keys().filter(|&key| !new.keys.contains_key(key)).copied().collect();
+        Self { gone: gone.cloned().collect(), gone_keys, ended, is_news: new != *old, new }
     }
 }
 
@@ -206,6 +210,7 @@ impl Tenants {
                         }
                     };
                     ended = std::mem::take(&mut edit.ended);
+                    self.departed.lock().extend(std::mem::take(&mut edit.gone_keys));
                     let gone = replace(listing, edit);
                     self.end_revoked(listing, &ended);
                     let listed = listing.read();

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use quillpath_api::tenants::file::{self, Listing, some_of};
 use quillpath_api::tenants::migration::{OldCaches, Plan};
+use quillpath_api::tenants::{KEY_BYTES, KEY_PREFIX};
 use quillpath_core::{IdBasis, TenantId, TenantTag};
 
 use self::locked::LockedFile;
@@ -135,7 +136,7 @@ fn random<const BYTES: usize>() -> Result<[u8; BYTES]> {
 }
 
 fn new_key() -> Result<String> {
-    Ok(format!("sk-{}", hex::encode(random::<24>()?)))
+    Ok(format!("{KEY_PREFIX}{}", hex::encode(random::<KEY_BYTES>()?)))
 }
 
 fn new_id() -> Result<TenantId> {
