@@ -17,6 +17,9 @@ An engine that says nothing is taken to have reasoning only in text that begins 
 On live vLLM 0.32 with Qwen 3.6's template and no parser, an answer with 50 words of reasoning gave the same 46 tokens as one without.
 With a parser, a mention got a false 400 at first: vLLM's `/tokenize` ignores `reasoning_content`, which its chats take, so the bridge's check saw a cut that would not happen. The check now sends both names.
 
-**Cost.** With no parser, reasoning and a second closing tag give a 400 on every later turn, where the guess was often right. Taking the first tag would serve those sessions, and sometimes show reasoning as text.
+**Several closing tags.** These first got a 400 that asked for a parser. An independent test (by a model) showed that this ends a Claude Code session once its model mentions the tag, and that the remedy
+decides nothing better: vLLM 0.32's `qwen3` and `deepseek_r1` parsers both end reasoning at the first tag, even a quoted one. So the router does too, and escapes the later ones.
+
+**Cost.** Reasoning that quotes its own closing tag has its rest shown as text, with a parser or without.
 The request's own switch stands for that of earlier turns, so turning thinking off in mid-session keeps their reasoning as text, and turning it on cuts an earlier single mention.
 A vLLM with `--reasoning-config` and no parser is taken to have one, which also only keeps text.

@@ -42,7 +42,10 @@ format, doubles the last step and cannot stream. All three can force a call, so 
 
 On live vLLM 0.32 with a model of 135M, five seeds gave three answers of the format and two calls. On live llama.cpp the same model wrote prose until its limit in four of five, since
 that engine allows text before a forced call. A line in the system message now says how to answer; its effect was not measured. Codex 0.182 ran a tool and then printed its JSON, on a scripted engine.
-Chat completions are relayed byte for byte, so they keep their engine's behaviour.
+Chat completions are relayed byte for byte, so they keep their engine's behaviour (`chat_format_stops_calls`). Forcing a call there would also change programs that work today, on parsers that allow both.
+
+An independent test (by a model) ran vLLM 0.32's `qwen3_coder` parser on such a call. It takes an argument's type from its `type` alone, so a member that was a `$ref`, as every nested Pydantic model is, came back as a string of JSON,
+and a `const` of 3 as `"3"`. Those members now get the `type` that they imply. Copying the definitions in would have multiplied the schema's length, and cannot end on a recursive one.
 
 ## Ids
 

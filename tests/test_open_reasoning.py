@@ -67,16 +67,20 @@ def test_all_text_is_text_on_an_engine_that_parses_reasoning(nodes, owner):
 
 @pytest.mark.parametrize("owner", ["vllm", "sglang"])
 @pytest.mark.parametrize("opens", [False, True])
-def test_on_another_the_one_closing_tag_ends_reasoning_that_was_opened(nodes, owner, opens):
+def test_on_another_the_first_closing_tag_ends_reasoning_that_was_opened(nodes, owner, opens):
     after = reasoning_engine(nodes, owner, False, opens)
     opening = "" if opens else "<think>\n"
     assert kept(after(f"{opening}One `</think>`Two.")) == ["Two"]
     for said in MENTIONS:
         off = {"thinking": {"type": "disabled"}} if opens else {}
         assert kept(after(said, **off)) == ["One", "Two"]
+    for said in MENTIONS:
+        answer = after(f"{opening}Musing.\n</think>\n\n{said}")
+        assert kept(answer) == ["One", "Two"] and "Musing" not in answer.body
+    # An engine's parser, too, gives what follows the first tag as the answer.
     for thought in UNCLEAR:
-        answer = after(f"{opening}{thought}\nOne.\n</think>\n\nTwo.")
-        assert answer.status == 400 and "--reasoning-parser" in answer.body, answer.body
+        answer = after(f"{opening}Musing. {thought}\nOne.\n</think>\n\nTwo.")
+        assert kept(answer) == ["One", "Two"] and "Musing" not in answer.body
 
     said = [{"type": "text", "text": f"{opening}One.</think>"}, CALL]
     beside = {"role": "user", "content": [RESULT, {"type": "text", "text": "Two."}]}
@@ -90,6 +94,13 @@ def test_an_engine_that_does_not_say_loses_no_text_unless_its_bridge_is_told(
     nodes, flags, expected
 ):
     assert kept(reasoning_engine(nodes, "another", False, True, *flags)(MENTIONS[0])) == expected
+
+
+@known_bug("thinking_switched_on_cuts_answer")
+def test_thinking_that_is_switched_on_later_cuts_no_earlier_answer(nodes):
+    after = reasoning_engine(nodes, "vllm", False, True)
+    assert kept(after(MENTIONS[0], thinking={"type": "disabled"})) == ["One", "Two"]
+    promise("One" in kept(after(MENTIONS[0], thinking={"type": "adaptive"})), "its start is lost")
 
 
 @known_bug("continued_stream_comes_at_once")

@@ -1,10 +1,11 @@
 """An agent's session goes on: the model keeps its reasoning, its tools and their results."""
 
 import json
+from functools import partial
 
 import pytest
 from engine import MODEL
-from fleet import ask
+from fleet import ask, known_bug, promise
 from test_translation import CALL, QUESTION, READ, RESULT, answering, behind_template, messages_of
 
 IMAGE = {"type": "image", "source": {"type": "url", "url": "data:image/png;base64,AA"}}
@@ -106,6 +107,24 @@ def test_a_format_keeps_the_model_from_no_tool(nodes, owner):
         output(router, **response, tool_choice=choice)
         seen = router.engine.seen[-1]
         assert ("response_format" in seen, len(seen["tools"])) == (is_bound, 1)
+    for strict in (False, True):
+        output(router, text={"format": response["text"]["format"] | {"strict": strict}})
+        assert router.engine.seen[-1]["response_format"]["json_schema"]["strict"] is strict
+
+
+@known_bug("chat_format_stops_calls")
+def test_nor_does_it_in_a_chat_completion(nodes):
+    def as_vllm(handler, body):
+        said = {"content": "{}"} if "response_format" in body else calling("read", "{}")
+        return handler.reply({"choices": [{"message": said, "finish_reason": "stop"}]})
+
+    router = answering(nodes)
+    router.engine.on_request = as_vllm
+    tools = [{"type": "function", "function": {"name": "read"}}]
+    send = partial(ask, router, path="/v1/chat/completions", messages=[QUESTION], tools=tools)
+    assert "tool_calls" in send().body
+    answer = send(response_format={"type": "json_object"})
+    promise(answer.status == 400 or "tool_calls" in answer.body, "no call was possible")
 
 
 @pytest.mark.parametrize("stream", [False, True])
@@ -122,6 +141,32 @@ def test_beside_tools_the_only_text_is_of_the_format(nodes, stream, schema, argu
     assert (blocks, answer.stop_reason) == ([("thinking", "So."), ("text", text)], "end_turn")
     _, item = output(router, stream, **response)
     assert (item["type"], item["content"][0]["text"]) == ("message", text)
+
+
+def test_a_member_that_refers_to_its_type_also_names_it(nodes):
+    """vLLM's parsers of tags make a string of an argument with no `type`."""
+    router = answering(nodes, calling("read", "{}"), finish="tool_calls")
+    test, level, either = ({"$ref": f"#/$defs/{it}"} for it in ("Test", "Level", "Either"))
+    definitions = {"Either": {"anyOf": [test, level]}, "Test": SCHEMA, "Level": {"enum": [1, 2]}}
+
+    def schema(test, level, either, fixed):
+        optional, levels = {"anyOf": [test, {"type": "null"}]}, {"type": "array", "items": level}
+        members = {"a": test, "b": optional, "c": levels, "d": either, "e": fixed, "f": {}}
+        return {"type": "object", "properties": members, "$defs": definitions}
+
+    implied = [test, level, either, {"const": 3}]
+    types = ["object", "integer", ["integer", "object"], "integer"]
+    output(router, **formatted(schema(*implied))[1])
+    named = (it | {"type": name} for it, name in zip(implied, types, strict=True))
+    assert router.engine.seen[-1]["tools"][1]["function"]["parameters"] == schema(*named)
+
+
+def test_a_clients_own_final_answer_stays_a_tool(nodes):
+    router = answering(nodes, calling("final_answer", '{"a": 1}'), finish="tool_calls")
+    asked = formatted(SCHEMA)[1] | {"tools": [FUNCTION | {"name": "final_answer"}]}
+    for stream in (False, True):
+        assert [it["name"] for it in output(router, stream, **asked)] == ["final_answer"]
+    assert len({it["function"]["name"] for it in router.engine.seen[-1]["tools"]}) == 2
 
 
 @pytest.mark.parametrize("said", [{"content": "They pass."}, calling("final_answer", "{a}")])

@@ -101,6 +101,7 @@ def test_no_tokens_are_given_or_counted_that_only_the_engine_knows(nodes):
         for it in ("Hello", [image])
     ]
     assert [it.status for it in counted] == [400, 400]
+    assert "--tokenizer" in counted[0].body and "image" in counted[1].body
 
 
 def test_a_dated_stream_is_resumed_in_another_time_zone(nodes, tmp_path):

@@ -9,6 +9,6 @@ reasoning as the answer's text, with a backslash in its real closing tag. Before
 
 **Tried.** A tag that ended a code span no longer ended reasoning. Other mentions, such as `r'<think>.*?</think>'`, and second thoughts still leaked.
 
-**Fix.** The guess is [gone](../inline-reasoning.md). Reasoning in the text ends at its one closing tag, and an answer with several gets a 400 that asks for a parser.
+**Fix.** The guess is [gone](../inline-reasoning.md). Reasoning in the text ends at its first closing tag, as with an engine's parser. So reasoning that quotes that tag still has its rest shown as text, as it would with a parser.
 
-**Test.** `test_on_another_the_one_closing_tag_ends_reasoning_that_was_opened` and `a_closing_tag_ends_reasoning_only_if_that_was_opened`.
+**Test.** `test_on_another_the_first_closing_tag_ends_reasoning_that_was_opened` and `a_closing_tag_ends_reasoning_only_if_that_was_opened`.

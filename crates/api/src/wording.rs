@@ -64,8 +64,7 @@ impl Wordings {
             body.dialect = dialect(manner.kind);
             body.set_reasoning(manner.reasoning);
             let calls = manner.cannot_force_calls.then(|| body.check_no_call_is_forced());
-            let fit = calls.unwrap_or(Ok(())).and_then(|()| body.check_dialect());
-            if let Err(refusal) = fit.and_then(|()| encoder.tokenizer().check_reasoning(body)) {
+            if let Err(refusal) = calls.unwrap_or(Ok(())).and_then(|()| body.check_dialect()) {
                 misfits.push((manner, refusal));
                 continue;
             }

@@ -13,11 +13,11 @@ use crate::dialect::name_of;
 use crate::error::Fault;
 use crate::formats::Translation;
 use crate::json::{self, Record, list, typed};
+use crate::schema_types::{DEFINITIONS, with_types};
 use crate::text::utf8;
 
 const DESCRIPTION: &str = "Gives the user your final answer, and ends your turn. Call it by itself, \
     once you need no other tool.";
-const DEFINITIONS: [&str; 2] = ["$defs", "definitions"];
 
 /// The function whose call is to reach the client as the answer's text.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,7 +104,7 @@ fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool), Fault> {
     let description = [Some(DESCRIPTION), title.as_deref(), text("description")];
     let function = (Record::default().with("name", &*name))
         .with("description", Vec::from_iter(description.into_iter().flatten()).join("\n\n"))
-        .with("parameters", parameters)
+        .with("parameters", with_types(&parameters))
         .with("strict", true);
     Ok((FinalAnswer { name, argument }, Tool { function: function.into(), defer_loading: None }))
 }

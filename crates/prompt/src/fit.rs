@@ -9,6 +9,7 @@ use std::iter::{from_fn, once};
 
 use minijinja::Value;
 
+use crate::Dialect;
 use crate::chat::{Call, Chat, Content, Message, Part, Tool};
 use crate::inline::Form;
 use crate::json::{self, Layout, Record};
@@ -17,7 +18,6 @@ use crate::tags::Tags;
 use crate::text::{Text, utf8};
 use crate::turns::Turns;
 use crate::whole::{Check, opens_thought};
-use crate::{BadRequest, Dialect};
 
 /// The efforts of both APIs, from the least.
 const EFFORTS: [&str; 7] = ["minimal", "low", "medium", "high", "xhigh", "ultra", "max"];
@@ -157,10 +157,6 @@ impl Abilities {
         let variables = Record::default().with("enable_thinking", true);
         self.needs_effort = self.knows_no_effort
             && render(&Chat { variables, ..question.clone() }) == with(NO_EFFORT);
-    }
-
-    pub fn check_reasoning(&self, chat: &Chat) -> Result<(), BadRequest> {
-        self.tags.check(chat)
     }
 
     pub fn fit<'a>(&self, mut fitted: Cow<'a, Chat>, dialect: Dialect) -> Cow<'a, Chat> {

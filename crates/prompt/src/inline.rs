@@ -27,14 +27,6 @@ pub(crate) enum Form {
     Opened,
 }
 
-pub(crate) enum Inline {
-    None,
-    /// It ends in this part, after so many bytes.
-    Until(usize, usize),
-    /// The text has this closing tag more than once.
-    Unclear(&'static str),
-}
-
 impl Body {
     /// Call this before the prompt is encoded.
     pub fn set_reasoning(&mut self, reasoning: Reasoning) {
@@ -57,33 +49,26 @@ impl Form {
         }
     }
 
-    pub fn find(self, message: &Message) -> Inline {
+    /// The part in which an answer's reasoning ends, and after how many bytes. That is at its first
+    /// closing tag, where an engine's parser would have ended it.
+    pub fn find(self, message: &Message) -> Option<(usize, usize)> {
         if self == Self::None || !message.is("assistant") || message.has_reasoning() {
-            return Inline::None;
+            return None;
         }
         let texts = || message.numbered_texts().filter(|(_, it)| !it.trim().is_empty());
-        let Some((_, first)) = texts().next() else { return Inline::None };
+        let (_, first) = texts().next()?;
         let after = |[opening, _]: [&str; 2]| first.trim_start().strip_prefix(opening);
         let tags = [THOUGHT, CHANNEL].into_iter().find(|&it| after(it).is_some());
-        let Some(tags @ [_, closing]) = tags.or((self == Self::Opened).then_some(THOUGHT)) else {
-            return Inline::None;
-        };
-        let mut ends = texts().flat_map(|(part, text)| {
-            text.match_indices(closing).map(move |(at, _)| (part, at + closing.len()))
-        });
+        let tags @ [_, closing] = tags.or((self == Self::Opened).then_some(THOUGHT))?;
+        let end = texts().find_map(|(part, it)| Some((part, it.find(closing)? + closing.len())));
         // An answer may have run out within its reasoning.
         let has_run_out = after(tags).is_some_and(|it| it.starts_with('\n'));
-        let whole = || texts().last().filter(|_| has_run_out).map(|(part, it)| (part, it.len()));
-        match (ends.next().or_else(whole), ends.next()) {
-            (None, _) => Inline::None,
-            (Some((part, end)), None) => Inline::Until(part, end),
-            (Some(_), Some(_)) => Inline::Unclear(closing),
-        }
+        end.or_else(|| texts().last().filter(|_| has_run_out).map(|(part, it)| (part, it.len())))
     }
 
     /// An answer's reasoning, wherever that is, without its tags.
     pub fn reasoning(self, message: &Message) -> Option<Text> {
-        let Inline::Until(last, end) = self.find(message) else { return message.reasoning.clone() };
+        let Some((last, end)) = self.find(message) else { return message.reasoning.clone() };
         let texts = message.numbered_texts().take_while(|&(part, _)| part <= last);
         let text =
             String::from_iter(texts.map(|(part, it)| if part == last { &it[..end] } else { it }));

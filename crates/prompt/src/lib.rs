@@ -30,6 +30,7 @@ mod prefill;
 mod prompt;
 mod python;
 mod rendering;
+mod schema_types;
 mod schemas;
 mod source;
 mod tags;

@@ -147,15 +147,6 @@ impl Tokenizer {
         })
     }
 
-    /// Refuses a converted chat in whose earlier answers an engine could not tell reasoning from text.
-    pub fn check_reasoning(&self, body: &Body) -> Result<(), BadRequest> {
-        let Input::Chat(chat) = &body.content.input else { return Ok(()) };
-        match self.known_template(chat, Reader::Engine) {
-            Some(template) => template.abilities.check_reasoning(chat),
-            None => Abilities::default().check_reasoning(chat),
-        }
-    }
-
     /// Whether the prompt may hold the date.
     pub(crate) fn is_dated(&self, content: &Content) -> bool {
         matches!(&content.input, Input::Chat(chat) if self.template(chat).is_ok_and(|it| it.is_dated))

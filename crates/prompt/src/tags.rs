@@ -7,9 +7,8 @@ use std::collections::BTreeSet;
 
 use regex_lite::Regex;
 
-use crate::BadRequest;
 use crate::chat::{Call, Chat, Message, Part};
-use crate::inline::{Form, Inline};
+use crate::inline::Form;
 use crate::json::Record;
 use crate::text::Text;
 use crate::whole::THOUGHT;
@@ -51,38 +50,23 @@ impl Tags {
         Self { reads_thoughts: source.contains(THOUGHT[1]), cutting }
     }
 
-    /// Refuses a chat in which the template would have to guess where reasoning ends.
-    pub fn check(&self, chat: &Chat) -> Result<(), BadRequest> {
-        let form = Form::of(chat);
-        let is_read =
-            |tag| if tag == THOUGHT[1] { self.reads_thoughts } else { !self.cutting.is_empty() };
-        earlier(chat).iter().try_for_each(|message| match form.find(message) {
-            Inline::Unclear(tag) if is_read(tag) => Err(BadRequest::new(format_args!(
-                "an earlier answer has its reasoning in its text, and `{tag}` more than once, so \
-                 the end of that reasoning is unknown: leave that answer out, or start the engine \
-                 with a --reasoning-parser"
-            ))),
-            _ => Ok(()),
-        })
-    }
-
     /// Templates look for reasoning in an answer's text only if it has none of its own, so a blank
-    /// one is enough for most. For the others, a backslash goes into the tag.
+    /// one is enough for most. For the others, and after reasoning that is in the text, a backslash
+    /// goes into the tag.
     pub fn guard(&self, chat: &mut Cow<Chat>, form: Form) {
         for place in 0..earlier(chat).len() {
             let message = &chat.messages[place];
             if !message.is("assistant") {
                 continue;
             }
-            let (inline, start) = match form.find(message) {
-                Inline::Until(part, end) => (true, (part, end)),
-                _ => (false, (0, 0)),
-            };
+            let end = form.find(message);
+            let (inline, start) = (end.is_some(), end.unwrap_or_default());
             let needs_blank = self.reads_thoughts
                 && !inline
                 && !message.has_reasoning()
                 && message.numbered_texts().any(|(_, it)| it.contains(THOUGHT[1]));
-            let tags = self.cutting.iter().map(|it| &**it);
+            let thought = (inline && self.reads_thoughts).then_some(THOUGHT[1]);
+            let tags = self.cutting.iter().map(|it| &**it).chain(thought);
             let texts = message.numbered_texts().filter(|&(at, _)| at >= start.0);
             let changes = Vec::from_iter(texts.filter_map(|(at, text)| {
                 let (thought, answer) = text.split_at(if at == start.0 { start.1 } else { 0 });

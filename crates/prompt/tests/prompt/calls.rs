@@ -1,7 +1,7 @@
 //! Tools and past calls reach the model as the client meant them.
 
 use quillpath_core::model::ModelSpec;
-use quillpath_prompt::{Body, Dialect, Encoder, Kind, ToolKind};
+use quillpath_prompt::{Body, Dialect, Encoder, Kind, Tokenizer, ToolKind};
 use serde_json::{Value, json};
 
 use crate::converted::{MESSAGES, column, function, message, on, refusal, response, said};
@@ -9,7 +9,11 @@ use crate::formats::parse;
 use crate::requests::{configured, embedded};
 
 fn engine_json(body: &Body) -> Value {
-    let json = Encoder::new(embedded().into(), 1 << 20).engine_json(body, &ModelSpec::engine("m"));
+    engine_json_with(embedded(), body)
+}
+
+pub fn engine_json_with(tokenizer: Tokenizer, body: &Body) -> Value {
+    let json = Encoder::new(tokenizer.into(), 1 << 20).engine_json(body, &ModelSpec::engine("m"));
     serde_json::from_slice(&json).unwrap()
 }
 

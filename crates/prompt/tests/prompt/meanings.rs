@@ -4,6 +4,7 @@ use quillpath_core::offer::Reasoning;
 use quillpath_prompt::{Dialect, Kind};
 use serde_json::{Value, json};
 
+use crate::calls::engine_json_with;
 use crate::converted::{MESSAGES, column, function, message, on, response, said};
 use crate::formats::{parse, sent, sent_with};
 use crate::requests::{configured, embedded};
@@ -175,10 +176,9 @@ fn a_closing_tag_ends_reasoning_only_if_that_was_opened() {
         let mut body =
             parse(Kind::Responses, &json!({"input": input, "reasoning": {"effort": effort}}));
         body.set_reasoning(reasoning);
-        tokenizer.check_reasoning(&body).ok()?;
         let shown = tokenizer.encode(&body).unwrap();
         let answer = json!({"input": [said("assistant", "b"), said("user", "a")]});
-        Some(shown == tokenizer.encode(&parse(Kind::Responses, &answer)).unwrap())
+        shown == tokenizer.encode(&parse(Kind::Responses, &answer)).unwrap()
     };
     for (reasoning, tagged, opened) in [
         (Parsed, false, [false; 3]),
@@ -189,15 +189,32 @@ fn a_closing_tag_ends_reasoning_only_if_that_was_opened() {
     ] {
         for (effort, opened) in [Some("none"), None, Some("low")].into_iter().zip(opened) {
             for (opening, is_open) in [("<think>", tagged), ("", opened)] {
-                let verdict = |rest| is_reasoning(reasoning, effort, &format!("{opening}{rest}"));
-                assert_eq!(verdict("Hm.</think>b"), Some(is_open), "{reasoning:?} {effort:?}");
-                assert_eq!(verdict("`</think>`</think>b"), (!is_open).then_some(false));
+                let verdict = is_reasoning(reasoning, effort, &format!("{opening}Hm.</think>b"));
+                assert_eq!(verdict, is_open, "{reasoning:?} {effort:?}");
             }
         }
     }
-    let twice = json!({"input": [said("assistant", "<think></think></think>"), said("user", "a")]});
-    let unreading = configured(json!({"chat_template": MESSAGES}));
-    assert!(unreading.check_reasoning(&parse(Kind::Responses, &twice)).is_ok());
+}
+
+#[test]
+fn only_the_first_end_of_inline_reasoning_ends_it() {
+    let template = "{% for m in messages %}{{ m.content if m.reasoning_content \
+        else m.content.split('</think>')[-1] }}{% endfor %}";
+    for (opening, reasoning) in [("<think>", Reasoning::Tagged), ("", Reasoning::Opened)] {
+        for answer in ["Use `</think>` here.", "Like <think>b</think>.", "</think>", "Done."] {
+            let text = format!("{opening}Hm.</think>{answer}");
+            let input = json!({"input": [said("assistant", &*text), said("user", "a")]});
+            let sent = |tokenizer| {
+                let mut body = parse(Kind::Responses, &input);
+                body.set_reasoning(reasoning);
+                engine_json_with(tokenizer, &body)["messages"][0]["content"].clone()
+            };
+            let expected = format!("{opening}Hm.</think>{}", answer.replace("</", r"<\/"));
+            assert_eq!(sent(configured(json!({"chat_template": template}))), expected);
+            assert_eq!(sent(embedded()), expected);
+            assert_eq!(sent(configured(json!({"chat_template": MESSAGES}))), text);
+        }
+    }
 }
 
 #[test]
@@ -269,17 +286,21 @@ fn a_schema_is_shown_whole_unless_the_template_prints_it_as_json() {
         )
     };
     let tool = |name, properties| {
-        let parameters = json!({"type": "object", "properties": properties});
+        let mut parameters = json!({"type": "object", "properties": properties});
+        if name == "dial" {
+            parameters["$defs"] = json!({"B": {"const": "hidden"}});
+        }
         json!({"type": "function", "name": name, "description": "A.", "parameters": parameters})
     };
-    let port = json!({"port": {"type": "integer", "enum": [8443]}});
+    let port = json!({"port": {"type": "integer", "enum": [8443]}, "b": {"$ref": "#/$defs/B"}});
     let request = response(json!({"tools": [tool("ls", json!({})), tool("dial", port)]}));
     for (part, is_repeated) in
         [("", false), (" | tojson(indent=2)", false), (".properties", true), (".type", true)]
     {
         let descriptions = column(&on(&printing(part), &request)["tools"], "/function/description");
         assert_eq!(descriptions[0], "A.");
-        assert_eq!(descriptions[1].as_str().unwrap().contains("8443"), is_repeated, "{part}");
+        let has = |word| descriptions[1].as_str().unwrap().contains(word);
+        assert_eq!(["8443", "hidden"].map(has), [is_repeated; 2], "{part}");
     }
 }
 
