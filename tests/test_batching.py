@@ -7,7 +7,7 @@ import time
 import pytest
 from clients import complete, expected, prompt_of, sources, text_of
 from cluster import binary, eventually, request
-from test_bridge import Nodes, free_address, is_right
+from test_bridge import Nodes, cached_tokens, free_address, is_right
 
 TOKENS, LOADED = 20_000, 19_968
 
@@ -21,10 +21,10 @@ class Fleet(Nodes):
         flags = [f"--data={folder}/store", "--store-bytes=100MB", f"--listen={self.store_address}"]
         self.store = self.bridges["store"] = self.node("store", "store", self.routers, *flags)
 
-    def engine(self, name, *flags):
+    def engine(self, name, *flags, kind="batching"):
         address, events = free_address(), f"ipc://{self.folder}/{name}"
         sockets = [f"--http={address}", f"--events={events}-e", f"--replay={events}-r"]
-        process = self.spawn(f"{binary()}-stock", "batching", "--profile=light", *sockets, *flags)
+        process = self.spawn(f"{binary()}-stock", kind, "--profile=light", *sockets, *flags)
 
         def is_up():
             with contextlib.suppress(OSError):
@@ -90,3 +90,16 @@ def test_engines_without_bridges_share_a_store(fleet):
 
         eventually(lambda: written() >= LOADED, "the store to take the blocks")
     assert response.json()["usage"]["prompt_tokens_details"]["cached_tokens"] == LOADED
+
+
+@pytest.mark.parametrize("kind", ["batching", "engine"])
+def test_with_same_answers_a_salt_changes_the_cache_and_not_the_text(fleet, kind):
+    """`quillpath load` knows the right answers, but not the salts that a bridge chooses."""
+    flags = ["--same-answers", *([fleet.secret] if kind == "engine" else [])]
+    url, prompt, hits = fleet.engine("a", *flags, kind=kind)[1], prompt_of(1, 161), []
+    for salt in ["one", "two", "", "one"]:
+        body = {"model": "stand-in", "prompt": prompt, "cache_salt": salt}
+        response = request(f"{url}/v1/completions", body)
+        assert text_of(response) == expected(prompt, tenant="default")
+        hits.append(cached_tokens(response))
+    assert hits == [0, 0, 0, 160]

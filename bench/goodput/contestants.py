@@ -115,7 +115,7 @@ class Fleet:
             if self.moves_blocks and self.is_bridged:
                 ports += [f"--bridge-socket={self.folder}/b{n}.sock"]
                 ports += [f"--bridge-speed=http://{local(12_000 + n)}/test/speed"]
-            self.spawn(stock_binary(), *flags, *ports, "--profile=light", *more)
+            self.spawn(stock_binary(), *flags, *ports, "--profile=light", "--same-answers", *more)
         for url in self.engines:
             self.await_ok(f"{url}/health")
 

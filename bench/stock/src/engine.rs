@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_core::wire::{self, JobId, Member, Order, Outline, Rank, Terms, Update};
-use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace, Span};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Span};
 use quillpath_node::admin::{self, Failure, Holding};
 use quillpath_node::args::{ModelArgs, positive};
 use quillpath_node::link::{LinkArgs, Network};
@@ -24,6 +24,7 @@ use tokio::sync::{Notify, mpsc};
 
 use crate::events::{Prompt, Publisher, Translator};
 use crate::openai::{self, Backend, Sockets, Tokens, number};
+use crate::salting::Salting;
 
 /// Events gather for this long, about one step of an engine's scheduler.
 const STEP: Duration = Duration::from_millis(10);
@@ -32,6 +33,9 @@ const STEP: Duration = Duration::from_millis(10);
 pub struct Args {
     #[command(flatten)]
     sockets: Sockets,
+
+    #[command(flatten)]
+    salting: Salting,
 
     /// The --listen addresses of Quillpath stores
     #[arg(long, value_delimiter = ',')]
@@ -61,6 +65,7 @@ pub struct Args {
 
 pub struct Engine {
     model: ModelSpec,
+    salting: Salting,
     capacity: usize,
     host: Arc<Host>,
     publisher: Publisher,
@@ -97,6 +102,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let held = host.clone();
     let engine = Arc::new(Engine {
         model: args.model.spec(),
+        salting: args.salting,
         capacity: args.blocks_per_worker,
         host,
         publisher: args.sockets.publisher()?,
@@ -150,7 +156,7 @@ impl Backend for Engine {
         if self.withholds.swap(false, Relaxed) {
             self.news.notify_one();
         }
-        let namespace = Namespace::new("default", salt);
+        let namespace = self.salting.namespace(salt);
         let keys: Vec<BlockKey> = namespace.root(&self.model).chain(&tokens).collect();
         let (listener, updates) = mpsc::unbounded_channel();
         self.listeners.lock().insert(id, listener);

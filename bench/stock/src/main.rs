@@ -6,6 +6,7 @@ mod engine;
 mod events;
 mod front;
 mod openai;
+mod salting;
 
 use std::net::SocketAddr;
 

@@ -25,6 +25,7 @@ use tokio::sync::mpsc;
 use self::scheduler::{GAPS_S, Limits, Output, Request, Scheduler, Step};
 use crate::events::Publisher;
 use crate::openai::{self, Backend, Sockets, Tokens};
+use crate::salting::Salting;
 
 /// A thread that wakes late may catch up by this much, so that a busy host does not slow the model.
 const CATCH_UP: Duration = Duration::from_millis(20);
@@ -35,6 +36,9 @@ const POLL: Duration = Duration::from_millis(1);
 pub struct Args {
     #[command(flatten)]
     sockets: Sockets,
+
+    #[command(flatten)]
+    salting: Salting,
 
     #[command(flatten)]
     limits: Limits,
@@ -53,6 +57,7 @@ pub struct Args {
 struct Engine {
     model: ModelSpec,
     limits: Limits,
+    salting: Salting,
     scheduler: Mutex<Scheduler>,
     arrivals: std::sync::mpsc::Sender<Request>,
     speed: Mutex<f64>,
@@ -64,6 +69,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let engine = Arc::new(Engine {
         model: args.model.spec(),
         limits: args.limits.clone(),
+        salting: args.salting,
         scheduler: Scheduler::new(args.model.spec(), args.limits, connector).into(),
         arrivals,
         speed: 1.0.into(),
@@ -169,7 +175,8 @@ impl Backend for Engine {
         transfer: Value,
     ) -> Self::Job {
         let (outputs, job) = mpsc::unbounded_channel();
-        let mut request = Request::new(&self.model, salt, tokens, wanted, outputs);
+        let namespace = self.salting.namespace(salt);
+        let mut request = Request::new(&self.model, salt, namespace, tokens, wanted, outputs);
         request.transfer = transfer;
         _ = self.arrivals.send(request);
         job

@@ -69,6 +69,7 @@ pub type Output = (OutputToken, u32);
 pub struct Request {
     pub id: u64,
     pub salt: String,
+    pub namespace: Namespace,
     pub tokens: Vec<u32>,
     /// Its `kv_transfer_params`.
     pub transfer: Value,
@@ -94,12 +95,12 @@ impl Request {
     pub fn new(
         model: &ModelSpec,
         salt: &str,
+        namespace: Namespace,
         tokens: Vec<u32>,
         wanted: u32,
         outputs: mpsc::UnboundedSender<Output>,
     ) -> Self {
         static IDS: AtomicU64 = AtomicU64::new(0);
-        let namespace = Namespace::new("default", salt);
         Self {
             id: IDS.fetch_add(1, Relaxed),
             transfer: Value::Null,
@@ -110,7 +111,8 @@ impl Request {
                 .chain(&tokens)
                 .map(|key| key.short_hash())
                 .collect(),
-            state: root(model, salt),
+            state: root(model, &namespace),
+            namespace,
             tokens,
             wanted,
             outputs,
@@ -247,7 +249,7 @@ impl Scheduler {
         request.short_hashes[..hit].iter().for_each(|&short_hash| self.pool.pin(short_hash));
         let last =
             request.short_hashes[..hit].last().and_then(|&short_hash| self.pool.state(short_hash));
-        request.state = last.cloned().unwrap_or_else(|| root(&self.model, &request.salt));
+        request.state = last.cloned().unwrap_or_else(|| root(&self.model, &request.namespace));
         let block_bytes = self.model.block_bytes as usize;
         let pages = self.connector.as_mut().map(|it| it.begin(&request, hit / PAGE_BLOCKS));
         let unheld = pages.as_ref().and_then(|it| it.get(hit % PAGE_BLOCKS * block_bytes..));
@@ -340,8 +342,8 @@ impl Scheduler {
     }
 }
 
-fn root(model: &ModelSpec, salt: &str) -> State {
-    let link = model.first_link(&Namespace::new("default", salt));
+fn root(model: &ModelSpec, namespace: &Namespace) -> State {
+    let link = model.first_link(namespace);
     State { link, reader: Reader::default(), hash: None, parent: None, bytes: Vec::new() }
 }
 
@@ -386,9 +388,10 @@ mod tests {
         let mut scheduler = Scheduler::new(model.clone(), limits, None);
         let send = |n: u32| {
             let prompt: Vec<u32> = (0..64).chain(1000 * n..1000 * n + 80 + n).collect();
-            let expected = model.recompute(&Namespace::new("default", ""), &prompt);
+            let namespace = Namespace::new("default", "");
+            let expected = model.recompute(&namespace, &prompt);
             let (outputs, answer) = mpsc::unbounded_channel();
-            scheduler.waiting.push_back(Request::new(&model, "", prompt, 200, outputs));
+            scheduler.waiting.push_back(Request::new(&model, "", namespace, prompt, 200, outputs));
             (expected, answer)
         };
         let answers: Vec<_> = (0..20).map(send).collect();

@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use quillpath_bridge::transfer::{Holder, Transfer};
-use quillpath_core::Namespace;
 use quillpath_core::chain::{Chain, Layout};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Label;
@@ -40,7 +39,7 @@ impl Store {
     }
 
     fn chain(&self, request: &Request) -> Chain {
-        let namespace = Namespace::new("default", &request.salt);
+        let namespace = &request.namespace;
         let keys: Vec<_> = namespace.root(&self.model).chain(&request.tokens).collect();
         let label = Label { owner: Some(namespace.tenant.owner()), reused: false };
         Chain::of_prompt(self.layout, label, &keys)
