@@ -35,3 +35,6 @@ streams' events to count them. The cost was not measured.
 **Tests.** `tests/test_counts.py`.
 
 **Live.** With no tokeniser at the router, vLLM 0.32.0 and llama.cpp with SmolLM2 each gave 438 for `count_tokens` and 421 for `/tokenize`, as their answers' usage did. A stream that was cancelled after ten events was logged with 10 tokens. SGLang was not run.
+
+An independent test (by a model) compared counts with answers' usage on live vLLM 0.32, and found two differences. Its `/tokenize` ignores `reasoning_content`, so a step with reasoning counted 244 tokens for 375.
+And the bridge did not repeat schemas for a count, so a tool on Gemma 4's template gave 109 for 157. A count now sends both names, and is fitted as an answer's chat is.

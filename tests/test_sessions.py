@@ -187,6 +187,29 @@ def test_rules_that_an_engine_cannot_keep_together_are_refused(nodes):
     assert answer.status == 400 and "format" in answer.body
 
 
+@pytest.mark.parametrize("part", ["reasoning", "schema"])
+def test_a_count_is_of_the_prompt_that_an_answer_would_have(nodes, part):
+    def shown(chat):
+        """vLLM's `/tokenize` knows only the newer name. Only an answer has a limit."""
+        name = "reasoning_content" if chat.get("max_tokens") == 9 else "reasoning"
+        texts = [[it["content"], it.get(name), it.get("tool_calls")] for it in chat["messages"]]
+        return [[it["function"].get("description") for it in chat.get("tools", [])], texts]
+
+    _, send = behind_template(nodes, shown)
+    thought = {"type": "thinking", "thinking": "A plan.", "signature": "a"}
+    step = [
+        {"role": "assistant", "content": [thought, CALL]},
+        {"role": "user", "content": [RESULT]},
+    ]
+    word, asked = {
+        "reasoning": ("A plan.", {"messages": [QUESTION, *step]}),
+        "schema": ("boolean", {"messages": [QUESTION], "tools": [READ | {"input_schema": SCHEMA}]}),
+    }[part]
+    prompt = json.loads(send(**asked).body)["content"][0]["text"]
+    count = ask(send.args[0], path="/v1/messages/count_tokens", **asked)
+    assert word in prompt and json.loads(count.body) == {"input_tokens": len(prompt)}
+
+
 TOO_LONG = "prompt is too long", "context_length_exceeded"
 BAD_IMAGE = "Could not process image", "The image data you provided does not represent a valid"
 REFUSALS = [

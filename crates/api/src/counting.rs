@@ -34,7 +34,7 @@ use super::{Answer, Backend, Piece, Request, Unread};
 /// Who makes a body's tokens.
 enum Counter {
     Router(Counting),
-    Engine(Namespace, Wordings, Misfits),
+    Engine(Namespace, Arc<Prompt>, Wordings, Misfits),
 }
 
 impl<B: Backend> Service<B> {
@@ -63,7 +63,7 @@ impl<B: Backend> Service<B> {
                 (kind == Kind::Tokenize).then(|| write_ids(&ids, &mut list));
                 (ids.len(), Bytes::from(list))
             }
-            Counter::Engine(namespace, wordings, misfits) => {
+            Counter::Engine(namespace, prompt, wordings, misfits) => {
                 let wish = Wish { answer_tokens: Some(0), ..Wish::default() };
                 let mut needs = served.needs(wish, &namespace);
                 wordings.narrow(misfits, &served, &namespace.tenant, &mut needs)?;
@@ -72,7 +72,7 @@ impl<B: Backend> Service<B> {
                     pass: head.pass(&self.api),
                     share: self.api.tenants.share(&namespace.tenant),
                     max_wait: self.api.max_wait(&namespace.tenant),
-                    prompt: no_prompt(&namespace, &served.model),
+                    prompt,
                     namespace,
                     needs,
                     output: 0..1,
@@ -139,14 +139,16 @@ impl<B: Backend> Service<B> {
             ));
         }
         let held = wordings.held_bytes();
-        Ok((served, Counter::Engine(namespace, wordings, misfits), held))
+        let prompt = no_prompt(&namespace, model, counting.is_unchecked());
+        Ok((served, Counter::Engine(namespace, prompt, wordings, misfits), held))
     }
 
     /// The router's count of a request's prompt, with the means to ask an engine for the true one.
     pub fn guess(&self, request: &Request) -> Guess {
         let (service, mut question) = (self.clone(), request.clone());
         let ask = move || {
-            question.prompt = no_prompt(&question.namespace, &question.model);
+            let is_unchecked = question.prompt.is_unchecked();
+            question.prompt = no_prompt(&question.namespace, &question.model, is_unchecked);
             (question.path, question.output, question.is_streamed) =
                 (Relay::COUNT_PATH, 0..1, false);
             (question.arrived, question.in_socket, question.meter) = (clock::now(), None, None);
@@ -166,7 +168,7 @@ impl<B: Backend> Service<B> {
     }
 }
 
-/// A count gives the engine's model no work.
-fn no_prompt(namespace: &Namespace, model: &ModelSpec) -> Arc<Prompt> {
-    Prompt::from_tokens(namespace.root(model), vec![0]).into()
+/// A count gives the engine's model no work. Its bridge still fits the chat as for an answer.
+fn no_prompt(namespace: &Namespace, model: &ModelSpec, is_unchecked: bool) -> Arc<Prompt> {
+    Prompt::from_tokens(namespace.root(model), vec![0]).unchecked(is_unchecked).into()
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use memchr::memmem;
 use quillpath_core::offer::EngineKind;
-use quillpath_core::wire::Update;
+use quillpath_core::wire::{Relay, Update};
 use quillpath_prompt::{
     mark, marked_instructions, marked_text, marks_in, opens_thought, with_schemas_described,
 };
@@ -253,7 +253,9 @@ impl RelayJob {
                 (missing, marked.has_tools && engine.omits(&model, Part::Schema).await?)
             }
         };
-        if let Some(Piece { description, .. }) = missing {
+        // A count is true whatever the prompt lacks.
+        let only_counts = matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH);
+        if let Some(Piece { description, .. }) = missing.filter(|_| !only_counts) {
             let advice = "A router that has the model's --tokenizer fits most requests to it";
             return Ok(Some(format!(
                 "the model's chat template leaves out {description}. {advice}"

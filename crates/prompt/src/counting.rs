@@ -20,6 +20,7 @@ pub struct Counting {
     pieces: Vec<Range<usize>>,
     reader: Reader,
     tokens: Tokens,
+    is_unchecked: bool,
 }
 
 impl Counting {
@@ -46,12 +47,19 @@ impl Counting {
                 None
             }
         };
-        Ok(Self { pieces: source.as_ref().map(pieces).unwrap_or_default(), source, reader, tokens })
+        let pieces = source.as_ref().map(pieces).unwrap_or_default();
+        let is_unchecked = tokenizer.cannot_check(&body.content, reader);
+        Ok(Self { pieces, source, reader, tokens, is_unchecked })
     }
 
     /// Whether its tokens will be the model's own.
     pub fn is_exact(&self) -> bool {
         self.tokens.is_rendered && self.tokens.knows_vocabulary
+    }
+
+    /// As for a [`Prompt`](crate::Prompt::is_unchecked).
+    pub fn is_unchecked(&self) -> bool {
+        self.is_unchecked
     }
 
     pub fn has_media(&self) -> bool {

@@ -44,6 +44,11 @@ impl Prompt {
         Self { is_rendered: false, can_hit, ..Self::from_tokens(root, words) }
     }
 
+    /// The same, for a request that its engine's bridge is or is not to check and fit.
+    pub fn unchecked(self, is_unchecked: bool) -> Self {
+        Self { is_unchecked, ..self }
+    }
+
     /// The day for which it was rendered, if its template prints the date.
     pub fn day(&self) -> Option<Day> {
         self.day

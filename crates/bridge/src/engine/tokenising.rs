@@ -30,12 +30,27 @@ fn add_effort(chat: &mut Fields) {
     }
 }
 
+/// vLLM takes both names for reasoning when it answers, but only the newer when it tokenises.
+fn rename_reasoning(chat: &mut Fields) {
+    let messages = chat.get_mut("messages").and_then(Value::as_array_mut);
+    for message in messages.into_iter().flatten().filter_map(Value::as_object_mut) {
+        if let Some(reasoning) = message.get("reasoning_content").cloned()
+            && message.get("reasoning").is_none_or(Value::is_null)
+        {
+            message.insert("reasoning".into(), reasoning);
+        }
+    }
+}
+
 /// The request as this kind of engine's `/tokenize` needs it, and whether it is a chat.
 fn worded(kind: EngineKind, body: &[u8], is_converted: bool) -> serde_json::Result<(Bytes, bool)> {
     let mut fields: Fields = serde_json::from_slice(body)?;
     let is_chat = fields.contains_key("messages");
     match kind {
-        EngineKind::Vllm => add_effort(&mut fields),
+        EngineKind::Vllm => {
+            add_effort(&mut fields);
+            rename_reasoning(&mut fields);
+        }
         EngineKind::LlamaCpp if !is_chat => {
             let (text, frames) = (fields.remove("prompt"), fields.remove("add_special_tokens"));
             return Ok((for_llama(text.into(), frames != Some(false.into())), false));
