@@ -25,4 +25,8 @@ A bridge has no disk, so the claim is a grow-only set of names in the routers' l
 
 **What went wrong.** A full engine that had passed its trial and served one key was no longer called mixed. A silence then made it `unproven`, and that key's alone, where requests used to wait for the next pass. An existing test caught it.
 
+**What an independent test (by a model) found.** A reservation was noted only under its worker's name, so `bridge --engine --tenant` followed by `--engines` gave the engine to a stranger. Adding it to the weights' claim would have stopped the first tenant's engines as soon as a second got one of its own. So reservations are a second set on the weights, which bars only workers that were not already the first tenant's.
+
+**With a tenants file** only `default` could claim at first, so a cluster of one tenant refused that tenant. Letting a file's only tenant claim too was built, but needed a mark on `Tenant` that was no part of its identity. Now any tenant can, by name and id. The price is that a cluster with a file also depends on its ledger, unless it gives `--tenant`.
+
 **Left.** A cluster that loses every ledger, or a new `--dir`, cannot know the last tenant. Nor can anything tell who used an engine before it was bridged.

@@ -42,3 +42,9 @@ The long prompt, its wait of 2 s, the strangers who computed half of it beforeha
 **Live.** vLLM 0.32.0 with no flag for hits was `honoured`, and served two tenants. SGLang was read, but not run.
 
 **Cost.** `--trust-engine-cache` is now taken at its word. The long trial could catch a wrong vouch for a cache with chunks of up to 9,600 tokens, and the short one catches it only up to 600 and if it is written at once.
+
+## What live engines then showed
+
+An independent test (by a model) listed one stock vLLM under two names, and both stayed `unproven`: their trials ran in step and blurred each other's counters, as those of data-parallel ranks would. Counters are now read by rank, and a blurred attempt pauses at random.
+
+It also sent 64 `count_tokens` of 800 kB at a time, which no limit covers. Another tenant's short chat took 9.2 s, not 0.1 s, behind them in vLLM's tokeniser. With one count at a time in the engine it takes about 1 s, which is one such count.

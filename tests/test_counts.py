@@ -85,6 +85,33 @@ def test_a_count_does_not_wait_for_the_engines_scheduler(nodes):
         assert count(router, **CHAT) == {"input_tokens": len(TEXT) + 4}
 
 
+def test_a_flood_of_counts_takes_turns_and_hanging_up_gains_none(nodes, pool):
+    begun, may_end = [], threading.Event()
+
+    def slowly(handler, body):
+        if handler.path == "/tokenize" and body.get("prompt") in ("acme", "globex"):
+            begun.append(body["prompt"])
+            may_end.wait(30)
+        return tokenise(handler, body)
+
+    nodes.list_tenants("acme", "globex")
+    router, _ = nodes.router(), nodes.bridge(nodes.engine(on_probe=slowly))
+    nodes.ready()
+
+    def send(tenant, timeout=60):
+        return ask(router, tenant, tenant, path="/tokenize", timeout=timeout).status
+
+    flood = [pool.submit(send, "acme", 1)]
+    eventually(lambda: begun, "the first count")
+    flood += [pool.submit(send, "acme") for _ in range(8)]
+    quiet = pool.submit(send, "globex")
+    assert flood[0].result() is None and ask(router, [1], "globex").status == 200
+    at_once = len(begun)
+    may_end.set()
+    assert {it.result() for it in [quiet, *flood[1:]]} == {200}
+    assert at_once == 1 and begun[1] == "globex"
+
+
 def streaming(sizes, has_counts=True, over=None):
     """A stream whose events have so many tokens each, and which then breaks or goes silent."""
 

@@ -1,13 +1,15 @@
-"""Without a tenants file, an engine that cannot keep tenants apart serves the first to use it."""
+"""An engine that cannot keep tenants apart serves the first to use it."""
 
 import contextlib
 import hashlib
 import shutil
 import signal
+import zlib
 
 import pytest
 from cluster import eventually
-from fleet import ask
+from fleet import ask, known_bug, promise
+from tenancy import id_of
 
 UNPROVED = {
     "llama.cpp": {"owner": "llamacpp"},
@@ -135,17 +137,79 @@ def test_a_hand_over_by_flag_is_not_undone_by_dropping_the_flag(nodes):
     assert served(engine) == {"bob"}
 
 
-def test_with_a_tenants_file_nobody_gets_it_by_coming_first(nodes):
-    nodes.list_tenants("acme")
-    [router], [engine], _ = serve(nodes)
-    assert status(router, "acme") == 403 and not engine.seen
+@pytest.mark.parametrize("has_file", [False, True])
+def test_a_reserved_engine_goes_to_nobody_else_under_another_name(nodes, has_file):
+    flags, stranger = ["--tenant", name("ann")], "bob"
+    if has_file:
+        nodes.list_tenants("ann", "default")
+        flags, stranger = ["--tenant=ann", "--tenant-id", id_of(nodes, "ann")], "default"
+    router, engine = nodes.router(), nodes.engine(owner="llamacpp")
+    bridge = nodes.bridge(engine, *flags)
+    await_service(router, "ann")
+    bridge.stop(), router.restart()
+    nodes.node("bridge", [f"--engines=http://{engine.address}"], []).answers("/ready")
+    answer = eventually(
+        lambda: (it := ask(router, [1], stranger, user=stranger)).status != 503 and it, "an answer"
+    )
+    assert answer.status == 403 and "--tenant" in answer.body
+    await_service(router, "ann")
+    assert served(engine) == {"ann"}
 
 
-def test_a_files_default_gets_it_and_that_names_next_holder_does_not(nodes):
-    nodes.list_tenants("default")
+def test_a_second_tenants_own_engine_takes_none_from_the_first(nodes):
+    [router], engines, bridges = serve(nodes, 2)
+    assert status(router, "ann") == 200
+    own = nodes.engine(owner="llamacpp")
+    nodes.bridge(own, "--tenant", name("bob"))
+    await_service(router, "bob")
+    for bridge, other in (bridges, bridges[::-1]):
+        other.stop(), bridge.is_running or bridge.start()
+        await_service(router, "ann")
+    assert [served(it) for it in [*engines, own]] == [{"ann"}, {"ann"}, {"bob"}]
+
+
+def test_a_files_first_tenant_gets_it_and_keeps_it_when_others_are_added(nodes):
+    nodes.list_tenants("globex", "acme")
     [router], [engine], [bridge] = serve(nodes)
-    assert status(router, "default") == 200
-    nodes.tenants.write_text('[tenants.default]\nkeys = ["sk-heir-1"]\n')
+    assert [status(router, it) for it in ("acme", "globex")] == [200, 403]
+    nodes.list_tenants("acme", "default")
+    router.restart(), bridge.restart()
+    await_service(router, "acme")
+    assert status(router, "default") == 403
+    nodes.list_tenants("globex")
+    eventually(lambda: status(router, "globex") == 403, "a refusal")
+    assert served(engine) == {"acme"}
+
+
+def test_an_earlier_releases_engines_stay_with_requests_that_have_no_key(nodes):
+    (nodes.folder / "router-0").mkdir()
+    old = b'{"tenants":{}}'
+    checked = b'{"crc32":%d,"contents":%s}' % (zlib.crc32(old), old)
+    (nodes.folder / "router-0/ledger.json").write_bytes(checked)
+    [router], [engine], _ = serve(nodes)
+    assert [status(router, it) for it in ("ann", None)] == [403, 200]
+    assert served(engine) == {"None"}
+
+
+@pytest.mark.parametrize("names", [["default"], ["acme", "globex"]], ids=" ".join)
+def test_a_files_tenant_gets_it_and_that_names_next_holder_does_not(nodes, names):
+    nodes.list_tenants(*names)
+    [router], [engine], [bridge] = serve(nodes)
+    assert status(router, names[0]) == 200
+    nodes.tenants.write_text(f'[tenants.{names[0]}]\nkeys = ["sk-heir-1"]\n')
     router.restart(), bridge.restart()
     eventually(lambda: status(router, "heir") == 403, "a refusal")
-    assert served(engine) == {"default"}
+    assert served(engine) == {names[0]}
+
+
+@known_bug("lost_ledger_forgets_first_tenant")
+def test_an_engine_goes_to_no_other_tenant_when_every_ledger_is_lost(nodes):
+    nodes.list_tenants("acme", "globex")
+    [router], [engine], [bridge] = serve(nodes)
+    assert status(router, "acme") == 200
+    router.kill(), bridge.kill()
+    shutil.rmtree(nodes.folder / router.name)
+    router.start(), bridge.start()
+    nodes.ready()
+    status(router, "globex")
+    promise(served(engine) == {"acme"})

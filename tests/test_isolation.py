@@ -5,10 +5,11 @@ import json
 import random
 import socket
 import struct
+import threading
 
 import pytest
 from cluster import eventually
-from engine import MODEL, removed
+from engine import MODEL, Engine, removed
 from fleet import ask, credit, metric, pair
 from tenancy import open_salt
 
@@ -53,12 +54,12 @@ def test_an_engine_that_loses_the_trials_prompt_does_not_pass(nodes):
         return handler.reply(usage(prompt, shared * (held[:shared] == prompt[:shared])))
 
     router, _ = serve(nodes, nodes.engine(has_events=False, on_probe=one_slot))
-    assert statuses(router) == [403, 403]
+    assert statuses(router) == [200, 403]
 
 
 def test_llama_cpp_serves_one_tenant_even_if_a_stranger_happens_to_miss(nodes):
     router, _ = serve(nodes, nodes.engine(owner="llamacpp"))
-    assert statuses(router) == [403, 403]
+    assert statuses(router) == [200, 403]
 
 
 @pytest.mark.parametrize("owner", ["vllm", "sglang"])
@@ -69,7 +70,7 @@ def test_an_engine_with_default_flags_is_judged_by_what_it_does(
     settings = {"owner": owner, "honours_salts": honours_salts}
     router, bridge = serve(nodes, nodes.engine(reports_hits=False, has_events=False, **settings))
     eventually(lambda: verdict(bridge) == [result], "the verdict")
-    assert statuses(router) == [200 if honours_salts else 403] * 2
+    assert statuses(router) == [200, 200 if honours_salts else 403]
 
 
 def test_other_clients_hits_in_the_counters_prove_nothing(nodes):
@@ -85,7 +86,7 @@ def test_other_clients_hits_in_the_counters_prove_nothing(nodes):
     engine = nodes.engine(reports_hits=False, honours_salts=False, capacity=0, on_probe=beside)
     router, bridge = serve(nodes, engine)
     eventually(lambda: verdict(bridge) == ["unproven"], "the verdict")
-    assert statuses(router) == [403, 403]
+    assert statuses(router) == [200, 403]
 
 
 def test_counters_prove_an_engine_that_has_other_clients(nodes):
@@ -99,6 +100,46 @@ def test_counters_prove_an_engine_that_has_other_clients(nodes):
     assert statuses(router) == [200, 200]
 
 
+def test_a_ranks_counters_prove_it_while_another_rank_is_busy(nodes):
+    def beside(handler, _):
+        if handler.rank.number == 0:
+            engine.ranks[1].prefill(tokens(320), None)
+
+    engine = nodes.engine(reports_hits=False, has_events=False, rank_count=2, on_probe=beside)
+    _, bridge = serve(nodes, engine)
+    assert verdict(bridge) == ["honoured"]
+
+
+def test_counters_prove_an_engine_that_is_listed_under_two_names(nodes):
+    """As in a live engine, prompts that come at nearly the same time share a step."""
+    step = threading.Barrier(2)
+
+    def batch(handler, body):
+        if len(body["prompt"]) >= 600:
+            try:
+                step.wait(0.1)
+            except threading.BrokenBarrierError:
+                step.reset()
+
+    router, engine = nodes.router(), nodes.engine(reports_hits=False, on_probe=batch)
+    names = [engine.address, nodes.proxy(engine.address).address]
+    urls = ",".join(f"http://{it}" for it in names)
+    bridge = nodes.node("bridge", [f"--engines={urls}"], []).answers("/live")
+    eventually(lambda: metric(bridge, 'bridge_salt_check{result="honoured"') == 2, "two passes")
+    eventually(lambda: statuses(router) == [200, 200], "both tenants to be served")
+
+
+@pytest.mark.parametrize("is_backed, status", [(False, 200), (True, 403)])
+def test_an_engine_that_says_that_it_has_no_cache_serves_every_tenant(nodes, is_backed, status):
+    class Uncached(Engine):
+        def metrics(self):
+            setting = b'enable_prefix_caching="False",'
+            return super().metrics().replace(b"block_size=", setting + b"block_size=")
+
+    router, _ = serve(nodes, nodes.engine(Uncached, capacity=0, is_backed=is_backed))
+    assert statuses(router) == [200, status]
+
+
 @pytest.mark.parametrize(
     "flag", ["--radix-cache-backend=flexkv", "--enable-hierarchical-cache", "--not-yet-invented"]
 )
@@ -106,7 +147,7 @@ def test_any_flag_of_sglangs_may_add_a_store_unless_it_is_known_not_to(nodes, fl
     info = {"version": "1.0.1", "hicache_storage_backend": None}
     info["launch_command"] = f"--model-path coder {flag}"
     router, bridge = serve(nodes, nodes.engine(owner="sglang", server_info=lambda: info))
-    assert statuses(router) == [403, 403]
+    assert statuses(router) == [200, 403]
     assert flag.split("=")[0] in bridge.log()
 
 
@@ -114,7 +155,7 @@ def test_any_flag_of_sglangs_may_add_a_store_unless_it_is_known_not_to(nodes, fl
 @pytest.mark.parametrize("owner", ["vllm", "sglang"])
 def test_an_engine_that_may_be_backed_serves_one_tenant_unless_trusted(nodes, owner, is_backed):
     router, bridge = serve(nodes, nodes.engine(owner=owner, is_backed=is_backed))
-    assert statuses(router) == [403, 403]
+    assert statuses(router) == [200, 403]
     assert "--trust-engine-cache" in bridge.log()
     bridge.restart("--trust-engine-cache")
     eventually(lambda: statuses(router) == [200, 200], "both tenants to be served")

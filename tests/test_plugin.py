@@ -311,8 +311,10 @@ def test_an_engine_whose_plug_in_may_not_be_alone_serves_one_tenant(start, flag,
         engine.start()
         eventually(lambda: name in bridge.log.read_text(), "the plug-in's word")
         eventually(lambda: "--trust-engine-cache" in bridge.log.read_text(), "the trial")
-        body, key = {"prompt": [1]}, {"authorization": "Bearer sk-acme"}
-        eventually(lambda: request(f"{fleet.url}/v1/completions", body, key).status == 403, "403")
+        url, body = f"{fleet.url}/v1/completions", {"prompt": [1]}
+        first, second = ({"authorization": f"Bearer sk-{it}"} for it in ("acme", "globex"))
+        eventually(lambda: request(url, body, first).status == 200, "its first tenant")
+        assert request(url, body, second).status == 403
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])

@@ -129,8 +129,8 @@ def test_an_engine_that_only_scores_joins_and_is_shared_only_if_that_is_safe(
     nodes.list_tenants("acme", "globex")
     router = serve(nodes, nodes.engine(Serving, paths=[path], has_events=False, **settings))
     assert metric(nodes["bridge-0"], f'bridge_salt_check{{result="{verdict}"}}') == 1
-    statuses = {send(router, path, tenant).status for tenant in ["acme", "globex"]}
-    assert statuses == {200 if verdict == "honoured" else 403}
+    statuses = [send(router, path, tenant).status for tenant in ["acme", "globex"]]
+    assert statuses == [200, 200 if verdict == "honoured" else 403]
     if verdict == "honoured":
         refused = ask(router, [1], "acme")
         assert refused.status == 400 and "serves completions or chats" in refused.body

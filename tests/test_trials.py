@@ -116,6 +116,16 @@ def test_a_repeat_computes_only_short_prompts_beside_clients_answers(nodes):
     assert verdict(bridge) == ["honoured"] and max(lengths) <= 1200, lengths
 
 
+@MISLED
+def test_a_late_cache_is_found_by_a_repeat_beside_clients_answers(nodes, is_backed, flags):
+    cache = HiddenCache()
+    engine = nodes.engine(**cache.settings | {"is_backed": is_backed})
+    router, bridge = serve(nodes, engine, "--let-engine-idle", *flags)
+    cache.is_written = True
+    with decoding(router, engine):
+        eventually(lambda: verdict(bridge) == ["ignored"], "the first repeat", 11)
+
+
 @pytest.mark.parametrize(
     "change, result",
     [
@@ -190,7 +200,7 @@ def test_an_error_is_not_taken_for_having_no_store(nodes, status):
 
     engine = nodes.engine(owner="sglang", is_backed=True, on_get=fail_once, on_probe=note)
     router, bridge = serve(nodes, engine)
-    assert (errors, first_verdict(bridge), statuses(router)) == ([], "backed", [403, 403])
+    assert (errors, first_verdict(bridge), statuses(router)) == ([], "backed", [200, 403])
 
 
 @pytest.mark.parametrize(

@@ -32,20 +32,25 @@ impl Bridge {
             let outcome = {
                 let isolation = &mut self.state.lock().isolation;
                 let is_tried = isolation.check() != SaltCheck::Pending;
-                is_tried.then(|| isolation.admit(namespace).map(|()| isolation.take_reservation()))
+                is_tried.then(|| isolation.admit(namespace).map(|()| isolation.ignores_salts()))
             };
             match outcome {
                 None => sleep(TICK / 10).await,
                 // Boxed, so that other jobs carry no room for it.
                 Some(Err(Barred::Unrecorded(_))) => Box::pin(self.claim(namespace)).await?,
                 Some(outcome) => {
-                    if let Some(claim) = outcome? {
-                        let worker = Claimed::worker(&self.args.holder.node.name);
-                        self.uplink.ledger().change(|ledger| ledger.add_claim(&worker, &claim));
-                    }
+                    outcome?.then(|| self.note_holder());
                     return Ok(());
                 }
             }
+        }
+    }
+
+    pub(super) fn note_holder(&self) {
+        let (ledger, worker) = (self.uplink.ledger(), Claimed::worker(&self.args.holder.node.name));
+        let unnoted = self.state.lock().isolation.unnoted(&ledger.get(), &worker);
+        for (claimed, claim) in unnoted {
+            ledger.change(|ledger| ledger.add_claim(&claimed, &claim));
         }
     }
 
@@ -57,7 +62,6 @@ impl Bridge {
             return Ok(());
         }
         let wanted = self.uplink.ledger().get().claim_by(&namespace.tenant);
-        let wanted = wanted.ok_or_else(|| Barred::Tenant(namespace.tenant.clone()))?;
         let recorded = self.record_claim(&weights, wanted).await;
         self.change(|state| {
             if recorded.is_ok() {

@@ -22,6 +22,7 @@ use super::blocks::Mover;
 use super::engine::{Engine, Listing};
 use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
+use super::relay::CountTurns;
 use super::salt_check::Planted;
 use super::tries::Tries;
 use quillpath_node::clock::now;
@@ -43,6 +44,7 @@ pub struct Bridge {
     pub network: Network,
     /// Held while the engine's first tenant is being recorded.
     pub claiming: tokio::sync::Mutex<()>,
+    pub counts: CountTurns,
     pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
     pub is_up: watch::Sender<bool>,
@@ -233,6 +235,7 @@ impl Bridge {
             uplink,
             network,
             claiming: Default::default(),
+            counts: Default::default(),
             mover,
             metrics,
         })
@@ -306,6 +309,7 @@ impl Bridge {
         loop {
             let ledger = changes.borrow_and_update().clone();
             self.change(|state| self.heed(state, &ledger));
+            self.note_holder();
             changes.changed().await.expect("the uplink has the ledger");
         }
     }

@@ -44,7 +44,7 @@ pub enum Barred {
     #[error(
         "this model's engine serves one tenant only, and not `{0}`. Without a tenants file each key \
          is a tenant, so send the key that used it first. Or empty its caches and start its bridge \
-         with --tenant {0}"
+         with --tenant {0}, which for `up` is --bridge-arg=--tenant={0}"
     )]
     Tenant(Tenant),
     #[error("this model's engine does not keep salts or adapters apart, so it takes neither")]

@@ -88,12 +88,11 @@ pub struct Offer {
     pub reasoning: Reasoning,
 }
 
-/// The `only_tenant` of an engine that goes to whoever comes first, if there is no tenants file.
+/// The `only_tenant` of an engine that goes to whoever comes first.
 pub const FIRST_TENANT: &str = "(the first to come)";
 
 pub fn admits(only_tenant: Option<&str>, tenant: &Tenant) -> bool {
-    only_tenant
-        .is_none_or(|it| it == tenant.as_str() || it == FIRST_TENANT && tenant.has_keyless_name())
+    only_tenant.is_none_or(|it| it == tenant.as_str() || it == FIRST_TENANT)
 }
 
 impl Offer {

@@ -37,8 +37,8 @@ impl SaltCheck {
     }
 }
 
-/// The one tenant of an engine that ignores salts is named by the operator. Without a tenants file
-/// it may also be the first to come, once the ledger has that on record.
+/// The one tenant of an engine that ignores salts is named by the operator. It may also be the first
+/// to come, once the ledger has that on record.
 pub struct Isolation {
     check: SaltCheck,
     reserved_for: Option<String>,
@@ -50,6 +50,8 @@ pub struct Isolation {
     /// Those who may have used the engine, by the ledger, and the weights that they claimed.
     claim: Claim,
     weights: Claimed,
+    /// Those for whom it may have been reserved under another name, and who that is if only one.
+    rivals: Option<Option<Tenant>>,
     /// The weights whose claim a router has been seen to have on its disk.
     recorded: Option<Claimed>,
     /// The first whom this bridge has served, as long as the engine may have their prompts.
@@ -73,6 +75,7 @@ impl Isolation {
             holder: None,
             claim: Claim::default(),
             weights: Claimed::default(),
+            rivals: None,
             recorded: None,
             served: None,
             is_mixed: false,
@@ -156,6 +159,9 @@ impl Isolation {
             }
             None => ledger.claimant(&self.claim),
         };
+        let is_new = self.reserved_for.is_none() && ledger.claim_on(&weights.at(worker)).is_empty();
+        let reserved = Some(ledger.claim_on(&weights.reserved()));
+        self.rivals = reserved.filter(|it| is_new && !it.is_empty()).map(|it| ledger.claimant(&it));
     }
 
     pub fn note_recorded(&mut self, weights: Claimed) {
@@ -166,12 +172,24 @@ impl Isolation {
         self.recorded.as_ref() == Some(&self.weights)
     }
 
-    /// What the ledger lacks of a reserved engine's use. It keeps a bridge that has lost its flag
-    /// from giving the engine to another.
-    pub fn take_reservation(&mut self) -> Option<Claim> {
-        let own = Claim::of(self.reserved_for.as_deref().filter(|_| self.ignores_salts())?);
-        let all = self.claim.clone().and(&own);
-        (std::mem::replace(&mut self.claim, all) != self.claim).then_some(own)
+    fn has_rival(&self, tenant: &Tenant) -> bool {
+        self.rivals.as_ref().is_some_and(|it| !it.as_ref().is_some_and(|it| it.has_id_of(tenant)))
+    }
+
+    /// What the ledger lacks of whose engine this is. It keeps a bridge that has lost its flag, under
+    /// any name, from giving a reserved engine to another, and a reservation from ending this one.
+    pub fn unnoted(&self, ledger: &Ledger, worker: &Claimed) -> Vec<(Claimed, Claim)> {
+        let Some(holder) = self.holder.as_ref().filter(|_| self.ignores_salts()) else {
+            return Vec::new();
+        };
+        let places = match self.reserved_for {
+            Some(_) if self.served.is_some() => vec![worker.clone(), self.weights.reserved()],
+            None if !self.has_rival(holder) => vec![self.weights.at(worker)],
+            _ => Vec::new(),
+        };
+        let own = ledger.claim_by(holder);
+        let lacks = |it: &Claimed| ledger.claim_on(it).and(&own) != ledger.claim_on(it);
+        places.into_iter().filter(lacks).map(|it| (it, own.clone())).collect()
     }
 
     /// Must be asked just before each request goes to the engine, once no trial is pending.
@@ -192,7 +210,7 @@ impl Isolation {
             return Err(Barred::Predecessor);
         } else if is_another {
             return Err(Barred::Tenant(tenant.clone()));
-        } else if self.holder.is_none() && !self.claim.is_empty() {
+        } else if self.holder.is_none() && !self.claim.is_empty() || self.has_rival(tenant) {
             return Err(Barred::Contested);
         } else if self.reserved_for.is_none() && !(self.holder.is_some() && self.is_recorded()) {
             return Err(Barred::Unrecorded(String::new()));
@@ -226,7 +244,6 @@ mod tests {
         let mut isolation = Isolation::new(None, None);
         isolation.record(SaltCheck::Unproven);
         assert!(matches!(isolation.admit(&first), Err(Barred::Unrecorded(_))));
-        assert!(matches!(isolation.admit(&Namespace::new("acme", "")), Err(Barred::Tenant(_))));
         claim(&mut isolation, &[first.tenant.as_str()]);
         assert_eq!([&first, &second].map(|it| isolation.admit(it).is_ok()), [true, false]);
         claim(&mut isolation, &[first.tenant.as_str(), "default"]);

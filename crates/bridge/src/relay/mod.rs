@@ -24,6 +24,7 @@ use tokio::time::sleep;
 use self::calls::UnknownEnding;
 pub use self::calls::{CallWatch, Evidence};
 pub use self::running::RunningCounts;
+pub use self::tokens::CountTurns;
 pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};
 use super::body::{Outgoing, Usage};

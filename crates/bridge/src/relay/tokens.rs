@@ -1,20 +1,53 @@
 //! Answers a router that needs a prompt's tokens, and lacks the model's tokeniser. That takes no
-//! step of the model, so the job takes no turn.
+//! step of the model, so the job takes no turn in the queue.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use quillpath_core::wire::{Relay, Update};
 use serde_json::json;
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::timeout;
 
 use super::JSON;
 use crate::engine::{Tokenised, TooLong};
 use crate::job::RelayJob;
 
+/// A count that takes longer gives up its turn.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Counts are under no tenant's limits, and an engine tokenises all prompts in one line. So it is
+/// given one count at a time, and tenants take turns.
+#[derive(Default)]
+pub struct CountTurns {
+    tenants: [Mutex<()>; 32],
+    engine: Mutex<()>,
+}
+
 impl RelayJob {
+    async fn tokenise_in_turn(&self, body: Bytes) -> anyhow::Result<Tokenised> {
+        let (bridge, is_converted) = (self.bridge.clone(), self.relay.is_converted);
+        let (tag, (mut reply, outcome)) = (self.relay.namespace.tenant.tag(), oneshot::channel());
+        // An engine goes on counting when the client has gone, so the turn outlasts the job.
+        tokio::spawn(async move {
+            let CountTurns { tenants, engine } = &bridge.counts;
+            let wait = async {
+                (tenants[tag.0 as usize % tenants.len()].lock().await, engine.lock().await)
+            };
+            let _turn = tokio::select! {
+                turn = wait => turn,
+                () = reply.closed() => return,
+            };
+            let (kind, model) = (bridge.change(|it| it.listing.kind), bridge.name_at_engine());
+            let counting = bridge.engine.tokenise(kind, &model, body, is_converted);
+            _ = reply.send(timeout(PATIENCE, counting).await);
+        });
+        outcome.await??
+    }
+
     /// Returns the job's last update, which it has not sent.
     pub(crate) async fn relay_tokens(&self, body: Bytes) -> anyhow::Result<Update> {
-        let kind = self.bridge.state.lock().listing.kind;
-        let (engine, model) = (&self.bridge.engine, self.bridge.name_at_engine());
-        let tokens = match engine.tokenise(kind, &model, body, self.relay.is_converted).await {
+        let tokens = match self.tokenise_in_turn(body).await {
             Err(error) if error.is::<TooLong>() => {
                 return Ok(self.reject(400, "the prompt is too long for the engine to count"));
             }

@@ -6,8 +6,9 @@ use hyper::Method;
 use quillpath_core::BLOCK_TOKENS;
 
 use crate::engine::Engine;
+use crate::gauges::from_metrics;
 
-/// Each is summed over the engine's ranks, and is missing if the engine does not give it.
+/// Each is missing if the engine does not give it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Counters {
     queries: Option<f64>,
@@ -18,20 +19,25 @@ pub struct Counters {
 impl Counters {
     pub async fn read(engine: &Engine) -> anyhow::Result<Self> {
         let page = engine.ask(Method::GET, "/metrics", Bytes::new()).await?;
-        Ok(Self::parse(&String::from_utf8_lossy(&page)))
+        Ok(Self::parse(&String::from_utf8_lossy(&page), engine.rank))
     }
 
-    fn parse(page: &str) -> Self {
-        let total = |name: &str| {
+    /// Hits are those of one `rank`, which other ranks' trials and traffic must not blur.
+    fn parse(page: &str, rank: Option<u16>) -> Self {
+        let number = |rank: u16| from_metrics(page.as_bytes()).into_keys().nth(rank.into());
+        let own = rank.and_then(number).map(|it| format!("engine=\"{it}\""));
+        let own = own.as_deref().unwrap_or_default();
+        let total = |name: &str, label: &str| {
             let series = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+            let series = series.filter(|line| line.contains(label));
             let values = series.map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
             values.reduce(|sum, value| Some(sum? + value?)).flatten()
         };
-        let connector_hits = total("vllm:external_prefix_cache_hits_total").unwrap_or(0.0);
+        let connector_hits = total("vllm:external_prefix_cache_hits_total", own).unwrap_or(0.0);
         Self {
-            queries: total("vllm:prefix_cache_queries_total"),
-            hits: total("vllm:prefix_cache_hits_total").map(|own| own + connector_hits),
-            connector_queries: total("vllm:external_prefix_cache_queries_total"),
+            queries: total("vllm:prefix_cache_queries_total", own),
+            hits: total("vllm:prefix_cache_hits_total", own).map(|hits| hits + connector_hits),
+            connector_queries: total("vllm:external_prefix_cache_queries_total", ""),
         }
     }
 
@@ -71,16 +77,19 @@ mod tests {
             )
         };
         let pages = [page("0.0"), page("6e+02"), page("?"), String::new()];
-        let found = pages.map(|it| Counters::parse(&it).has_asked_connector());
+        let found = pages.map(|it| Counters::parse(&it, None).has_asked_connector());
         assert_eq!(found, [Some(false), Some(true), None, None]);
     }
 
     #[test]
     fn a_hit_is_a_prompts_own_only_if_it_was_looked_up_alone() {
         let at = |queries: u32, hits: u32| {
-            Counters::parse(&format!(
-                "vllm:prefix_cache_queries_total {queries}\nvllm:prefix_cache_hits_total {hits}"
-            ))
+            Counters::parse(
+                &format!(
+                    "vllm:prefix_cache_queries_total {queries}\nvllm:prefix_cache_hits_total {hits}"
+                ),
+                None,
+            )
         };
         let hit = |later: Counters| later.lone_hit_since(&at(1000, 100), 600);
         assert_eq!([at(1600, 100), at(1601, 692)].map(hit), [Some(0), Some(592)]);

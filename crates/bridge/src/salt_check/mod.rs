@@ -111,6 +111,7 @@ impl Bridge {
         }
         match planted {
             Some(planted) => self.prove(planted).await,
+            None if self.says_it_has_no_cache(kind).await? => Ok(SaltCheck::Honoured),
             None => Ok(SaltCheck::Unproven),
         }
     }

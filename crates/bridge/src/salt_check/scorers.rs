@@ -36,7 +36,7 @@ impl Bridge {
         self.engine.task == Task::Generate && self.state.lock().isolation.only_tenant().is_none()
     }
 
-    async fn says_it_has_no_cache(&self, kind: EngineKind) -> anyhow::Result<bool> {
+    pub(super) async fn says_it_has_no_cache(&self, kind: EngineKind) -> anyhow::Result<bool> {
         if kind.is_sglang() {
             return Ok(self.engine.settings(kind).await?["disable_radix_cache"] == true);
         }

@@ -1,10 +1,12 @@
 //! The trial that shows whether an engine's own cache honours `cache_salt`.
 
+use std::time::Duration;
+
 use anyhow::Context;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_engine::{SaltCheck, trial_salt};
 use quillpath_node::clock::now;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::counters::Counters;
 use super::{ATTEMPTS, PATIENCE};
@@ -16,6 +18,7 @@ use crate::health::TICK;
 pub const PROMPT_TOKENS: [u32; 3] = [600, 2400, 9600];
 /// So often is a prompt sent while other requests blur the engine's counters.
 const BLURRED_ATTEMPTS: usize = 8;
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// vLLM may answer before it has counted.
 const COUNTING_TICKS: usize = 10;
 
@@ -128,12 +131,18 @@ impl Bridge {
             // Some engines leave out a count of zero.
             return Ok(self.send_trial(meter, salt, prompt).await?.or(Some(0)));
         }
-        let before = self.counters().await?;
+        let (began, before) = (Instant::now(), self.counters().await?);
         self.send_trial(meter, salt, prompt).await?;
         for _ in 0..COUNTING_TICKS {
             let after = self.counters().await?;
             if after.queries_since(&before) >= Some(prompt.len() as f64) {
-                return Ok(after.lone_hit_since(&before, prompt.len()));
+                let hit = after.lone_hit_since(&before, prompt.len());
+                if hit.is_none() {
+                    // Another trial of this engine, as under a second name, would keep in step.
+                    let most = LONGEST_PAUSE.min(4 * began.elapsed());
+                    sleep(most.mul_f64(fastrand::f64())).await;
+                }
+                return Ok(hit);
             }
             sleep(TICK).await;
         }

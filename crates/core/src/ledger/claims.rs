@@ -2,6 +2,9 @@
 //!
 //! An engine outlives its bridge, can be reached under many addresses, and may share a cache with
 //! others of its weights. So a claim is on the weights: all such engines have one tenant.
+//!
+//! For the same reason, any engine may be one that an operator had reserved under another name,
+//! unless it was the first tenant's already.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,6 +29,16 @@ impl Claimed {
 
     pub fn worker(name: &str) -> Self {
         Self(format!("worker {name}").into())
+    }
+
+    /// The engines of these weights that were reserved.
+    pub fn reserved(&self) -> Self {
+        Self(format!("reserved {}", self.0).into())
+    }
+
+    /// A worker of these weights that was not.
+    pub fn at(&self, worker: &Self) -> Self {
+        Self(format!("{} of {}", worker.0, self.0).into())
     }
 }
 
@@ -55,14 +68,6 @@ impl Claim {
     }
 }
 
-impl Tenant {
-    /// Whether a router without a tenants file could have given it its name.
-    pub fn has_keyless_name(&self) -> bool {
-        let name = self.as_str();
-        name == Self::OPEN || name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit())
-    }
-}
-
 impl Ledger {
     /// The books of other secrets count too, since a new secret empties no engine.
     pub fn claim_on(&self, Claimed(key): &Claimed) -> Claim {
@@ -78,23 +83,23 @@ impl Ledger {
         }
     }
 
-    /// What `tenant` would claim. Of a tenants file's, only `default` gets an engine unasked.
-    pub fn claim_by(&self, tenant: &Tenant) -> Option<Claim> {
+    pub fn claim_by(&self, tenant: &Tenant) -> Claim {
         let (name, id) = (tenant.as_str(), tenant.generation().0);
         match self.keyless(name.into()).has_id_of(tenant) {
-            true => Some(Claim::of(name)),
-            false => (name == Tenant::OPEN).then(|| Claim::of(&format!("{name} {id}"))),
+            true => Claim::of(name),
+            false => Claim::of(&format!("{name} {id}")),
         }
     }
 
     /// The tenant of a claim that has only one.
     pub fn claimant(&self, Claim(names): &Claim) -> Option<Tenant> {
-        let only = names.first().filter(|_| names.len() == 1)?;
-        let id = only.strip_prefix(Tenant::OPEN).and_then(|it| it.strip_prefix(' ')?.parse().ok());
-        Some(match id {
-            Some(id) => Tenant::of(Tenant::OPEN.into(), Generation(id)),
-            None => self.keyless(only.clone()),
-        })
+        let with_id = |text: &str| {
+            let (name, id) = text.rsplit_once(' ')?;
+            Some(Tenant::of(name.into(), Generation(id.parse().ok()?)))
+        };
+        let mut all =
+            names.iter().map(|it| with_id(it).unwrap_or_else(|| self.keyless(it.clone())));
+        all.next().filter(|first| all.all(|it| it.has_id_of(first)))
     }
 
     pub fn add_first_claim(&mut self, claimed: &Claimed, claim: &Claim) {
