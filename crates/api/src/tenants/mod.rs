@@ -43,6 +43,8 @@ pub struct Tenants {
     first_contents: Mutex<Vec<u8>>,
     /// The keys that have left the file since the start. They only explain a slip in a purge.
     departed: Mutex<HashSet<KeyHash>>,
+    /// The ids of the names whose open requests are within their [grace](absence).
+    absent: Mutex<HashMap<Arc<str>, TenantId>>,
     freshness: Freshness,
     ledger: SharedLedger,
     next_watch: AtomicU64,
@@ -174,9 +176,11 @@ impl Tenants {
     /// The tenant that an operator means by `text`, which is taken for a key only if it is no name.
     pub fn by_name_or_key(&self, text: &str) -> Tenant {
         let by_key = (!self.is_name(text)).then(|| self.listed(Some(text.as_bytes()))).flatten();
-        // No request reaches a cache of a name that the file lacks.
-        let nobody = || self.ledger.get().tenant(text.into(), TenantId::default());
-        by_key.or_else(|| self.named(text)).unwrap_or_else(nobody)
+        by_key.or_else(|| self.named(text)).unwrap_or_else(|| {
+            // Once its grace has passed, no request reaches a cache of a name that the file lacks.
+            let id = self.absent.lock().get(text).copied().unwrap_or_default();
+            self.ledger.get().tenant(text.into(), id)
+        })
     }
 
     /// The names that a purge of `text` is meant for. Without a file, a key may look like a name,

@@ -211,6 +211,7 @@ impl Tenants {
                     };
                     ended = std::mem::take(&mut edit.ended);
                     self.departed.lock().extend(std::mem::take(&mut edit.gone_keys));
+                    self.note_absent(&listing.read(), &edit);
                     let gone = replace(listing, edit);
                     self.end_revoked(listing, &ended);
                     let listed = listing.read();
@@ -233,8 +234,17 @@ impl Tenants {
                 let (count, first) = (overdue.len(), Vec::from_iter(overdue.iter().take(100)));
                 info!(count, ?first, "tenants have left the file; their blocks stay until pruned");
                 self.cancel_watches(|it| overdue.contains(it.tenant.as_str()));
+                self.absent.lock().retain(|name, _| !overdue.contains(name));
             }
         }
+    }
+
+    fn note_absent(&self, old: &Listing, edit: &Edit) {
+        let mut absent = self.absent.lock();
+        // A name that is back is dropped at the next edit, so that it is always found in one place.
+        absent.retain(|name, _| !old.tenants.contains_key(name));
+        let with_id = |name: &Arc<str>| Some((name.clone(), old.tenants.get(name)?.id));
+        absent.extend(edit.gone.iter().filter_map(with_id));
     }
 
     /// Ends those requests of `names` whose keys are no longer theirs.

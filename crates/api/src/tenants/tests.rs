@@ -160,7 +160,9 @@ async fn an_absence_ends_requests_a_change_of_keys_does_not_and_neither_erases()
 
     router.hold(OTHER, GRACE).await;
     assert!(!router.takes("second") && !next_watch.is_cancelled());
+    assert!(router.tenants.by_name_or_key("acme") == next, "its open request may still move");
     sleep(SOON).await;
+    assert!(router.tenants.by_name_or_key("acme") != next);
     assert!(next_watch.is_cancelled() && watch.is_cancelled());
     sleep(100 * GRACE).await;
     assert!(!router.has_erased(&acme) && !router.has_erased(&next) && !bystander.is_cancelled());
