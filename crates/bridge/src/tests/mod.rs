@@ -178,10 +178,18 @@ async fn an_engine_that_returns_ignoring_salts_serves_one_tenant_only() {
     *rig.is_healthy.lock() = true;
     eventually("it is back", async || rig.takes_jobs()).await;
     rig.relay(&acme, &json!({"user": "acme"}), 10, 0);
-    let (status, body, _) = rig.response().await;
-    assert!(status == Some(403) && body.contains("--tenant acme"), "{body}");
-    rig.relay(&open(), &json!({"user": "open"}), 10, 0);
-    assert_eq!(rig.call().await.0["user"], "open");
+    let (body, reply) = rig.call().await;
+    assert_eq!(body["user"], "acme");
+    reply.send(answer(10, 0)).unwrap();
+    assert_eq!(rig.response().await.0, Some(200));
+    for other in [Namespace::new("globex", ""), open()] {
+        rig.relay(&other, &json!({}), 10, 0);
+        let (_, _, end) = rig.response().await;
+        let (Update::Declined(refusal) | Update::EngineError(refusal)) = &end else {
+            panic!("{end:?}")
+        };
+        assert_eq!(refusal.status, 403);
+    }
 }
 
 #[tokio::test]

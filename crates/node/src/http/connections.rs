@@ -50,6 +50,7 @@ struct State {
     outlives_client: bool,
     /// The longest that bytes have lain in its socket since this was last taken.
     unread: Option<Duration>,
+    read_at: Instant,
     /// When it last had nothing unread, if that is known.
     emptied: Option<Instant>,
 }
@@ -84,6 +85,7 @@ impl Connections {
             untaken: 0,
             outlives_client: false,
             unread: Some(Duration::ZERO),
+            read_at: Instant::now(),
             emptied: None,
         };
         let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
@@ -145,9 +147,14 @@ impl Connection {
         self.state.lock().outlives_client
     }
 
-    /// For how long the request that has just been read can have lain in the socket, if that is known.
+    /// How long ago the request that has just been read can have come, if that is known. The router
+    /// may have stood still after the read, as well as before it.
     pub fn take_unread(&self) -> Option<Duration> {
-        let own = self.state.lock().unread.as_mut().map(std::mem::take);
+        let state = &mut *self.state.lock();
+        let own = state
+            .unread
+            .as_mut()
+            .map(|it| std::mem::take(it).saturating_add(state.read_at.elapsed()));
         own.or_else(|| Some(SENT_AFTER.try_get().ok()??.elapsed()))
     }
 
@@ -167,8 +174,11 @@ impl Connection {
         self.state.lock().emptied = Some(at);
     }
 
-    pub(super) fn note_unread(&self, time: Duration) {
-        self.state.lock().unread.iter_mut().for_each(|it| *it = time.max(*it));
+    /// A read that began `at` that time has brought bytes, which had lain there for so long.
+    pub(super) fn note_read(&self, at: Instant, unread: Duration) {
+        let mut state = self.state.lock();
+        state.read_at = at;
+        state.unread.iter_mut().for_each(|it| *it = unread.max(*it));
     }
 
     /// It carries many requests at once, and the kernel dates only the last one's bytes.
@@ -225,6 +235,15 @@ impl Drop for Claim {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_just_after_a_request_was_read_counts_as_its_wait() {
+        let entry = Connections::new(1).enter().await;
+        let (unread, stall) = (Duration::from_millis(5), Duration::from_millis(780));
+        entry.connection().note_read(Instant::now(), unread);
+        tokio::time::advance(stall).await;
+        assert_eq!(entry.connection().take_unread(), Some(unread + stall));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_closes_its_own_connections_and_no_quiet_or_busy_one() {

@@ -126,10 +126,11 @@ impl AsyncRead for Socket {
         let Self { tcp, connection, read_at, .. } = self.get_mut();
         let read = || {
             // Before the read, which may let more bytes in.
-            let unread = read_at.is_none_or(|it| it.elapsed() > BRIEF).then(|| unread_for(tcp));
+            let began = Instant::now();
+            let unread = read_at.is_none_or(|it| began - it > BRIEF).then(|| unread_for(tcp));
             let bytes = tcp.try_read_buf(buffer)?;
-            unread.into_iter().for_each(|time| connection.note_unread(time));
-            *read_at = Some(Instant::now());
+            connection.note_read(began, unread.unwrap_or_default());
+            *read_at = Some(began);
             Ok(bytes)
         };
         attempt(|| tcp.poll_read_ready(cx), read).map_ok(drop)
