@@ -19,3 +19,15 @@ One test of memory had a margin that huge pages could use up. A store with 32 th
 dozen rounds, and then stays under 75 MB. That looked like a leak until a run of 40 rounds showed the plateau, and one
 without huge pages stayed between 30 and 36 MB. The test now turns them off, and keeps its limit. It still finds
 a leak, but no longer covers the allocator as a store runs it by default.
+
+## Lanes
+
+`.ci/run` had grown to 48 minutes, with every stage in turn: about 1,200 short tests that take 7,000 s in all and a fifth of a core each, and long ones that take 1,400 s.
+
+| Change | Why |
+|---|---|
+| Downloads, lints and the three builds run together, with Clippy in a target folder of its own | Each alone leaves most cores idle at its end. Together they took 308 s, of which the last 100 were the tests' builds alone, so the others now yield to those |
+| Short and long tests each get half of the cores, by `taskset` | A burst in one lane cannot make the other miss a deadline. The lanes are the two sides of one marker, so no test can fall between them |
+| Four long tests run at once, and only one of the two full-size fault runs | That took 375 s, of which one test is 300 |
+
+**Tried and dropped: a short test for each core.** Fourteen at once on 13 cores, beside Cargo's tests, took 497 s, and three sound tests missed their deadlines. Twelve now share 16 cores. A refused commit costs more than two minutes do.

@@ -1,0 +1,31 @@
+# A crate for each role
+
+**Problem.** `core` and `server` had about 40,000 lines each, and held every role. Nothing stopped a store from importing the router's API. The README's first command compiled for six to nine minutes,
+because its last steps each ran on one core: SQLite's C (139 s on two busy cores), `server` (192 s) and the link with LTO (352 s).
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Thirteen crates, by role | Chosen. Six hold decisions and have no I/O, and the four kinds of node compile side by side |
+| `opt-level = 0` for SQLite | Chosen. Its C takes about 12 CPU-seconds, and it only reads one old format |
+| No LTO in `release` | Rejected. It saves a router 5 to 15% of its CPU, so what is installed keeps it |
+| A `quick` profile without LTO, for the demo and for development | Chosen |
+
+Seven cycles had to be broken first, all by moving a few constants and types down into `core`. A script moved the files and rewrote the paths, and behaviour did not change.
+
+**Figures.** On a fresh machine with 32 cores, downloads included and without LTO, 92908b1b built in 143 s, and this release in 92 s before the Kubernetes client was added. Those are single runs.
+So most of the gain comes from leaving LTO out, and the split and SQLite's setting together give the last third. They were not timed apart.
+
+**What a large fleet costs afterwards.** These are three runs of each commit in turn, of streamed chats at 1,500 a second through 2,400 workers and four routers on 32 cores, without LTO.
+The later commit also has declared identity, the extensible wire and the single request driver. No request was refused, and no answer was wrong.
+
+| | 92908b1b | 511e8c35 |
+|---|---|---|
+| Routers' CPU-ms a chat | 6.42, 6.39, 6.52 | 6.82, 6.32, 6.78 |
+| Workers' | 8.94, 8.89, 9.14 | 9.31, 8.51, 8.85 |
+| Extra wait at p99, s | 0.32, 0.27, 0.30 | 0.51, 0.19, 0.25 |
+| Warm-up, CPU-s of all nodes | 1,978, 1,807, 1,878 | 1,930, 1,508, 1,580 |
+
+The routers' median is 5% higher, and the ranges overlap. **A wrong guess:** the ledger's news of each new tenant had been thought a main cause of the dear warm-up, which took 540 to 659 CPU-s at 9bb35fe.
+That news is gone, and the median fell by only 16%. Most of the slowdown of large fleets has another cause.
