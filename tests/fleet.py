@@ -167,6 +167,9 @@ class Process(Node):
     def paused(self):
         self.process.send_signal(signal.SIGSTOP)
         try:
+            # On a busy machine its threads can run on for a moment after the signal.
+            with contextlib.suppress(ChildProcessError):
+                os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             yield
         finally:
             self.process.send_signal(signal.SIGCONT)

@@ -1,6 +1,5 @@
 """Only a command erases a tenant, and what it has confirmed stays true."""
 
-import os
 import shutil
 
 import pytest
@@ -155,8 +154,6 @@ def test_a_deleted_entry_keeps_its_blocks_which_status_counts_until_they_are_pru
 def test_a_store_that_does_not_answer_is_named_among_the_leftovers(nodes):
     router, _, store = filled(nodes)
     with store.paused():
-        # On a busy machine its threads can run on for a moment after the signal.
-        os.waitid(os.P_PID, store.pid, os.WSTOPPED | os.WNOWAIT)
         assert router.call("/leftovers").json()["pending"] == [store.name]
 
 

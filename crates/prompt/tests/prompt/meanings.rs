@@ -189,8 +189,9 @@ fn a_closing_tag_ends_reasoning_only_if_that_was_opened() {
     ] {
         for (effort, opened) in [Some("none"), None, Some("low")].into_iter().zip(opened) {
             for (opening, is_open) in [("<think>", tagged), ("", opened)] {
-                let verdict = is_reasoning(reasoning, effort, &format!("{opening}Hm.</think>b"));
-                assert_eq!(verdict, is_open, "{reasoning:?} {effort:?}");
+                let verdict = |rest| is_reasoning(reasoning, effort, &format!("{opening}{rest}"));
+                assert_eq!(verdict("Hm.</think>b"), is_open, "{reasoning:?} {effort:?}");
+                assert!(!verdict("`</think>`</think>b"), "a second tag ends nothing");
             }
         }
     }
