@@ -42,7 +42,12 @@ format, doubles the last step and cannot stream. All three can force a call, so 
 
 On live vLLM 0.32 with a model of 135M, five seeds gave three answers of the format and two calls. On live llama.cpp the same model wrote prose until its limit in four of five, since
 that engine allows text before a forced call. A line in the system message now says how to answer; its effect was not measured. Codex 0.182 ran a tool and then printed its JSON, on a scripted engine.
-Chat completions are relayed byte for byte, so they keep their engine's behaviour (`chat_format_stops_calls`). Forcing a call there would also change programs that work today, on parsers that allow both.
+
+Chat completions were first left out, as they are relayed byte for byte. That left OpenAI's `parse` with an answer that looked complete and had read nothing, so they now get the same function.
+Converting the whole chat would have refused or rearranged fields that work today. Only `tools`, `tool_choice`, the format and the first message change, and calls keep their engine's ids, since the next turn may be relayed.
+vLLM's strict tools are not spared: whether they allow both depends on its parser, which it does not name. What describes tokens, such as `logprobs`, would describe the call and not the text, and is refused.
+So are several answers, because the reader of an engine's response follows one.
+On live vLLM 0.32 with the Hermes parser, `parse` got calls and answers, streamed and not. That parser allows both by itself if a tool is strict, and there the function costs tokens: 48 for an answer, in place of 10.
 
 An independent test (by a model) ran vLLM 0.32's `qwen3_coder` parser on such a call. It takes an argument's type from its `type` alone, so a member that was a `$ref`, as every nested Pydantic model is, came back as a string of JSON,
 and a `const` of 3 as `"3"`. Those members now get the `type` that they imply. Copying the definitions in would have multiplied the schema's length, and cannot end on a recursive one.

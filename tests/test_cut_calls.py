@@ -12,6 +12,8 @@ END = 2
 CALL = "<tool_call><function=delete><parameter=path>a</parameter></function></tool_call>"
 CUT = "<tool_call><function=delete><parameter=path>a</parameter><parameter=unless>it is "
 TOOLS = [{"type": "function", "function": {"name": "delete"}}]
+# The one kind of format that reaches an engine beside tools.
+GRAMMAR = {"type": "structural_tag", "format": {"type": "any_text"}}
 FINISHED, RAN_OUT = ("tool_use", "completed"), ("max_tokens", "incomplete")
 
 
@@ -113,7 +115,7 @@ def test_a_chat_gets_only_what_its_client_asked_for(nodes):
     assert engine.questions == 1
 
 
-@pytest.mark.parametrize("grammar", [None, {"type": "json_object"}])
+@pytest.mark.parametrize("grammar", [None, GRAMMAR])
 def test_a_cut_call_is_noticed_in_a_chat_that_hides_its_reasoning(nodes, grammar):
     router, _ = nodes.router(), vllm(nodes, CUT, most_tokens=len(CUT))
     nodes.ready()
@@ -127,7 +129,7 @@ def test_a_whole_call_is_finished_although_its_ids_are_withheld(nodes, version):
     """From 0.33 on, vLLM's finish reason is true."""
     router, engine = nodes.router(), vllm(nodes, CALL, version=version)
     nodes.ready()
-    send = partial(chat, router, response_format={"type": "json_object"}, include_reasoning=False)
+    send = partial(chat, router, response_format=GRAMMAR, include_reasoning=False)
     assert send().body == json.dumps(response(CALL, has_ids=True, has_reasoning=False)).replace(
         str([7] * 20), "null"
     )
@@ -139,7 +141,7 @@ def test_a_whole_call_is_finished_although_its_ids_are_withheld(nodes, version):
 def test_a_call_that_may_have_been_aborted_unseen_is_not_passed_on(nodes, version):
     router, engine = nodes.router(), vllm(nodes, CUT, version=version)
     nodes.ready()
-    send = partial(chat, router, response_format={"type": "json_object"}, include_reasoning=False)
+    send = partial(chat, router, response_format=GRAMMAR, include_reasoning=False)
     answer = send()
     assert answer.status == 400 and "Ask for a stream" in answer.body
     assert send(stream=True).is_whole

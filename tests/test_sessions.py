@@ -1,11 +1,10 @@
 """An agent's session goes on: the model keeps its reasoning, its tools and their results."""
 
 import json
-from functools import partial
 
 import pytest
 from engine import MODEL
-from fleet import ask, known_bug, promise
+from fleet import ask
 from test_translation import CALL, QUESTION, READ, RESULT, answering, behind_template, messages_of
 
 IMAGE = {"type": "image", "source": {"type": "url", "url": "data:image/png;base64,AA"}}
@@ -110,21 +109,6 @@ def test_a_format_keeps_the_model_from_no_tool(nodes, owner):
     for strict in (False, True):
         output(router, text={"format": response["text"]["format"] | {"strict": strict}})
         assert router.engine.seen[-1]["response_format"]["json_schema"]["strict"] is strict
-
-
-@known_bug("chat_format_stops_calls")
-def test_nor_does_it_in_a_chat_completion(nodes):
-    def as_vllm(handler, body):
-        said = {"content": "{}"} if "response_format" in body else calling("read", "{}")
-        return handler.reply({"choices": [{"message": said, "finish_reason": "stop"}]})
-
-    router = answering(nodes)
-    router.engine.on_request = as_vllm
-    tools = [{"type": "function", "function": {"name": "read"}}]
-    send = partial(ask, router, path="/v1/chat/completions", messages=[QUESTION], tools=tools)
-    assert "tool_calls" in send().body
-    answer = send(response_format={"type": "json_object"})
-    promise(answer.status == 400 or "tool_calls" in answer.body, "no call was possible")
 
 
 @pytest.mark.parametrize("stream", [False, True])

@@ -374,7 +374,9 @@ impl Admitted {
             }));
         }
         if asked.model.is_engine() {
-            return Ok(if shape.at_engine() == *shape { Plan::Relay } else { Plan::Translate });
+            let is_converted = asked.wordings.iter().any(|it| it.is_converted);
+            let is_relayed = shape.at_engine() == *shape && !is_converted;
+            return Ok(if is_relayed { Plan::Relay } else { Plan::Translate });
         }
         let (mut sink, mut resumed_at, stop) =
             (Sink::default(), 0, std::mem::take(&mut asked.stop));

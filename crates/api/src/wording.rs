@@ -12,6 +12,7 @@ use quillpath_prompt::{BadRequest, Body, Dialect, Encoder, FinalAnswer};
 #[derive(Clone, Default, PartialEq)]
 pub struct Wording {
     pub body: Bytes,
+    /// The router has written it, and will write the response.
     pub is_converted: bool,
     /// The opening that the client gave the answer, if the engine will repeat it.
     pub repeated: String,
@@ -45,15 +46,16 @@ impl Wordings {
         tenant: &Tenant,
         encoder: &Encoder,
     ) -> (Self, Misfits) {
+        let is_converted = body.is_converted() || body.final_answer().is_some();
         let write = |body: &Body| Wording {
             body: encoder.engine_json(body, &served.model),
-            is_converted: body.is_converted(),
+            is_converted,
             continues_text: body.continues_text(),
             repeated: body.repeated_prefill().unwrap_or_default(),
             cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
             final_answer: body.final_answer(),
         };
-        if !body.is_converted() {
+        if !is_converted {
             return (Self(vec![(None, write(body))]), Misfits::new());
         }
         let (usual, mut able) = (body.dialect, None);

@@ -15,7 +15,7 @@ use crate::ids::UnreadIds;
 use crate::json::read::{self, Read, flag, integer, string};
 use crate::json::{self, ParseError, Parser, Record, Spellings};
 use crate::text::{Text, utf8};
-use crate::{BadRequest, Dialect, ToolAlias};
+use crate::{BadRequest, Dialect, ToolAlias, chat_format};
 
 const MAX_STOP_STRINGS: usize = 64;
 const MAX_STOP_BYTES: usize = 1024;
@@ -89,6 +89,8 @@ pub(crate) struct Content {
     pub routine_loss: Option<BadRequest>,
     /// The other fields of its chat completion, if it came in a format that engines are not sent.
     pub settings: Option<Record>,
+    /// A chat completion's own fields, if it has a final answer.
+    pub given: Option<Record>,
     pub spellings: Option<Spellings>,
     pub body_bytes: usize,
     pub structure_bytes: usize,
@@ -174,7 +176,7 @@ struct Reader<'a> {
 }
 
 /// vLLM and SGLang read a flag as Pydantic does, which also takes 0, 1 and some words.
-fn is_true_to_engines(value: &Value) -> bool {
+pub(crate) fn is_true_to_engines(value: &Value) -> bool {
     let words = ["1", "on", "t", "true", "y", "yes"];
     match value.as_str() {
         Some(word) => words.iter().any(|it| it.eq_ignore_ascii_case(word)),
@@ -195,7 +197,7 @@ impl Reader<'_> {
                 routine_loss = routine.filter(|_| !is_codex).map(BadRequest::from);
                 (Input::Chat(chat.into()), Some(settings))
             };
-        let (input, settings) = match (kind, ids) {
+        let (mut input, settings) = match (kind, ids) {
             (_, Some(ids)) => (Input::UnreadIds(ids), None),
             (Kind::Messages | Kind::CountTokens, _) => {
                 translated(anthropic::translate(fields, kind)?)
@@ -208,6 +210,13 @@ impl Reader<'_> {
             }
             _ => (self.native_input(&mut prompts), None),
         };
+        let mut given = None;
+        if matches!(kind, Kind::Chat | Kind::Tokenize) && fields.get("messages").is_some() {
+            match chat_format::carry(fields, &mut input) {
+                Ok(fields) => given = fields,
+                Err(fault) => loss = Some(fault.into()),
+            }
+        }
         if let Input::Chat(chat) = &input {
             self.check_chat(chat);
         }
@@ -258,6 +267,7 @@ impl Reader<'_> {
                 loss,
                 routine_loss,
                 settings,
+                given,
                 spellings: self.parser.spellings.take(),
                 body_bytes: bytes.len(),
                 structure_bytes: self.parser.used_bytes(),

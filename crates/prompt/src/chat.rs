@@ -84,8 +84,8 @@ impl Body {
         let Input::Chat(chat) = &self.content.input else { return Ok(()) };
         match chat.tool_choice.as_ref().map(Value::as_str) {
             _ if chat.final_answer.is_some() => Err(BadRequest::new(
-                "this model's engine cannot have both `tools` and a `format`, since its chat \
-                 template has no calls",
+                "this model's engine cannot have both `tools` and a `format` or `response_format`, \
+                 since its chat template has no calls: leave one out",
             )),
             None | Some(Some("auto" | "none")) => Ok(()),
             _ => Err(BadRequest::field(

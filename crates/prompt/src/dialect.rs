@@ -46,7 +46,7 @@ impl Body {
             return settings;
         }
         // The router looks for all but the empty ones, at which llama.cpp would stop at once.
-        let settings = without_stops(&settings);
+        let settings = settings.without(&["stop"]);
         if !self.leaves_stops_to_router() {
             return Cow::Owned(settings);
         }
@@ -149,14 +149,6 @@ impl Dialect {
             }
         }
     }
-}
-
-fn without_stops(settings: &Record) -> Record {
-    let kept = settings.fields().iter().filter(|(name, _)| &**name != "stop");
-    kept.fold(Record::default(), |mut record, (name, value)| {
-        record.set(name.clone(), value.clone());
-        record
-    })
 }
 
 fn ends_with_answer(chat: &Chat) -> bool {

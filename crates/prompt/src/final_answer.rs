@@ -12,7 +12,7 @@ use crate::chat::{Chat, Tool};
 use crate::dialect::name_of;
 use crate::error::Fault;
 use crate::formats::Translation;
-use crate::json::{self, Record, list, typed};
+use crate::json::{self, Record, list, read, typed};
 use crate::schema_types::{DEFINITIONS, with_types};
 use crate::text::utf8;
 
@@ -52,7 +52,7 @@ impl Translation {
         let schema = format.as_ref().and_then(schema_of);
         let free_form = self.settings.get("structured_outputs").and_then(Record::of);
         let has_rule = free_form.is_some_and(|it| it.get("structural_tag").is_none());
-        let is_free = self.chat.tool_choice.as_ref().is_none_or(|it| it.as_str() == Some("auto"));
+        let is_free = is_free(self.chat.tool_choice.as_ref());
         if has_rule && self.chat.may_call() && is_free {
             let problem = "would keep the model from calling any tool: use the API's own `format`";
             self.loss.get_or_insert(Fault::new(problem).at("structured_outputs"));
@@ -76,16 +76,24 @@ impl Translation {
     }
 }
 
+/// Whether the model may choose between a call and text.
+pub(crate) fn is_free(tool_choice: Option<&Value>) -> bool {
+    tool_choice.is_none_or(|it| it.as_str() == Some("auto"))
+}
+
 /// A format's `schema`, with its `name` and `description`. Plain text has none.
-fn schema_of(format: &Record) -> Option<Record> {
+pub(crate) fn schema_of(format: &Record) -> Option<Record> {
+    // llama.cpp and SGLang also take a schema beside the type.
+    let beside = || format.get("schema").map(|_| format.clone());
     match format.get("type")?.as_str()? {
-        "json_object" => Some(Record::default().with("schema", typed("object"))),
-        _ => Record::of(format.get("json_schema")?).cloned(),
+        "json_object" => beside().or(Some(Record::default().with("schema", typed("object")))),
+        "json_schema" => format.get("json_schema").and_then(Record::of).cloned().or_else(beside),
+        _ => None,
     }
 }
 
-fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool), Fault> {
-    let schema = given.get("schema").and_then(Record::of).cloned().unwrap_or_default();
+pub(crate) fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool), Fault> {
+    let schema = given.read("schema", read::object)?.cloned().unwrap_or_default();
     let taken = Vec::from_iter(chat.tools.iter().flatten().filter_map(|it| name_of(&it.function)));
     let mut name = String::from("final_answer");
     while taken.iter().any(|it| it.as_str() == Some(&name)) {

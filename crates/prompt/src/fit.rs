@@ -385,11 +385,14 @@ fn describe_tools(chat: &mut Chat) {
 impl Chat {
     /// Adds lines to the system message that opens it.
     pub fn instruct(&mut self, added: impl IntoIterator<Item = Text>) {
-        if !self.messages.first().is_some_and(|first| first.is("system")) {
+        if !self.messages.first().is_some_and(|it| it.is("system") || it.is("developer")) {
             self.messages.insert(0, Message::new("system", Content::default()));
         }
         let system = &mut self.messages[0];
-        system.content = lines(system.texts().chain(added)).into();
+        match system.content.parts.iter().any(|it| matches!(it, Part::Opaque(_))) {
+            true => system.content.parts.extend(added.into_iter().map(Part::Text)),
+            false => system.content = lines(system.texts().chain(added)).into(),
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod body;
 mod chat;
+mod chat_format;
 mod cost;
 mod counting;
 mod cuts;

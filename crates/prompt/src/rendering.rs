@@ -19,7 +19,7 @@ use crate::ids::UnreadIds;
 use crate::template::{Bounds, Template};
 use crate::text::utf8;
 use crate::tokenizer::Origin;
-use crate::{BadRequest, Body, Day, Dialect, Tokenizer, json};
+use crate::{BadRequest, Body, Day, Dialect, Tokenizer, chat_format, json};
 
 /// What will read a prompt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,15 +121,18 @@ impl Tokenizer {
 
     /// The body to send an engine: a completion or a chat completion that renders as `body` does.
     pub(crate) fn engine_json(&self, body: &Body, reader: Reader) -> Bytes {
-        let (Input::Chat(chat), Some(settings)) = (&body.content.input, &body.content.settings)
-        else {
-            return body.bytes.clone();
-        };
+        let Input::Chat(chat) = &body.content.input else { return body.bytes.clone() };
+        // Calls are spelt a little longer in a chat.
+        let expected_bytes = body.bytes.len() * 9 / 8 + 2048;
+        if let Some(given) = body.content.given.as_ref().filter(|_| reader == Reader::Engine) {
+            let chat = self.arranged(chat, reader, body.dialect);
+            let write = |out: &mut json::Writer| chat_format::write(out, given, &chat);
+            return json::compact_with(expected_bytes, None, write).into();
+        }
+        let Some(settings) = &body.content.settings else { return body.bytes.clone() };
         let chat = self.arranged(chat, reader, body.dialect);
         let (settings, spellings) =
             (body.engine_settings(settings), body.content.spellings.as_ref());
-        // Calls are spelt a little longer in a chat.
-        let expected_bytes = body.bytes.len() * 9 / 8 + 2048;
         json::compact_with(expected_bytes, spellings, |out| {
             openai::write_chat(out, &chat, &settings)
         })

@@ -138,7 +138,9 @@ impl Blocks {
                 if self.is_held {
                     return;
                 }
-                writer.block(answer.map_or_else(|| first.block(&mut self.ids), |_| Block::Text));
+                writer.block(
+                    answer.map_or_else(|| first.block(&mut self.ids, writer), |_| Block::Text),
+                );
             }
             writer.delta(&first.arguments[self.written..]);
             self.written = first.arguments.len();
@@ -210,7 +212,7 @@ impl Blocks {
                     writer.delta(text);
                 }
             } else if !(call.is_echo && call.arguments.is_empty()) {
-                writer.block(call.block(&mut self.ids));
+                writer.block(call.block(&mut self.ids, writer));
                 if call.is_unfit(writer) {
                     writer.delta(&json!({"INVALID_JSON": call.arguments}).to_string());
                 } else {
@@ -280,8 +282,9 @@ impl Call {
     }
 
     /// Clients match results to calls by id, so each call gets one of its own.
-    fn block(&self, taken: &mut HashSet<String>) -> Block {
+    fn block(&self, taken: &mut HashSet<String>, writer: &Writer) -> Block {
         let id = match !self.id.is_empty() && taken.insert(self.id.clone()) {
+            true if writer.format.keeps_call_ids() => self.id.clone(),
             true => unique_call_id(&self.id, fastrand::u64(..)),
             false => format!("call_{:016x}", fastrand::u64(..)),
         };

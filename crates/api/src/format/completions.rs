@@ -1,5 +1,7 @@
 //! OpenAI's completions and chat completions. Engines write these themselves, so here an answer is
-//! always a stand-in's: one block of text.
+//! a stand-in's one block of text, or else is for a chat with both tools and a format.
+
+use std::mem::replace;
 
 use serde_json::json;
 
@@ -12,11 +14,16 @@ pub struct Completions {
     /// A stream's chunk up to its first choice, which is written once and then copied.
     opening: String,
     usage: Usage,
+    block: Block,
+    /// How many have begun.
+    calls: u32,
+    has_role: bool,
 }
 
 impl Completions {
     pub fn new(is_chat: bool, envelope: Envelope) -> Self {
-        Self { is_chat, envelope, opening: String::new(), usage: Usage::default() }
+        let (opening, usage, calls, has_role) = Default::default();
+        Self { is_chat, envelope, opening, usage, block: Block::Text, calls, has_role }
     }
 
     fn opening(&self, chat_object: &str) -> String {
@@ -26,6 +33,43 @@ impl Completions {
         format!(
             r#"{{"id":"{prefix}-{id}","object":"{object}","created":{created},"model":{model},"choices":["#
         )
+    }
+
+    /// Writes a chat's chunk up to its delta's contents. A resumed stream has had its role.
+    fn begin_delta<'a>(&mut self, out: &'a mut Sink) -> &'a mut Sink {
+        let is_first = !replace(&mut self.has_role, true) && out.tokens <= 1;
+        out.unnamed_event().put(&self.opening).put(r#"{"index":0,"delta":{"#);
+        if is_first { out.put(r#""role":"assistant","#) } else { out }
+    }
+
+    fn finish_reason(&self, finish: &Finish) -> &'static str {
+        match finish {
+            Finish::Length => r#","finish_reason":"length"}"#,
+            Finish::Stop(_) if self.calls > 0 => r#","finish_reason":"tool_calls"}"#,
+            Finish::Stop(_) => r#","finish_reason":"stop"}"#,
+            Finish::Filtered => r#","finish_reason":"content_filter"}"#,
+        }
+    }
+
+    fn write_message(&mut self, out: &mut Sink, blocks: &[(Block, String)]) {
+        let joined = |kind: Block| {
+            String::from_iter(blocks.iter().filter(|(it, _)| *it == kind).map(|(_, it)| &**it))
+        };
+        let (text, reasoning) = (joined(Block::Text), joined(Block::Reasoning));
+        let has_calls = blocks.iter().any(|(it, _)| matches!(it, Block::Call { .. }));
+        out.put(r#"{"index":0,"message":{"role":"assistant","content":"#);
+        out.json(&Some(text).filter(|it| !(has_calls && it.is_empty())));
+        if !reasoning.is_empty() {
+            write_reasoning(out.put(","), &reasoning);
+        }
+        for (block, arguments) in blocks {
+            if let Block::Call { id, name } = block {
+                out.put(if self.calls == 0 { r#","tool_calls":[{"# } else { ",{" });
+                write_call(out, id, name, arguments);
+                self.calls += 1;
+            }
+        }
+        out.put(if has_calls { "]}" } else { "}" });
     }
 
     fn end_chunk(&self, out: &mut Sink) {
@@ -42,27 +86,35 @@ fn write_usage(out: &mut Sink, usage: Usage) {
     out.put(r#","usage":{"prompt_tokens":"#).number(usage.prompt_tokens);
     out.put(r#","completion_tokens":"#).number(usage.output_tokens);
     out.put(r#","total_tokens":"#).number(usage.prompt_tokens + usage.output_tokens);
-    out.put(r#","prompt_tokens_details":{"cached_tokens":"#).number(usage.cached_tokens).put("}}");
+    out.put(r#","prompt_tokens_details":{"cached_tokens":"#).number(usage.cached_tokens);
+    if usage.reasoning_tokens > 0 {
+        out.put(r#"},"completion_tokens_details":{"reasoning_tokens":"#)
+            .number(usage.reasoning_tokens);
+    }
+    out.put("}}");
 }
 
-fn finish_reason(finish: &Finish) -> &'static str {
-    match finish {
-        Finish::Length => r#","finish_reason":"length"}"#,
-        Finish::Stop(_) => r#","finish_reason":"stop"}"#,
-        Finish::Filtered => r#","finish_reason":"content_filter"}"#,
-    }
+/// Clients read either name, as engines write either.
+fn write_reasoning<'a>(out: &'a mut Sink, text: &str) -> &'a mut Sink {
+    out.put(r#""reasoning":"#).json(text).put(r#","reasoning_content":"#).json(text)
+}
+
+/// Writes the rest of a call's object.
+fn write_call(out: &mut Sink, id: &str, name: &str, arguments: &str) {
+    out.put(r#""id":"#).json(id).put(r#","type":"function","function":{"name":"#).json(name);
+    out.put(r#","arguments":"#).json(arguments).put("}}");
 }
 
 impl Format for Completions {
     fn whole(&mut self, blocks: Vec<(Block, String)>, ending: &Ending) -> Vec<u8> {
         let text = blocks.first().map_or("", |(_, text)| text);
         let mut out = Sink::with_capacity(text.len() + 512);
-        let (before, after) = match self.is_chat {
-            true => (r#"{"index":0,"message":{"role":"assistant","content":"#, "}"),
-            false => (r#"{"index":0,"text":"#, ""),
-        };
-        out.put(&self.opening("chat.completion")).put(before).json(text).put(after);
-        out.put(r#","logprobs":null"#).put(finish_reason(&ending.finish)).put("]");
+        out.put(&self.opening("chat.completion"));
+        match self.is_chat {
+            true => self.write_message(&mut out, &blocks),
+            false => _ = out.put(r#"{"index":0,"text":"#).json(text),
+        }
+        out.put(r#","logprobs":null"#).put(self.finish_reason(&ending.finish)).put("]");
         write_usage(&mut out, ending.usage);
         out.put("}");
         out.into_vec()
@@ -72,15 +124,29 @@ impl Format for Completions {
         (self.opening, self.usage) = (self.opening("chat.completion.chunk"), usage);
     }
 
-    fn block(&mut self, _: &mut Sink, _: Block) {}
+    fn block(&mut self, out: &mut Sink, block: Block) {
+        if let Block::Call { id, name } = &block {
+            self.begin_delta(out).put(r#""tool_calls":[{"index":"#).number(self.calls);
+            write_call(out.put(","), id, name, "");
+            self.end_chunk(out.put(r#"]},"finish_reason":null}"#));
+            self.calls += 1;
+        }
+        self.block = block;
+    }
 
     fn delta(&mut self, out: &mut Sink, text: &str) {
-        let (before, after) = match (self.is_chat, out.tokens) {
-            (false, _) => (r#"{"index":0,"text":"#, r#","logprobs":null"#),
-            (true, 1) => (r#"{"index":0,"delta":{"role":"assistant","content":"#, "}"),
-            (true, _) => (r#"{"index":0,"delta":{"content":"#, "}"),
+        match self.block {
+            _ if !self.is_chat => {
+                out.unnamed_event().put(&self.opening).put(r#"{"index":0,"text":"#);
+                out.json(text).put(r#","logprobs":null"#)
+            }
+            Block::Text => self.begin_delta(out).put(r#""content":"#).json(text).put("}"),
+            Block::Reasoning => write_reasoning(self.begin_delta(out), text).put("}"),
+            Block::Call { .. } => {
+                self.begin_delta(out).put(r#""tool_calls":[{"index":"#).number(self.calls - 1);
+                out.put(r#","function":{"arguments":"#).json(text).put("}}]}")
+            }
         };
-        out.unnamed_event().put(&self.opening).put(before).json(text).put(after);
         self.end_chunk(out.put(r#","finish_reason":null}"#));
     }
 
@@ -90,7 +156,7 @@ impl Format for Completions {
             true => r#"{"index":0,"delta":{}"#,
             false => r#"{"index":0,"text":"","logprobs":null"#,
         };
-        out.unnamed_event().put(&self.opening).put(empty).put(finish_reason(&ending.finish));
+        out.unnamed_event().put(&self.opening).put(empty).put(self.finish_reason(&ending.finish));
         self.end_chunk(out);
         if self.envelope.stream_options.include_usage {
             write_usage(out.unnamed_event().put(&self.opening).put("]"), ending.usage);
@@ -101,5 +167,9 @@ impl Format for Completions {
 
     fn fail(&mut self, out: &mut Sink, error: &ApiError) {
         out.put(&error.event(Dialect::OpenAi));
+    }
+
+    fn keeps_call_ids(&self) -> bool {
+        true
     }
 }

@@ -132,6 +132,11 @@ pub trait Format: Send {
         false
     }
 
+    /// Whether a call's id will go back to an engine as the client sends it.
+    fn keeps_call_ids(&self) -> bool {
+        false
+    }
+
     /// The client had this many deltas before it resumed.
     fn skip(&mut self, _deltas: u32) {}
 

@@ -140,9 +140,7 @@ fn tool(tool: &Record) -> Read<Tool> {
 
 /// Writes the chat completion that [`chat`] reads back as `chat`.
 pub(crate) fn write_chat(out: &mut Writer, chat: &Chat, settings: &Record) -> Written {
-    let tools = chat.tools.as_ref().map(|tools| {
-        list(tools.iter().map(|tool| typed("function").with("function", tool.function.clone())))
-    });
+    let tools = chat.tools.as_ref().map(|tools| list(tools.iter().map(tool_entry)));
     let variables = (!chat.variables.fields().is_empty()).then(|| chat.variables.clone());
     let mut fields = (settings.clone().with_some("tools", tools))
         .with_some("tool_choice", chat.tool_choice.clone())
@@ -158,17 +156,25 @@ pub(crate) fn write_chat(out: &mut Writer, chat: &Chat, settings: &Record) -> Wr
     })
 }
 
-fn write_message(out: &mut Writer, message: &Message) -> Written {
-    out.key("role")?.string(&message.role)?;
+pub(crate) fn tool_entry(tool: &Tool) -> Record {
+    typed("function").with("function", tool.function.clone())
+}
+
+pub(crate) fn write_content(out: &mut Writer, message: &Message) -> Written {
     out.key("content")?;
     match &message.content.parts[..] {
-        [] => out.string("")?,
-        [Part::Text(text)] if !message.content.is_list => out.string(text)?,
+        [] => out.string(""),
+        [Part::Text(text)] if !message.content.is_list => out.string(text),
         parts => out.list(parts, |out, part| match part {
             Part::Opaque(part) => out.value(part),
             _ => out.object(|out| out.fields(&part.to_record())),
-        })?,
+        }),
     }
+}
+
+fn write_message(out: &mut Writer, message: &Message) -> Written {
+    out.key("role")?.string(&message.role)?;
+    write_content(out, message)?;
     // Every engine knows this name for reasoning. Only some know `reasoning`.
     for (name, text) in
         [("reasoning_content", &message.reasoning), ("tool_call_id", &message.tool_call_id)]

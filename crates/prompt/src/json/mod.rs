@@ -91,6 +91,11 @@ impl Record {
         }
     }
 
+    pub fn without(&self, names: &[&str]) -> Self {
+        let kept = self.fields.iter().filter(|(name, _)| !names.contains(&&**name));
+        kept.fold(Self::default(), |record, (name, value)| record.with(name, value.clone()))
+    }
+
     /// Copies those of the fields in `names` that `source` has.
     pub fn with_fields(self, source: &Self, names: &[&str]) -> Self {
         names.iter().fold(self, |record, name| record.with_some(name, source.get(name).cloned()))
