@@ -473,10 +473,13 @@ def test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before(
         handler.rank.prefill(body["prompt"], body.get("cache_salt"))
         if setback == "lost with its link":
             # A job outlives a mere reset, so its bridge is turned away until it hangs up.
-            link.target = nodes.address()
-            link.reset()
-            assert not handler.connection.recv(1)
-            link.target = router.listen
+            # The router sleeps until the next dial, or it might find no worker for the next try.
+            with router.paused():
+                link.target = nodes.address()
+                link.reset()
+                assert not handler.connection.recv(1)
+                link.target = router.listen
+                time.sleep(0.8)  # The bridge dials at least twice a second.
             eventually(lambda: len(engine.seen) == 3, "the next try")
         return handler.reply({}, 429)
 
