@@ -16,14 +16,25 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    /// Whether the latest try at a link through it has passed. The tries go on while this is held.
+    /// Whether the latest try at a link through it has passed, and not been closed. The tries go on
+    /// while this is held.
     pub fn watch(self) -> Arc<AtomicBool> {
         let passes = Arc::<AtomicBool>::default();
         let (watched, address) = (Arc::downgrade(&passes), self.address.to_string());
         tokio::spawn(async move {
+            let note = |has_passed| _ = watched.upgrade().map(|it| it.store(has_passed, Relaxed));
             while watched.strong_count() > 0 {
-                let has_passed = self.network.dial::<ToRouter, FromRouter>(&address).await.is_ok();
-                watched.upgrade().inspect(|it| it.store(has_passed, Relaxed));
+                if let Ok((_sender, mut receiver)) =
+                    self.network.dial::<ToRouter, FromRouter>(&address).await
+                {
+                    note(true);
+                    // It is held until the next try. A reset that ends it ends the node's dial too.
+                    let closed = async { while receiver.recv().await.is_some() {} };
+                    if tokio::time::timeout(TRIAL_INTERVAL, closed).await.is_err() {
+                        continue;
+                    }
+                }
+                note(false);
                 tokio::time::sleep(TRIAL_INTERVAL).await;
             }
         });

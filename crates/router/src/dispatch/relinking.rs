@@ -35,6 +35,12 @@ impl Beat {
         self.heard = now;
     }
 
+    /// Its link broke with jobs open, and it has come back. It is unlikely to die just then, so a
+    /// link that ends soon after shows more trouble on the way.
+    pub fn come_back(&mut self, now: Time) {
+        self.recovered_at = now + RECOVERY;
+    }
+
     pub fn hear(&mut self, now: Time) {
         if now - std::mem::replace(&mut self.heard, now) > GAP {
             self.recovered_at = now + RECOVERY;
@@ -106,6 +112,17 @@ mod tests {
         assert_eq!(ticks(&[500, 1000], 3000, true, 100), 23);
         assert_eq!(ticks(&[500, 3000], 3000, true, 100), 23);
         assert_eq!(ticks(&[2000, 2500, 3000, 3500, 4000], 4000, true, 100), 3);
+    }
+
+    #[test]
+    fn a_bridge_gets_longer_if_its_link_ends_soon_after_it_came_back() {
+        let (mut beat, end) =
+            (Beat::default(), LinkEnd { was_hung_up: true, round_trip: Duration::ZERO });
+        beat.come_back(ms(0));
+        for (ended, hindrance) in [(100, RECOVERY), (2000, Duration::ZERO)] {
+            beat.start(ms(ended));
+            assert_eq!(beat.patience(ms(ended), end, None).whole, REDIALLING + hindrance);
+        }
     }
 
     #[test]

@@ -62,6 +62,9 @@ impl Worker {
         if self.model.spec.is_engine() {
             link.resume(jobs.open.iter().map(|(&id, inbox)| (id, inbox.taken)).collect());
             jobs.open.values().for_each(|inbox| inbox.relinked(slot));
+            if !jobs.open.is_empty() {
+                jobs.beat.come_back(clock::now());
+            }
             jobs.beat.start(clock::now());
         }
         (jobs.link, jobs.patience) = (Some(link), Patience::default());

@@ -163,6 +163,8 @@ pub struct Request {
     waiting_since: Time,
     /// When the router last woke from a stall.
     woke: Time,
+    /// When its lead's bridge last linked again.
+    relinked: Time,
     /// It came during a long one.
     is_belated: bool,
     /// Its deadline was put off for one, and no worker has reported time of its own since.
@@ -197,6 +199,7 @@ impl Request {
             excuse: None,
             waiting_since,
             woke,
+            relinked: Time::ZERO,
             is_belated,
             was_spared: false,
             obstacle,
@@ -335,6 +338,7 @@ impl Request {
             }
             Input::Update(_, update) => self.take_update(update, router),
             Input::Relinked(_, slot) => {
+                self.relinked = now;
                 self.attempts.lead.iter_mut().for_each(|it| (it.slot, it.heard) = (slot, now));
                 None
             }

@@ -16,7 +16,7 @@ use quillpath_core::scheduler::{Priority, Standing};
 /// So many hand-backs are tried again at once, and only for the wait that was predicted.
 const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
-/// pause to find every lease expired.
+/// pause to find every lease expired, and a bridge that has linked again but has yet to report.
 const WORKER_GRACE: Duration = Duration::from_secs(1);
 /// The pause before looking for a worker again. An accepted answer takes the shortest, or new
 /// requests would reach a returning worker before it.
@@ -161,12 +161,11 @@ impl Request {
         }
         let is_new = self.head.is_none();
         let has_fallback = self.demands.needs.as_ref().is_some_and(Needs::has_fallback);
+        let grace_ends = self.waiting_since.max(self.woke).max(self.relinked) + WORKER_GRACE;
         let pause_s = match obstacle {
             Obstacle::NoWorker if has_fallback => f32::MAX,
             // This router may be cut off, and the client is better off at another.
-            Obstacle::NoWorker
-                if is_new && now >= self.waiting_since.max(self.woke) + WORKER_GRACE =>
-            {
+            Obstacle::NoWorker if is_new && now >= grace_ends => {
                 return Some(Output::Refuse(Refusal::Held(obstacle)));
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
