@@ -12,7 +12,7 @@ from collections import Counter
 
 import pytest
 from cluster import eventually
-from fleet import Proxy, known_bug, promise, shut
+from fleet import Proxy, known_bug, metric, promise, shut
 from test_relinking import (
     PROMPT_TOKENS,
     begin,
@@ -34,6 +34,15 @@ def tls_flags(nodes):
     more = ["-out", cert, "-keyout", key, *(f"-addext={it}" for it in extensions)]
     subprocess.run([*command.split(), *more], check=True, capture_output=True)
     return ["--cluster-tls-cert", cert, "--cluster-tls-key", key, "--cluster-tls-ca", cert]
+
+
+def departures(router):
+    return router.log().count(" has left")
+
+
+def await_links(router, departed, workers):
+    eventually(lambda: departures(router) >= departed, "the old links' ends")
+    eventually(lambda: metric(router, "streams_credited") == workers, "new links", 3)
 
 
 def record(pool, routers, trouble):
@@ -92,10 +101,18 @@ def test_every_answer_is_whole_while_links_break(nodes, pool, shape):
         nodes.ready()
 
     def trouble():
-        chance = random.Random(1)
-        for _ in range(15):
+        """Every third break is followed by one that meets the new dials. Then the links may come
+        back, because a bridge that is turned away for a second gives its jobs up."""
+        chance, workers = random.Random(1), 4 if shape in ("ranks", "engines") else 1
+        for turn in range(15):
             time.sleep(chance.uniform(0.02, 0.4))
-            snap(chance.choice(links), chance.choice([0, 0.02, 0.1]))
+            router, link = chance.choice(list(zip(routers, links, strict=True)))
+            before = departures(router)
+            snap(link, chance.choice([0, 0.02, 0.1]))
+            if turn % 3 == 0:
+                time.sleep(0.04)
+                snap(link, 0.02)
+            await_links(router, before + workers, workers)
 
     check(nodes, engines, record(pool, routers, trouble))
 

@@ -468,18 +468,21 @@ def cached_tokens(answer):
 def test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before(
     nodes, setback, is_streamed
 ):
+    def failed_dials():
+        return nodes["bridge-0"].log().count("cannot link")
+
     def compute_in_vain(handler, body):
         engine.on_request = lambda *_: None
         handler.rank.prefill(body["prompt"], body.get("cache_salt"))
         if setback == "lost with its link":
-            # A job outlives a mere reset, so its bridge is turned away until it hangs up.
-            # The router sleeps until the next dial, or it might find no worker for the next try.
-            with router.paused():
-                link.target = nodes.address()
-                link.reset()
-                assert not handler.connection.recv(1)
+            # A job outlives a mere reset, so its bridge is turned away and hangs up a second later.
+            # Its next dial is held until then: a bridge that backs off would be given up for dead.
+            failures, link.target = failed_dials(), nodes.address()
+            link.reset()
+            eventually(lambda: failed_dials() > failures, "a failed dial")
+            with link.cut():
                 link.target = router.listen
-                time.sleep(0.8)  # The bridge dials at least twice a second.
+                assert not handler.connection.recv(1)
             eventually(lambda: len(engine.seen) == 3, "the next try")
         return handler.reply({}, 429)
 
