@@ -47,8 +47,8 @@ impl Bridge {
     }
 
     pub(super) fn note_holder(&self) {
-        let (ledger, worker) = (self.uplink.ledger(), Claimed::worker(&self.args.holder.node.name));
-        let unnoted = self.state.lock().isolation.unnoted(&ledger.get(), &worker);
+        let ledger = self.uplink.ledger();
+        let unnoted = self.state.lock().isolation.unnoted(&ledger.get(), &self.claimed);
         for (claimed, claim) in unnoted {
             ledger.change(|ledger| ledger.add_claim(&claimed, &claim));
         }

@@ -1,6 +1,6 @@
 //! Keeps one [`Post`] for each engine of a changing set.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use super::Args;
 use super::blocks::Socket;
 use super::engine::Engine;
 use super::post::Post;
-use super::sources::Target;
+use super::sources::{Duty, Roll, Target};
 
 /// The engines that are served or are draining.
 #[derive(Default)]
@@ -34,38 +34,52 @@ impl Crew {
         self.0.lock().values().cloned().collect()
     }
 
-    /// Serves the latest of `sets` until `stop`, and then until all have drained. Each engine has a
+    /// Serves the latest of `rolls` until `stop`, and then until all have drained. Each engine has a
     /// task of its own, so none waits for another.
     pub async fn serve(
         &self,
         mut kit: Kit,
-        sets: impl Stream<Item = BTreeSet<Target>>,
+        rolls: impl Stream<Item = anyhow::Result<Roll>>,
         stop: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        let (mut sets, mut stop, mut is_stopping) = (pin!(sets), pin!(stop), false);
-        let (mut wanted, mut tasks) = (BTreeSet::new(), JoinSet::new());
+        let (mut rolls, mut stop, mut is_stopping) = (pin!(rolls), pin!(stop), false);
+        let (mut wanted, mut tasks) = (Roll::new(), JoinSet::new());
         while !is_stopping || !tasks.is_empty() {
             tokio::select! {
-                Some(set) = sets.next(), if !is_stopping => wanted = set,
-                () = &mut stop, if !is_stopping => (wanted, is_stopping) = (BTreeSet::new(), true),
+                Some(roll) = rolls.next(), if !is_stopping => wanted = roll?,
+                () = &mut stop, if !is_stopping => (wanted, is_stopping) = (Roll::new(), true),
                 Some(ended) = tasks.join_next() => {
                     self.0.lock().remove(&ended??);
                 }
             }
             let posts = &mut *self.0.lock();
-            posts.iter().filter(|it| !wanted.contains(it.0)).for_each(|it| it.1.dismiss());
-            // One that comes back while it drains starts again once that has ended.
-            for target in &wanted {
-                if !posts.contains_key(target) {
-                    let engine = Engine::new(target.clone(), kit.key.clone());
-                    let post = Arc::new(Post::new(kit.args.of_engine(target), engine));
-                    posts.insert(target.clone(), post.clone());
-                    let (network, socket) = (kit.network.clone(), kit.socket.take());
-                    let (span, target) =
-                        (tracing::error_span!("engine", url = %target), target.clone());
-                    let task = async move { post.serve(network, socket).await.map(|()| target) };
-                    tasks.spawn(task.instrument(span));
+            let mut unwanted = HashMap::new();
+            for (target, post) in posts.iter() {
+                match wanted.get(target) {
+                    Some(&duty) => post.assign(duty),
+                    None => {
+                        post.dismiss();
+                        unwanted.insert(target.place(), post);
+                    }
                 }
+            }
+            let mut newcomers = Vec::new();
+            // One that comes back while it drains starts again once that has ended.
+            for (target, &duty) in wanted.iter().filter(|it| !posts.contains_key(it.0)) {
+                match unwanted.get(&target.place()) {
+                    Some(predecessor) => predecessor.evict(),
+                    None => newcomers.extend((duty == Duty::Serve).then_some(target)),
+                }
+            }
+            for target in newcomers {
+                let engine = Engine::new(target.clone(), kit.key.clone());
+                let post = Arc::new(Post::new(kit.args.of_engine(target), engine));
+                posts.insert(target.clone(), post.clone());
+                let (network, socket) = (kit.network.clone(), kit.socket.take());
+                let (span, target) =
+                    (tracing::error_span!("engine", url = %target), target.clone());
+                let task = async move { post.serve(network, socket).await.map(|()| target) };
+                tasks.spawn(task.instrument(span));
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! `quillpath bridge`: joins unmodified engines, such as vLLM or SGLang, to the cluster as workers.
 //!
-//! [`sources`] say which engines there are, and the [`crew`] keeps a [`post`] for each. A post makes a
+//! [`sources`] or [`pods`] say which engines there are, and the [`crew`] keeps a [`post`] for each. A post makes a
 //! [`Bridge`] for each data-parallel rank of its engine, and that is one worker to the routers.
 
 mod admin;
@@ -15,6 +15,7 @@ mod gauges;
 mod health;
 mod job;
 mod metrics;
+mod pods;
 mod post;
 mod relay;
 mod salt_check;
@@ -32,12 +33,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use futures_util::StreamExt;
+use quillpath_core::ledger::Claimed;
 use quillpath_node::args::{HolderArgs, node_name};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
 
 use self::blocks::Socket;
 use self::crew::{Crew, Kit};
+use self::pods::PodArgs;
 pub use self::post::{Stage, Standing};
 pub use self::sources::{Source, Target};
 use self::state::Bridge;
@@ -48,7 +52,7 @@ const HOST: &str = "{host}";
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// The engine's OpenAI server, such as http://127.0.0.1:8000
-    #[arg(long, value_name = "URL", required_unless_present = "engines")]
+    #[arg(long, value_name = "URL", required_unless_present_any = ["engines", "engine_selector"])]
     pub engine: Option<Target>,
 
     /// Several engines, separated by commas. dns+http://NAME:PORT stands for one at each address of
@@ -57,8 +61,11 @@ pub struct Args {
     #[arg(conflicts_with_all = ["engine", "engine_socket"])]
     pub engines: Vec<Source>,
 
+    #[command(flatten)]
+    pub pods: PodArgs,
+
     /// Where the engine publishes its cache events, such as tcp://127.0.0.1:5557. Leave it out for
-    /// an engine that has none. With --engines, give tcp://{host}:5557, or one for each entry
+    /// an engine that has none. For several, give tcp://{host}:5557, or one for each of --engines
     #[arg(long, value_name = "ENDPOINT", value_parser = endpoint, requires = "engine_replay")]
     pub engine_events: Option<String>,
 
@@ -156,9 +163,18 @@ fn endpoint(text: &str) -> Result<String, &'static str> {
 }
 
 impl Args {
-    /// Whether engines come from `--engines`.
+    /// Whether engines come from `--engines` or `--engine-selector`.
     fn is_listed(&self) -> bool {
-        !self.engines.is_empty()
+        self.engine.is_none()
+    }
+
+    /// What the ledger calls an engine. A pod keeps its record under any bridge, and leaves it to
+    /// no other pod.
+    fn claimed(&self, target: &Target) -> Claimed {
+        match &target.pod {
+            Some(pod) => Claimed::worker(&format!("in the pod {}", pod.uid)),
+            None => Claimed::worker(&self.holder.node.name),
+        }
     }
 
     /// Finds the mistakes that would otherwise show only once some engine joins.
@@ -229,8 +245,11 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         None => None,
     };
     let crew = Arc::new(Crew::default());
-    admin::serve(&args, &crew).await?;
     let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.iter().cloned());
-    let sets = sources::follow(&Vec::from_iter(sources));
-    crew.serve(Kit { args, network, key, socket }, sets, stop).await
+    let rolls = match &args.pods.engine_selector {
+        Some(selector) => args.pods.follow(selector).await?,
+        None => sources::follow(&Vec::from_iter(sources)).map(Ok).boxed(),
+    };
+    admin::serve(&args, &crew).await?;
+    crew.serve(Kit { args, network, key, socket }, rolls, stop).await
 }

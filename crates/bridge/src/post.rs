@@ -1,6 +1,7 @@
 //! One engine's time with a bridge: waiting for it, joining its ranks to the cluster, and draining.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -21,6 +22,7 @@ use super::blocks::{Mover, Socket};
 use super::engine::{Engine, NoEngine};
 use super::health::CALL_TIMEOUT;
 use super::metrics::Metrics;
+use super::sources::Duty;
 use super::state::Bridge;
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,7 +47,7 @@ pub enum Stage {
     Awaited,
     /// What answers at its address cannot be served. The bridge goes on asking.
     Unfit,
-    /// It has joined, but is being tried, is down or drains.
+    /// It has joined, but is being tried, is down, is not Ready or drains.
     Joined,
     Serving,
 }
@@ -66,13 +68,15 @@ pub struct Post {
     /// Empty until it has joined.
     ranks: Mutex<Vec<Arc<Bridge>>>,
     problem: Mutex<Option<(Stage, String)>>,
+    is_resting: AtomicBool,
     dismissed: CancellationToken,
+    evicted: CancellationToken,
 }
 
 impl Post {
     pub fn new(args: Args, engine: Engine) -> Self {
-        let (metrics, ranks, problem, dismissed) = Default::default();
-        Self { args, metrics, engine, ranks, problem, dismissed }
+        let (metrics, ranks, problem, is_resting, dismissed, evicted) = Default::default();
+        Self { args, metrics, engine, ranks, problem, is_resting, dismissed, evicted }
     }
 
     pub fn ranks(&self) -> Vec<Arc<Bridge>> {
@@ -81,6 +85,19 @@ impl Post {
 
     pub fn dismiss(&self) {
         self.dismissed.cancel();
+    }
+
+    /// Another pod has its address, and must get nothing that was meant for this one.
+    pub fn evict(&self) {
+        self.dismiss();
+        self.evicted.cancel();
+    }
+
+    pub fn assign(&self, duty: Duty) {
+        let is_resting = duty != Duty::Serve;
+        if self.is_resting.swap(is_resting, Relaxed) != is_resting {
+            self.ranks().iter().for_each(|rank| rank.rest(is_resting));
+        }
     }
 
     pub fn is_serving(&self) -> bool {
@@ -182,11 +199,17 @@ impl Post {
         };
         let ranks = (0..).zip(&numbers).map(start_rank).collect::<anyhow::Result<Vec<_>>>()?;
         self.ranks.lock().clone_from(&ranks);
+        ranks.iter().for_each(|rank| rank.rest(self.is_resting.load(Relaxed)));
         self.problem.lock().take();
         let drain = async {
             self.dismissed.cancelled().await;
             let finished = join_all(ranks.iter().map(|rank| rank.drain()));
-            let _ = timeout(Duration::from_secs(self.args.drain_s.into()), finished).await;
+            tokio::select! {
+                // Routers are told that it leaves, even if it is evicted.
+                biased;
+                _ = timeout(Duration::from_secs(self.args.drain_s.into()), finished) => {}
+                () = self.evicted.cancelled() => {}
+            }
         };
         let outcome = tokio::select! {
             (outcome, ..) = select_all(ranks.iter().map(|rank| Box::pin(rank.watch()))) => outcome,
@@ -214,6 +237,11 @@ impl Bridge {
             () = self.follow_ledger() => {}
         }
         Ok(())
+    }
+
+    fn rest(&self, is_resting: bool) {
+        self.state.lock().is_resting = is_resting;
+        self.uplink.changed_urgently();
     }
 
     async fn drain(&self) {

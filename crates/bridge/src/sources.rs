@@ -1,7 +1,8 @@
 //! Which engines a bridge is to serve. The set may change while it runs.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
+use std::net::IpAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -12,8 +13,28 @@ use hyper::Uri;
 use quillpath_core::address::check_port;
 use tokio::net::lookup_host;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The longest name that leaves room for a digest and a rank.
+const LONGEST_POD_NAME: usize = 112;
+
+/// The engines that there are, each at another address.
+pub type Roll = BTreeMap<Target, Duty>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    Serve,
+    /// It gets no new work for now. All that is known of it is kept.
+    Rest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PodId {
+    pub name: String,
+    pub uid: String,
+}
 
 /// One engine's server.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,18 +44,43 @@ pub struct Target {
     pub port: u16,
     /// What comes before the API's paths, behind a proxy.
     prefix: String,
+    /// Another pod is another engine, even with the same name and address.
+    pub(crate) pod: Option<PodId>,
 }
 
 impl Target {
+    pub(crate) fn of_pod(pod: PodId, ip: IpAddr, port: u16) -> Self {
+        Self { host: host_of(ip), port, prefix: String::new(), pod: Some(pod) }
+    }
+
+    /// The same for every bridge that has it.
+    pub(crate) fn digest(&self) -> u64 {
+        xxh3_64(format!("{self} {}", self.pod.as_ref().map_or("", |it| &it.uid)).as_bytes())
+    }
+
+    pub(crate) fn place(&self) -> (&str, u16, &str) {
+        (&self.host, self.port, &self.prefix)
+    }
+
     pub fn address(&self) -> String {
         format!("{}:{}", self.host, self.port)
     }
 
-    /// The name of its worker. It follows from the address, so it outlasts changes to the set.
+    /// The name of its worker. It follows from the address or pod, so it outlasts changes to the set.
     pub fn name(&self, bridge: &str) -> String {
-        let name = format!("{bridge}-{}{}", self.address().replace(['[', ']'], ""), self.prefix);
+        let name = match &self.pod {
+            Some(PodId { name, .. }) => {
+                let both = format!("{bridge}-{name}");
+                format!("{both:.LONGEST_POD_NAME$}-{:08x}", self.digest() as u32)
+            }
+            None => format!("{bridge}-{}{}", self.address().replace(['[', ']'], ""), self.prefix),
+        };
         name.replace(|it: char| !it.is_ascii_alphanumeric() && !"._".contains(it), "-")
     }
+}
+
+fn host_of(ip: IpAddr) -> String {
+    if ip.is_ipv4() { format!("{ip}") } else { format!("[{ip}]") }
 }
 
 impl fmt::Display for Target {
@@ -57,6 +103,7 @@ impl FromStr for Target {
             host: authority.host().to_ascii_lowercase(),
             port: authority.port_u16().unwrap_or(80),
             prefix: url.path().trim_end_matches('/').trim_end_matches("/v1").to_owned(),
+            pod: None,
         })
     }
 }
@@ -114,11 +161,9 @@ async fn resolve(named: &Target) -> Vec<Target> {
                 if found.iter().any(|it| it.is_ipv4()) {
                     found.retain(|it| it.is_ipv4());
                 }
-                let host =
-                    |ip| if found[0].is_ipv4() { format!("{ip}") } else { format!("[{ip}]") };
                 return found
                     .iter()
-                    .map(|it| Target { host: host(it.ip()), ..named.clone() })
+                    .map(|it| Target { host: host_of(it.ip()), ..named.clone() })
                     .collect();
             }
             Err(error) if !std::mem::replace(&mut has_warned, true) => {
@@ -131,13 +176,13 @@ async fn resolve(named: &Target) -> Vec<Target> {
 }
 
 /// The engines of all sources together, whenever they may have changed. It never ends.
-pub fn follow(sources: &[Source]) -> impl Stream<Item = BTreeSet<Target>> + use<> {
+pub fn follow(sources: &[Source]) -> impl Stream<Item = Roll> + use<> {
     let mut latest = vec![Vec::new(); sources.len()];
     let numbered = |(at, source): (usize, &Source)| source.clone().follow().map(move |it| (at, it));
     let changes = stream::select_all(sources.iter().enumerate().map(numbered));
     let together = changes.ready_chunks(sources.len().max(1)).map(move |changes| {
         changes.into_iter().for_each(|(at, targets)| latest[at] = targets);
-        latest.iter().flatten().cloned().collect()
+        latest.iter().flatten().map(|it| (it.clone(), Duty::Serve)).collect()
     });
     together.chain(stream::pending())
 }

@@ -42,6 +42,8 @@ pub struct Bridge {
     pub engine: Engine,
     pub uplink: Uplink,
     pub network: Network,
+    /// What the ledger calls this engine.
+    pub claimed: Claimed,
     /// Held while the engine's first tenant is being recorded.
     pub claiming: tokio::sync::Mutex<()>,
     pub counts: CountTurns,
@@ -101,6 +103,8 @@ pub struct State {
     /// Until the first probe, the salts that requests should carry are not known.
     pub has_probed: bool,
     pub is_stopping: bool,
+    /// It drains too, but may be given work again.
+    pub is_resting: bool,
     /// The engine has lately shown all its signs of life.
     is_vouched: bool,
 }
@@ -154,6 +158,7 @@ impl State {
             was_uncounted: false,
             has_probed: !has_events,
             is_stopping: false,
+            is_resting: false,
             is_vouched: false,
         }
     }
@@ -229,6 +234,7 @@ impl Bridge {
             state: Mutex::new(State::new(&model, kind, &args)),
             is_up: watch::Sender::new(false),
             signals: Signals::default(),
+            claimed: args.claimed(&engine.target),
             args,
             model,
             engine,
@@ -317,8 +323,9 @@ impl Bridge {
     pub(super) fn heed(&self, state: &mut State, ledger: &Ledger) {
         // Most engines serve all tenants, and this is on each request's path.
         if state.isolation.check() != SaltCheck::Honoured {
-            let worker = Claimed::worker(&self.args.holder.node.name);
-            state.isolation.follow(ledger, [&Claimed::weights(&state.listing.weights), &worker]);
+            state
+                .isolation
+                .follow(ledger, [&Claimed::weights(&state.listing.weights), &self.claimed]);
         }
         let shares_cache = self.args.trust_engine_cache;
         if ledger.nonce().is_some_and(|nonce| state.mirror.follow_nonce(nonce, shares_cache)) {
@@ -352,7 +359,7 @@ impl Bridge {
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {
-        self.is_serving(state) && !state.is_stopping
+        self.is_serving(state) && !state.is_stopping && !state.is_resting
     }
 
     pub fn current_load(&self) -> Load {
@@ -388,7 +395,7 @@ impl Bridge {
             is_healthy: self.is_healthy(&state),
             // Routers then prefer any other engine.
             stalled: load.stalled || state.is_retried,
-            draining: state.is_stopping,
+            draining: state.is_stopping || state.is_resting,
             ..load
         }
     }
