@@ -18,8 +18,8 @@ use quillpath_engine::SaltCheck;
 use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
 
-use super::Bridge;
 use super::health::TICK;
+use super::{Args, Bridge};
 
 /// For a router's answer, which may have to wait for its disk.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -28,15 +28,23 @@ impl Bridge {
     /// Must be asked just before each prompt goes to the engine. It waits for any trial that is under
     /// way, and for the record of the engine's first tenant.
     pub(super) async fn admit(&self, namespace: &Namespace) -> Result<(), Barred> {
+        let mut has_terms = self.args.group.is_none();
         loop {
             let outcome = {
                 let isolation = &mut self.state.lock().isolation;
                 let is_tried = isolation.check() != SaltCheck::Pending;
-                is_tried.then(|| isolation.admit(namespace).map(|()| isolation.ignores_salts()))
+                is_tried.then(|| match has_terms || !isolation.ignores_salts() {
+                    true => isolation.admit(namespace).map(|()| isolation.ignores_salts()),
+                    false => Err(Barred::Group),
+                })
             };
             match outcome {
                 None => sleep(TICK / 10).await,
-                // Boxed, so that other jobs carry no room for it.
+                // Boxed, so that other jobs carry no room for these.
+                Some(Err(Barred::Group)) => {
+                    Box::pin(self.agree_on_tenant()).await?;
+                    has_terms = true;
+                }
                 Some(Err(Barred::Unrecorded(_))) => Box::pin(self.claim(namespace)).await?,
                 Some(outcome) => {
                     outcome?.then(|| self.note_holder());
@@ -52,6 +60,18 @@ impl Bridge {
         for (claimed, claim) in unnoted {
             ledger.change(|ledger| ledger.add_claim(&claimed, &claim));
         }
+    }
+
+    /// Bridges of a group pass engines to each other with their caches full. So the first to use one
+    /// that ignores salts records its `--tenant`, and only bridges with the same may use any.
+    async fn agree_on_tenant(&self) -> Result<(), Barred> {
+        let Args { group, tenant, tenant_id, .. } = &self.args;
+        let [group, tenant, id] = [group, tenant, tenant_id].map(|it| it.as_deref().unwrap_or(""));
+        let (group, own) = (Claimed::group(group), Claim::of(&format!("{tenant}/{id}")));
+        let record = async || self.record_claim(&group, own.clone()).await;
+        let recorded = self.has_terms.get_or_try_init(record).await;
+        recorded.map_err(|error| Barred::Unrecorded(format!("{error:#}")))?;
+        (self.uplink.ledger().get().claim_on(&group) == own).then_some(()).ok_or(Barred::Group)
     }
 
     /// Succeeds once some tenant's claim, not always this one's, is on a router's disk.
@@ -72,9 +92,9 @@ impl Bridge {
         recorded.map_err(|error| Barred::Unrecorded(format!("{error:#}")))
     }
 
-    async fn record_claim(&self, weights: &Claimed, wanted: Claim) -> anyhow::Result<()> {
+    async fn record_claim(&self, claimed: &Claimed, wanted: Claim) -> anyhow::Result<()> {
         let known =
-            || Some(self.uplink.ledger().get().claim_on(weights)).filter(|it| !it.is_empty());
+            || Some(self.uplink.ledger().get().claim_on(claimed)).filter(|it| !it.is_empty());
         let resolve = async |seed: &String| match timeout(PATIENCE, lookup_host(seed)).await {
             Ok(Ok(found)) => Vec::from_iter(found),
             _ => Vec::new(),
@@ -85,7 +105,7 @@ impl Bridge {
         ensure!(!routers.is_empty(), "no name of --routers resolves");
         if known().is_none() {
             let asked = routers.iter().map(async |&it| {
-                self.ask(it, weights, Claim::default()).await.is_ok().then_some(it)
+                self.ask(it, claimed, Claim::default()).await.is_ok().then_some(it)
             });
             let answered = BTreeSet::from_iter(join_all(asked).await.into_iter().flatten());
             if known().is_none() {
@@ -94,7 +114,7 @@ impl Bridge {
                     ensure!(is_heard, "the router {seed} does not answer, and may know of another");
                 }
                 for &router in &answered {
-                    _ = self.ask(router, weights, known().unwrap_or(wanted.clone())).await;
+                    _ = self.ask(router, claimed, known().unwrap_or(wanted.clone())).await;
                 }
             }
             routers = answered;
@@ -103,7 +123,7 @@ impl Bridge {
         let saves = |router| {
             let claim = claim.clone();
             Box::pin(async move {
-                let is_saved = self.ask(router, weights, claim).await?;
+                let is_saved = self.ask(router, claimed, claim).await?;
                 ensure!(is_saved, "the router at {router} has no --data folder");
                 Ok(())
             })

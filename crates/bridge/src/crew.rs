@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt};
 use parking_lot::Mutex;
+use quillpath_core::wire::Past;
 use quillpath_node::link::Network;
 use tokio::task::JoinSet;
 use tracing::Instrument;
@@ -18,7 +19,13 @@ use super::sources::{Duty, Roll, Target};
 
 /// The engines that are served or are draining.
 #[derive(Default)]
-pub struct Crew(Mutex<BTreeMap<Target, Arc<Post>>>);
+pub struct Crew {
+    posts: Mutex<BTreeMap<Target, Arc<Post>>>,
+    pub pasts: Pasts,
+}
+
+/// What its group knows of each engine, by the digest of its target.
+pub type Pasts = Arc<Mutex<foldhash::HashMap<u64, Past>>>;
 
 /// What all posts are made from.
 pub struct Kit {
@@ -31,7 +38,7 @@ pub struct Kit {
 
 impl Crew {
     pub fn posts(&self) -> Vec<Arc<Post>> {
-        self.0.lock().values().cloned().collect()
+        self.posts.lock().values().cloned().collect()
     }
 
     /// Serves the latest of `rolls` until `stop`, and then until all have drained. Each engine has a
@@ -49,10 +56,10 @@ impl Crew {
                 Some(roll) = rolls.next(), if !is_stopping => wanted = roll?,
                 () = &mut stop, if !is_stopping => (wanted, is_stopping) = (Roll::new(), true),
                 Some(ended) = tasks.join_next() => {
-                    self.0.lock().remove(&ended??);
+                    self.posts.lock().remove(&ended??);
                 }
             }
-            let posts = &mut *self.0.lock();
+            let posts = &mut *self.posts.lock();
             let mut unwanted = HashMap::new();
             for (target, post) in posts.iter() {
                 match wanted.get(target) {
@@ -73,7 +80,8 @@ impl Crew {
             }
             for target in newcomers {
                 let engine = Engine::new(target.clone(), kit.key.clone());
-                let post = Arc::new(Post::new(kit.args.of_engine(target), engine));
+                let post =
+                    Arc::new(Post::new(kit.args.of_engine(target), engine, self.pasts.clone()));
                 posts.insert(target.clone(), post.clone());
                 let (network, socket) = (kit.network.clone(), kit.socket.take());
                 let (span, target) =

@@ -97,6 +97,10 @@ impl Bridge {
     /// prompts are being sliced, and they would then be slowed for nothing.
     pub(super) async fn try_passing(&self, salt: &str) {
         let Some(tokens) = self.change(|state| {
+            if let Some(lets_hits_pass) = state.inherited_passing.take() {
+                state.queue.settle_passing(lets_hits_pass);
+                return None;
+            }
             let longest = state.listing.window.map_or(u32::MAX, |window| window / 2);
             Some(state.queue.trial_tokens()?.min(longest))
         }) else {

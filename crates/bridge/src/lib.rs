@@ -1,7 +1,8 @@
 //! `quillpath bridge`: joins unmodified engines, such as vLLM or SGLang, to the cluster as workers.
 //!
-//! [`sources`] or [`pods`] say which engines there are, and the [`crew`] keeps a [`post`] for each. A post makes a
-//! [`Bridge`] for each data-parallel rank of its engine, and that is one worker to the routers.
+//! [`sources`] or [`pods`] say which engines there are, and the [`crew`] keeps a [`post`] for each
+//! that its [`group`] leaves to it. A post makes a [`Bridge`] for each data-parallel rank of its
+//! engine, and that is one worker to the routers.
 
 mod admin;
 mod blocks;
@@ -12,6 +13,7 @@ mod ending;
 mod engine;
 mod events;
 mod gauges;
+mod group;
 mod health;
 mod job;
 mod metrics;
@@ -41,6 +43,7 @@ use quillpath_node::shutdown;
 
 use self::blocks::Socket;
 use self::crew::{Crew, Kit};
+use self::group::Notice;
 use self::pods::PodArgs;
 pub use self::post::{Stage, Standing};
 pub use self::sources::{Source, Target};
@@ -63,6 +66,12 @@ pub struct Args {
 
     #[command(flatten)]
     pub pods: PodArgs,
+
+    /// Divide the engines with the other bridges of this group, and take over a lost one's. Give
+    /// them all the same flags, apart from --name
+    #[arg(long, value_name = "NAME", value_parser = node_name)]
+    #[arg(conflicts_with_all = ["engine", "engine_socket", "bind_events"])]
+    pub group: Option<String>,
 
     /// Where the engine publishes its cache events, such as tcp://127.0.0.1:5557. Leave it out for
     /// an engine that has none. For several, give tcp://{host}:5557, or one for each of --engines
@@ -168,12 +177,13 @@ impl Args {
         self.engine.is_none()
     }
 
-    /// What the ledger calls an engine. A pod keeps its record under any bridge, and leaves it to
-    /// no other pod.
+    /// What the ledger calls an engine. It keeps its record under any bridge of its group, and a
+    /// pod leaves it to no other pod.
     fn claimed(&self, target: &Target) -> Claimed {
-        match &target.pod {
-            Some(pod) => Claimed::worker(&format!("in the pod {}", pod.uid)),
-            None => Claimed::worker(&self.holder.node.name),
+        match (&target.pod, &self.group) {
+            (Some(pod), _) => Claimed::worker(&format!("in the pod {}", pod.uid)),
+            (None, Some(group)) => Claimed::worker(&target.name(group)),
+            (None, None) => Claimed::worker(&self.holder.node.name),
         }
     }
 
@@ -246,9 +256,19 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     };
     let crew = Arc::new(Crew::default());
     let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.iter().cloned());
-    let rolls = match &args.pods.engine_selector {
+    let mut rolls = match &args.pods.engine_selector {
         Some(selector) => args.pods.follow(selector).await?,
         None => sources::follow(&Vec::from_iter(sources)).map(Ok).boxed(),
+    };
+    let notice = args.group.as_ref().map(|_| Notice::default());
+    if let Some((group, notice)) = args.group.as_ref().zip(notice.clone()) {
+        rolls = group::divide(&args, group, (network.clone(), crew.clone()), rolls, notice);
+    }
+    let stop = async {
+        stop.await;
+        if let Some(notice) = notice.filter(|_| !crew.posts().is_empty()) {
+            notice.give().await;
+        }
     };
     admin::serve(&args, &crew).await?;
     crew.serve(Kit { args, network, key, socket }, rolls, stop).await

@@ -17,7 +17,7 @@ use kube::{Client, Config};
 use serde::Deserialize;
 use tokio::time::sleep;
 
-use super::sources::{Duty, PodId, Roll, Target};
+use super::sources::{Duty, PodId, Roll, Rolls, Target};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A watch is renewed this often, so one whose server has gone silent is soon given up.
@@ -140,10 +140,7 @@ impl Known {
 impl PodArgs {
     /// The engines, whenever they may have changed. While the API server is away nothing comes.
     /// The only error is its refusal of the selector.
-    pub async fn follow(
-        &self,
-        selector: &str,
-    ) -> anyhow::Result<BoxStream<'static, anyhow::Result<Roll>>> {
+    pub async fn follow(&self, selector: &str) -> anyhow::Result<Rolls> {
         let mut config = self.config().await?;
         config.default_retry = false;
         config.connect_timeout = Some(Duration::from_secs(5));

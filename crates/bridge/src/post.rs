@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use futures_util::future::{join_all, select_all};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::EngineKind;
@@ -19,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Args;
 use super::blocks::{Mover, Socket};
+use super::crew::Pasts;
 use super::engine::{Engine, NoEngine};
 use super::health::CALL_TIMEOUT;
 use super::metrics::Metrics;
@@ -65,6 +68,9 @@ pub struct Post {
     pub args: Args,
     pub metrics: Arc<Metrics>,
     pub engine: Engine,
+    pub digest: u64,
+    /// Taken when it first joins, since only another process joins again.
+    pasts: Mutex<Option<Pasts>>,
     /// Empty until it has joined.
     ranks: Mutex<Vec<Arc<Bridge>>>,
     problem: Mutex<Option<(Stage, String)>>,
@@ -74,9 +80,21 @@ pub struct Post {
 }
 
 impl Post {
-    pub fn new(args: Args, engine: Engine) -> Self {
+    pub fn new(args: Args, engine: Engine, pasts: Pasts) -> Self {
+        let (digest, pasts) = (engine.target.digest(), Mutex::new(Some(pasts)));
         let (metrics, ranks, problem, is_resting, dismissed, evicted) = Default::default();
-        Self { args, metrics, engine, ranks, problem, is_resting, dismissed, evicted }
+        Self {
+            args,
+            metrics,
+            engine,
+            digest,
+            pasts,
+            ranks,
+            problem,
+            is_resting,
+            dismissed,
+            evicted,
+        }
     }
 
     pub fn ranks(&self) -> Vec<Arc<Bridge>> {
@@ -97,6 +115,11 @@ impl Post {
         let is_resting = duty != Duty::Serve;
         if self.is_resting.swap(is_resting, Relaxed) != is_resting {
             self.ranks().iter().for_each(|rank| rank.rest(is_resting));
+        } else if duty == Duty::Yield
+            && self.ranks().iter().all(|it| it.state.lock().jobs.is_empty())
+        {
+            // Until now it could have been given the engine back.
+            self.dismiss();
         }
     }
 
@@ -198,6 +221,11 @@ impl Post {
             Ok(Bridge::new(args, model.clone(), kind, engine, links, mover, self.metrics.clone()))
         };
         let ranks = (0..).zip(&numbers).map(start_rank).collect::<anyhow::Result<Vec<_>>>()?;
+        if let Some(past) =
+            self.pasts.lock().take().and_then(|it| it.lock().get(&self.digest).copied())
+        {
+            ranks.iter().for_each(|rank| rank.succeed(past));
+        }
         self.ranks.lock().clone_from(&ranks);
         ranks.iter().for_each(|rank| rank.rest(self.is_resting.load(Relaxed)));
         self.problem.lock().take();
@@ -225,18 +253,20 @@ impl Bridge {
     /// Returns without an error once the engine serves another model, if the bridge is to follow it.
     async fn watch(self: &Arc<Self>) -> anyhow::Result<()> {
         self.uplink.start(self.clone());
-        tokio::select! {
-            result = self.follow_events() => return result,
-            result = self.move_blocks() => return result,
-            () = self.check_health() => {}
-            () = self.read_gauges() => {}
-            () = self.check_salts() => {}
-            () = self.keep_time() => {}
-            () = self.stir() => {}
-            () = self.sound() => {}
-            () = self.follow_ledger() => {}
-        }
-        Ok(())
+        let chores = [
+            self.check_health().boxed(),
+            self.read_gauges().boxed(),
+            self.check_salts().boxed(),
+            self.keep_time().boxed(),
+            self.stir().boxed(),
+            self.sound().boxed(),
+            self.follow_ledger().boxed(),
+        ];
+        let chores = chores.into_iter().map(|chore| chore.map(Ok).boxed());
+        let all =
+            [self.follow_events().boxed(), self.move_blocks().boxed()].into_iter().chain(chores);
+        // Unlike `select!`, this polls only the one whose timer is due.
+        FuturesUnordered::from_iter(all).select_next_some().await
     }
 
     fn rest(&self, is_resting: bool) {

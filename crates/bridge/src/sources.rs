@@ -22,12 +22,15 @@ const LONGEST_POD_NAME: usize = 112;
 
 /// The engines that there are, each at another address.
 pub type Roll = BTreeMap<Target, Duty>;
+pub type Rolls = BoxStream<'static, anyhow::Result<Roll>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {
     Serve,
     /// It gets no new work for now. All that is known of it is kept.
     Rest,
+    /// It is another bridge's. This one lets go once its answers have ended.
+    Yield,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

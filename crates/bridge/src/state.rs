@@ -46,6 +46,8 @@ pub struct Bridge {
     pub claimed: Claimed,
     /// Held while the engine's first tenant is being recorded.
     pub claiming: tokio::sync::Mutex<()>,
+    /// Set once its group's `--tenant` is on a router's disk.
+    pub has_terms: tokio::sync::OnceCell<()>,
     pub counts: CountTurns,
     pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
@@ -76,6 +78,8 @@ pub struct State {
     pub seeds: Seeds,
     /// The pending trial is of an engine that had passed and is still up, so jobs wait for it.
     pub is_retried: bool,
+    /// Whether an earlier bridge found that the engine lets hits pass. It spares the first trial.
+    pub inherited_passing: Option<bool>,
     /// Every run of the engine has said that no cache lies behind it.
     pub was_never_backed: bool,
     /// The shortest of the trials' prompts that this run of the engine has refused for its length.
@@ -141,6 +145,7 @@ impl State {
             ),
             seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
+            inherited_passing: None,
             was_never_backed: true,
             refused_tokens: None,
             keepsake: None,
@@ -241,6 +246,7 @@ impl Bridge {
             uplink,
             network,
             claiming: Default::default(),
+            has_terms: Default::default(),
             counts: Default::default(),
             mover,
             metrics,

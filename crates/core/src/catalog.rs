@@ -56,7 +56,7 @@ pub enum Barred {
     Predecessor,
     #[error(
         "this model's engine has served several tenants, and is no longer known to keep them \
-         apart. Empty its caches and restart its bridge"
+         apart. Empty its caches and restart its bridge, or give its bridges a new --group"
     )]
     Mixed,
     #[error(
@@ -71,4 +71,9 @@ pub enum Barred {
     Contested,
     #[error("this model's engine serves only its first tenant, and cannot record who that is: {0}")]
     Unrecorded(String),
+    #[error(
+        "this model's engine serves one tenant only, and another bridge of its group has had another \
+         --tenant. Empty the engines' caches, and give their bridges a new --group"
+    )]
+    Group,
 }

@@ -5,6 +5,7 @@
 //! report, snapshot or departure holds up a request, and no request holds up a lease.
 
 mod courier;
+mod groups;
 mod indexer;
 mod joining;
 mod members;

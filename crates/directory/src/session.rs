@@ -16,6 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::{debug, info};
 
 use super::courier::Courier;
+use super::groups::Groups;
 use super::indexer::{Input, Queue};
 use super::members::Node;
 use super::{Directory, LinkEnd, Proxy, Watcher, WorkerLink, pace};
@@ -41,6 +42,7 @@ pub struct Reception {
     network: Network,
     /// Stream links that wait for their job link, and whether each has only a store's secret.
     tickets: Mutex<HashMap<(Ticket, bool), oneshot::Sender<Link>>>,
+    groups: Groups,
     job_runtime: Handle,
     stream_runtime: Handle,
     opened: Instant,
@@ -59,6 +61,7 @@ impl Reception {
             watcher,
             network,
             tickets: Mutex::default(),
+            groups: Groups::default(),
             job_runtime: Handle::current(),
             stream_runtime,
             opened: Instant::now(),
@@ -93,6 +96,9 @@ impl Reception {
                 let claim = ledger.get().claim_on(&claimed);
                 let is_saved = !claim.is_empty() && ledger.saved().await;
                 let _ = link.0.send(&FromRouter::Claim { claim, is_saved });
+            }
+            Ok(Some(ToRouter::Mate { group, mate })) => {
+                self.groups.answer((group, mate), link).await
             }
             Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
             Ok(Some(ToRouter::Summary(mut summary))) => loop {

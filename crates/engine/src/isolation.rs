@@ -6,6 +6,7 @@
 pub use quillpath_core::catalog::Barred;
 use quillpath_core::ledger::{Claim, Claimed, Ledger};
 use quillpath_core::offer::{FIRST_TENANT, admits};
+use quillpath_core::wire::Past;
 use quillpath_core::{Namespace, Tenant, TenantId};
 
 /// What the trials have shown.
@@ -118,6 +119,22 @@ impl Isolation {
             None => it.as_str() == Tenant::OPEN,
         };
         self.is_mixed || !self.served.as_ref().is_none_or(keeps)
+    }
+
+    /// What another bridge of the engine must know. The ledger has the rest.
+    pub fn past(&self) -> Past {
+        let is_holder = |it: &Tenant| self.holder.as_ref().is_some_and(|own| own.has_id_of(it));
+        let is_mixed = self.is_mixed || !self.served.as_ref().is_none_or(is_holder);
+        Past { leaks: self.check == SaltCheck::Ignored, is_mixed, ..Past::default() }
+    }
+
+    pub fn inherit(&mut self, past: Past) {
+        if past.leaks {
+            self.record(SaltCheck::Ignored);
+        }
+        if past.is_mixed && !self.past().is_mixed {
+            (self.is_mixed, self.was_out) = (true, false);
+        }
     }
 
     /// Its weights have a version, and a cache behind it may be shared with others or outlast them.

@@ -27,6 +27,11 @@ impl Claimed {
         Self(format!("weights {name}").into())
     }
 
+    /// Its claim is the `--tenant` that its bridges have.
+    pub fn group(name: &str) -> Self {
+        Self(format!("group {name}").into())
+    }
+
     pub fn worker(name: &str) -> Self {
         Self(format!("worker {name}").into())
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::codec::known_items;
-use super::{JobId, Load, Order, Update, packed};
+use super::{JobId, Load, Mate, Order, Update, packed};
 use crate::TenantTag;
 use crate::ledger::{Claim, Claimed, Ledger, Outline};
 use crate::model::ModelSpec;
@@ -259,6 +259,11 @@ pub enum ToRouter {
         claimed: Claimed,
         claim: Claim,
     },
+    /// From a bridge of a group, on a link that carries nothing else. Each gets [`FromRouter::Mates`].
+    Mate {
+        group: Arc<str>,
+        mate: Mate,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -310,4 +315,6 @@ pub enum FromRouter {
         claim: Claim,
         is_saved: bool,
     },
+    /// The other bridges of the group that have lately spoken to this router.
+    Mates(Vec<Mate>),
 }

@@ -103,6 +103,8 @@ pub struct Mirror {
     last_loss: Option<Time>,
     /// Whether the engine may hold blocks under today's salts that the mirror has not seen.
     needs_era: bool,
+    /// Another bridge has had the engine, and its blocks are worth more than exact credit.
+    is_successor: bool,
     /// The engine's past was read under other salts.
     must_reread: bool,
     /// Whether routers have been told of the cache.
@@ -125,6 +127,7 @@ impl Mirror {
             doubted: None,
             last_loss: None,
             needs_era: false,
+            is_successor: false,
             must_reread: false,
             shown: false,
             events: Vec::new(),
@@ -136,6 +139,17 @@ impl Mirror {
     pub fn of_radix_tree(mut self, is_radix_tree: bool) -> Self {
         self.cache.is_radix_tree = is_radix_tree;
         self
+    }
+
+    /// Keeps the salts of an earlier bridge, even if replay does not reach back to its blocks. Those
+    /// are then credited as they are [served](Self::served) again.
+    pub fn succeed(&mut self, drawn_era: Option<u64>) {
+        self.is_successor = true;
+        drawn_era.into_iter().for_each(|era| self.salts.begin_era(era));
+    }
+
+    pub fn drawn_era(&self) -> Option<u64> {
+        self.salts.drawn_era()
     }
 
     /// The `cache_salt` to send the engine.
@@ -264,7 +278,9 @@ impl Mirror {
             Verdict::Incomplete => {}
             Verdict::Restarted => self.start_at(0),
             Verdict::Lost | Verdict::Unreadable(_) => {
-                (self.last_loss, self.needs_era) = (Some(probe.sent), true);
+                if !self.is_successor || self.salts.used {
+                    (self.last_loss, self.needs_era) = (Some(probe.sent), true);
+                }
                 if let Some(last) = reply.last() {
                     self.start_at(last.sequence + 1);
                     self.recent.push_back(digest(last));

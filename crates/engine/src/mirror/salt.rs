@@ -34,6 +34,10 @@ impl Salts {
         (self.era, self.is_drawn) = (era, true);
     }
 
+    pub fn drawn_era(&self) -> Option<u64> {
+        self.is_drawn.then_some(self.era)
+    }
+
     /// Returns whether that changes the salts.
     pub fn follow(&mut self, nonce: u64) -> bool {
         let era = self.version.as_ref().map_or(nonce, |it| xxh3_64_with_seed(it.as_bytes(), nonce));

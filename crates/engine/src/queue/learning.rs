@@ -156,7 +156,16 @@ impl Queue {
 
     /// Learns how long that prompt took, and a tiny one that was sent just behind it.
     pub fn tried(&mut self, cold: Duration, tiny: Duration) {
-        self.slicing.passes = Votes::settled(2 * tiny < cold);
+        self.settle_passing(2 * tiny < cold);
+    }
+
+    pub fn settle_passing(&mut self, lets_hits_pass: bool) {
+        self.slicing.passes = Votes::settled(lets_hits_pass);
+    }
+
+    /// Whether the engine lets hits pass a cold prompt, if that is known.
+    pub fn passing(&self) -> Option<bool> {
+        self.slicing.passes.verdict()
     }
 
     /// Learns from the usage with which an answer ends.

@@ -1,0 +1,152 @@
+//! Dividing the engines between the bridges of a `--group`.
+//!
+//! Bridges hear of each other over their [`links`] to the routers, and each works the [`division`]
+//! out for itself. They need not agree: two on one engine use the same salts, and the ledger says
+//! whose an engine is that ignores those.
+
+mod division;
+mod links;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use quillpath_core::wire::{Past, Tending};
+use quillpath_engine::SaltCheck;
+use quillpath_node::link::Network;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use self::division::{Division, Reports};
+use self::links::Links;
+use super::Args;
+use super::crew::Crew;
+use super::post::Post;
+use super::sources::{Duty, Roll, Rolls};
+use super::state::Bridge;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// A bridge that is asked to stop serves for at most so long while the others take over.
+const HAND_OVER: Duration = Duration::from_secs(5);
+
+/// Tells the group that this bridge is about to stop.
+#[derive(Clone, Default)]
+pub struct Notice {
+    given: CancellationToken,
+    served: CancellationToken,
+}
+
+impl Notice {
+    /// Returns once other bridges serve this one's engines, or there are none to do so.
+    pub async fn give(&self) {
+        self.given.cancel();
+        _ = timeout(HAND_OVER, self.served.cancelled()).await;
+    }
+}
+
+struct Member {
+    crew: Arc<Crew>,
+    links: Links,
+    division: Division,
+    notice: Notice,
+}
+
+/// Turns the engines of the whole group into this bridge's duties, once in each round.
+pub fn divide(
+    args: &Args,
+    group: &str,
+    (network, crew): (Network, Arc<Crew>),
+    rolls: Rolls,
+    notice: Notice,
+) -> Rolls {
+    let links = Links::new(network.for_routers(), args.holder.routers.clone(), group.into());
+    let member = Member { crew, links, division: Division::new(args.holder.name()), notice };
+    let start = (member, rolls, None);
+    let duties = stream::unfold(start, async |(mut member, mut rolls, mut latest)| {
+        let roll = next_round(&mut rolls, &mut latest).await;
+        Some((roll.map(|it| member.duties(it)), (member, rolls, latest)))
+    });
+    duties.boxed()
+}
+
+/// Waits for a round to pass, and for the first roll. Each engine comes with its digest.
+async fn next_round<'a>(
+    rolls: &mut Rolls,
+    latest: &'a mut Option<(Roll, Vec<u64>)>,
+) -> anyhow::Result<&'a (Roll, Vec<u64>)> {
+    let mut pause = std::pin::pin!(sleep(ROUND));
+    loop {
+        tokio::select! {
+            Some(roll) = rolls.next() => {
+                let roll = roll?;
+                let digests = roll.keys().map(|it| it.digest()).collect();
+                *latest = Some((roll, digests));
+            }
+            () = &mut pause, if latest.is_some() => return Ok(latest.as_ref().expect("checked")),
+        }
+    }
+}
+
+impl Member {
+    fn duties(&mut self, (roll, digests): &(Roll, Vec<u64>)) -> Roll {
+        let Self { crew, links, division, notice } = self;
+        division.is_leaving = notice.given.is_cancelled();
+        links.take_heard().into_iter().for_each(|mates| division.hear(mates));
+        let posts = crew.posts();
+        let own = Reports::from_iter(posts.iter().filter_map(|it| Some((it.digest, it.report()?))));
+        division.recall(digests.iter().copied(), &own);
+        crew.pasts.lock().clone_from(&division.pasts);
+        // Two bridges can have one engine for a while, and either may learn something of it.
+        for post in &posts {
+            if let Some(&past) = division.pasts.get(&post.digest)
+                && own.get(&post.digest).is_some_and(|(_, own)| {
+                    (past.leaks && !own.leaks) || (past.is_mixed && !own.is_mixed)
+                })
+            {
+                post.ranks().iter().for_each(|rank| rank.heed_past(past));
+            }
+        }
+        links.tell(division.describe(&own));
+        let duties = roll.iter().zip(digests).map(|((target, &duty), &digest)| {
+            (target.clone(), if division.is_own(digest, &own) { duty } else { Duty::Yield })
+        });
+        let duties = Roll::from_iter(duties);
+        if division.is_leaving && duties.values().all(|&it| it == Duty::Yield) {
+            notice.served.cancel();
+        }
+        duties
+    }
+}
+
+impl Post {
+    /// It is none until the engine has joined.
+    fn report(&self) -> Option<(Tending, Past)> {
+        let (ranks, mut is_tried) = (self.ranks(), true);
+        let pasts = ranks.iter().map(|rank| {
+            let state = rank.state.lock();
+            is_tried &= state.isolation.check() != SaltCheck::Pending;
+            let lets_hits_pass = state.queue.passing().or(state.inherited_passing);
+            Past { era: state.mirror.drawn_era(), lets_hits_pass, ..state.isolation.past() }
+        });
+        let past = pasts.reduce(Past::and)?;
+        Some((if is_tried && self.is_serving() { Tending::Serving } else { Tending::Joined }, past))
+    }
+}
+
+impl Bridge {
+    /// Goes on from where another bridge was. Call it before the rank starts.
+    pub(super) fn succeed(&self, past: Past) {
+        self.state.lock().mirror.succeed(past.era);
+        self.state.lock().inherited_passing = past.lets_hits_pass;
+        self.heed_past(past);
+    }
+
+    fn heed_past(&self, past: Past) {
+        self.change(|state| {
+            state.isolation.inherit(past);
+            // As if it had passed here: a trial that proves nothing must not turn its tenants away.
+            state.is_retried |= past.is_mixed && state.isolation.check() == SaltCheck::Pending;
+            self.heed(state, &self.uplink.ledger().get());
+        });
+    }
+}

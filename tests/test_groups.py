@@ -1,0 +1,202 @@
+"""Bridges that divide a list of engines, and take over from each other.
+
+bench/run bridges times a takeover.
+"""
+
+import hashlib
+import json
+import signal
+
+import pytest
+from cluster import eventually
+from fleet import ask, metric
+
+
+def name(tenant):
+    return hashlib.sha256(f"sk-{tenant}-1".encode()).hexdigest()[:16]
+
+
+def member(nodes, engines, *flags):
+    usual = ["--group=gpus", "--engines=" + ",".join(f"http://{it.address}" for it in engines)]
+    if engines[0].has_events:
+        usual += ["--engine-events=" + ",".join(f"tcp://{it.events}" for it in engines)]
+        usual += ["--engine-replay=" + ",".join(f"tcp://{it.replay}" for it in engines)]
+    return nodes.node("bridge", usual, flags).answers("/live")
+
+
+def workers(router):
+    return {it["name"] for it in router.call("/status").json()["nodes"] if it["state"] == "live"}
+
+
+def await_division(router, bridges, engines):
+    """Waits until each engine is served by just one of these, and returns their shares."""
+
+    def shares():
+        found = [it.call("/engines").json() for it in bridges]
+        posts = [it for share in found for it in share]
+        is_whole = sorted(it["url"] for it in posts) == sorted(
+            f"http://{e.address}" for e in engines
+        )
+        is_serving = all(it["state"] == "serving" for it in posts)
+        is_known = workers(router) == {it["name"] for it in posts}
+        return is_whole and is_serving and is_known and [{it["url"] for it in s} for s in found]
+
+    router.answers("/ready")
+    return eventually(shares, "the engines to be divided", 60)
+
+
+def pair_before(nodes, engine, *flags):
+    """A router, the bridge that serves the engine, and one that stands by."""
+    router, bridges = nodes.router(), [member(nodes, [engine], *flags) for _ in "ab"]
+    shares = await_division(router, bridges, [engine])
+    return router, *(bridges if shares[0] else reversed(bridges))
+
+
+def cached(answer):
+    assert answer.status == 200, answer.body
+    return json.loads(answer.body)["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+
+def await_gossip(bridge, engine):
+    """Waits for four health checks, and so for six of the group's rounds."""
+    checks, usual = [], engine.on_get
+    engine.on_get = lambda it: checks.extend([1] * (it.path == "/health"))
+    eventually(lambda: len(checks) > 4, f"{bridge.name} to have told the others")
+    engine.on_get = usual
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_lost_bridges_engines_are_taken_over_with_their_caches(nodes, pool, fault):
+    router, engines = nodes.router(), [nodes.engine() for _ in range(8)]
+    bridges = [member(nodes, engines) for _ in range(3)]
+    shares = await_division(router, bridges, engines)
+    prompts = [[first] * 3200 for first in range(1, 41)]
+    list(pool.map(lambda it: cached(ask(router, it)), prompts))
+    most = shares.index(max(shares, key=len))
+    assert len(shares.pop(most)) < len(engines)
+    lost = bridges.pop(most)
+    lost.process.send_signal(fault)
+    later = await_division(router, bridges, engines)
+    assert all(before <= after for before, after in zip(shares, later, strict=True))
+    eventually(lambda: all(router.holders("default", it) for it in prompts), "their credit")
+    assert min(cached(ask(router, it)) for it in prompts) == 3184
+    lost.process.send_signal(signal.SIGCONT) if fault == signal.SIGSTOP else lost.start()
+    lost.answers("/live")
+    eventually(lambda: lost.call("/engines").json(), "its share")
+    await_division(router, [*bridges, lost], engines)
+
+
+def test_bridges_are_replaced_in_turn_with_no_gap_and_no_broken_stream(nodes, pool):
+    router, engine = nodes.router(), nodes.engine()
+    old, done = member(nodes, [engine]), []
+    await_division(router, [old], [engine])
+
+    def chatter():
+        answers = []
+        while not done:
+            answers.append(ask(router, [1] * 64, max_tokens=25, stream=True))
+        return answers
+
+    clients = [pool.submit(chatter) for _ in range(4)]
+    try:
+        for _ in range(3):
+            new = member(nodes, [engine])
+            eventually(lambda a=old, b=new: f"{b.name} is in the group" in a.log(), "the newcomer")
+            assert old.stop() == 0
+            old = new
+            await_division(router, [new], [engine])
+    finally:
+        done.append(True)
+    answers = [it for client in clients for it in client.result()]
+    assert answers and all(it.status == 200 and it.is_whole for it in answers)
+    assert {it["state"] for it in router.call("/status").json()["gone"]} == {"left"}
+
+
+def test_routers_that_restart_move_no_engine(nodes):
+    router, engines = nodes.router(), [nodes.engine() for _ in range(6)]
+    bridges = [member(nodes, engines) for _ in range(2)]
+    shares = await_division(router, bridges, engines)
+    router.restart(how=signal.SIGKILL)
+    assert await_division(router, bridges, engines) == shares
+    assert not any("has gone from the group" in it.log() for it in bridges)
+
+
+def test_salts_are_kept_when_replay_no_longer_reaches_back(nodes):
+    class Short(list):
+        """Replay has only the last batch."""
+
+        def __getitem__(self, at):
+            return super().__getitem__(slice(-1, None) if isinstance(at, slice) else at)
+
+    engine = nodes.engine()
+    router, owner, heir = pair_before(nodes, engine)
+    prompts = [[first] * 640 for first in range(1, 4)]
+    assert [cached(ask(router, it)) for it in prompts] == [0] * 3
+    await_gossip(owner, engine)
+    owner.kill()
+    with engine.ranks[0].publishing:
+        engine.ranks[0].batches = Short(engine.ranks[0].batches)
+    await_division(router, [heir], [engine])
+    assert metric(heir, f'bridge_event_losses_total{{engine="http://{engine.address}"}}')
+    assert [cached(ask(router, it)) for it in prompts] == [624] * 3
+    eventually(lambda: all(router.holders("default", it) for it in prompts), "their credit")
+
+
+def test_the_first_tenant_keeps_an_engine_through_a_takeover(nodes):
+    engine = nodes.engine(honours_salts=False)
+    router, owner, heir = pair_before(nodes, engine)
+    assert ask(router, [1], "ann", user="ann").status == 200
+    owner.kill(), router.restart(how=signal.SIGKILL)
+    await_division(router, [heir], [engine])
+    assert [ask(router, [1], it, user=it).status for it in ("bob", "ann")] == [403, 200]
+    assert {it["user"] for it in engine.seen} == {"ann"}
+
+
+def test_bridges_that_cannot_hear_each_other_give_an_engine_to_one_tenant(nodes, pool):
+    engine = nodes.engine(honours_salts=False)
+    router = nodes.router()
+    for group in "ab":
+        member(nodes, [engine], f"--group={group}").answers("/ready")
+    eventually(lambda: len(workers(router)) == 2, "both to serve it")
+    list(pool.map(lambda it: ask(router, [1], it, user=it), [f"t{it % 5}" for it in range(30)]))
+    assert len({it["user"] for it in engine.seen}) == 1
+
+
+@pytest.mark.parametrize("first", [[], [f"--tenant={name('ann')}"]])
+def test_a_takeover_never_hands_an_engine_to_another_tenant(nodes, first):
+    router, engine = nodes.router(), nodes.engine(honours_salts=False)
+    old = member(nodes, [engine], *first)
+    await_division(router, [old], [engine])
+    assert ask(router, [1], "ann", user="ann").status == 200
+    old.kill()
+    new = member(nodes, [engine], f"--tenant={name('bob')}")
+    await_division(router, [new], [engine])
+    refused = ask(router, [1], "bob", user="bob")
+    assert refused.status == 403 and "a new --group" in refused.body
+    assert {it["user"] for it in engine.seen} == {"ann"}
+    engine.stop(), engine.start()
+    await_division(router, [new.restart("--group=emptied")], [engine])
+    assert ask(router, [1], "bob").status == 200
+
+
+def test_an_engine_that_was_shared_serves_nobody_if_its_next_bridge_finds_a_leak(nodes):
+    engine = nodes.engine()
+    router, owner, heir = pair_before(nodes, engine)
+    assert [ask(router, [1], it).status for it in ("ann", "bob")] == [200, 200]
+    await_gossip(owner, engine)
+    owner.kill()
+    engine.honours_salts = False
+    await_division(router, [heir], [engine])
+    assert 200 not in [ask(router, [1], it).status for it in ("ann", "bob", "cy")]
+    assert len(engine.seen) == 2
+
+
+def test_a_leak_is_not_forgotten_by_the_next_bridge(nodes):
+    engine = nodes.engine(honours_salts=False)
+    router, owner, heir = pair_before(nodes, engine)
+    assert ask(router, [1], "ann", user="ann").status == 200
+    await_gossip(owner, engine)
+    owner.kill()
+    engine.honours_salts = True
+    await_division(router, [heir], [engine])
+    assert [ask(router, [1], it, user=it).status for it in ("bob", "ann")] == [403, 200]
