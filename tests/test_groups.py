@@ -148,8 +148,20 @@ def test_the_first_tenant_keeps_an_engine_through_a_takeover(nodes):
     assert ask(router, [1], "ann", user="ann").status == 200
     owner.kill(), router.restart(how=signal.SIGKILL)
     await_division(router, [heir], [engine])
-    assert [ask(router, [1], it, user=it).status for it in ("bob", "ann")] == [403, 200]
+    answers = [ask(router, [1], it, user=it) for it in ("bob", "ann")]
+    assert [it.status for it in answers] == [403, 200], answers[0].body
     assert {it["user"] for it in engine.seen} == {"ann"}
+
+
+def test_routers_do_not_wait_for_what_an_engine_offered_under_its_lost_bridge(nodes):
+    engine = nodes.engine(adapters=["old"])
+    router, owner, heir = pair_before(nodes, engine)
+    eventually(lambda: ask(router, [1], model="old").status == 200, "the adapter")
+    await_gossip(owner, engine)
+    owner.kill()
+    engine.adapters = []
+    await_division(router, [heir], [engine])
+    eventually(lambda: ask(router, [1], model="old").status == 404, "it to be given up", 10)
 
 
 def test_bridges_that_cannot_hear_each_other_give_an_engine_to_one_tenant(nodes, pool):

@@ -40,6 +40,11 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 struct OtherModel(String, String);
 
 impl State {
+    /// Whether anything could be waiting in the engine.
+    fn has_work(&self) -> bool {
+        !self.jobs.is_empty() || self.queue.gauges().is_some_and(|it| it.waiting > 0)
+    }
+
     /// What an idle engine is asked for, if nothing else would show that its credit is still good.
     fn keepsake_to_ask(&self) -> Option<Planted> {
         let is_unwatched = !self.mirror.has_events() && self.mirror.credited_blocks() > 0;
@@ -212,6 +217,9 @@ impl Bridge {
             if !self.state.lock().turns.is_empty() {
                 self.change(|_| {});
             }
+            if self.state.lock().has_work() {
+                self.signals.has_work.notify_one();
+            }
             self.refresh();
         }
     }
@@ -220,7 +228,8 @@ impl Bridge {
     /// cache.
     pub(super) async fn stir(&self) {
         loop {
-            sleep(TICK).await;
+            let idle_in = self.state.lock().pulse.idle_in(now());
+            sleep(TICK.max(idle_in + TICK / 2)).await;
             if !self.state.lock().pulse.is_idle(now()) {
                 continue;
             }
@@ -234,9 +243,11 @@ impl Bridge {
     pub(super) async fn sound(&self) {
         let mut probes = FuturesUnordered::new();
         loop {
+            let has_work = self.state.lock().has_work();
             tokio::select! {
                 Some(_) = probes.next() => continue,
-                () = sleep(TICK) => {}
+                () = sleep(TICK), if has_work => {}
+                () = self.signals.has_work.notified(), if !has_work => {}
             }
             let state = self.state.lock();
             let is_left_alone = self.args.let_engine_idle && state.jobs.is_empty();

@@ -42,6 +42,8 @@ pub struct Bridge {
     pub engine: Engine,
     pub uplink: Uplink,
     pub network: Network,
+    /// What every bridge of its group tells routers that it is.
+    shared_id: Option<u32>,
     /// What the ledger calls this engine.
     pub claimed: Claimed,
     /// Held while the engine's first tenant is being recorded.
@@ -66,6 +68,8 @@ pub struct Signals {
     pub replaced: Notify,
     /// The queue wants to be woken at another time.
     pub rescheduled: Notify,
+    /// Comes at each tick unless the engine is idle, which spares an idle one a timer.
+    pub has_work: Notify,
 }
 
 pub struct State {
@@ -239,6 +243,9 @@ impl Bridge {
             state: Mutex::new(State::new(&model, kind, &args)),
             is_up: watch::Sender::new(false),
             signals: Signals::default(),
+            shared_id: args.group.as_ref().map(|_| {
+                (engine.target.digest() as u32).wrapping_add(engine.rank.unwrap_or(0).into())
+            }),
             claimed: args.claimed(&engine.target),
             args,
             model,
@@ -402,6 +409,7 @@ impl Bridge {
             // Routers then prefer any other engine.
             stalled: load.stalled || state.is_retried,
             draining: state.is_stopping || state.is_resting,
+            engine: self.shared_id,
             ..load
         }
     }

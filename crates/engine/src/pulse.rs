@@ -156,6 +156,11 @@ impl Pulse {
         self.silence(now) > IDLE
     }
 
+    /// It cannot be idle any sooner.
+    pub fn idle_in(&self, now: Time) -> Duration {
+        IDLE.saturating_sub(self.silence(now))
+    }
+
     /// For how long its scheduler has been silent while the bridge was awake, if that is a stall.
     pub fn stalled_for(&self, now: Time) -> Option<Duration> {
         Some(self.silence(now).min(now - self.woke)).filter(|&time| time > STALLED)

@@ -86,6 +86,7 @@ impl<K: Kernel> Worker<K> {
         let share = paces.compute / self.paces.compute;
         let token_s = self.decode_pace.map_or(0.0, f32::recip);
         Load {
+            engine: None,
             paces,
             shortage: (share < SHORT_OF_CPU).then_some(Shortage { share, token_s }),
             compute: Backlog::new(

@@ -54,6 +54,7 @@ pub struct Report {
     is_stalled: bool,
     is_down: bool,
     is_draining: bool,
+    engine: Option<u32>,
 }
 
 impl Report {
@@ -61,13 +62,13 @@ impl Report {
         let is_up = !load.down && !load.stalled;
         let is_down = load.down && !load.is_healthy;
         let (offer, is_stalled) = (load.offer.clone(), !is_up && !is_down);
-        Self { offer, is_up, is_stalled, is_down, is_draining: load.draining }
+        Self { offer, is_up, is_stalled, is_down, is_draining: load.draining, engine: load.engine }
     }
 }
 
 #[derive(Clone)]
 struct Worker {
-    /// A hash of its name.
+    /// A hash of its name, or of its engine if that may pass to a worker of another name.
     id: u32,
     spec: Arc<ModelSpec>,
     report: Report,
@@ -221,7 +222,9 @@ impl Census {
     }
 
     pub fn report(&mut self, slot: Slot, report: Report) {
-        self.change(slot, |worker| worker.report = report);
+        self.change(slot, |worker| {
+            (worker.id, worker.report) = (report.engine.unwrap_or(worker.id), report)
+        });
     }
 
     /// The worker has said that it is stopping.

@@ -94,6 +94,9 @@ pub struct Load {
     pub offer: Option<Arc<Offer>>,
     /// Its engine passes its health checks, so if it is down, that is only for want of a step.
     pub is_healthy: bool,
+    /// Stands for the engine of a worker in a group, whose name changes with its bridge.
+    #[serde(default)]
+    pub engine: Option<u32>,
 }
 
 impl Load {
