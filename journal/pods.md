@@ -1,0 +1,34 @@
+# Finding engines among pods
+
+**The problem.** A bridge in each engine's pod meant that every upgrade of ours restarted every GPU. Other routers find pods by label.
+
+**The client.** `kube`, with only its client, its watcher and rustls on the provider that we already use. It reads three fields of a pod's status, by a type of our own.
+The largest new crates took 28 s (`k8s-openapi`), 20 s (`serde-saphyr`) and 17 s (`kube-client`) on a busy machine, beside ours. That build, of them and of all our crates, took 89 s. A build from nothing has not been timed.
+The usual inference of a configuration is not used. It would send a bridge on a laptop to whichever cluster its user had last chosen.
+
+## What a pod is
+
+| Option | Why not, or why |
+|---|---|
+| An address | Addresses are given out again. The new pod would have the old one's credit, trial and record |
+| A name | A StatefulSet gives those out again too |
+| **A UID** | Chosen. It is in the target, in the digest that ends the worker's name, and in the ledger's key for a reserved engine |
+
+A draining pod's queue would reach whoever has its address next, so it is ended at once when another pod is listed there. If two are listed, the newer has it.
+The first tenant's claim stays on the weights, and so holds for a new pod too: engines of one model may share a cache behind them ([first-tenant.md](first-tenant.md)).
+
+## Not Ready
+
+The simple way was to treat such a pod as gone. But it has the same cache when it returns, and its bridge would have forgotten that it leaks or has been shared.
+It could also not return until its longest answer had ended. So it only rests: routers see it as draining, which can be undone.
+
+## An API server that is down
+
+Nothing changes except by an event, and a new list counts only once it is whole. Watches are renewed every 20 s, since the default would leave a silent one open for five minutes.
+The one error that ends a bridge is a 400 before the first list, which is a wrong selector. A 403 is retried, since a Role may arrive after its pods.
+
+## A wrong guess
+
+A test expected a 403 for a second tenant once a pod that honoured salts had been replaced by one that did not. It gets a 503, because routers wait 15 minutes for what a stopped worker offered. The test now expects that, and checks what the engine saw.
+
+`tests/test_pods.py` passes against a scripted API server, and against a real one under the documented Role. No kubelet was involved, so the service account's token has not been tried.
