@@ -15,6 +15,7 @@ The usual inference of a configuration is not used. It would send a bridge on a 
 | **A UID** | Chosen. It is in the target, in the digest that ends the worker's name, and in the ledger's key for a reserved engine |
 
 A draining pod's queue would reach whoever has its address next, so it is ended at once when another pod is listed there. If two are listed, the newer has it.
+A reserved pod bars newly named engines of its weights, as any reserved engine does, but not other pods, whose UIDs show that they are others.
 The first tenant's claim stays on the weights, and so holds for a new pod too: engines of one model may share a cache behind them ([first-tenant.md](first-tenant.md)).
 
 ## Not Ready

@@ -140,6 +140,18 @@ def test_the_record_of_a_tenant_goes_with_the_pod_and_not_its_address(nodes, api
     assert ask(router, [1], "bob").status == 200
 
 
+def test_a_reserved_pod_is_not_given_away_under_its_address(nodes, api):
+    router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
+    api.add("vllm-0", engine.host)
+    reserved = bridge_of(nodes, api, f"--tenant={ANN}")
+    await_pods(router, "vllm-0")
+    assert ask(router, [1], "ann").status == 200
+    reserved.stop()
+    bridge = nodes.bridge(engine)
+    eventually(lambda: workers(router) == {bridge.name}, "the other bridge")
+    assert ask(router, [1], "bob").status == 403
+
+
 def test_an_api_server_that_is_down_changes_nothing(nodes, api):
     router, engines = nodes.router(), [engine_at(nodes) for _ in range(3)]
     api.add("kept", engines[0].host), api.add("lost", engines[1].host)

@@ -181,7 +181,7 @@ impl Args {
     /// pod leaves it to no other pod.
     fn claimed(&self, target: &Target) -> Claimed {
         match (&target.pod, &self.group) {
-            (Some(pod), _) => Claimed::worker(&format!("in the pod {}", pod.uid)),
+            (Some(pod), _) => Claimed::pod(&pod.uid),
             (None, Some(group)) => Claimed::worker(&target.name(group)),
             (None, None) => Claimed::worker(&self.holder.node.name),
         }

@@ -177,7 +177,13 @@ impl Isolation {
             None => ledger.claimant(&self.claim),
         };
         let is_new = self.reserved_for.is_none() && ledger.claim_on(&weights.at(worker)).is_empty();
-        let reserved = Some(ledger.claim_on(&weights.reserved()));
+        // A pod has one UID, so it cannot be another pod under a new name.
+        let pods = if worker.is_pod() {
+            Claim::default()
+        } else {
+            ledger.claim_on(&weights.reserved(true))
+        };
+        let reserved = Some(ledger.claim_on(&weights.reserved(false)).and(&pods));
         self.rivals = reserved.filter(|it| is_new && !it.is_empty()).map(|it| ledger.claimant(&it));
     }
 
@@ -200,7 +206,9 @@ impl Isolation {
             return Vec::new();
         };
         let places = match self.reserved_for {
-            Some(_) if self.served.is_some() => vec![worker.clone(), self.weights.reserved()],
+            Some(_) if self.served.is_some() => {
+                vec![worker.clone(), self.weights.reserved(worker.is_pod())]
+            }
             None if !self.has_rival(holder) => vec![self.weights.at(worker)],
             _ => Vec::new(),
         };

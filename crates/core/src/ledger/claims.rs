@@ -36,9 +36,17 @@ impl Claimed {
         Self(format!("worker {name}").into())
     }
 
-    /// The engines of these weights that were reserved.
-    pub fn reserved(&self) -> Self {
-        Self(format!("reserved {}", self.0).into())
+    pub fn pod(uid: &str) -> Self {
+        Self(format!("pod {uid}").into())
+    }
+
+    pub fn is_pod(&self) -> bool {
+        self.0.starts_with("pod ")
+    }
+
+    /// The engines of these weights that were reserved, as pods or under some name.
+    pub fn reserved(&self, as_pods: bool) -> Self {
+        Self(format!("reserved {}{}", if as_pods { "pods of " } else { "" }, self.0).into())
     }
 
     /// A worker of these weights that was not.
