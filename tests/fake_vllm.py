@@ -5,10 +5,12 @@ blocks that its prompt has in the cache, so any wrong byte among them changes it
 """
 
 import argparse
+import fcntl
 import functools
 import hashlib
 import itertools
 import json
+import os
 import queue
 import re
 import subprocess
@@ -74,6 +76,9 @@ def import_plugin(is_in_development):
     }.items():
         sys.modules[name] = types.ModuleType(name)
         vars(sys.modules[name]).update(fields)
+    # As in conda's Python.
+    vars(os).pop("memfd_create", None)
+    vars(fcntl).pop("F_ADD_SEALS", None)
     sys.path.append(str(Path(__file__).resolve().parent.parent / "plugins/vllm"))
     import quillpath_vllm
 

@@ -4,6 +4,7 @@ Under tensor parallelism a slot has one part for each rank, in their order. The 
 whole slots, so a block is saved, checked and loaded for all ranks or for none.
 """
 
+import ctypes
 import fcntl
 import mmap
 import os
@@ -11,6 +12,10 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 import torch
+
+# Linux's values. A Python that was built for an old C library, as conda's is, has none of these
+# names, and no `os.memfd_create`.
+MFD_CLOEXEC, MFD_ALLOW_SEALING, F_ADD_SEALS, F_SEAL_SHRINK = 1, 2, 1033, 2
 
 
 @dataclass
@@ -39,10 +44,12 @@ def allocate(blocks: Any, ranks: int, most_bytes: int) -> str:
     """Returns a path that only this user can open. The memory goes away with its last process."""
     count, layers, page_bytes = blocks.shape
     block_bytes = ranks * layers * page_bytes
-    fd = os.memfd_create("quillpath", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+    libc = ctypes.CDLL(None, use_errno=True)
+    if (fd := libc.memfd_create(b"quillpath", MFD_CLOEXEC | MFD_ALLOW_SEALING)) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     os.fchmod(fd, 0o600)
     os.posix_fallocate(fd, 0, max(1, min(count, most_bytes // block_bytes)) * block_bytes)
-    fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+    fcntl.fcntl(fd, F_ADD_SEALS, F_SEAL_SHRINK)
     return f"/proc/{os.getpid()}/fd/{fd}"
 
 
