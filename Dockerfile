@@ -8,6 +8,8 @@ RUN mkdir -p .git/objects && cargo install --locked --path crates/quillpath --ro
 FROM debian:bookworm-slim
 COPY --from=build /out/bin/quillpath /usr/local/bin/quillpath
 COPY LICENSE /usr/share/doc/quillpath/LICENSE
+# The Helm chart copies the plug-in from here into vLLM's container.
+COPY plugins/vllm/quillpath_vllm/*.py /opt/quillpath/python/quillpath_vllm/
 RUN install -d -o 10001 -g 10001 /data
 USER 10001:10001
 WORKDIR /data

@@ -1,0 +1,183 @@
+{{/* What every object's name begins with. */}}
+{{- define "quillpath.name" -}}
+{{- contains "quillpath" .Release.Name | ternary .Release.Name (print .Release.Name "-quillpath") -}}
+{{- end }}
+
+{{/* Takes the root and a component. These hold no version, so a new chart alone restarts no pod. */}}
+{{- define "quillpath.selector" -}}
+app.kubernetes.io/name: quillpath
+app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
+{{- with last . }}
+app.kubernetes.io/component: {{ . }}
+{{- end }}
+{{- end }}
+
+{{/* Takes the root and the end of a name. */}}
+{{- define "quillpath.metadata" -}}
+{{- $root := first . -}}
+name: {{ list (include "quillpath.name" $root) (last .) | compact | join "-" }}
+namespace: {{ $root.Release.Namespace | quote }}
+labels:
+  {{- include "quillpath.selector" (list $root "") | nindent 2 }}
+{{- end }}
+
+{{/* Helm writes a hook at an install or upgrade, and neither rolls it back nor uninstalls it. */}}
+{{- define "quillpath.lasting" -}}
+{{ include "quillpath.metadata" . }}
+annotations:
+  helm.sh/hook: pre-install,pre-upgrade
+{{- end }}
+
+{{/* Takes the root and a name under `secrets`. */}}
+{{- define "quillpath.secretName" -}}
+{{- get (first .).Values.secrets (last .) | default (printf "%s-%s-secret" (include "quillpath.name" (first .)) (last .)) -}}
+{{- end }}
+
+{{/* Every set of engines by name, as JSON. */}}
+{{- define "quillpath.pools" -}}
+{{- $main := merge (deepCopy .Values.engines) (dict "selector" (print "quillpath/engine=" .Release.Name)) -}}
+{{- merge (dict "engines" $main) .Values.pools | toJson -}}
+{{- end }}
+
+{{/* A pod's metadata, and the start of its spec. Takes root, component, pod and grace. */}}
+{{- define "quillpath.pod" -}}
+metadata:
+  labels:
+    {{- merge (include "quillpath.selector" (list .root .component) | fromYaml) (.pod.labels | default dict) | toYaml | nindent 4 }}
+  {{- with merge (.annotations | default dict) (.pod.annotations | default dict) }}
+  annotations: {{ toJson . }}
+  {{- end }}
+spec:
+  {{- with .account }}
+  serviceAccountName: {{ . }}
+  {{- end }}
+  automountServiceAccountToken: {{ not (empty .account) }}
+  # Service links would set variables that begin with QUILLPATH_.
+  enableServiceLinks: false
+  terminationGracePeriodSeconds: {{ .grace }}
+  securityContext:
+    runAsNonRoot: true
+    runAsUser: 10001
+    runAsGroup: 10001
+    fsGroup: 10001
+    fsGroupChangePolicy: OnRootMismatch
+    seccompProfile: {type: RuntimeDefault}
+  {{- with .root.Values.image.pullSecrets }}
+  imagePullSecrets:
+    {{- range . }}
+    - name: {{ quote . }}
+    {{- end }}
+  {{- end }}
+  topologySpreadConstraints:
+    - maxSkew: 1
+      topologyKey: kubernetes.io/hostname
+      whenUnsatisfiable: ScheduleAnyway
+      labelSelector:
+        matchLabels:
+          {{- include "quillpath.selector" (list .root .component) | nindent 10 }}
+  {{- with omit .pod "labels" "annotations" }}
+  {{- toYaml . | nindent 2 }}
+  {{- end }}
+{{- end }}
+
+{{/* Takes root, and may take tag. */}}
+{{- define "quillpath.image" -}}
+{{- $image := .root.Values.image -}}
+image: {{ printf "%s:%s" $image.repository (coalesce .tag $image.tag .root.Chart.AppVersion) | quote }}
+imagePullPolicy: {{ $image.pullPolicy }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+terminationMessagePolicy: FallbackToLogsOnError
+{{- end }}
+
+{{/* What every node's container has. Takes root, args, resources and the path that shows it ready. */}}
+{{- define "quillpath.node" -}}
+{{ include "quillpath.image" . }}
+args:
+  {{- toYaml .args | nindent 2 }}
+env:
+  - {name: QUILLPATH_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+  - {name: QUILLPATH_ADVERTISE, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+  - {name: QUILLPATH_ADMIN, value: "0.0.0.0:8001"}
+  - {name: QUILLPATH_LISTEN, value: "0.0.0.0:8002"}
+  - {name: QUILLPATH_ADMIN_TOKEN_FILE, value: /secrets/admin.token}
+  - {name: QUILLPATH_CLUSTER_SECRET_FILE, value: {{ .secretFile | default "/secrets/cluster.secret" }}}
+  {{- if .root.Values.secrets.linkTls }}
+  - {name: QUILLPATH_CLUSTER_TLS_CERT, value: /secrets/tls.crt}
+  - {name: QUILLPATH_CLUSTER_TLS_KEY, value: /secrets/tls.key}
+  - {name: QUILLPATH_CLUSTER_TLS_CA, value: /secrets/ca.crt}
+  {{- end }}
+ports:
+  {{- if eq (first .args) "router" }}
+  - {name: http, containerPort: 8000}
+  {{- end }}
+  - {name: admin, containerPort: 8001}
+  - {name: link, containerPort: 8002}
+# A node reads its folder before it answers.
+startupProbe: {httpGet: {path: /live, port: admin}, periodSeconds: 1, timeoutSeconds: 5, failureThreshold: 600}
+livenessProbe: {httpGet: {path: /live, port: admin}, timeoutSeconds: 5, failureThreshold: 6}
+readinessProbe: {httpGet: {path: {{ .ready }}, port: admin}, periodSeconds: 2, timeoutSeconds: 5}
+resources: {{ toJson .resources }}
+{{- end }}
+
+{{/* The volume for /secrets. Takes the root, and the Secret of each file besides those that all nodes have. */}}
+{{- define "quillpath.secrets" -}}
+{{- $root := first . -}}
+{{- $files := merge (dict "admin.token" (include "quillpath.secretName" (list $root "admin"))) (last .) -}}
+{{- with $root.Values.secrets.linkTls }}
+{{- $files = merge $files (dict "tls.crt" . "tls.key" . "ca.crt" .) }}
+{{- end -}}
+name: secrets
+projected:
+  defaultMode: 288 # 0440
+  sources:
+    {{- range $file, $secret := $files }}
+    {{- if $secret }}
+    - secret: {name: {{ quote $secret }}, items: [{key: {{ $file }}, path: {{ $file }}}]}
+    {{- end }}
+    {{- end }}
+{{- end }}
+
+{{/* It stands for every router, so no engine or store restarts when their number changes. */}}
+{{- define "quillpath.routers" -}}
+{{ include "quillpath.name" . }}-routers.{{ .Release.Namespace }}.svc:8002
+{{- end }}
+
+{{/* The volume of a router or a store. Takes its values. */}}
+{{- define "quillpath.claim" -}}
+metadata:
+  name: data
+spec:
+  accessModes: [ReadWriteOnce]
+  {{- with .storageClass }}
+  storageClassName: {{ quote . }}
+  {{- end }}
+  resources:
+    requests: {storage: {{ .size }}}
+{{- end }}
+
+{{/* Takes the root and a component, of which a drained node then stops one pod at a time. */}}
+{{- define "quillpath.budget" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  {{- include "quillpath.metadata" . | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels:
+      {{- include "quillpath.selector" . | nindent 6 }}
+{{- end }}
+
+{{/* Takes the root and a pool. While `default` is the only tenant, any kind of engine serves it. */}}
+{{- define "quillpath.tenantOf" -}}
+{{- $tenants := (first .).Values.tenants -}}
+{{- if (last .).tenant -}}
+{{ (last .).tenant }}
+{{- else if and (not $tenants.existingSecret) (eq (len $tenants.list) 1) (eq (first $tenants.list).name "default") -}}
+default
+{{- end -}}
+{{- end }}

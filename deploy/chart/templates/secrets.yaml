@@ -1,0 +1,16 @@
+{{- /* Each is made once, and is left out of every later revision. */ -}}
+{{- $files := dict "cluster" "cluster.secret" "admin" "admin.token" }}
+{{- if .Values.plugin.enabled }}
+{{- $_ := set $files "block" "block.secret" }}
+{{- end }}
+{{- range $kind, $file := $files }}
+{{- if not (or (get $.Values.secrets $kind) (lookup "v1" "Secret" $.Release.Namespace (include "quillpath.secretName" (list $ $kind)))) }}
+---
+apiVersion: v1
+kind: Secret
+metadata:
+  {{- include "quillpath.lasting" (list $ (print $kind "-secret")) | nindent 2 }}
+data:
+  {{ $file }}: {{ randAlphaNum 48 | b64enc }}
+{{- end }}
+{{- end }}

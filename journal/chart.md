@@ -1,0 +1,49 @@
+# The Helm chart
+
+**The problem.** The example manifests started eight stand-ins, put a bridge in every GPU pod, left out the plug-in, and needed seven commands to make four Secrets. Their routers had no lasting folder, so the ledger rested on stores, which a cluster of plain engines does not have.
+
+## Generated secrets
+
+| Option | Verdict |
+|---|---|
+| Random in the template | Every upgrade changes the cluster secret, which parts old nodes from new and empties every cache |
+| Ordinary Secrets, read back with `lookup`, as most charts do | They survive upgrades. But a rollback applies the stored manifest, so it brings back a revoked key |
+| A Job that writes them | It needs an image with a Kubernetes client, and the right to write Secrets |
+| **Hooks that are rendered only while `lookup` finds nothing** | Chosen. Helm never rolls back or deletes a hook's object. The cost is that a rollback does not undo a tenant's limits, and that an uninstall leaves Secrets behind |
+
+Helm deletes a hook's object before it makes it again. So only what can be rebuilt is made again: the tenants file, from one Secret for each tenant.
+
+`lookup` finds nothing under `helm template`, and so under Argo CD, where every sync would then make new secrets. The chart refuses to render there without the user's own. It can tell, because a real cluster answers a list of service accounts even when that is empty.
+
+Templates have no HMAC, so they cannot derive the stores' secret. An init container does, and `secrets.store` is for those who want the whole secret off the stores' hosts.
+
+## Whose engine it is
+
+A router beyond loopback needs a tenants file, and with one an engine that ignores salts serves only its `--tenant`. So the plain defaults would have refused every request to llama.cpp. The chart gives bridges `default` while that is the only tenant. Doing so for any sole tenant was rejected: renaming it would hand the engine over.
+
+The first draft had `--group` as an argument. The ledger ties a group to its first `--tenant`, so a rollback to the old group would have returned the engine, with the second tenant's prompts, to the first. Group and tenant are now in a hook's ConfigMap.
+
+That first record needs an answer from each entry of `--routers`, and a headless Service is one entry. So these bridges name every router. Stores and the plug-in's pods use the Service, or adding a router would restart every GPU.
+
+## Rolling
+
+- Routers are a StatefulSet for their volumes. It cannot surge, so an upgrade runs one router short.
+- Bridges are ready at `/live`. One with no engine is not `/ready`, and would stop a rollout for good.
+- The old engines' pods surged only, which never ends in a cluster with no spare GPU. Now one may be missing, unless it is the only one.
+- KEDA's `ignoreNullValues` is off, since by default a broken scrape reads as no load.
+
+## What running it showed
+
+There was no container runtime. Checking the rendered YAML would have missed most of what can go wrong, so a stand-in for the kubelet runs the pods that the real controllers make.
+
+| Run | Result |
+|---|---|
+| Two routers, two bridges and two stores are replaced under four streaming clients | No answer was wrong in three upgrades and two rollbacks, of about 500 each. A prompt from before still hit |
+| A tenant is removed, and the release is uninstalled and installed again with no store | Its key still got a 401, though the file still listed it |
+| The plug-in's pod with a live vLLM 0.32.0 on a CPU, deleted after one prompt | Its successor took 1,024 of 1,089 tokens from the stores |
+
+After a handover the first tenant got 503 and not 403, until routers learnt to know an engine under its next bridge. The first live run killed vLLM: conda's Python has no `os.memfd_create` and no seals in `fcntl`. The plug-in now calls the C library.
+
+Some failures were the tests' own. Two asked within the second before a model's name is defined. One rolled back before the controllers had finished the upgrade, so a pod had nothing to change.
+
+**Left.** Everything that needs a kubelet. Helm's removal of `replicas`, when KEDA takes over the plug-in's Deployment, cuts it to one pod for a moment. No NetworkPolicy is made, since the engines are not the chart's.

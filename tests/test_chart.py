@@ -1,0 +1,321 @@
+"""The Helm chart: what it renders, what it refuses, and its life on a real API server."""
+
+import json
+import os
+import re
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+import yaml
+from cluster import ROOT, binary, eventually
+from fleet import own_host
+from kube import CHART, NAMESPACE, ApiServer, Refused, encoded, helm, needs, render
+
+pytestmark = needs("helm")
+with_server = needs("etcd", "kube-apiserver")
+
+OWN_SECRETS = {
+    "secrets": {"cluster": "nodes", "admin": "nodes", "block": "blocks"},
+    "tenants": {"existingSecret": "tenants"},
+}
+EVERYTHING = {
+    "image": {"repository": "registry.example:5000/quillpath", "pullSecrets": ["pull"]},
+    "engines": {"selector": "app=vllm", "eventsPort": 5557, "replayPort": 5657, "seats": 64},
+    "pools": {"small": {"selector": "app=llama", "namespace": "models", "keySecret": "llama"}},
+    "routers": {
+        "tokenizers": [{"model": "a/b", "volume": {"configMap": {"name": "b"}}, "subPath": "b"}],
+        "args": ["--max-wait-s=60"],
+        "pod": {"labels": {"team": "ml"}, "nodeSelector": {"disk": "ssd"}},
+    },
+    "stores": {"replicas": 2, "size": "2Ti", "storageClass": "fast"},
+    "plugin": {"enabled": True, "model": "Qwen/Qwen3-8B", "args": ["--tool-call-parser", "hermes"]},
+    "serviceMonitor": {"enabled": True, "labels": {"release": "prometheus"}},
+    "httpRoute": {"enabled": True, "parentRefs": [{"name": "edge"}], "hostnames": ["llm.example"]},
+    "autoscaling": {
+        "enabled": True,
+        "prometheus": "http://prometheus.monitoring:9090",
+        "authenticationRef": "prometheus",
+        "targets": [
+            {"minReplicas": 2, "maxReplicas": 8},
+            {"name": "vllm", "model": "coder", "minReplicas": 1, "maxReplicas": 4},
+        ],
+    },
+}
+
+
+def pods(objects):
+    return {name: it["spec"]["template"] for (_, name), it in objects.items() if is_workload(it)}
+
+
+def is_workload(it):
+    return it["kind"] in ("Deployment", "StatefulSet")
+
+
+def flags(container):
+    return dict(it.partition("=")[::2] for it in container["args"])
+
+
+def test_the_chart_is_this_releases_and_passes_helms_lint():
+    version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]["version"]
+    chart = yaml.safe_load((CHART / "Chart.yaml").read_text())
+    assert chart["version"] == chart["appVersion"] == version
+    helm("/dev/null", "lint", "--strict", CHART, values=EVERYTHING | OWN_SECRETS)
+
+
+def test_the_program_has_every_flag_and_variable_that_its_containers_are_given():
+    values = EVERYTHING | OWN_SECRETS | {"secrets": OWN_SECRETS["secrets"] | {"linkTls": "tls"}}
+    for pod in pods(render(values)).values():
+        (container,) = pod["spec"]["containers"]
+        role, *given = flags(container)
+        variables = (it["name"].removeprefix("QUILLPATH_") for it in container["env"])
+        given += ["--" + it.lower().replace("_", "-") for it in variables]
+        usage = subprocess.check_output([binary(), role, "-h"], text=True)
+        assert set(given) <= set(re.findall(r"(?m)^ +(--[-a-z]+)", usage))
+
+
+def test_every_pod_has_a_budget_and_the_time_to_finish_its_work():
+    stores = {"replicas": 1, "handoverSeconds": 900}
+    objects = render(EVERYTHING | OWN_SECRETS | {"drainSeconds": 600, "stores": stores})
+    assert len(pods(objects)) == 5
+    for name, pod in pods(objects).items():
+        given = flags(pod["spec"]["containers"][0])
+        work = int(given.get("--drain-s") or given["--handover-s"])
+        assert work == (900 if "store" in given else 600)
+        assert pod["spec"]["terminationGracePeriodSeconds"] > work + 10
+        chosen = objects["PodDisruptionBudget", name]["spec"]["selector"]["matchLabels"].items()
+        covered = [
+            at for at, it in pods(objects).items() if chosen <= it["metadata"]["labels"].items()
+        ]
+        assert covered == [name]
+
+
+def test_each_container_mounts_only_the_secrets_that_it_needs():
+    def files(pod):
+        mounted = {it["name"] for it in pod["spec"]["containers"][0]["volumeMounts"]}
+        volumes = [it for it in pod["spec"]["volumes"] if it["name"] in mounted]
+        return set(re.findall(r'"key": "([^"]+)"', json.dumps(volumes))) - {"admin.token"}
+
+    assert {name: files(it) for name, it in pods(render(EVERYTHING | OWN_SECRETS)).items()} == {
+        "quillpath-router": {"cluster.secret", "tenants.toml"},
+        "quillpath-bridge": {"cluster.secret"},
+        "quillpath-bridge-small": {"cluster.secret", "api-key"},
+        "quillpath-engine": {"cluster.secret", "block.secret"},
+        "quillpath-store": set(),
+    }
+    values = EVERYTHING | OWN_SECRETS | {"secrets": OWN_SECRETS["secrets"] | {"store": "stores"}}
+    store = pods(render(values))["quillpath-store"]["spec"]
+    assert "initContainers" not in store and "stores" in json.dumps(store["volumes"])
+
+
+def test_the_plug_ins_engine_and_its_bridge_agree():
+    pod = pods(render(EVERYTHING | OWN_SECRETS))["quillpath-engine"]["spec"]
+    (copier, engine), bridge = pod["initContainers"], flags(pod["containers"][0])
+    given = flags(engine)
+    events, transfer = (json.loads(given[f"--kv-{it}-config"]) for it in ("events", "transfer"))
+    assert bridge["--engine"] == f"http://127.0.0.1:{given['--port']}"
+    assert bridge["--engine-seats"] == given["--max-num-seqs"]
+    assert bridge["--engine-events"] == events["endpoint"]
+    assert bridge["--engine-replay"] == events["replay_endpoint"]
+    assert bridge["--engine-socket"] == transfer["kv_connector_extra_config"]["socket"]
+    copied = f" {copier['command'][2]}/{transfer['kv_connector_module_path']}/\n"
+    assert copied in (ROOT / "Dockerfile").read_text()
+    tried = (ROOT / "docs/engines.md").read_text().split("## What was tried")[1]
+    assert f"| vLLM {engine['image'].split(':v')[1]} " in tried
+
+
+def test_a_new_release_or_more_routers_need_restart_no_engine():
+    values = EVERYTHING | OWN_SECRETS | {"plugin": EVERYTHING["plugin"] | {"quillpathTag": "old"}}
+    before = pods(render(values | {"image": {"tag": "old"}}))
+    after = pods(render(values | {"image": {"tag": "new"}, "routers": {"replicas": 3}}))
+    assert [name for name in before if before[name] == after[name]] == ["quillpath-engine"]
+
+
+def test_keda_alone_sets_the_number_of_engines_by_this_releases_saturation():
+    objects = render(EVERYTHING | OWN_SECRETS)
+    assert "replicas" not in objects["Deployment", "quillpath-engine"]["spec"]
+    assert ("Service", "quillpath-metrics") in objects
+    for name, model in (("quillpath-engine", "Qwen/Qwen3-8B"), ("vllm", "coder")):
+        spec = objects["ScaledObject", name]["spec"]
+        series = f'{{namespace="{NAMESPACE}",service="quillpath-metrics",model="{model}"}}'
+        assert spec["scaleTargetRef"]["name"] == name
+        assert f"quillpath_saturation{series}" in spec["triggers"][0]["metadata"]["query"]
+
+
+def scaling(*targets):
+    scaled = {"enabled": True, "prometheus": "http://prometheus", "targets": targets}
+    return {"autoscaling": scaled, "serviceMonitor": {"enabled": True}}
+
+
+MISTAKES = [
+    ({"router": {"replicas": 3}}, "'router' not allowed"),
+    ({"engines": {"selector": {"app": "vllm"}}}, "engines.selector"),
+    ({"engines": {"port": 80000}}, "engines.port"),
+    ({"engines": {"replayPort": 5657}}, "engines.replayPort needs eventsPort"),
+    ({"engines": {"tenant": "acme"}}, "engines.tenant needs tenantId"),
+    ({"engines": {"tenant": "acme"}, "tenants": {}}, "which tenants.list lacks"),
+    ({"pools": {"small": {"port": 8080}}}, "selector"),
+    ({"pools": {"twin": {"selector": "quillpath/engine=quillpath"}}}, "the same engines"),
+    ({"routers": {"replicas": 0}}, "routers.replicas"),
+    ({"routers": {"args": ["--max-wait-s 60"]}}, "routers.args"),
+    ({"stores": {"size": "100GB"}}, "stores.size"),
+    ({"image": {"repository": "quillpath:0.2.0"}}, "image.repository"),
+    ({"tenants": {"list": []}}, "tenants.list is empty"),
+    ({"tenants": {"list": [{"name": "a"}, {"name": "a"}]}}, 'has "a" twice'),
+    ({"tenants": {"list": [{"name": "a", "max_wait_s": 5}]}}, "max_wait_s"),
+    ({"tenants": {"list": [{"name": "a", "keys": ["sk-1"]}]}}, "'keys' not allowed"),
+    ({"tenants": {"list": [{"name": "a"}], "existingSecret": "b"}}, "not both"),
+    ({"secrets": {"store": "stores"}}, "secrets.store needs secrets.cluster"),
+    ({"plugin": {"enabled": True}}, "needs plugin.model"),
+    ({"httpRoute": {"enabled": True}}, "needs httpRoute.parentRefs"),
+    ({"autoscaling": {"enabled": True}}, "needs autoscaling.prometheus"),
+    (scaling({"minReplicas": 1, "maxReplicas": 2}), "needs a name and a model"),
+    (scaling({"name": "a", "model": "b", "minReplicas": 0, "maxReplicas": 2}), "minReplicas"),
+    (scaling({"name": "a", "model": "b", "minReplicas": 3, "maxReplicas": 2}), "above maxReplicas"),
+    ({"secrets": {}}, "every rendering would make new secrets"),
+    ({"tenants": {}}, "every rendering would make new secrets"),
+]
+
+
+@pytest.mark.parametrize("values, words", MISTAKES)
+def test_a_mistake_is_refused_by_name(values, words):
+    with pytest.raises(Refused, match=words):
+        render(OWN_SECRETS | values)
+
+
+def test_the_values_in_the_documents_are_accepted():
+    examples = re.findall(r"(?s)```yaml\n(.*?)```", (ROOT / "docs/kubernetes.md").read_text())
+    examples = [it for it in map(yaml.safe_load, examples) if "containers" not in it]
+    assert len(examples) > 3
+    for values in examples:
+        # Those that make keys get as far as the last check, which asks for a cluster.
+        try:
+            render(values)
+        except Refused as refusal:
+            assert "Helm cannot see the cluster" in str(refusal)
+
+
+@pytest.fixture
+def api(tmp_path):
+    with ApiServer(tmp_path, own_host()) as server:
+        yield server
+
+
+def listed_tenants(api, folder):
+    """The tenants file, which the program must accept."""
+    text = api.secret("quillpath-tenants-file")["tenants.toml"]
+    (folder / "tenants.toml").write_text(text)
+    subprocess.run([binary(), "tenant", "check", "--tenants", folder / "tenants.toml"], check=True)
+    return tomllib.loads(text)["tenants"]
+
+
+def engines_tenant(api):
+    variables = api.call("GET", "configmaps/quillpath-tenant-of-engines")["data"]
+    return variables["QUILLPATH_TENANT"], variables["QUILLPATH_TENANT_ID"]
+
+
+@with_server
+def test_secrets_outlast_upgrades_rollbacks_and_an_uninstall(api):
+    names = ["cluster-secret", "admin-secret", "key-default", "tenants-file"]
+    api.deploy({})
+    made = {it: api.secret(f"quillpath-{it}") for it in names}
+    assert made["cluster-secret"]["cluster.secret"] != made["admin-secret"]["admin.token"]
+    steps = [
+        lambda: api.deploy({"plugin": {"enabled": True, "model": "m"}}),
+        lambda: api.helm("rollback", "quillpath", 1),
+        lambda: api.deploy(OWN_SECRETS),
+        lambda: api.helm("rollback", "quillpath", 2),
+        lambda: api.helm("uninstall", "quillpath"),
+        lambda: api.deploy({"plugin": {"enabled": True, "model": "m"}}),
+    ]
+    for step in steps:
+        step()
+        made.setdefault("block-secret", api.secret("quillpath-block-secret"))
+        assert all(made.values()) and made == {it: api.secret(f"quillpath-{it}") for it in made}
+
+
+@with_server
+def test_a_rollback_brings_back_no_key_and_hands_no_engine_over(api, tmp_path):
+    api.deploy({})
+    first = api.secret("quillpath-key-default")
+    assert engines_tenant(api) == ("default", first["id"])
+
+    limits = {"weight": 0.5, "priority": "batch", "computed_tokens_per_minute": 50_000_000}
+    values = {"tenants": {"list": [{"name": "default"}, {"name": "acme", **limits}]}}
+    values["engines"] = {"tenant": "acme"}
+    api.add_secret(
+        "quillpath-key-acme", {"id": "customer-7", "a": '\ufeffsk-"a\\\r\n', "b": "sk-b"}
+    )
+    api.call("PATCH", "secrets/quillpath-key-default", {"data": encoded({"key": "sk-rotated"})})
+    api.deploy(values)
+    api.helm("rollback", "quillpath", 1)
+    assert listed_tenants(api, tmp_path) == {
+        "default": {"id": first["id"], "keys": ["sk-rotated"]},
+        "acme": {"id": "customer-7", "keys": ['sk-"a\\', "sk-b"], **limits},
+    }
+    assert engines_tenant(api) == ("acme", "customer-7")
+
+    api.call("DELETE", "secrets/quillpath-key-acme")
+    api.deploy(values)
+    assert listed_tenants(api, tmp_path)["acme"]["id"] != "customer-7"
+    assert engines_tenant(api) == ("acme", "customer-7")
+
+    api.call("PATCH", "secrets/quillpath-key-acme", {"data": {"id": None}})
+    with pytest.raises(Refused, match="quillpath-key-acme needs an id"):
+        api.deploy(values)
+
+
+CUSTOM_KINDS = {
+    "ServiceMonitor": ("monitoring.coreos.com", "v1"),
+    "HTTPRoute": ("gateway.networking.k8s.io", "v1"),
+    "ScaledObject": ("keda.sh", "v1alpha1"),
+}
+
+
+def definition(kind, group, version):
+    """The real one, if $QUILLPATH_CRDS is a folder that has KIND.yaml. Otherwise any fields do."""
+    if folder := os.environ.get("QUILLPATH_CRDS"):
+        return yaml.safe_load((Path(folder) / f"{kind}.yaml").read_text())
+    names = {"kind": kind, "plural": f"{kind.lower()}s"}
+    schema = {"openAPIV3Schema": {"type": "object", "x-kubernetes-preserve-unknown-fields": True}}
+    versions = [{"name": version, "served": True, "storage": True, "schema": schema}]
+    notes = {"api-approved.kubernetes.io": "unapproved, for a test"}
+    return {
+        "metadata": {"name": f"{names['plural']}.{group}", "annotations": notes},
+        "spec": {"group": group, "scope": "Namespaced", "names": names, "versions": versions},
+    }
+
+
+@with_server
+def test_the_server_takes_every_object_and_lets_bridges_only_follow_their_pods(api):
+    api.add_namespace("models")
+    paths = []
+    for kind, (group, version) in CUSTOM_KINDS.items():
+        definitions = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions"
+        api.call("POST", definitions, definition(kind, group, version))
+        paths.append(f"/apis/{group}/{version}/namespaces/{NAMESPACE}/{kind.lower()}s")
+        eventually(lambda: api.call("GET", paths[-1]), kind)
+
+    def counts():
+        return [len(api.call("GET", it)["items"]) for it in paths]
+
+    def may(bridge, verb, resource, namespace):
+        attributes = {"verb": verb, "resource": resource, "namespace": namespace}
+        user = f"system:serviceaccount:{NAMESPACE}:quillpath-{bridge}"
+        review = {"spec": {"user": user, "resourceAttributes": attributes}}
+        path = "/apis/authorization.k8s.io/v1/subjectaccessreviews"
+        return api.call("POST", path, review)["status"]["allowed"]
+
+    api.deploy({})
+    api.deploy(EVERYTHING)
+    assert counts() == [1, 1, 2]
+    for bridge, own, other in (
+        ("bridge", NAMESPACE, "models"),
+        ("bridge-small", "models", NAMESPACE),
+    ):
+        eventually(lambda it=(bridge, "watch", "pods", own): may(*it), "its role")
+        assert not may(bridge, "list", "pods", other)
+        assert not may(bridge, "delete", "pods", own) and not may(bridge, "list", "secrets", own)
+    api.helm("rollback", "quillpath", 1)
+    assert counts() == [0, 0, 0]
