@@ -14,10 +14,10 @@ const PREFIX: &str = "quillpath:";
 pub struct Salts {
     model: ModelSpec,
     version: Option<String>,
-    /// Changing it starts every namespace afresh in the engine. It stands for the ledger's nonce and
-    /// the version of the weights, until the bridge has had to draw one.
+    /// Changing it starts every namespace afresh in the engine. It stands for the version of the
+    /// weights, and for the ledger's nonce until a bridge has had to draw a number.
     era: u64,
-    is_drawn: bool,
+    drawn: Option<u64>,
     /// Whether any request has been given a salt.
     pub used: bool,
 }
@@ -25,23 +25,25 @@ pub struct Salts {
 impl Salts {
     pub fn new(model: ModelSpec, version: Option<&str>) -> Self {
         let version = version.map(str::to_owned);
-        let mut salts = Self { model, version, era: 0, is_drawn: false, used: false };
+        let mut salts = Self { model, version, era: 0, drawn: None, used: false };
         salts.follow(0);
         salts
     }
 
-    pub fn begin_era(&mut self, era: u64) {
-        (self.era, self.is_drawn) = (era, true);
+    pub fn begin_era(&mut self, drawn: u64) {
+        self.drawn = Some(drawn);
+        self.follow(drawn);
     }
 
     pub fn drawn_era(&self) -> Option<u64> {
-        self.is_drawn.then_some(self.era)
+        self.drawn
     }
 
     /// Returns whether that changes the salts.
     pub fn follow(&mut self, nonce: u64) -> bool {
+        let nonce = self.drawn.unwrap_or(nonce);
         let era = self.version.as_ref().map_or(nonce, |it| xxh3_64_with_seed(it.as_bytes(), nonce));
-        !self.is_drawn && std::mem::replace(&mut self.era, era) != era
+        std::mem::replace(&mut self.era, era) != era
     }
 
     pub fn for_engine(&mut self, namespace: &Namespace) -> String {
