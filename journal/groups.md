@@ -23,6 +23,7 @@ A takeover is a restart that no operator has seen, and a restart used to be the 
 - Two bridges with different `--tenant` would have passed a full cache from one tenant to the other. The group's flags are now one more claim in the ledger.
 - That an engine has leaked, or has served several tenants, is passed between the bridges. An entry in the ledger for each engine was the first idea. But every worker has a copy of the ledger, so that grows with the square of the fleet, and could never be cleared.
   The price is that it ends with the group's last bridge, as it did with a lone one, and that the last quarter of a second's news can be lost.
+- An independent test (by a model) found a gap between those two. An engine that passed its trial left no record of its one `--tenant`, so a successor with another, which then saw a cache behind it, served the second. Bridges now pass on a digest of the first tenant too.
 
 ## The cache
 

@@ -18,6 +18,12 @@ A draining pod's queue would reach whoever has its address next, so it is ended 
 A reserved pod bars newly named engines of its weights, as any reserved engine does, but not other pods, whose UIDs show that they are others.
 The first tenant's claim stays on the weights, and so holds for a new pod too: engines of one model may share a cache behind them ([first-tenant.md](first-tenant.md)).
 
+## A pod keeps its tenant
+
+At first `--tenant` was the operator's word that the cache was empty, as it is for a named engine. An independent test (by a model) gave two tenants' bridges selectors that matched one pod, and the second tenant was served from the first's cache. A rollback of the chart's selector, whose tenant stays, would do the same.
+A selector names no engine, so it vouches for none. A reserved bridge now refuses a pod that the ledger shows with another tenant.
+The record follows the first prompt, so two tenants whose first prompts come within the ledger's delay are both served until it arrives, and then neither. To record it first would make every new pod wait for every router.
+
 ## Not Ready
 
 The simple way was to treat such a pod as gone. But it has the same cache when it returns, and its bridge would have forgotten that it leaks or has been shared.

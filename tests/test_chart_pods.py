@@ -191,7 +191,7 @@ def rollback(cluster):
 
 
 def handover(cluster):
-    """An engine with one tenant goes to another only with a new group, and never by a rollback."""
+    """An engine with one tenant gets another only with a new group and pod, not by a rollback."""
     tenants = {"list": [{"name": "first"}, {"name": "second"}]}
     values = {"tenants": tenants, "bridges": {"replicas": 1}}
 
@@ -208,13 +208,20 @@ def handover(cluster):
         eventually(lambda: not bridge.is_alive(), "a new bridge", 60)
         cluster.await_live(1)
 
+    def add_engine():
+        cluster.engine({"quillpath/engine": "quillpath"}, owner="llamacpp", honours_salts=False)
+        cluster.await_live(1)
+
     cluster.begin(values | {"engines": {"tenant": "first"}})
-    cluster.engine({"quillpath/engine": "quillpath"}, owner="llamacpp", honours_salts=False)
-    cluster.await_live(1)
+    add_engine()
     check(first=200, second=403)
     replace_bridge(cluster.api.deploy, values | {"engines": {"tenant": "second"}})
     check(second=403, first=403)
     replace_bridge(cluster.api.deploy, values | {"engines": {"tenant": "second", "group": "b"}})
+    check(second=403, first=403)
+    cluster.api.call("DELETE", "pods/engine-1")
+    cluster.await_live(0)
+    add_engine()
     check(second=200, first=403)
     replace_bridge(cluster.api.helm, "rollback", "quillpath", 1)
     check(second=200, first=403)

@@ -4,12 +4,20 @@ bench/run bridges times a takeover.
 """
 
 import hashlib
+import itertools
 import json
 import signal
 
 import pytest
 from cluster import eventually
 from fleet import ask, metric
+
+
+class Short(list):
+    """Replay has only the last batch."""
+
+    def __getitem__(self, at):
+        return super().__getitem__(slice(-1, None) if isinstance(at, slice) else at)
 
 
 def name(tenant):
@@ -45,10 +53,26 @@ def await_division(router, bridges, engines):
     return eventually(shares, "the engines to be divided", 60)
 
 
-def pair_before(nodes, engine, *flags):
+def await_meeting(bridges):
+    for one, other in itertools.permutations(bridges, 2):
+        eventually(lambda a=one, b=other: f"{b.name} is in the group" in a.log(), "them to meet")
+
+
+def group_before(nodes, engines, count):
+    """A router, so many bridges, and their shares. Engines answer only once all have met, or the
+    first bridge's having them all could pass for the division."""
+    for engine in engines:
+        engine.thawed.clear()
+    router, bridges = nodes.router(), [member(nodes, engines) for _ in range(count)]
+    await_meeting(bridges)
+    for engine in engines:
+        engine.thawed.set()
+    return router, bridges, await_division(router, bridges, engines)
+
+
+def pair_before(nodes, engine):
     """A router, the bridge that serves the engine, and one that stands by."""
-    router, bridges = nodes.router(), [member(nodes, [engine], *flags) for _ in "ab"]
-    shares = await_division(router, bridges, [engine])
+    router, bridges, shares = group_before(nodes, [engine], 2)
     return router, *(bridges if shares[0] else reversed(bridges))
 
 
@@ -67,9 +91,9 @@ def await_gossip(bridge, engine):
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_lost_bridges_engines_are_taken_over_with_their_caches(nodes, pool, fault):
-    router, engines = nodes.router(), [nodes.engine() for _ in range(8)]
-    bridges = [member(nodes, engines) for _ in range(3)]
-    shares = await_division(router, bridges, engines)
+    # With so many, chance gives one bridge them all once in 177,000 runs.
+    engines = [nodes.engine() for _ in range(12)]
+    router, bridges, shares = group_before(nodes, engines, 3)
     prompts = [[first] * 3200 for first in range(1, 41)]
     list(pool.map(lambda it: cached(ask(router, it)), prompts))
     most = shares.index(max(shares, key=len))
@@ -101,7 +125,7 @@ def test_bridges_are_replaced_in_turn_with_no_gap_and_no_broken_stream(nodes, po
     try:
         for _ in range(3):
             new = member(nodes, [engine])
-            eventually(lambda a=old, b=new: f"{b.name} is in the group" in a.log(), "the newcomer")
+            await_meeting([old, new])
             assert old.stop() == 0
             old = new
             await_division(router, [new], [engine])
@@ -113,21 +137,14 @@ def test_bridges_are_replaced_in_turn_with_no_gap_and_no_broken_stream(nodes, po
 
 
 def test_routers_that_restart_move_no_engine(nodes):
-    router, engines = nodes.router(), [nodes.engine() for _ in range(6)]
-    bridges = [member(nodes, engines) for _ in range(2)]
-    shares = await_division(router, bridges, engines)
+    engines = [nodes.engine() for _ in range(6)]
+    router, bridges, shares = group_before(nodes, engines, 2)
     router.restart(how=signal.SIGKILL)
     assert await_division(router, bridges, engines) == shares
     assert not any("has gone from the group" in it.log() for it in bridges)
 
 
 def test_salts_are_kept_when_replay_no_longer_reaches_back(nodes):
-    class Short(list):
-        """Replay has only the last batch."""
-
-        def __getitem__(self, at):
-            return super().__getitem__(slice(-1, None) if isinstance(at, slice) else at)
-
     engine = nodes.engine()
     router, owner, heir = pair_before(nodes, engine)
     prompts = [[first] * 640 for first in range(1, 4)]
@@ -212,3 +229,34 @@ def test_a_leak_is_not_forgotten_by_the_next_bridge(nodes):
     engine.honours_salts = True
     await_division(router, [heir], [engine])
     assert [ask(router, [1], it, user=it).status for it in ("bob", "ann")] == [403, 200]
+
+
+def test_an_engine_that_served_one_tenant_goes_to_no_other_if_its_next_bridge_finds_a_leak(nodes):
+    router, engine = nodes.router(), nodes.engine()
+    old = member(nodes, [engine], f"--tenant={name('ann')}")
+    await_division(router, [old], [engine])
+    assert ask(router, [1], "ann", user="ann").status == 200
+    engine.is_backed = True
+    new = member(nodes, [engine], f"--tenant={name('bob')}")
+    await_meeting([old, new]), await_gossip(old, engine)
+    old.stop()
+    await_division(router, [new], [engine])
+    assert ask(router, [1], "bob", user="bob").status == 403
+    assert {it["user"] for it in engine.seen} == {"ann"}
+
+
+def test_new_weights_get_new_salts_though_an_earlier_bridge_drew_the_last(nodes):
+    router, engine = nodes.router(), nodes.engine()
+    for _ in range(3):
+        engine.ranks[0].publish()
+    engine.ranks[0].batches = Short(engine.ranks[0].batches)
+    old = None
+    for version in ("v1", "v1", "v2"):
+        new = member(nodes, [engine], f"--weights-version={version}")
+        if old:
+            await_meeting([old, new]), await_gossip(old, engine)
+            old.stop()
+        await_division(router, [old := new], [engine])
+        eventually(lambda: ask(router, [1]).status == 200, "an answer")
+    first, same, other = (it["cache_salt"] for it in engine.seen)
+    assert first == same != other

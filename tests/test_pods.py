@@ -7,14 +7,14 @@ import pytest
 from api_servers import api_server
 from cluster import eventually
 from engine import Engine
-from fleet import ask, credit, own_host
+from fleet import ask, credit, known_bug, own_host, promise
 
 PORT, EVENTS, REPLAY = 12_000, 12_008, 12_016
 WITH_EVENTS = [
     f"--engine-events=tcp://{{host}}:{EVENTS}",
     f"--engine-replay=tcp://{{host}}:{REPLAY}",
 ]
-ANN = hashlib.sha256(b"sk-ann-1").hexdigest()[:16]
+ANN, BOB = (hashlib.sha256(it).hexdigest()[:16] for it in (b"sk-ann-1", b"sk-bob-1"))
 
 
 @pytest.fixture
@@ -39,13 +39,20 @@ def workers(router, state="live"):
     return {it["name"] for it in router.call("/status").json()["nodes"] if it["state"] == state}
 
 
-def await_pods(router, *pods, state="live"):
-    """Waits until just these are in that state, and returns their workers."""
+def await_pods(nodes, *pods, state="live"):
+    """Waits until just these are in that state, and returns their workers. A router calls a worker
+    live in the second before its model is defined, so a bridge must say that it serves, too."""
+    router = nodes["router-0"]
+
+    def serving():
+        bridges = (it.answers("/live") for it in nodes.of("bridge") if it.is_running)
+        posts = (post for it in bridges for post in it.call("/engines").json())
+        return {it["name"] for it in posts if it["state"] == "serving"}
 
     def match():
         names = workers(router, state)
         found = sorted(it.split("-", 2)[2].rsplit("-", 1)[0] for it in names)
-        return found == sorted(pods) and [names]
+        return found == sorted(pods) and (state != "live" or names <= serving()) and [names]
 
     router.answers("/ready")
     return eventually(match, f"{pods} to be {state}")[0]
@@ -57,7 +64,7 @@ def test_only_ready_pods_with_the_labels_get_work(nodes, api, pool):
     api.add("second", engines[1].host, is_ready=False)
     api.add("foreign", engines[2].host, app="other")
     bridge_of(nodes, api, *WITH_EVENTS)
-    [first] = await_pods(router, "first")
+    [first] = await_pods(nodes, "first")
     prompt = [7] * 640
     assert ask(router, prompt).worker == first
     eventually(lambda: credit(router, prompt), "its credit")
@@ -65,14 +72,14 @@ def test_only_ready_pods_with_the_labels_get_work(nodes, api, pool):
     stream = pool.submit(ask, router, [1], max_tokens=150, stream=True)
     eventually(lambda: len(engines[0].seen) == 2, "the stream")
     api.set_status("first", engines[0].host, False)
-    await_pods(router, "first", state="draining")
+    await_pods(nodes, "first", state="draining")
     api.set_status("second", engines[1].host, True)
-    [second] = await_pods(router, "second")
+    [second] = await_pods(nodes, "second")
     assert {ask(router, [7] * 320).worker for _ in range(8)} == {second}
     assert stream.result().is_whole
 
     api.set_status("first", engines[0].host, True)
-    await_pods(router, "first", "second")
+    await_pods(nodes, "first", "second")
     assert first in {it["node"] for it in router.holders("default", prompt)}
     assert len(engines[0].seen) == 2 and not engines[2].seen
 
@@ -82,12 +89,12 @@ def test_a_deleted_pod_finishes_its_answers_and_leaves(nodes, api, pool, how):
     router, old, new = nodes.router(), engine_at(nodes), engine_at(nodes)
     api.add("old", old.host)
     bridge_of(nodes, api)
-    [name] = await_pods(router, "old")
+    [name] = await_pods(nodes, "old")
     stream = pool.submit(ask, router, [1], max_tokens=150, stream=True)
     eventually(lambda: old.seen, "the stream")
     getattr(api, how)("old")
     api.add("new", new.host)
-    await_pods(router, "new")
+    await_pods(nodes, "new")
     assert [ask(router, [1]).status for _ in range(8)] == [200] * 8
     assert stream.result().is_whole and len(old.seen) == 1
     gone = lambda: [(it["name"], it["state"]) for it in router.call("/status").json()["gone"]]  # noqa: E731
@@ -99,7 +106,7 @@ def test_a_new_pod_at_an_old_address_gets_no_credit_and_no_old_jobs(nodes, api, 
     router, engine, prompt = nodes.router(), engine_at(nodes), [7] * 640
     api.add("vllm-0", engine.host)
     bridge_of(nodes, api)
-    [old] = await_pods(router, "vllm-0")
+    [old] = await_pods(nodes, "vllm-0")
     assert ask(router, prompt).status == 200
     eventually(lambda: credit(router, prompt), "its credit")
     stream = pool.submit(ask, router, [1], max_tokens=2500, stream=True)
@@ -118,7 +125,7 @@ def test_a_new_pod_is_tried_for_itself(nodes, api):
     for pod, honours, expected in [("a", True, 200), ("b", False, 503), ("c", True, 200)]:
         engine = engine_at(nodes, host, honours_salts=honours)
         api.add(pod, host)
-        await_pods(router, pod)
+        await_pods(nodes, pod)
         answers = [ask(router, [1], it, user=it) for it in ("ann", "bob")]
         assert [it.status for it in answers] == [200, expected], answers[1].body
         assert [it["user"] for it in engine.seen] == ["ann", "bob"][: 1 + honours]
@@ -129,11 +136,11 @@ def test_the_record_of_a_tenant_goes_with_the_pod_and_not_its_address(nodes, api
     router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
     api.add("vllm-0", engine.host)
     reserved = bridge_of(nodes, api, f"--tenant={ANN}")
-    await_pods(router, "vllm-0")
+    await_pods(nodes, "vllm-0")
     assert ask(router, [1], "ann").status == 200
     reserved.stop()
     bridge_of(nodes, api)
-    [old] = await_pods(router, "vllm-0")
+    [old] = await_pods(nodes, "vllm-0")
     assert ask(router, [1], "bob").status == 403
     api.remove("vllm-0"), api.add("vllm-0", engine.host)
     eventually(lambda: workers(router) - {old}, "the new pod")
@@ -144,7 +151,7 @@ def test_a_reserved_pod_is_not_given_away_under_its_address(nodes, api):
     router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
     api.add("vllm-0", engine.host)
     reserved = bridge_of(nodes, api, f"--tenant={ANN}")
-    await_pods(router, "vllm-0")
+    await_pods(nodes, "vllm-0")
     assert ask(router, [1], "ann").status == 200
     reserved.stop()
     bridge = nodes.bridge(engine)
@@ -152,13 +159,42 @@ def test_a_reserved_pod_is_not_given_away_under_its_address(nodes, api):
     assert ask(router, [1], "bob").status == 403
 
 
+@pytest.mark.parametrize("first", [[], [f"--tenant={ANN}"]])
+def test_a_pod_that_two_selectors_match_keeps_its_first_tenant(nodes, api, first):
+    router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
+    api.add("vllm-0", engine.host)
+    anns = bridge_of(nodes, api, "--group=a", *first)
+    await_pods(nodes, "vllm-0")
+    assert ask(router, [1], "ann", user="ann").status == 200
+    bridge_of(nodes, api, "--group=b", f"--tenant={BOB}")
+    old = await_pods(nodes, "vllm-0", "vllm-0")
+    refused = ask(router, [1], "bob", user="bob")
+    assert refused.status == 403 and "Replace the pod" in refused.body
+    assert ask(router, [1], "ann", user="ann").status == 200
+    assert {it["user"] for it in engine.seen} == {"ann"}
+    anns.stop(), api.remove("vllm-0"), api.add("vllm-0", engine.host)
+    eventually(lambda: workers(router) - old, "the new pod")
+    assert ask(router, [1], "bob").status == 200
+
+
+@known_bug("pod_is_reserved_twice")
+def test_a_pod_has_one_tenant_before_its_bridges_have_heard_of_each_other(nodes, api):
+    engine = engine_at(nodes, honours_salts=False)
+    api.add("vllm-0", engine.host)
+    for user, tenant in (("ann", ANN), ("bob", BOB)):
+        router = nodes.router().answers("/ready")
+        bridge_of(nodes, api, "--routers", router.listen, f"--tenant={tenant}").answers("/ready")
+        ask(router, [1], user, user=user)
+    promise({it["user"] for it in engine.seen} == {"ann"}, engine.seen)
+
+
 def test_an_api_server_that_is_down_changes_nothing(nodes, api):
     router, engines = nodes.router(), [engine_at(nodes) for _ in range(3)]
     api.add("kept", engines[0].host), api.add("lost", engines[1].host)
     bridge = bridge_of(nodes, api)
-    before, prompt = await_pods(router, "kept", "lost"), [7] * 640
+    before, prompt = await_pods(nodes, "kept", "lost"), [7] * 640
     api.remove("lost")
-    [kept] = await_pods(router, "kept")
+    [kept] = await_pods(nodes, "kept")
     api.add("lost", engines[1].host, is_ready=False)
     assert kept in before and ask(router, prompt).status == 200
     api.stop()
@@ -168,17 +204,17 @@ def test_an_api_server_that_is_down_changes_nothing(nodes, api):
         assert ask(router, [1]).worker == kept
     api.start()
     api.add("new", engines[2].host)
-    assert kept in await_pods(router, "kept", "new")
+    assert kept in await_pods(nodes, "kept", "new")
     assert {it["node"] for it in router.holders("default", prompt)} == {kept}
 
 
 def test_a_bridge_waits_for_an_api_server_and_names_what_it_lacks(nodes, api):
-    router, engine = nodes.router(), engine_at(nodes)
+    _, engine = nodes.router(), engine_at(nodes)
     api.add("vllm-0", engine.host), api.stop()
     bridge = bridge_of(nodes, api).answers("/live")
     eventually(lambda: "cannot follow the pods" in bridge.log(), "the outage")
     api.start()
-    await_pods(router, "vllm-0")
+    await_pods(nodes, "vllm-0")
     stranger = bridge_of(nodes, api, user="stranger")
     eventually(lambda: "may list and watch pods" in stranger.log(), "the advice")
     typo = bridge_of(nodes, api, "--engine-selector=app=vlm")

@@ -217,7 +217,9 @@ impl RelayJob {
             return Ok(match barred {
                 // Its router could not know these, and may have another engine.
                 _ if waits => self.hand_back(),
-                Barred::Tenant(_) | Barred::Contested => refer(403, &barred.to_string()),
+                Barred::Tenant(_) | Barred::Contested | Barred::Pod => {
+                    refer(403, &barred.to_string())
+                }
                 Barred::Unrecorded(_) => refer(503, &barred.to_string()),
                 _ => self.reject(403, &barred.to_string()),
             });

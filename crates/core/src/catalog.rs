@@ -76,4 +76,9 @@ pub enum Barred {
          --tenant. Empty the engines' caches, and give their bridges a new --group"
     )]
     Group,
+    #[error(
+        "this model's engine serves one tenant only, and its pod has had another. Replace the pod, \
+         and let only one tenant's bridges select it"
+    )]
+    Pod,
 }

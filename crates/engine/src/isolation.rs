@@ -8,6 +8,7 @@ use quillpath_core::ledger::{Claim, Claimed, Ledger};
 use quillpath_core::offer::{FIRST_TENANT, admits};
 use quillpath_core::wire::Past;
 use quillpath_core::{Namespace, Tenant, TenantId};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// What the trials have shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,12 +52,15 @@ pub struct Isolation {
     /// Those who may have used the engine, by the ledger, and the weights that they claimed.
     claim: Claim,
     weights: Claimed,
-    /// Those for whom it may have been reserved under another name, and who that is if only one.
+    /// Those for whom it may have been reserved under another name, or who have had it if it is a
+    /// reserved pod, and who that is if only one.
     rivals: Option<Option<Tenant>>,
     /// The weights whose claim a router has been seen to have on its disk.
     recorded: Option<Claimed>,
     /// The first whom this bridge has served, as long as the engine may have their prompts.
     served: Option<Tenant>,
+    /// The [`digest`] of that tenant, or of one whom another bridge served before.
+    first: Option<u64>,
     /// Whether the engine has been given what that tenant could not have sent. A retrial does not
     /// end that, since a cache behind an engine outlives even its restart.
     is_mixed: bool,
@@ -79,6 +83,7 @@ impl Isolation {
             rivals: None,
             recorded: None,
             served: None,
+            first: None,
             is_mixed: false,
             was_out: false,
             relies_on_salt: false,
@@ -108,7 +113,7 @@ impl Isolation {
     /// The engine's predecessors are known to have left no prompt within its reach.
     pub fn unmix(&mut self) {
         if self.was_out {
-            (self.is_mixed, self.served) = (false, None);
+            (self.is_mixed, self.served, self.first) = (false, None, None);
         }
     }
 
@@ -125,12 +130,16 @@ impl Isolation {
     pub fn past(&self) -> Past {
         let is_holder = |it: &Tenant| self.holder.as_ref().is_some_and(|own| own.has_id_of(it));
         let is_mixed = self.is_mixed || !self.served.as_ref().is_none_or(is_holder);
-        Past { leaks: self.check == SaltCheck::Ignored, is_mixed, ..Past::default() }
+        let leaks = self.check == SaltCheck::Ignored;
+        Past { leaks, is_mixed, tenant: self.first, ..Past::default() }
     }
 
     pub fn inherit(&mut self, past: Past) {
         if past.leaks {
             self.record(SaltCheck::Ignored);
+        }
+        if self.first.is_none() && past.tenant.is_some() {
+            (self.first, self.was_out) = (past.tenant, false);
         }
         if past.is_mixed && !self.past().is_mixed {
             (self.is_mixed, self.was_out) = (true, false);
@@ -176,15 +185,17 @@ impl Isolation {
             }
             None => ledger.claimant(&self.claim),
         };
-        let is_new = self.reserved_for.is_none() && ledger.claim_on(&weights.at(worker)).is_empty();
-        // A pod has one UID, so it cannot be another pod under a new name.
-        let pods = if worker.is_pod() {
-            Claim::default()
-        } else {
-            ledger.claim_on(&weights.reserved(true))
+        let unreserved = ledger.claim_on(&weights.at(worker));
+        let reserved = |as_pods| ledger.claim_on(&weights.reserved(as_pods));
+        let rivals = match (&self.reserved_for, worker.is_pod()) {
+            // Nobody has named this pod, so --tenant is no word that its cache is empty.
+            (Some(_), true) => unreserved.and(&self.claim),
+            // A pod has one UID, so it cannot be another pod under a new name.
+            (None, true) if unreserved.is_empty() => reserved(false),
+            (None, false) if unreserved.is_empty() => reserved(false).and(&reserved(true)),
+            _ => Claim::default(),
         };
-        let reserved = Some(ledger.claim_on(&weights.reserved(false)).and(&pods));
-        self.rivals = reserved.filter(|it| is_new && !it.is_empty()).map(|it| ledger.claimant(&it));
+        self.rivals = (!rivals.is_empty()).then(|| ledger.claimant(&rivals));
     }
 
     pub fn note_recorded(&mut self, weights: Claimed) {
@@ -223,9 +234,11 @@ impl Isolation {
             return Err(Barred::Tenant(tenant.clone()));
         }
         let is_another = self.served.as_ref().is_some_and(|it| !it.has_id_of(tenant));
+        let follows_another =
+            self.served.is_none() && self.first.is_some_and(|it| it != digest(tenant));
         if self.check == SaltCheck::Honoured {
-            self.is_mixed |= is_another || !salt.is_empty();
-        } else if self.is_mixed {
+            self.is_mixed |= is_another || follows_another || !salt.is_empty();
+        } else if self.is_mixed || follows_another {
             return Err(Barred::Mixed);
         } else if self.relies_on_salt {
             return Err(Barred::Version);
@@ -235,15 +248,23 @@ impl Isolation {
             return Err(Barred::Predecessor);
         } else if is_another {
             return Err(Barred::Tenant(tenant.clone()));
+        } else if self.reserved_for.is_some() && self.has_rival(tenant) {
+            return Err(Barred::Pod);
         } else if self.holder.is_none() && !self.claim.is_empty() || self.has_rival(tenant) {
             return Err(Barred::Contested);
         } else if self.reserved_for.is_none() && !(self.holder.is_some() && self.is_recorded()) {
             return Err(Barred::Unrecorded(String::new()));
         }
         self.served.get_or_insert_with(|| tenant.clone());
+        self.first.get_or_insert_with(|| digest(tenant));
         self.was_out = false;
         Ok(())
     }
+}
+
+/// The same for a tenant before and after a purge.
+fn digest(tenant: &Tenant) -> u64 {
+    xxh3_64(tenant.account().as_bytes())
 }
 
 #[cfg(test)]

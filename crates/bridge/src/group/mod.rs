@@ -100,7 +100,8 @@ impl Member {
         for post in &posts {
             if let Some(&past) = division.pasts.get(&post.digest)
                 && own.get(&post.digest).is_some_and(|(_, own)| {
-                    (past.leaks && !own.leaks) || (past.is_mixed && !own.is_mixed)
+                    let is_news = past.tenant.is_some() && own.tenant.is_none();
+                    is_news || (past.leaks && !own.leaks) || (past.is_mixed && !own.is_mixed)
                 })
             {
                 post.ranks().iter().for_each(|rank| rank.heed_past(past));

@@ -34,15 +34,20 @@ pub struct Past {
     pub era: Option<u64>,
     /// Whether it lets hits pass a cold prompt. To try that takes a second, and displaces blocks.
     pub lets_hits_pass: Option<bool>,
+    /// A digest of the first tenant that it has served. The ledger has none if it honoured salts.
+    pub tenant: Option<u64>,
 }
 
 impl Past {
     pub fn and(self, other: Self) -> Self {
         Self {
             leaks: self.leaks || other.leaks,
-            is_mixed: self.is_mixed || other.is_mixed,
+            is_mixed: self.is_mixed
+                || other.is_mixed
+                || self.tenant.zip(other.tenant).is_some_and(|(one, other)| one != other),
             era: self.era.max(other.era),
             lets_hits_pass: self.lets_hits_pass.or(other.lets_hits_pass),
+            tenant: self.tenant.or(other.tenant),
         }
     }
 }
