@@ -82,3 +82,9 @@ and 41% of what it was.
 | Routine reports every 100 ms, and long jobs at once | None seen: 24 simulated workers sustained the same at 5, 25, 50 and 100 ms. Credit for a new block comes later |
 | Short hashes of 40 bits, and tokens packed to their width | More false matches, which the worker's own keys catch |
 | A short new tail is computed without asking the store | 0.4% more compute on steady traffic. Taken out again: see [the scheduler's record](scheduler.md#what-the-real-runs-then-showed). It is now done only [while the store is slow](door.md#why-recovery-was-slow) |
+
+## One byte fails the simulator's test of recovery
+
+A field that only bridges use made every stand-in's load report one byte longer. `a_fleet_uses_what_is_left_in_a_shortage_and_recovers_with_the_load_on` then recovered in 4 s where 3 are allowed,
+with a wait of 0.5 s at p90 in the deciding second. What only bridges report now lies in one optional part, which takes that byte back, and the test passes unchanged.
+So its seed sits on the limit, and the recovery has no slack. Any change in a message's size can tip it until [shedding ends sooner](bugs/shedding_outlasts_shortage.md).

@@ -14,7 +14,7 @@ because its last steps each ran on one core: SQLite's C (139 s on two busy cores
 
 Seven cycles had to be broken first, all by moving a few constants and types down into `core`. A script moved the files and rewrote the paths, and behaviour did not change.
 
-**Figures.** On a fresh machine with 32 cores, downloads included and without LTO, 92908b1b built in 143 s, and this release in 92 s before the Kubernetes client was added. Those are single runs.
+**Figures.** On a fresh machine with 32 cores, downloads included and without LTO, 92908b1b built in 143 s, and this release in 92 s. A second pair, with the Kubernetes client added, took 124 and 91 s.
 So most of the gain comes from leaving LTO out, and the split and SQLite's setting together give the last third. They were not timed apart.
 
 **What a large fleet costs afterwards.** These are three runs of each commit in turn, of streamed chats at 1,500 a second through 2,400 workers and four routers on 32 cores, without LTO.
@@ -27,5 +27,5 @@ The later commit also has declared identity, the extensible wire and the single 
 | Extra wait at p99, s | 0.32, 0.27, 0.30 | 0.51, 0.19, 0.25 |
 | Warm-up, CPU-s of all nodes | 1,978, 1,807, 1,878 | 1,930, 1,508, 1,580 |
 
-The routers' median is 5% higher, and the ranges overlap. **A wrong guess:** the ledger's news of each new tenant had been thought a main cause of the dear warm-up, which took 540 to 659 CPU-s at 9bb35fe.
+The routers' median is 5% higher, and the ranges overlap. It is also 5% higher with 240 workers at 300 chats a second (9.11 to 9.33 ms against 8.86 to 9.13), so the cost is probably real. **A wrong guess:** the ledger's news of each new tenant had been thought a main cause of the dear warm-up, which took 540 to 659 CPU-s at 9bb35fe.
 That news is gone, and the median fell by only 16%. Most of the slowdown of large fleets has another cause.

@@ -8,7 +8,7 @@ use quillpath_core::ledger::{Claimed, Ledger, Retired};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::task::{Task, Tasks};
-use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Remains, Update};
+use quillpath_core::wire::{Bridged, Event, JobId, Load, Order, Plan, Relay, Remains, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash};
 use quillpath_core::{Seeds, TenantId};
 use quillpath_engine::{
@@ -405,11 +405,13 @@ impl Bridge {
         Load {
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
-            is_healthy: self.is_healthy(&state),
             // Routers then prefer any other engine.
             stalled: load.stalled || state.is_retried,
             draining: state.is_stopping || state.is_resting,
-            engine: self.shared_id,
+            engine: Some(Bridged {
+                is_healthy: self.is_healthy(&state),
+                shared_id: self.shared_id,
+            }),
             ..load
         }
     }

@@ -113,7 +113,6 @@ impl<K: Kernel> Worker<K> {
             down: false,
             stalled: false,
             offer: None,
-            is_healthy: true,
             engine_use: None,
         }
     }

@@ -60,9 +60,17 @@ pub struct Report {
 impl Report {
     pub fn of(load: &Load) -> Self {
         let is_up = !load.down && !load.stalled;
-        let is_down = load.down && !load.is_healthy;
+        let bridged = load.engine.unwrap_or_default();
+        let is_down = load.down && !bridged.is_healthy;
         let (offer, is_stalled) = (load.offer.clone(), !is_up && !is_down);
-        Self { offer, is_up, is_stalled, is_down, is_draining: load.draining, engine: load.engine }
+        Self {
+            offer,
+            is_up,
+            is_stalled,
+            is_down,
+            is_draining: load.draining,
+            engine: bridged.shared_id,
+        }
     }
 }
 

@@ -92,11 +92,16 @@ pub struct Load {
     pub engine_use: Option<[f32; 2]>,
     /// What a bridge's engine serves.
     pub offer: Option<Arc<Offer>>,
+    pub engine: Option<Bridged>,
+}
+
+/// What only a bridge has to report, so that a stand-in's reports do not grow with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bridged {
     /// Its engine passes its health checks, so if it is down, that is only for want of a step.
     pub is_healthy: bool,
     /// Stands for the engine of a worker in a group, whose name changes with its bridge.
-    #[serde(default)]
-    pub engine: Option<u32>,
+    pub shared_id: Option<u32>,
 }
 
 impl Load {
