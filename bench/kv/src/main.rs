@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use quillpath_bridge::transfer::{Holder, Transfer};
+use quillpath_blocks::transfer::{Holder, Transfer};
 use quillpath_core::chain::{Chain, Layout};
 use quillpath_core::wire::{Label, Member};
 use quillpath_core::{BlockKey, Tenant};

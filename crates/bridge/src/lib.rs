@@ -29,8 +29,6 @@ mod template;
 mod tests;
 mod tries;
 
-pub mod transfer;
-
 use std::path::PathBuf;
 use std::sync::Arc;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use quillpath_blocks::BlockMetrics;
 use quillpath_core::wire::Update;
 use quillpath_engine::{Cause, Counts, SaltCheck};
 use quillpath_node::admin::Scrape;
@@ -30,27 +31,6 @@ pub struct Metrics {
     cached: Counter,
     /// In the order of [`Cause::ALL`].
     mismatches: [Counter; Cause::ALL.len()],
-}
-
-/// These count the engine's own blocks, whatever their size.
-#[derive(Clone, Default)]
-pub struct BlockMetrics {
-    from_peers: Counter,
-    from_stores: Counter,
-    pub saved: Counter,
-    pub lent: Counter,
-    pub unsaved: Counter,
-    pub damaged: Counter,
-    pub slots_in_use: Gauge,
-    pub open_saves: Gauge,
-    pub declined: Gauge,
-}
-
-impl BlockMetrics {
-    pub fn loaded(&self, from_peers: usize, from_stores: usize) {
-        self.from_peers.inc_by(from_peers as u64);
-        self.from_stores.inc_by(from_stores as u64);
-    }
 }
 
 impl Metrics {

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use quillpath_bridge::transfer::Transfer;
+use quillpath_blocks::transfer::Transfer;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Member;

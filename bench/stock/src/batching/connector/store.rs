@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use quillpath_bridge::transfer::{Holder, Transfer};
+use quillpath_blocks::transfer::{Holder, Transfer};
 use quillpath_core::chain::{Chain, Layout};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Label;

@@ -4,16 +4,19 @@
 //! the tokens that the engine really has, and the keys follow from those and the permit's
 //! namespace. So nothing here depends on a router having rendered the prompt as the engine does.
 
+mod metrics;
 mod moves;
 mod plugin;
 mod protocol;
 mod session;
 mod staging;
+pub mod transfer;
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
@@ -26,11 +29,10 @@ use serde_json::{Value, json};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
+pub use self::metrics::BlockMetrics;
 use self::plugin::Plugin;
 use self::protocol::EngineHash;
-use super::Bridge;
-use super::metrics::BlockMetrics;
-use crate::transfer::{self, Transfer};
+use self::transfer::Transfer;
 use quillpath_node::link::Network;
 use quillpath_node::secret::Secret;
 
@@ -42,6 +44,26 @@ const GUESSED_SPEED: f64 = 1e9;
 
 /// The blocks of one of the engine's requests.
 type Save = (Weak<Plugin>, String, Chain, Vec<EngineHash>);
+
+/// The bridge of the engine whose blocks are moved.
+pub trait Host: Sync {
+    fn weights_version(&self) -> Option<&str>;
+
+    /// Blocks can now be moved, or no longer.
+    fn plugin_changed(&self);
+
+    /// The plug-in's link has broken, so the engine may have restarted.
+    fn plugin_lost(&self);
+
+    /// The engine, in a step, has asked for so many tokens. Returns how long computing them takes.
+    fn asked_for(&self, tokens: u32) -> Duration;
+
+    /// The engine has begun on a job, of which it need not compute `cached` tokens.
+    fn began(&self, ticket: Ticket, cached: u32);
+
+    /// Makes an idle engine take a step.
+    fn take_step(&self) -> impl Future<Output = ()> + Send;
+}
 
 /// What is set up before the engine has loaded, so that a wrong flag shows at once.
 pub struct Socket {
@@ -166,34 +188,35 @@ impl Mover {
         self.metrics.slots_in_use.set(plugin.staging.in_use() as i64);
         Some([peer as f32, if self.has_stores() { store as f32 } else { 0.0 }])
     }
-}
 
-impl Bridge {
     /// Serves the plug-in and the peers.
-    pub(super) async fn move_blocks(self: &Arc<Self>) -> Result<()> {
-        let Some(mover) = &self.mover else { return std::future::pending().await };
+    pub async fn serve(self: &Arc<Self>, host: &impl Host) -> Result<()> {
         tokio::select! {
-            result = mover.transfer.serve(mover.clone()) => result,
-            result = self.serve_plugins(mover) => result,
+            result = self.transfer.serve(self.clone()) => result,
+            result = self.serve_plugins(host) => result,
         }
     }
 
-    /// A job's permit, if blocks can be moved.
-    pub(super) fn issue_permit(&self, ticket: Ticket, relay: &Relay) -> Option<Arc<Permit>> {
-        let mover = self.mover.as_ref().filter(|mover| mover.plugin().is_some());
-        let mover = mover.filter(|_| relay.adapter.is_none())?;
-        let fewest_tokens = self.state.lock().queue.tokens_per_step();
+    /// A job's permit, if blocks can be moved. `root` is that of the job's namespace.
+    pub fn issue_permit(
+        &self,
+        ticket: Ticket,
+        relay: &Relay,
+        root: BlockKey,
+        fewest_tokens: u32,
+    ) -> Option<Arc<Permit>> {
+        self.plugin().filter(|_| relay.adapter.is_none())?;
         let id = fastrand::u64(..);
         let permit = Arc::new(Permit {
             id,
             fewest_tokens,
             ticket,
-            root: relay.namespace.root(&self.model),
+            root,
             tenant: relay.namespace.tenant.clone(),
             plan: relay.plan.clone(),
             found: Mutex::default(),
         });
-        let mut permits = mover.permits.lock();
+        let mut permits = self.permits.lock();
         permits.retain(|_, permit| permit.strong_count() > 0);
         permits.insert(id, Arc::downgrade(&permit));
         Some(permit)

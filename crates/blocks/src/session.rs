@@ -24,11 +24,10 @@ use tokio_util::codec::{FramedRead, LinesCodec};
 use super::plugin::Plugin;
 use super::protocol::{self, EngineHash, FromEngine, Hello, ToEngine, VERSION};
 use super::staging::Staging;
-use super::{Mover, Permit, SAVERS};
-use crate::Bridge;
-use crate::health::{CALL_TIMEOUT, TICK};
-use quillpath_node::clock::now;
+use super::{Host, Mover, Permit, SAVERS};
 
+const TICK: Duration = Duration::from_millis(100);
+const GREETING_TIME: Duration = Duration::from_secs(5);
 /// Enough for a prompt of four million tokens.
 const MAX_LINE_BYTES: usize = 64 << 20;
 /// A load gets the time that computing its blocks would take, within these bounds. The upper one
@@ -45,8 +44,8 @@ type Lines<'a> = FramedRead<ReadHalf<'a>, LinesCodec>;
 #[error("{0}")]
 struct Declined(String);
 
-struct Session<'a> {
-    bridge: &'a Bridge,
+struct Session<'a, H> {
+    host: &'a H,
     mover: &'a Arc<Mover>,
     plugin: &'a Arc<Plugin>,
     requests: HashMap<String, Request>,
@@ -62,15 +61,15 @@ struct Request {
     copied_to: Arc<AtomicUsize>,
 }
 
-impl Bridge {
+impl Mover {
     /// One at a time, since a plug-in that connects again brings the same memory. The latest is
     /// served, because an engine that is killed may leave its scheduler running.
-    pub(super) async fn serve_plugins(&self, mover: &Arc<Mover>) -> Result<()> {
+    pub(super) async fn serve_plugins(self: &Arc<Self>, host: &impl Host) -> Result<()> {
         let mut newcomer = None;
         loop {
             let (mut stream, memory) = match newcomer.take() {
                 Some(newcomer) => newcomer,
-                None => match timeout(USUAL_START, next_plugin(mover)).await {
+                None => match timeout(USUAL_START, next_plugin(self)).await {
                     Ok(newcomer) => newcomer,
                     Err(_) => {
                         tracing::warn!(
@@ -81,33 +80,32 @@ impl Bridge {
                 },
             };
             let error = tokio::select! {
-                Err(error) = self.serve_plugin(mover, &mut stream, memory) => error,
-                next = next_plugin(mover) => {
+                Err(error) = self.serve_plugin(host, &mut stream, memory) => error,
+                next = next_plugin(self) => {
                     newcomer = Some(next);
                     anyhow!("another has connected")
                 }
             };
-            let plugin = mover.plugin.lock().take();
-            self.refresh();
+            let plugin = self.plugin.lock().take();
+            host.plugin_changed();
             plugin.iter().for_each(|plugin| plugin.close());
             while plugin.as_ref().is_some_and(|plugin| plugin.staging.in_use() > 0) {
                 sleep(TICK).await;
             }
             if error.is::<Declined>() {
                 tracing::warn!("the engine's blocks stay in it; declined: {error}");
-                mover.metrics.declined.set(1);
+                self.metrics.declined.set(1);
                 // If this were closed, it would only connect again.
                 let kept =
                     async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await };
                 tokio::select! {
                     _ = tokio::spawn(kept) => {}
-                    next = next_plugin(mover) => newcomer = Some(next),
+                    next = next_plugin(self) => newcomer = Some(next),
                 }
-                mover.metrics.declined.set(0);
+                self.metrics.declined.set(0);
             } else if plugin.is_some() {
                 tracing::warn!("the engine's plug-in has gone: {error:#}");
-                // An engine without events may be back before any health check has missed it.
-                self.change(|state| state.mirror.doubt(now()));
+                host.plugin_lost();
             } else if newcomer.is_none() {
                 tracing::warn!("a connection to --engine-socket failed: {error:#}");
                 sleep(Duration::from_secs(1)).await;
@@ -116,8 +114,8 @@ impl Bridge {
     }
 
     async fn serve_plugin(
-        &self,
-        mover: &Arc<Mover>,
+        self: &Arc<Self>,
+        host: &impl Host,
         stream: &mut UnixStream,
         memory: File,
     ) -> Result<std::convert::Infallible> {
@@ -125,23 +123,22 @@ impl Bridge {
         let mut lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_LINE_BYTES));
         let FromEngine::Hello(hello) = next(&mut lines).await? else { bail!("it did not greet") };
         let (outbox, messages) = mpsc::unbounded_channel();
-        let plugin = self.attach(hello, memory, outbox).await;
+        let plugin = Self::attach(host, hello, memory, outbox).await;
         let plugin = Arc::new(plugin.map_err(|error| Declined(format!("{error:#}")))?);
         let Hello { block_tokens, block_bytes, slots, .. } = plugin.hello;
         tracing::info!(block_tokens, block_bytes, slots, "moving the engine's blocks");
-        *mover.plugin.lock() = Some(plugin.clone());
-        self.refresh();
-        let mut session =
-            Session { bridge: self, mover, plugin: &plugin, requests: <_>::default() };
+        *self.plugin.lock() = Some(plugin.clone());
+        host.plugin_changed();
+        let mut session = Session { host, mover: self, plugin: &plugin, requests: <_>::default() };
         tokio::select! {
             result = session.listen(lines) => result,
             result = speak(writer, messages) => result,
-            never = self.wake_for_exports(&plugin) => never,
+            never = Self::wake_for_exports(host, &plugin) => never,
         }
     }
 
     async fn attach(
-        &self,
+        host: &impl Host,
         hello: Hello,
         memory: File,
         outbox: mpsc::UnboundedSender<ToEngine>,
@@ -157,17 +154,18 @@ impl Bridge {
         }
         let Hello { slots, block_bytes, .. } = hello;
         let staging = spawn_blocking(move || Staging::map(&memory, slots, block_bytes)).await??;
-        Ok(Plugin::new(hello, self.args.weights_version.as_deref(), staging, outbox)?)
+        Ok(Plugin::new(hello, host.weights_version(), staging, outbox)?)
     }
 
     /// The plug-in runs only in the engine's steps, and an idle engine takes none.
-    async fn wake_for_exports(&self, plugin: &Plugin) -> Result<std::convert::Infallible> {
+    async fn wake_for_exports(
+        host: &impl Host,
+        plugin: &Plugin,
+    ) -> Result<std::convert::Infallible> {
         loop {
             plugin.needs_step.notified().await;
             if plugin.requests.load(Relaxed) == 0 && plugin.owes_export() {
-                let model = self.name_at_engine();
-                let step = self.engine.prefill(&model, None, &[1], None);
-                _ = timeout(CALL_TIMEOUT, step).await;
+                host.take_step().await;
             }
         }
     }
@@ -180,7 +178,7 @@ async fn next_plugin(mover: &Mover) -> (UnixStream, File) {
             let (stream, _) = mover.listener.accept().await?;
             let is_ours = stream.peer_cred()?.uid() == rustix::process::geteuid().as_raw();
             ensure!(is_ours, "the engine must run as the same user as its bridge");
-            let memory = timeout(CALL_TIMEOUT, receive_file(&stream)).await??;
+            let memory = timeout(GREETING_TIME, receive_file(&stream)).await??;
             Ok((stream, memory))
         };
         match accept.await {
@@ -227,7 +225,7 @@ async fn speak(
     }
 }
 
-impl Session<'_> {
+impl<H: Host> Session<'_, H> {
     async fn listen(&mut self, mut lines: Lines<'_>) -> Result<std::convert::Infallible> {
         loop {
             match next(&mut lines).await? {
@@ -284,11 +282,8 @@ impl Session<'_> {
             return self.plugin.offer(name, first, Vec::new());
         };
         let wanted = first..end.min(request.chain.keys.len()).max(first);
-        let computing = {
-            let mut state = self.bridge.state.lock();
-            state.pulse.stepped(now());
-            state.queue.time_for((wanted.len() * request.chain.layout.block_tokens()) as u32)
-        };
+        let computing =
+            self.host.asked_for((wanted.len() * request.chain.layout.block_tokens()) as u32);
         let deadline = Instant::now() + computing.clamp(LOAD_TIME[0], LOAD_TIME[1]);
         let (mover, plugin, chain) =
             (self.mover.clone(), self.plugin.clone(), request.chain.clone());
@@ -307,9 +302,7 @@ impl Session<'_> {
         let tokens = |blocks: usize| (blocks * request.chain.layout.block_tokens()) as u32;
         let copied = request.copied_to.load(Relaxed).saturating_sub(held).min(loaded);
         let cached = tokens(held + loaded);
-        self.bridge.change(|state| state.queue.starts_from(now(), request.permit.ticket, cached));
-        // The engine may now be silent for longer than was expected.
-        self.bridge.refresh();
+        self.host.began(request.permit.ticket, cached);
         let mut found = request.permit.found.lock();
         found.loaded.peer += tokens(copied);
         found.loaded.store += tokens(loaded - copied);
