@@ -399,6 +399,8 @@ impl Bridge {
             hides_hits: state.listing.hides_hits || kind == EngineKind::Vllm && state.was_uncounted,
             lacks_events: !state.mirror.has_events(),
             unserved,
+            continues_streams: false,
+            ignores_prompt_ids: false,
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);

@@ -86,6 +86,13 @@ pub struct Offer {
     pub unserved: Tasks,
     #[serde(default)]
     pub reasoning: Reasoning,
+    /// Its bridge can go on with a stream that another engine began.
+    #[serde(default)]
+    pub continues_streams: bool,
+    /// It is known to take no chat's prompt as token ids, so it has to repeat a moved answer from
+    /// its start. This is only for advice.
+    #[serde(default)]
+    pub ignores_prompt_ids: bool,
 }
 
 /// The `only_tenant` of an engine that goes to whoever comes first.

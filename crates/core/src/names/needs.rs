@@ -1,6 +1,7 @@
 //! Which of a model's engines may answer a request.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Names, Reach, Served, lots};
@@ -43,6 +44,8 @@ pub struct Needs {
     wish: Wish,
     is_pressed: bool,
     fit: Fit,
+    /// Of the engine that began its answer.
+    begun_on: Option<Arc<Offer>>,
 }
 
 /// The part that changes as engines come and go.
@@ -65,6 +68,16 @@ impl Needs {
             && self.manners.as_ref().is_none_or(|all| all.contains(&offer.manner()))
             && self.fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
             && offer.has_window(self.fit.least_window)
+            && self.begun_on.as_ref().is_none_or(|first| {
+                offer.continues_streams
+                    && (&offer.version, offer.manner()) == (&first.version, first.manner())
+            })
+    }
+
+    /// Its answer has begun on this engine, so only one with the same weights may finish it.
+    pub fn keep_to(&mut self, offer: Arc<Offer>) {
+        self.fit = Fit { least_window: self.fit.least_window, ..Fit::default() };
+        self.begun_on.get_or_insert(offer);
     }
 
     /// Whether it will have an engine before its deadline, even if it finds none now.
@@ -119,7 +132,7 @@ impl Names {
             (_, Some(name)) => (&**name, Sense::Alias),
             _ => (model, Sense::Own),
         };
-        if let Some(served) = self.get(name)
+        if let Some(served) = self.get(name).filter(|_| needs.begun_on.is_none())
             && (served.sense, &*served.model.name) == (sense, model)
         {
             needs.is_pressed |= time_left <= LAST_MOMENT;
@@ -150,6 +163,7 @@ impl Served {
             manners: None,
             wish,
             is_pressed: false,
+            begun_on: None,
             fit: self.choose(wish, false, tenant, namespace),
         }
     }

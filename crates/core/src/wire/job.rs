@@ -122,6 +122,16 @@ pub enum Update {
     Computed(u32),
     /// The bridge does not have a job that its router wants to [resume](super::FromRouter::Resume).
     Lost,
+    /// Whole events, as in [`Update::RelayBody`], of a stream that another engine could finish. The
+    /// router cuts the stream's [trail](Relay::trail) to `kept` bytes, and adds these. It is sent
+    /// only to a router that [wants it](Relay::wants_trail).
+    RelayTraced {
+        events: Bytes,
+        kept: u32,
+        trail: Bytes,
+    },
+    /// The job's bridge is draining, so its stream should move. It goes on meanwhile.
+    Leaving,
 }
 
 impl Update {
@@ -131,6 +141,7 @@ impl Update {
     pub fn is_numbered(&self) -> bool {
         use Update::{Computed, NeedTokens, RelayBody, RelayHead, RelayUsage};
         matches!(self, NeedTokens | Computed(_) | RelayHead { .. } | RelayBody(_) | RelayUsage(_))
+            || matches!(self, Self::RelayTraced { .. })
             || self.is_last()
     }
 
@@ -144,6 +155,7 @@ impl Update {
     pub fn weight(&self) -> usize {
         match self {
             Self::RelayBody(body)
+            | Self::RelayTraced { events: body, .. }
             | Self::RelayEnd(body)
             | Self::Declined(EngineResponse { body, .. })
             | Self::EngineError(EngineResponse { body, .. }) => body.len(),
@@ -251,6 +263,17 @@ pub struct Relay {
     pub wants_counts: bool,
     #[serde(default)]
     pub earlier: EarlierTries,
+    /// The router can move a stream, so it takes [`Update::RelayTraced`].
+    #[serde(default)]
+    pub wants_trail: bool,
+    /// Unless it is empty, the client has a part of the answer, and this is what the last bridge
+    /// noted of that. Only bridges read it, and only one that
+    /// [continues streams](crate::offer::Offer::continues_streams) is sent one.
+    #[serde(default)]
+    pub trail: Bytes,
+    /// How long a stream's event may wait to leave with others. The first and the last do not wait.
+    #[serde(default)]
+    pub batch: Duration,
 }
 
 impl Relay {

@@ -168,7 +168,9 @@ impl Driver {
         }
         let input = poll_fn(|task| {
             for (id, job) in &mut self.context.jobs {
-                if let Poll::Ready(news) = job.updates.poll_next(task) {
+                if !self.state.is_parked(*id)
+                    && let Poll::Ready(news) = job.updates.poll_next(task)
+                {
                     return Poll::Ready(match news {
                         Some(News::Update(update)) => Input::Update(*id, update),
                         Some(News::Relinked(slot)) => Input::Relinked(*id, slot),
@@ -217,7 +219,7 @@ impl Driver {
                 if context.tries_besides(Some(id)).computed == 0 {
                     context.ended.cached = anywhere.max(at_worker);
                 }
-                let job = context.begin(route, self.state.output(), self.state.deadline()).await;
+                let job = context.begin(route, &self.state).await;
                 context.jobs.push((id, job.ok_or(id)?));
             }
             Command::SendPrompt(id, from, ping) => {
@@ -289,11 +291,11 @@ impl Context {
     }
 
     /// None if the worker has left since it was chosen.
-    async fn begin(&self, route: Route, output: Range<u32>, deadline: Time) -> Option<OpenJob> {
+    async fn begin(&self, route: Route, state: &routing::Request) -> Option<OpenJob> {
         let (Self { shared, model, request, .. }, slot, ping) = (self, route.slot, route.ping);
         let offer = model.spec.is_engine().then(|| model.pool.offer(slot)).flatten();
         let wording = request.wordings.for_engine(offer.as_ref().map(|it| it.manner()));
-        let order = self.order(route, output, deadline, wording).await?;
+        let order = self.order(route, state, wording).await?;
         let mut job = shared.workers.begin(slot, model, order, request)?;
         let window = offer.and_then(|it| it.window);
         job.exchange = wording.cloned().map(|wording| Exchange { wording, window });
@@ -305,10 +307,10 @@ impl Context {
     async fn order(
         &self,
         route: Route,
-        output: Range<u32>,
-        deadline: Time,
+        state: &routing::Request,
         wording: Option<&Wording>,
     ) -> Option<Order> {
+        let (output, deadline) = (state.output(), state.deadline());
         let Request { namespace, prompt, path, headers, .. } = &self.request;
         let (namespace, terms) = (namespace.clone(), route.terms);
         if self.model.spec.is_engine() {
@@ -335,6 +337,9 @@ impl Context {
                 time_left: deadline - clock::now(),
                 wants_counts: self.request.wants_counts,
                 earlier: self.tries_besides(None),
+                wants_trail: true,
+                trail: state.trail(),
+                batch: self.request.batch,
             })));
         }
         let prompt =

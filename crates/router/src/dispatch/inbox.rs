@@ -43,7 +43,7 @@ pub fn open(request: &Request) -> (Inbox, Updates) {
 /// A whole response is counted when it is taken, which is at once.
 fn bytes_of(update: &Update) -> usize {
     match update {
-        Update::RelayBody(_) => size_of::<Update>() + update.weight(),
+        Update::RelayBody(_) | Update::RelayTraced { .. } => size_of::<Update>() + update.weight(),
         _ => 0,
     }
 }

@@ -64,6 +64,7 @@ impl AttemptError {
 pub(super) enum Fate {
     Ends,
     Spare,
+    Parked,
 }
 
 pub(super) struct Attempt {
@@ -122,6 +123,8 @@ pub(super) struct Booking {
 pub(super) struct Attempts {
     /// Whoever takes it out must put it back or [end](Self::end) it.
     pub lead: Option<Attempt>,
+    /// The one that an engine's stream is [moving](super::moving) from.
+    pub parked: Option<Attempt>,
     /// Oldest first.
     spares: Vec<Attempt>,
     chosen: Option<AttemptId>,
@@ -198,6 +201,10 @@ impl Attempts {
                 self.command(Command::Count(error));
                 self.spares.push(lead);
             }
+            (Some(lead), Fate::Parked) => {
+                self.command(Command::Count(error));
+                self.parked = Some(lead);
+            }
             (None, _) => {}
         }
     }
@@ -239,7 +246,12 @@ impl Attempts {
         }
     }
 
+    pub fn cancel_parked(&mut self) {
+        self.parked.take().into_iter().for_each(|it| self.cancel(it));
+    }
+
     pub fn cancel_all(&mut self) {
+        self.cancel_parked();
         self.lead.take().into_iter().for_each(|it| self.cancel(it));
         self.cancel_spares();
     }
@@ -257,6 +269,7 @@ impl Attempts {
     /// The answer is complete, so the lead's worker has ended the job.
     pub fn finish(&mut self) {
         self.commands.extend(self.lead.take().map(|it| Command::Forget(it.id)));
+        self.cancel_parked();
         self.cancel_spares();
     }
 }

@@ -13,6 +13,7 @@
 mod attempts;
 mod engine;
 mod lagging;
+mod moving;
 mod pauses;
 mod placing;
 
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use self::attempts::{Attempt, Attempts, Fate};
 pub use self::attempts::{AttemptError, AttemptId, Command};
 use self::lagging::Trail;
+use self::moving::Journey;
 use super::choice::QUEUE_S;
 use super::{Obstacle, Pool, Query};
 use crate::admission::{Share, Ticket};
@@ -181,6 +183,7 @@ pub struct Request {
     /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
     trail: Trail,
+    journey: Journey,
     is_stranded: bool,
     usage: Option<EngineUsage>,
 }
@@ -209,6 +212,7 @@ impl Request {
             faults,
             full,
             trail: Trail::default(),
+            journey: Journey::default(),
             is_stranded,
             usage,
         }
@@ -279,6 +283,7 @@ impl Request {
         use Update::{Began, Progress, RelayBody, RelayEnd, RelayHead, RelayUsage, Tokens};
         match input {
             Input::Relinked(..) => false,
+            Input::Update(_, Update::RelayTraced { .. }) => false,
             Input::Update(_, Progress(_) | Began { .. } | Tokens(_)) => false,
             Input::Update(_, RelayHead { .. } | RelayBody(_) | RelayUsage(_) | RelayEnd(_)) => {
                 false
@@ -293,6 +298,9 @@ impl Request {
     #[must_use]
     pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Option<Output> {
         let output = match self.react(input, router) {
+            Some(Output::Refuse(cause)) if self.is_movable() && cause != Refusal::Unread => {
+                Output::Refuse(Refusal::Broken)
+            }
             // A router that cannot reach its workers says so, whatever else that has led to. Its
             // client can then go to another at once.
             Some(Output::Refuse(Refusal::Held(_) | Refusal::Shed(_) | Refusal::Late))
@@ -331,6 +339,11 @@ impl Request {
             self.take_from_spare(now, id, &input);
             self.attempts.is_lead(id).then_some(())?;
         }
+        let steered = if self.is_movable() { self.steer(input, router) } else { Err(input) };
+        let input = match steered {
+            Ok(output) => return output,
+            Err(input) => input,
+        };
         match input {
             Input::Timer => self.take_timer(now, router),
             Input::LinkLost(_) | Input::Update(_, Update::Lost) => {
@@ -405,8 +418,12 @@ impl Request {
         }
     }
 
-    /// An engine would not repeat its answer exactly, so nobody else can finish its stream.
+    /// An engine would not repeat its answer exactly, so nobody else can finish a stream with no trail.
     fn is_bound_to_engine(&self) -> bool {
+        self.is_engine_stream() && !self.is_movable()
+    }
+
+    fn is_engine_stream(&self) -> bool {
         self.demands.is_streamed && self.head.as_ref().is_some_and(|head| head.relay.is_some())
     }
 
@@ -496,7 +513,11 @@ impl Request {
                 // Until a whole response is here, another engine can still be asked.
                 self.demands.is_streamed.then_some(Output::Begin)
             }
-            Update::RelayBody(bytes) if self.is_bound_to_engine() => Some(Output::Relayed(bytes)),
+            Update::RelayBody(bytes) if self.is_engine_stream() => Some(Output::Relayed(bytes)),
+            Update::RelayTraced { events, kept, trail } if self.is_engine_stream() => {
+                self.extend_trail(kept, &trail);
+                Some(Output::Relayed(events))
+            }
             Update::RelayUsage(usage) if is_relayed => {
                 self.usage = Some(usage);
                 None

@@ -59,12 +59,14 @@ impl Request {
         self.faults.extend((is_engine && error == AttemptError::Failed).then_some(slot));
         let refusal = if router.now() >= self.deadline() {
             Refusal::Late
+        } else if self.is_engine_stream() && error == AttemptError::Unread {
+            Refusal::Unread
         } else if self.is_bound_to_engine() {
-            if error == AttemptError::Unread { Refusal::Unread } else { Refusal::Broken }
+            Refusal::Broken
         } else if self.faults.len() >= MAX_FAULTS {
             Refusal::Harmful
         } else {
-            self.head.take_if(|head| head.relay.is_some());
+            self.forget_unsent_head();
             // Each try is an order on the network, so only the first few follow one another at once.
             return match self.full.is_some() || self.failed.len() > CHOOSY_REFUSALS as usize {
                 true => self.hold(Obstacle::Workers { excess_s: 0.0 }, 0, router),
@@ -72,6 +74,12 @@ impl Request {
             };
         };
         Some(Output::Refuse(refusal))
+    }
+
+    /// The next engine gives its own, unless the client has had this one.
+    fn forget_unsent_head(&mut self) {
+        let is_sent = self.is_movable();
+        self.head.take_if(|head| head.relay.is_some() && !is_sent);
     }
 
     /// Its worker is lost, and so are those of many other jobs. They all look for a worker at once,
@@ -112,12 +120,14 @@ impl Request {
             let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
             let route =
                 pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)?;
+            self.journey.offer = pool.catalog().and_then(|_| pool.offer(route.slot));
             // An engine is sent all of it.
             let from = pool.catalog().map_or(route.compute_from as usize, |_| 0);
             Ok((query.delivered_by(route.slot, from), pool.catalog().is_some(), route))
         });
         // While links keep going down, a worker that looks reachable may not be.
         if self.head.is_some()
+            && !self.is_movable()
             && (matches!(route, Err((Obstacle::NoWorker, _))) || !is_in_reach(router))
         {
             self.set_stranded(true);
@@ -221,7 +231,7 @@ impl Request {
             self.failed = failed;
             obstacle
         })?;
-        self.head.take_if(|head| head.relay.is_some());
+        self.forget_unsent_head();
         self.trail.add(router.now(), slot, router.query(|pool, _| pool.shortage(slot)));
         self.attempts.give_up_lead(error, fate);
         self.attempts.start(booking);
