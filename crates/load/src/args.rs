@@ -74,6 +74,15 @@ pub struct Args {
     #[arg(long, help_heading = "Traffic")]
     pub no_stream: bool,
 
+    /// Speak HTTP/2, with up to so many requests on a connection
+    #[arg(long, value_name = "STREAMS", num_args = 0..=1, default_missing_value = "200")]
+    #[arg(value_parser = value_parser!(u16).range(1..), help_heading = "Traffic")]
+    pub http2: Option<u16>,
+
+    /// Retry a refusal twice, as the SDKs do, and then give its conversation up
+    #[arg(long, conflicts_with_all = ["search", "notice"], help_heading = "Traffic")]
+    pub retry: bool,
+
     /// Leave the fast tiers as they are, which makes a quick run that cannot count as sustained
     #[arg(long, help_heading = "Traffic")]
     pub no_fill: bool,
@@ -144,6 +153,10 @@ pub struct TargetArgs {
     #[arg(long, value_name = "X", value_parser = positive)]
     pub speed: Option<f64>,
 
+    /// The workers' decoding pace, for tokens' ages and the ceiling [default: decoding is free]
+    #[arg(long, value_name = "X", value_parser = positive)]
+    pub decode_tokens_per_s: Option<f64>,
+
     /// The workers' profile [default: full]
     #[arg(long, value_enum)]
     pub profile: Option<Profile>,
@@ -212,8 +225,11 @@ impl Shard {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     pub fn select<T>(self, all: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
-        let positions = (0..self.count).cycle();
-        all.zip(positions).filter_map(move |(item, at)| (at == self.index).then_some(item))
+        all.enumerate().filter_map(move |(position, item)| self.has(position).then_some(item))
+    }
+
+    pub fn has(self, position: usize) -> bool {
+        position % self.count as usize == self.index as usize
     }
 }
 

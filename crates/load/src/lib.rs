@@ -6,6 +6,8 @@ mod admin;
 mod args;
 mod check;
 mod client;
+mod conversations;
+mod crew;
 pub mod measure;
 mod notice;
 mod report;

@@ -13,15 +13,21 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Request;
 use crate::check::{Checker, Claim};
-use crate::client::{Client, Ending, Exchange};
-use crate::measure::{Demand, Outcome, Record};
+use crate::client::{Client, Ending, Exchange, Pool};
+use crate::crew::Crew;
+use crate::measure::{Outcome, Record};
 use crate::report::Step;
+use crate::traffic::Turn;
 
 /// How often a waiting thread looks whether it was interrupted.
 const TICK: Duration = Duration::from_millis(100);
 /// How long a closed-loop request may go on being refused.
 const LONGEST_REFUSAL: Duration = Duration::from_secs(120);
 const CLOSED_LOOP_FAILURES: usize = 3;
+/// What takes about half of a thread: in a second of a step, either of the first two.
+const REQUESTS_A_THREAD: f64 = 4_000.0;
+const TOKENS_A_THREAD: f64 = 200_000.0;
+const CLOSED_LOOPS_A_THREAD: usize = 256;
 const MOST_CAUSES: usize = 20;
 /// How long a step's last answers are waited for without a word.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -36,6 +42,7 @@ pub struct Interrupted;
 /// only good to a millisecond.
 pub struct Sender<'a> {
     pub runtime: Handle,
+    pub crew: Crew,
     pub client: Arc<Client>,
     pub interrupted: &'a AtomicBool,
     pub claims: Vec<Claim>,
@@ -49,17 +56,21 @@ impl Sender<'_> {
     pub fn open_loop(
         &mut self,
         number: u32,
-        requests: Vec<(Request, Demand)>,
+        turns: Vec<Turn>,
         start: Instant,
         duration: Duration,
     ) -> anyhow::Result<(Step, Vec<Request>)> {
-        let count = requests.iter().filter(|(request, _)| !request.is_notice()).count();
+        let count = turns.iter().filter(|turn| !turn.request.is_notice()).count();
+        let tokens: f64 = turns.iter().map(|turn| f64::from(turn.request.output_tokens)).sum();
+        let work = turns.len() as f64 / REQUESTS_A_THREAD + tokens / TOKENS_A_THREAD;
+        self.crew.employ((work / duration.as_secs_f64()).ceil() as usize)?;
+        self.client.take_ages();
         let (noticed, notices) = mpsc::channel();
         let progress = progress_bar(format!("step {}", number + 1), count);
         let (finished, results) = mpsc::channel();
         let (mut sent, mut duration, abandon) = (0, duration, CancellationToken::new());
         self.sleep_until(start)?;
-        for (request, demand) in requests {
+        for Turn { request, demand, conversation } in turns {
             let due = start + request.at;
             if self.sleep_until(due).is_err() {
                 duration = duration.min(start.elapsed());
@@ -67,14 +78,24 @@ impl Sender<'_> {
             }
             if request.is_notice() {
                 let (client, noticed) = (self.client.clone(), noticed.clone());
-                self.runtime.spawn(async move { noticed.send(client.give_notice(&request).await) });
+                self.crew.spawn(async move |pool| {
+                    noticed.send(client.give_notice(&pool, &request).await).ok();
+                });
                 continue;
             }
             let (client, finished, abandon) =
                 (self.client.clone(), finished.clone(), abandon.child_token());
-            self.runtime.spawn(async move {
+            self.crew.spawn(async move |pool| {
                 let lateness = due.elapsed();
-                let exchange = abandon.run_until_cancelled(client.exchange(&request)).await;
+                let exchange = async {
+                    match conversation {
+                        Some(it) => it.take_turn(&client, &pool, &request).await,
+                        None => {
+                            Some((client.exchange(&pool, &request, || ()).await, Duration::ZERO))
+                        }
+                    }
+                };
+                let exchange = abandon.run_until_cancelled(exchange).await;
                 finished.send((request, demand, lateness, exchange)).ok();
             });
             sent += 1;
@@ -98,11 +119,17 @@ impl Sender<'_> {
                     break result;
                 }
             };
-            let Some(Exchange { ending, resends }) = exchange else {
+            let Some(exchange) = exchange else {
                 *self.failures.entry(ABANDONED.into()).or_default() += 1;
                 continue;
             };
-            let (at, tenant) = (request.at, request.tenant.clone());
+            let Some((Exchange { ending, resends, refusals }, held)) = exchange else {
+                step.not_sent += 1;
+                unanswered.push(request);
+                continue;
+            };
+            step.refusals.extend(refusals.iter().map(Duration::as_secs_f32));
+            let (at, tenant) = (request.at + held, request.tenant.clone());
             let outcome = match ending {
                 Ending::Answered { tenant, answer, first_token, sources } => {
                     let record = Some((number, step.records.len() as u32));
@@ -123,6 +150,7 @@ impl Sender<'_> {
             step.lateness.push(lateness.as_secs_f32());
             step.resends += u64::from(resends);
         }
+        step.ages = self.client.take_ages();
         notices.try_iter().filter_map(Result::err).for_each(|cause| self.note_failure(cause));
         Ok((step, unanswered))
     }
@@ -137,12 +165,13 @@ impl Sender<'_> {
         let count = requests.len();
         let progress = progress_bar(label.to_owned(), count);
         let (finished, results) = mpsc::channel();
+        self.crew.employ(at_once.div_ceil(CLOSED_LOOPS_A_THREAD))?;
         let mut waiting = requests.into_iter();
         for done in 0..count {
             for request in waiting.by_ref().take(if done == 0 { at_once } else { 1 }) {
                 let (client, finished) = (self.client.clone(), finished.clone());
-                self.runtime.spawn(async move {
-                    let outcome = insist(&client, &request).await;
+                self.crew.spawn(async move |pool| {
+                    let outcome = insist(&client, &pool, &request).await;
                     finished.send((request, outcome)).ok();
                 });
             }
@@ -206,11 +235,11 @@ impl Sender<'_> {
 }
 
 /// The last ending, and the failures before it.
-async fn insist(client: &Client, request: &Request) -> (Ending, Vec<String>) {
+async fn insist(client: &Client, pool: &Pool, request: &Request) -> (Ending, Vec<String>) {
     let began = Instant::now();
     let mut failures = Vec::new();
     loop {
-        let pause = match client.exchange(request).await.ending {
+        let pause = match client.exchange(pool, request, || ()).await.ending {
             Ending::Refused { retry_after } if began.elapsed() < LONGEST_REFUSAL => retry_after,
             Ending::Failed(cause) if failures.len() + 1 < CLOSED_LOOP_FAILURES => {
                 failures.push(cause);

@@ -14,13 +14,14 @@ use tokio::runtime::Handle;
 use crate::admin::Workers;
 use crate::args::{Args, Format, Profile, Shard};
 use crate::client::{Accounts, Client};
-use crate::measure::{Demand, Outcome, Search, Summary};
+use crate::crew::Crew;
+use crate::measure::{Outcome, Search, Summary};
 use crate::report::{FastTiers, Run, Setup, step_line};
 use crate::sender::{Interrupted, Sender};
 use crate::spelling::Spelling;
 use crate::start_times::{self, Start};
 use crate::target::Target;
-use crate::traffic::Traffic;
+use crate::traffic::{Traffic, Turn};
 use crate::{Request, Segment};
 
 /// Lets the workers' last events reach the routers before a timed step.
@@ -76,15 +77,8 @@ impl<'a> Session<'a> {
                 .context("cannot write chat text for this tokeniser; use --format ids")?,
         };
         let accounts = Accounts::new(target.tenants.as_deref(), args.target.one_tenant)?;
-        let (stream, pace) = (!args.no_stream, target.fleet.compute_pace());
-        let client = Arc::new(Client::new(
-            [&target.urls, &target.spare_urls],
-            &target.model.name,
-            stream,
-            pace,
-            spelling,
-            accounts,
-        )?);
+        let stream = !args.no_stream;
+        let client = Arc::new(Client::new(&target, stream, spelling, accounts)?);
         let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000_000));
         let traffic = Traffic::new(args, seed, target.fleet, client.clone())?;
         let trace_name = args.trace.as_ref().and_then(|path| path.file_name());
@@ -101,6 +95,9 @@ impl<'a> Session<'a> {
             fleet: target.fleet,
             format: args.format,
             stream,
+            http2: args.http2,
+            decode_pace: target.decode_pace,
+            retries: args.retry,
         };
         Ok(Self {
             args,
@@ -110,6 +107,7 @@ impl<'a> Session<'a> {
             traffic,
             sender: Sender {
                 runtime,
+                crew: Crew::new(args.http2.map(usize::from)),
                 client,
                 interrupted,
                 claims: Vec::new(),
@@ -340,7 +338,7 @@ impl<'a> Session<'a> {
     fn send_step(
         &mut self,
         (rate, duration): (f64, Duration),
-        requests: Vec<(Request, Demand)>,
+        requests: Vec<Turn>,
         start_at: Option<u32>,
         has_next: bool,
     ) -> anyhow::Result<Summary> {
@@ -361,7 +359,7 @@ impl<'a> Session<'a> {
         let (mut step, unanswered) = self.sender.open_loop(number, requests, start, duration)?;
         (step.base_rate, step.start_at) = (rate, start_at);
         step.sessions = (!self.args.sessions.is_empty()).then_some(rate.round() as u32);
-        let summary = Summary::of(&step.records, step.duration, &self.target.fleet);
+        let summary = step.summary(&self.target.fleet);
         if self.run.shard == Shard::WHOLE {
             let sessions =
                 step.sessions.map_or(String::new(), |each| format!("{each:>4} sessions a worker,"));

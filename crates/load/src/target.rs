@@ -16,6 +16,8 @@ pub struct Target {
     pub worker_admins: Vec<String>,
     pub admin_token_file: Option<PathBuf>,
     pub fleet: Fleet,
+    /// An answer's tokens a second, at the workers' speed.
+    pub decode_pace: Option<f64>,
     pub profile: Profile,
     pub model: ModelSpec,
     pub tokenizer: Option<PathBuf>,
@@ -55,7 +57,9 @@ impl Target {
         let workers = args.workers.unwrap_or(worker_admins.len() as u32);
         ensure!(workers > 0, "say how many workers there are, with --workers N");
         let blocks = flag("worker", "--blocks-per-worker").and_then(|text| text.parse().ok());
-        let speed = flag("worker", "--speed").and_then(|text| text.parse().ok());
+        let number = |name| flag("worker", name).and_then(|text| text.parse().ok());
+        let speed = args.speed.or(number("--speed")).unwrap_or(1.0);
+        let decode_pace = args.decode_tokens_per_s.or(number("--decode-tokens-per-s"));
         let profile =
             flag("worker", "--profile").and_then(|text| Profile::from_str(text, false).ok());
         let profile = args.profile.or(profile).unwrap_or_default();
@@ -69,8 +73,9 @@ impl Target {
             fleet: Fleet {
                 workers,
                 blocks_per_worker: args.blocks_per_worker.or(blocks).unwrap_or(200_000),
-                speed: args.speed.or(speed).unwrap_or(1.0),
+                speed,
             },
+            decode_pace: decode_pace.map(|pace| pace * speed),
             profile,
             model: profile.spec(model),
             tokenizer: args.tokenizer.or(path("router", "--tokenizer")),

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use crate::args::{Args, Shard};
 use crate::client::Client;
-use crate::measure::{Demand, Ledger, MINIMUM_RUN, Offer};
+use crate::conversations::{Conversation, Conversations};
+use crate::measure::{Demand, Ledger, MINIMUM_RUN, Offer, Pins};
 use crate::trace::Trace;
 use crate::workload::{Workload, sessions};
 use crate::{Fleet, Request, mix, with_notice};
@@ -24,6 +25,14 @@ enum Source {
     },
 }
 
+/// A request of a timed step.
+pub struct Turn {
+    pub request: Request,
+    pub demand: Demand,
+    /// Present if its client retries.
+    pub conversation: Option<Conversation>,
+}
+
 /// Long enough for most sessions that pause to come back.
 const SESSIONS_RUN: Duration = Duration::from_secs(300);
 
@@ -38,6 +47,7 @@ pub struct Traffic {
     shard: Shard,
     duration: Option<Duration>,
     notice: Option<Duration>,
+    retries: bool,
 }
 
 impl Traffic {
@@ -55,6 +65,7 @@ impl Traffic {
             shard: args.shard.unwrap_or(Shard::WHOLE),
             duration: args.duration.first().copied().map(Duration::from_secs_f64),
             notice: args.notice.map(Duration::from_secs_f64),
+            retries: args.retry,
         })
     }
 
@@ -120,7 +131,7 @@ impl Traffic {
     }
 
     /// Fresh requests. After a trace's step, its warm-up is due again.
-    pub fn step(&mut self, rate: f64, duration: Duration) -> Vec<(Request, Demand)> {
+    pub fn step(&mut self, rate: f64, duration: Duration) -> Vec<Turn> {
         let (requests, disguise): (Box<dyn Iterator<Item = Request>>, _) = match &mut self.source {
             Source::Workload(workload) => (Box::new(workload.step(rate, duration)), None),
             &mut Source::Sessions { seed } => {
@@ -136,30 +147,46 @@ impl Traffic {
                 )
             }
         };
-        let mut requests: Box<dyn Iterator<Item = Request>> =
-            Box::new(requests.map(|request| dress(request, disguise, &self.client)));
+        let mut conversations = self.retries.then(Conversations::default);
+        let mut requests: Box<dyn Iterator<Item = _>> = Box::new(requests.map(|request| {
+            let conversation = conversations.as_mut().map(|all| all.enter(&request));
+            (dress(request, disguise, &self.client), conversation)
+        }));
         if let Some(lead) = self.notice {
-            requests =
-                Box::new(with_notice(requests.collect(), self.ledger.clone(), lead).into_iter());
+            let all = with_notice(requests.map(|it| it.0).collect(), self.ledger.clone(), lead);
+            requests = Box::new(all.into_iter().map(|request| (request, None)));
         }
-        let entered = requests.map(|request| {
-            let demand =
-                if request.is_notice() { Demand::default() } else { self.ledger.enter(&request) };
-            (request, demand)
+        let mut pins = self.client.decode_pace.map(Pins::new);
+        let own = requests.enumerate().filter_map(|(position, (request, conversation))| {
+            let mut demand = Demand::default();
+            if !request.is_notice() {
+                demand = self.ledger.enter(&request);
+                demand.pinned = pins.as_mut().map_or(0, |pins| pins.enter(&request));
+            }
+            // Only the generator that gave a conversation up knows that it did.
+            let position = conversation.as_ref().map_or(position, |it| it.number);
+            self.shard.has(position).then_some(Turn { request, demand, conversation })
         });
-        self.shard.select(entered).collect()
+        own.collect()
     }
 
     /// The ceiling of a step like the next one.
     pub fn expected_ceiling(&self) -> f64 {
-        let rate = self.default_rate();
+        let mut offer = self.offer(self.default_rate());
+        // At a higher rate, running answers share more of what they pin.
+        for _ in 0..3 {
+            if offer.ceiling.is_finite() && offer.ceiling == offer.memory_ceiling {
+                offer = self.offer(offer.ceiling);
+            }
+        }
+        offer.ceiling
+    }
+
+    fn offer(&self, rate: f64) -> Offer {
         let duration = self.duration(rate);
         let step = self.clone().step(rate, duration);
-        let demands = step
-            .iter()
-            .filter(|it| !it.0.is_notice())
-            .map(|(request, demand)| (request.at, *demand));
-        Offer::of(demands, duration, &self.fleet).ceiling
+        let turns = step.iter().filter(|turn| !turn.request.is_notice());
+        Offer::of(turns.map(|turn| (turn.request.at, turn.demand)), duration, &self.fleet)
     }
 }
 

@@ -25,10 +25,13 @@ use serde_json::json;
 enum Fault {
     None,
     Refuse,
+    /// Refuses every prompt of 550 tokens, and no other.
+    RefuseOne,
     Lie,
     EndEarly,
     BreakMidStream,
     OnlyPing,
+    Dawdle,
 }
 
 struct Mock {
@@ -41,11 +44,11 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
     let resumed = headers.get("last-event-id").map(|id| id.to_str().unwrap()[2..].parse().unwrap());
     let is_due = resumed.is_none() && mock.requests.fetch_add(1, Relaxed) % 5 == 4;
     let fault = if is_due { mock.fault } else { Fault::None };
-    if fault == Fault::Refuse {
-        return (StatusCode::TOO_MANY_REQUESTS, [("retry-after-ms", "1")]).into_response();
-    }
     let body = quillpath_prompt::Body::parse(Kind::Tokenize, body).unwrap();
     let prompt = mock.tokenizer.encode(&body).unwrap();
+    if fault == Fault::Refuse || mock.fault == Fault::RefuseOne && prompt.len() == 550 {
+        return (StatusCode::TOO_MANY_REQUESTS, [("retry-after-ms", "1")]).into_response();
+    }
     let tenant = if fault == Fault::Lie { "stranger" } else { "default" };
     let seed = ModelSpec::light("stand-in").recompute(&Namespace::new(tenant, ""), &prompt);
     let count = body.max_tokens.unwrap();
@@ -68,7 +71,7 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
         Fault::BreakMidStream => events[2] = Err(std::io::Error::other("cut")),
         _ => events.push(Ok("data: [DONE]\n\n".into())),
     }
-    let mut pause = Duration::from_millis(1);
+    let mut pause = Duration::from_millis(if fault == Fault::Dawdle { 400 } else { 1 });
     if fault == Fault::OnlyPing {
         events.splice(..0, (0..60).map(|_| Ok(": ping\n\n".into())));
         pause = Duration::from_secs(1);
@@ -122,7 +125,9 @@ fn endings(report: &Report) -> [usize; 4] {
 
 #[tokio::test]
 async fn right_answers_pass_in_every_form() {
-    for form in ["", "--no-stream", "--format chat", "--format chat --no-stream"] {
+    for form in
+        ["", "--no-stream", "--format chat", "--format chat --no-stream", "--http2", "--http2 1"]
+    {
         assert_eq!(endings(&report(Fault::None, form).await), [40, 0, 0, 0], "{form}");
     }
 }
@@ -135,15 +140,40 @@ async fn refusals_short_answers_and_wrong_ones_are_each_counted() {
 }
 
 #[tokio::test]
+async fn a_client_retries_twice_and_then_gives_up_only_that_conversation() {
+    // The second request opens the second tenant's conversation of 13 turns.
+    let report = report(Fault::RefuseOne, "--retry --rate 20").await;
+    assert_eq!(endings(&report), [27, 1, 0, 0]);
+    assert_eq!((report.steps[0].refusals, report.steps[0].not_sent), (3, 12));
+}
+
+#[tokio::test]
+async fn streams_that_fall_behind_their_pace_breach_the_limit_on_ages() {
+    for (pace, is_behind) in [(50.0, true), (0.1, false)] {
+        let report = report(Fault::Dawdle, &format!("--decode-tokens-per-s {pace}")).await;
+        let summary = &report.steps[0].summary;
+        assert_eq!(summary.breaches.iter().any(|it| it.contains("token's age")), is_behind);
+    }
+}
+
+#[tokio::test]
+async fn slow_answers_in_little_memory_lower_the_ceiling() {
+    let report = report(Fault::None, "--decode-tokens-per-s 1 --blocks-per-worker 100").await;
+    assert!(report.to_string().contains("set by pinned memory"), "{report}");
+}
+
+#[tokio::test]
 async fn comments_do_not_keep_a_stream_without_tokens_alive() {
     assert_eq!(endings(&report(Fault::OnlyPing, "").await), [32, 0, 8, 0]);
 }
 
 #[tokio::test]
 async fn a_broken_stream_is_resumed() {
-    let report = report(Fault::BreakMidStream, "").await;
-    assert_eq!(endings(&report), [40, 0, 0, 0]);
-    assert!(report.steps[0].resends >= 8);
+    for protocol in ["", "--http2"] {
+        let report = report(Fault::BreakMidStream, protocol).await;
+        assert_eq!(endings(&report), [40, 0, 0, 0]);
+        assert!(report.steps[0].resends >= 8);
+    }
 }
 
 #[tokio::test]

@@ -1,11 +1,12 @@
 //! Sends one request to the routers and follows it to its end.
 
 mod accounts;
+mod pool;
 mod reply;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -16,38 +17,34 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{Response, StatusCode, Uri};
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
-use tokio::sync::Semaphore;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep_until, timeout};
 
 pub use self::accounts::{Accounts, bearer};
+pub use self::pool::Pool;
 use self::reply::Reply;
 pub use self::reply::error_message;
 use crate::check::Answer;
+use crate::measure::{Ages, StreamAges};
 use crate::spelling::Spelling;
+use crate::target::Target;
 use crate::{Request, mix};
 
 /// The longest silence that is borne, beyond the time to compute the whole prompt. Routers
 /// promise 10 s, and a breach should be measured rather than cut off.
 const PATIENCE: Duration = Duration::from_secs(20);
 const SILENCE: &str = "no response or next token in time";
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Shorter than servers wait before they close an idle connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a router that broke a connection is passed over.
 const SHUN: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 4;
-/// Past about 14,000 connections to one address, Linux searches so long for a free port that a
-/// generator which once fell behind never catches up. A wait for a turn counts as the router's.
-const CONNECTIONS: usize = 8192;
+/// The length of each token of a stand-in's answer.
+const TOKEN_BYTES: usize = 9;
 
 pub type Http<B> = hyper_util::client::legacy::Client<HttpConnector, B>;
 
 pub struct Client {
-    http: Http<Slices>,
     routers: Vec<Router>,
     spares: Vec<Router>,
     sent: AtomicU64,
@@ -55,20 +52,24 @@ pub struct Client {
     opening: String,
     stream: bool,
     compute_pace: f64,
+    pub decode_pace: Option<f64>,
+    ages: Mutex<Ages>,
     pub spelling: Spelling,
     pub accounts: Accounts,
 }
 
 struct Router {
+    number: usize,
     uri: Uri,
     broke_at: Mutex<Option<Instant>>,
-    turns: Semaphore,
 }
 
 pub struct Exchange {
     pub ending: Ending,
     /// How often it was sent again after a broken connection.
     pub resends: u32,
+    /// How long each refusal took to come.
+    pub refusals: Vec<Duration>,
 }
 
 pub enum Ending {
@@ -87,52 +88,55 @@ enum Fault {
 struct Progress {
     reply: Reply,
     first_token: Option<Instant>,
+    ages: StreamAges,
     sources: Option<TokenSources>,
 }
 
 impl Client {
     pub fn new(
-        [urls, spare_urls]: [&[String]; 2],
-        model: &str,
+        target: &Target,
         stream: bool,
-        compute_pace: f64,
         spelling: Spelling,
         accounts: Accounts,
     ) -> anyhow::Result<Self> {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let http = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build(connector);
-        let router = |url| {
-            Ok(Router {
-                uri: format!("{url}{}", spelling.path()).parse()?,
-                broke_at: None.into(),
-                turns: Semaphore::new(CONNECTIONS),
-            })
+        let router = |(number, url)| {
+            let uri = format!("{url}{}", spelling.path()).parse()?;
+            Ok(Router { number, uri, broke_at: None.into() })
         };
-        let routers = urls.iter().map(router).collect::<anyhow::Result<_>>()?;
-        let spares = spare_urls.iter().map(router).collect::<anyhow::Result<_>>()?;
+        let urls = target.urls.iter().chain(&target.spare_urls);
+        let mut routers = urls.enumerate().map(router).collect::<anyhow::Result<Vec<_>>>()?;
+        let spares = routers.split_off(target.urls.len());
+        let model = serde_json::json!(target.model.name);
         let streaming =
             if stream { r#""stream":true,"stream_options":{"include_usage":true},"# } else { "" };
-        let opening = format!(r#"{{"model":{},{streaming}"max_tokens":"#, serde_json::json!(model));
+        let opening = format!(r#"{{"model":{model},{streaming}"max_tokens":"#);
         Ok(Self {
-            http,
             routers,
             spares,
             sent: 0.into(),
             opening,
             stream,
-            compute_pace,
+            compute_pace: target.fleet.compute_pace(),
+            decode_pace: target.decode_pace,
+            ages: Mutex::default(),
             spelling,
             accounts,
         })
     }
 
+    /// Those of the streams that have ended since the last call.
+    pub fn take_ages(&self) -> Ages {
+        std::mem::take(&mut self.ages.lock())
+    }
+
     /// Starts at any router, and takes a broken connection to the next.
-    pub async fn exchange(&self, request: &Request) -> Exchange {
+    pub async fn exchange(
+        &self,
+        pool: &Pool,
+        request: &Request,
+        mut on_first_token: impl FnMut(),
+    ) -> Exchange {
+        let began = Instant::now();
         let account = self.accounts.of(&request.tenant);
         let mut body = vec![format!("{}{},", self.opening, request.output_tokens).into()];
         self.spelling.prompt(&request.segments, &mut body);
@@ -145,13 +149,13 @@ impl Client {
             let router = self.pick_router();
             let mut head = post(router.uri.clone(), &account);
             if let Some(id) = &progress.reply.last_event_id {
-                head = head.header("last-event-id", id);
+                head = head.header("last-event-id", &id[..]);
             }
             let Ok(message) = head.body(Slices(body.clone().into())) else {
                 break Ending::Failed("an event's id cannot be sent back".into());
             };
-            let _turn = router.turns.acquire().await;
-            match self.attempt(message, patience, &mut progress).await {
+            let http = pool.place(router);
+            match self.attempt(&http, message, patience, &mut progress, &mut on_first_token).await {
                 Ok(()) => {
                     break Ending::Answered {
                         tenant: account.tenant,
@@ -171,18 +175,21 @@ impl Client {
                 }
             }
         };
-        Exchange { ending, resends }
+        self.ages.lock().add(&progress.ages);
+        let refusal = matches!(ending, Ending::Refused { .. }).then(|| began.elapsed());
+        Exchange { ending, resends, refusals: Vec::from_iter(refusal) }
     }
 
     /// Says that a turn is coming. A refusal is no failure, since the turn is sent regardless.
-    pub async fn give_notice(&self, request: &Request) -> Result<(), String> {
+    pub async fn give_notice(&self, pool: &Pool, request: &Request) -> Result<(), String> {
         let mut body = vec![format!("{}1,", self.opening).into()];
         self.spelling.prompt(&request.segments, &mut body);
         body.push(Bytes::from_static(b"}"));
-        let uri = format!("{}/prefetch", self.pick_router().uri).parse();
+        let router = self.pick_router();
+        let (http, uri) = (pool.place(router), format!("{}/prefetch", router.uri).parse());
         let head = post(uri.expect("a path may go on"), &self.accounts.of(&request.tenant));
         let message = head.body(Slices(body.into())).map_err(|error| error.to_string())?;
-        let Ok(Ok(response)) = timeout(PATIENCE, self.http.request(message)).await else {
+        let Ok(Ok(response)) = timeout(PATIENCE, http.request(message)).await else {
             return Ok(());
         };
         let is_taken = response.status().is_success();
@@ -205,13 +212,15 @@ impl Client {
 
     async fn attempt(
         &self,
+        http: &Http<Slices>,
         message: hyper::Request<Slices>,
         patience: Duration,
         progress: &mut Progress,
+        on_first_token: &mut impl FnMut(),
     ) -> Result<(), Fault> {
         let failed = |cause: String| Fault::Final(Ending::Failed(cause));
         let silent = |_| failed(SILENCE.into());
-        let response = timeout(patience, self.http.request(message)).await;
+        let response = timeout(patience, http.request(message)).await;
         let response = response.map_err(|_| self.after_silence())?.map_err(broken)?;
         if response.status() != StatusCode::OK {
             let ending = timeout(patience, rejection(response)).await.map_err(silent)?;
@@ -228,12 +237,23 @@ impl Client {
         let reply = &mut progress.reply;
         // Only text is progress, since a server that hangs may still send comments.
         let mut deadline = Instant::now() + patience;
-        while let Some(frame) =
-            timeout_at(deadline.into(), body.frame()).await.map_err(|_| self.after_silence())?
-        {
+        let mut alarm = pin!(sleep_until(deadline.into()));
+        loop {
+            let frame = tokio::select! {
+                biased;
+                frame = body.frame() => frame,
+                () = &mut alarm => {
+                    if Instant::now() >= deadline {
+                        return Err(self.after_silence());
+                    }
+                    alarm.as_mut().reset(deadline.into());
+                    continue;
+                }
+            };
             let frame = match frame {
-                Err(_) if reply.saw_done => break,
-                frame => frame.map_err(broken)?,
+                None => break,
+                Some(Err(_)) if reply.saw_done => break,
+                Some(frame) => frame.map_err(broken)?,
             };
             reply.push(frame.data_ref().map_or(&[], |data| data)).map_err(failed)?;
             if self.stream {
@@ -241,7 +261,13 @@ impl Client {
                 reply.read_events().map_err(failed)?;
                 if reply.text_bytes() > before {
                     let now = Instant::now();
-                    progress.first_token.get_or_insert(now);
+                    let first = *progress.first_token.get_or_insert_with(|| {
+                        on_first_token();
+                        now
+                    });
+                    if let Some(pace) = self.decode_pace {
+                        progress.ages.reach(reply.text_bytes() / TOKEN_BYTES, now - first, pace);
+                    }
                     deadline = now + patience;
                 }
             }
@@ -302,6 +328,10 @@ impl Body for Slices {
         _: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         Poll::Ready(self.0.pop_front().map(|slice| Ok(Frame::data(slice))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_empty()
     }
 
     fn size_hint(&self) -> SizeHint {

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use memchr::memmem;
 use quillpath_core::wire::TokenSources;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -41,6 +42,30 @@ struct Usage {
     completion_tokens: u32,
 }
 
+/// The JSON on either side of an event's text. Most events of a stream differ in nothing else, and
+/// comparing is far cheaper than parsing.
+struct Mould {
+    before: Vec<u8>,
+    after: Vec<u8>,
+}
+
+impl Mould {
+    /// Absent unless `text` can be in only one place of `json`.
+    fn of(json: &[u8], text: &str) -> Option<Self> {
+        let quoted = format!("\"{text}\"");
+        let at = memmem::find(json, quoted.as_bytes())?;
+        let is_sure = memmem::rfind(json, quoted.as_bytes()) == Some(at) && !json.contains(&b'\\');
+        let (before, after) = (&json[..=at], &json[at + 1 + text.len()..]);
+        is_sure.then(|| Self { before: before.into(), after: after.into() })
+    }
+
+    fn text_of<'a>(&self, json: &'a [u8]) -> Option<&'a str> {
+        let text = json.strip_prefix(&self.before[..])?.strip_suffix(&self.after[..])?;
+        let is_plain = text.iter().all(|&byte| byte >= b' ' && byte != b'"' && byte != b'\\');
+        str::from_utf8(text).ok().filter(|_| is_plain)
+    }
+}
+
 /// What has arrived so far. It outlives a broken connection, so that a stream can resume.
 #[derive(Default)]
 pub struct Reply {
@@ -48,12 +73,14 @@ pub struct Reply {
     finish_reason: Option<String>,
     usage: Option<(u32, u32)>,
     /// The id of the last whole event that had one.
-    pub last_event_id: Option<String>,
+    pub last_event_id: Option<Vec<u8>>,
     pub saw_done: bool,
     unread: Vec<u8>,
     /// The event that the next blank line completes.
-    event_id: Option<String>,
+    event_id: Vec<u8>,
     event_data: Vec<u8>,
+    /// Of the last event that was parsed, if it had text and did not end the answer.
+    mould: Option<Mould>,
 }
 
 impl Reply {
@@ -85,7 +112,7 @@ impl Reply {
             if let Some(data) = line.strip_prefix(b"data:") {
                 self.event_data.extend_from_slice(data.trim_ascii_start());
             } else if let Some(id) = line.strip_prefix(b"id:") {
-                self.event_id = Some(String::from_utf8_lossy(id.trim_ascii_start()).into());
+                id.trim_ascii_start().clone_into(&mut self.event_id);
             } else if line.is_empty() {
                 self.end_event()?;
             }
@@ -102,7 +129,7 @@ impl Reply {
         }
         self.unread.clear();
         self.event_data.clear();
-        self.event_id = None;
+        self.event_id.clear();
     }
 
     pub fn answer(&self, must_have_usage: bool) -> Answer {
@@ -120,24 +147,34 @@ impl Reply {
         }
         data.clear();
         self.event_data = data;
-        if let Some(id) = self.event_id.take() {
-            self.last_event_id = Some(id);
+        if !self.event_id.is_empty() {
+            std::mem::swap(self.last_event_id.get_or_insert_default(), &mut self.event_id);
+            self.event_id.clear();
         }
         Ok(())
     }
 
     fn read_chunk(&mut self, json: &[u8]) -> Result<(), String> {
+        if let Some(text) = self.mould.as_ref().and_then(|mould| mould.text_of(json)) {
+            self.text += text;
+            return Ok(());
+        }
+        self.mould = None;
         let chunk: Chunk =
             serde_json::from_slice(json).map_err(|_| "the response is not OpenAI's JSON")?;
         if chunk.error.is_some() {
             return Err(format!("the answer ended in an error: {}", error_message(json)));
         }
+        let is_one_choice = chunk.choices.len() == 1;
         for choice in chunk.choices {
             let text = choice.text.or(choice.delta.and_then(|d| d.content)).unwrap_or_default();
             // A stream that is resumed after its last token gives the same reason again.
             let reason = choice.finish_reason.or_else(|| self.finish_reason.clone());
             if self.finish_reason.is_some() && (!text.is_empty() || reason != self.finish_reason) {
                 return Err("the answer went on after its finish_reason".into());
+            }
+            if is_one_choice && reason.is_none() && !text.is_empty() {
+                self.mould = Mould::of(json, &text);
             }
             self.text += &text;
             self.finish_reason = reason;
@@ -185,7 +222,7 @@ mod tests {
             reply.push(&whole.as_bytes()[..cut]).and_then(|()| reply.read_events()).unwrap();
             assert!(!reply.saw_done);
             reply.connection_broke();
-            let sent = reply.last_event_id.as_ref().map_or(0, |id| id[2..].parse().unwrap());
+            let sent = reply.last_event_id.as_ref().map_or(0, |id| usize::from(id[2] - b'0'));
             reply.push(EVENTS[sent..].concat().as_bytes()).unwrap();
             reply.read_events().unwrap();
             assert!(reply.saw_done);
@@ -204,6 +241,20 @@ mod tests {
             reply.push(events.concat().as_bytes()).unwrap();
             assert!(reply.read_events().unwrap_err().contains("went on after"), "{events:?}");
         }
+    }
+
+    #[test]
+    fn events_that_look_like_the_last_are_read_as_strictly() {
+        let read = |middle: &str| {
+            let event = |text| format!("data: {{\"choices\":[{{\"text\":\"{text}\"}}]}}\n\n");
+            let mut reply = Reply::default();
+            reply.push(["a", middle, "c"].map(event).concat().as_bytes())?;
+            reply.read_events().map(|()| reply.text)
+        };
+        assert_eq!(read("b").unwrap(), "abc");
+        assert_eq!(read(r"\u0062").unwrap(), "abc");
+        assert!(read("b\"").is_err() && read("\t").is_err());
+        assert!(read(r#"b","finish_reason":"length"#).unwrap_err().contains("went on after"));
     }
 
     #[test]

@@ -16,6 +16,8 @@ pub struct Demand {
     pub never_seen: u32,
     /// Tokens seen before, but gone from one pooled LRU cache as large as all fast memory.
     pub store_reads: u32,
+    /// Tokens times seconds, from [`Pins`](super::Pins). Zero where decoding is free.
+    pub pinned: u32,
 }
 
 /// The tree of all prompts so far. An edge is a segment after a given prefix, named by a hash.
@@ -67,11 +69,12 @@ impl Ledger {
             prompt_tokens,
             never_seen: prompt_tokens - whole_blocks(shared),
             store_reads: whole_blocks(shared) - whole_blocks(pooled),
+            pinned: 0,
         }
     }
 }
 
-fn edge_names(request: &Request) -> Vec<u64> {
+pub fn edge_names(request: &Request) -> Vec<u64> {
     let mut prefix = tenant_number(&request.tenant);
     let name = |segment: &Segment| {
         let name = mix(prefix, segment.id);
@@ -172,6 +175,7 @@ mod tests {
                 prompt_tokens: prefixes.len() as u32,
                 never_seen: (prefixes.len() - shared) as u32,
                 store_reads: (shared - pooled / 16 * 16) as u32,
+                pinned: 0,
             }
         }
     }

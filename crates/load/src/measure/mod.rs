@@ -3,8 +3,10 @@
 //! Enter every request in a [`Ledger`], note what became of it in a [`Record`], and give one
 //! step's records to [`Summary::of`].
 
+mod ages;
 mod ledger;
 mod offer;
+mod pins;
 mod search;
 mod summary;
 
@@ -14,10 +16,13 @@ use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
 use serde::{Deserialize, Serialize};
 
+pub use self::ages::{Ages, StreamAges};
+pub(crate) use self::ledger::edge_names;
 pub use self::ledger::{Demand, Ledger};
 pub use self::offer::Offer;
+pub use self::pins::Pins;
 pub use self::search::{Search, Trial};
-pub use self::summary::{MINIMUM_RUN, Quantiles, Summary, recovery_s};
+pub use self::summary::{CachedTurns, MINIMUM_RUN, Quantiles, Summary, recovery_s};
 use crate::Fleet;
 
 /// What became of one timed request.

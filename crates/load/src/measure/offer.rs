@@ -20,7 +20,9 @@ pub struct Offer {
     pub mean_store_reads: f64,
     /// The fleet's compute pace over the mean never-seen tokens.
     pub compute_ceiling: f64,
-    /// That, or the rate at which the links carry a pooled cache's store reads if it is lower.
+    /// The rate over the share of a pooled fast memory that running answers pin.
+    pub memory_ceiling: f64,
+    /// The lowest of those two and the rate at which the links carry a pooled cache's store reads.
     pub ceiling: f64,
     /// The never-seen tokens of the busiest 5 s, as a share of what the fleet computes in 5 s.
     pub busiest_share: f64,
@@ -42,6 +44,8 @@ impl Offer {
         let (mean_never_seen, mean_store_reads) = (mean(|d| d.never_seen), mean(|d| d.store_reads));
         let workers = f64::from(fleet.workers);
         let compute_ceiling = workers * fleet.compute_pace() / mean_never_seen;
+        let memory_ceiling = fleet.fast_tokens() as f64 / mean(|d| d.pinned);
+        let links_ceiling = workers * fleet.store_pace() / mean_store_reads;
         let window = BUSIEST_WINDOW.min(duration);
         Self {
             seconds: duration.as_secs_f64(),
@@ -51,7 +55,8 @@ impl Offer {
             mean_never_seen,
             mean_store_reads,
             compute_ceiling,
-            ceiling: compute_ceiling.min(workers * fleet.store_pace() / mean_store_reads),
+            memory_ceiling,
+            ceiling: compute_ceiling.min(memory_ceiling).min(links_ceiling),
             busiest_share: busiest(&demands, window) as f64
                 / (workers * fleet.compute_pace() * window.as_secs_f64()),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quillpath_core::{MAX_PROMPT_TOKENS, Tenant};
 use serde::Serialize;
 
-use super::{Offer, Outcome, Record};
+use super::{Ages, Offer, Outcome, Record};
 use crate::Fleet;
 
 /// A rate counts as sustained only if it was held this long.
@@ -15,6 +15,8 @@ pub const MINIMUM_RUN: Duration = Duration::from_secs(60);
 const P90_LIMIT: f64 = 0.5;
 const P99_LIMIT: f64 = 3.0;
 const REFUSED_LIMIT: f64 = 0.1;
+/// The limit on a token's age at p99, in seconds.
+const AGE_LIMIT: f64 = 0.25;
 /// A request with more never-seen tokens than this is cold.
 const COLD_TOKENS: u32 = 4_000;
 /// Waits are reported apart for prompts of up to so many tokens.
@@ -100,6 +102,25 @@ pub struct SizeClass {
     pub late_share: f64,
 }
 
+/// The requests that are not cold.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CachedTurns {
+    pub requests: usize,
+    pub refused: usize,
+    pub extra_wait: Quantiles,
+}
+
+impl CachedTurns {
+    pub fn among<'a>(records: impl Iterator<Item = &'a Record> + Clone, fleet: &Fleet) -> Self {
+        let cached = records.filter(|record| record.demand.never_seen <= COLD_TOKENS);
+        Self {
+            requests: cached.clone().count(),
+            refused: refused(cached.clone()).count(),
+            extra_wait: extra_wait(cached, fleet),
+        }
+    }
+}
+
 /// Every tenant but the one that offered the most never-seen tokens.
 #[derive(Clone, Debug, Serialize)]
 pub struct Bystanders {
@@ -129,6 +150,9 @@ pub struct Summary {
     pub by_prompt_size: Vec<SizeClass>,
     pub cold_requests: usize,
     pub cold_extra_wait: Quantiles,
+    pub cached_turns: CachedTurns,
+    /// Absent unless answers were paced and streamed.
+    pub token_age: Option<Quantiles>,
     /// Shares of the never-seen tokens offered.
     pub refused_token_share: f64,
     pub computed_within_run: f64,
@@ -140,6 +164,10 @@ pub struct Summary {
 
 impl Summary {
     pub fn of(records: &[Record], duration: Duration, fleet: &Fleet) -> Self {
+        Self::with_ages(records, &Ages::default(), duration, fleet)
+    }
+
+    pub fn with_ages(records: &[Record], ages: &Ages, duration: Duration, fleet: &Fleet) -> Self {
         let offer = Offer::of(records.iter().map(|r| (r.at, r.demand)), duration, fleet);
         let count = |is: fn(&Outcome) -> bool| records.iter().filter(|r| is(&r.outcome)).count();
         let cold = || records.iter().filter(|r| r.demand.never_seen > COLD_TOKENS);
@@ -166,6 +194,8 @@ impl Summary {
             by_prompt_size: by_prompt_size(records, fleet),
             cold_requests: cold().count(),
             cold_extra_wait: extra_wait(cold(), fleet),
+            cached_turns: CachedTurns::among(records.iter(), fleet),
+            token_age: ages.quantiles(),
             refused_token_share: never_seen(refused(records.iter())) as f64 / offered,
             computed_within_run: 1.0 - left_over / offered,
             tokens: MeanSources::of(records.iter()),
@@ -195,6 +225,7 @@ impl Summary {
             ("refused requests", 100.0 * refused_share, REFUSED_LIMIT, "%"),
             ("refused never-seen tokens", 100.0 * self.refused_token_share, 1.0, "%"),
             ("never-seen tokens left over", 100.0 * left_over, 100.0 * left_over_limit, "%"),
+            ("a token's age at p99", self.token_age.unwrap_or_default().p99, AGE_LIMIT, " s"),
             ("failed requests", self.failed as f64, 0.0, ""),
             ("wrong answers", self.wrong as f64, 0.0, ""),
         ]
@@ -296,7 +327,7 @@ mod tests {
         Record {
             at: Duration::from_secs_f64(at),
             tenant: Tenant::new("a"),
-            demand: Demand { prompt_tokens: 40_000, never_seen, store_reads: 0 },
+            demand: Demand { prompt_tokens: 40_000, never_seen, ..Demand::default() },
             outcome: Outcome::Answered { first_token, sources: None },
         }
     }

@@ -14,7 +14,7 @@ pub use self::run::{FastTiers, Run, Setup, Step};
 pub use self::text::{printable, step_line};
 use crate::Fleet;
 use crate::args::Shard;
-use crate::measure::{Outcome, Quantiles, Record, Summary};
+use crate::measure::{CachedTurns, Outcome, Quantiles, Record, Summary};
 use crate::sender::ABANDONED;
 
 /// A timeline has one point a second, unless that would be more than this many.
@@ -50,6 +50,11 @@ pub struct StepReport {
     /// The generator's own, which is part of every wait.
     pub lateness: Quantiles,
     pub resends: u64,
+    /// Every 429 or 503, even if a retry was then answered, and how long they took to come.
+    pub refusals: usize,
+    pub refusal_time: Quantiles,
+    /// The turns of conversations that had been given up.
+    pub not_sent: u64,
     /// Unlike the summary's, these leave out the requests that got no answer.
     pub answered_waits: Option<Waits>,
     pub timeline: Vec<Moment>,
@@ -82,6 +87,9 @@ pub struct Moment {
     pub answered_waits: Option<Waits>,
     /// Their never-seen tokens, as a share of the fleet's compute pace.
     pub compute_share: f64,
+    /// The same for those that were answered.
+    pub answered_compute_share: f64,
+    pub cached_turns: CachedTurns,
     pub first_token: Quantiles,
     pub extra_wait: Quantiles,
 }
@@ -117,6 +125,10 @@ impl Report {
         }
         if let Some(count) = run.failures.remove(ABANDONED) {
             warnings.push(format!("an interruption left {count} open requests out of the figures"));
+        }
+        if run.setup.retries {
+            warnings
+                .push("with --retry, turns wait for each other, so no rate is sustained".into());
         }
         if run.wrong > 0 {
             warnings.push(format!("{} answers were wrong", run.wrong));
@@ -169,6 +181,7 @@ impl StepReport {
             moments.entry(record.at.as_secs() / width * width).or_default().push(record);
         }
         let fleet_tokens = f64::from(fleet.workers) * fleet.compute_pace() * width as f64;
+        let share = |record: &&Record| f64::from(record.demand.never_seen) / fleet_tokens;
         let moment = |(second, records): (u64, Vec<&Record>)| Moment {
             second,
             requests: records.len(),
@@ -177,17 +190,23 @@ impl StepReport {
                 .count(),
             refused: records.iter().filter(|it| matches!(it.outcome, Outcome::Refused)).count(),
             answered_waits: Waits::of_answered(records.iter().copied(), fleet),
-            compute_share: records.iter().map(|r| f64::from(r.demand.never_seen)).sum::<f64>()
-                / fleet_tokens,
+            compute_share: records.iter().map(share).sum(),
+            answered_compute_share: (records.iter().filter(|it| it.first_token().is_finite()))
+                .map(share)
+                .sum(),
+            cached_turns: CachedTurns::among(records.iter().copied(), fleet),
             first_token: Quantiles::of(records.iter().map(|record| record.first_token())),
             extra_wait: Quantiles::of(records.iter().map(|record| record.extra_wait(fleet))),
         };
         Self {
             base_rate: step.base_rate,
             sessions: step.sessions,
-            summary: Summary::of(&step.records, step.duration, fleet),
+            summary: step.summary(fleet),
             lateness: Quantiles::of(step.lateness.iter().map(|&seconds| seconds.into())),
             resends: step.resends,
+            refusals: step.refusals.len(),
+            refusal_time: Quantiles::of(step.refusals.iter().map(|&seconds| seconds.into())),
+            not_sent: step.not_sent,
             answered_waits: Waits::of_answered(step.records.iter(), fleet),
             timeline: moments.into_iter().map(moment).collect(),
         }

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fleet;
 use crate::args::{Format, Profile, Shard};
-use crate::measure::Record;
+use crate::measure::{Ages, Record, Summary};
 
-const FILE_HEADER: &[u8] = b"quillpath load records 3\n";
+const FILE_HEADER: &[u8] = b"quillpath load records 4\n";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setup {
@@ -22,6 +22,11 @@ pub struct Setup {
     pub fleet: Fleet,
     pub format: Format,
     pub stream: bool,
+    /// The most streams on a connection. Absent for HTTP/1.1.
+    pub http2: Option<u16>,
+    /// An answer's tokens a second, at the workers' speed. Absent if decoding is free.
+    pub decode_pace: Option<f64>,
+    pub retries: bool,
 }
 
 /// The state of the workers' fast memory when the timed steps began.
@@ -49,6 +54,17 @@ pub struct Step {
     /// Seconds by which the generator missed each scheduled send.
     pub lateness: Vec<f32>,
     pub resends: u64,
+    pub ages: Ages,
+    /// The seconds that each refusal took to come, even if a retry was then answered.
+    pub refusals: Vec<f32>,
+    /// The turns of conversations that had been given up. They have no records.
+    pub not_sent: u64,
+}
+
+impl Step {
+    pub fn summary(&self, fleet: &Fleet) -> Summary {
+        Summary::with_ages(&self.records, &self.ages, self.duration, fleet)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,6 +131,9 @@ impl Run {
                 sum.records.extend(step.records);
                 sum.lateness.extend(step.lateness);
                 sum.resends += step.resends;
+                sum.ages.merge(&step.ages);
+                sum.refusals.extend(step.refusals);
+                sum.not_sent += step.not_sent;
             }
             whole.checked += run.checked;
             whole.wrong += run.wrong;

@@ -25,7 +25,7 @@ fn run_of(fast_tiers: FastTiers, tenant: &str, mishap: impl Fn(u64) -> Option<Ou
     let record = |number: u64| Record {
         at: Duration::from_millis(100 * number),
         tenant: Tenant::new(tenant),
-        demand: Demand { prompt_tokens: 1000, never_seen: 150, store_reads: 0 },
+        demand: Demand { prompt_tokens: 1000, never_seen: 150, ..Demand::default() },
         outcome: mishap(number).unwrap_or(answered),
     };
     let setup = Setup {
@@ -35,6 +35,9 @@ fn run_of(fast_tiers: FastTiers, tenant: &str, mishap: impl Fn(u64) -> Option<Ou
         fleet: Fleet { workers: 1, blocks_per_worker: 1000, speed: 1.0 },
         format: Format::Chat,
         stream: true,
+        http2: None,
+        decode_pace: None,
+        retries: false,
     };
     let (duration, records) = (Duration::from_secs(60), (0..600).map(record).collect());
     let steps = vec![Step { duration, records, ..Step::default() }];

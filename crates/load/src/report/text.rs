@@ -92,7 +92,11 @@ impl StepReport {
     fn rows(&self) -> Vec<(&'static str, String)> {
         let (summary, offer) = (&self.summary, &self.summary.offer);
         let Summary { answered, refused, failed, wrong, cold_requests, .. } = summary;
-        let bound = if offer.ceiling < offer.compute_ceiling { "the links" } else { "compute" };
+        let bound = match offer.ceiling {
+            rate if rate == offer.compute_ceiling => "compute",
+            rate if rate == offer.memory_ceiling => "pinned memory",
+            _ => "the links",
+        };
         let share = percent(summary.share_of_ceiling);
         let cold = match cold_requests {
             0 => "none".to_owned(),
@@ -136,6 +140,14 @@ impl StepReport {
             let (size, waits, count) =
                 (class.up_to_tokens / 1024, spread(class.extra_wait), class.requests);
             rows.push(("  by prompt size", format!("up to {size:>3}K: {waits} ({count})")));
+        }
+        rows.extend(summary.token_age.map(|ages| ("Tokens' ages", spread(ages))));
+        if self.refusals > 0 {
+            let (times, count) = (spread(self.refusal_time), self.refusals);
+            rows.push(("Refusals took", format!("{times} ({count})")));
+        }
+        if self.not_sent > 0 {
+            rows.push(("Not sent", format!("{} turns of conversations given up", self.not_sent)));
         }
         if let Some(worst) = &summary.worst_tenant {
             let (first_token, extra_wait) =

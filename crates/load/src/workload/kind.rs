@@ -12,6 +12,8 @@ pub enum Kind {
     Steady,
     /// Conversations that grow by tool output, with prompts of about 60,000 tokens
     Agents,
+    /// Agents with prompts of 90,000 tokens and answers of 530; give the workers --decode-tokens-per-s 50
+    LongAgents,
     /// Steady, but in the middle third a crowd on one new repository sends half of all requests
     FlashCrowd,
     /// Steady, but a third of the way in, commits and a new system prompt invalidate prefixes
@@ -54,6 +56,8 @@ pub(super) struct Shape {
     /// A session ends when its history reaches between a third of this and all of it.
     pub longest_history: u32,
     pub answer: Length,
+    /// How long a user waits for each token of an answer, before the next turn.
+    pub seconds_a_token: f64,
     /// Users take turns, and are not drawn at random.
     pub takes_turns: bool,
 }
@@ -69,6 +73,7 @@ const EDITOR: Shape = Shape {
     tail: Length { median: 70, longest: 1_500 },
     longest_history: 4_500,
     answer: Length { median: 16, longest: 64 },
+    seconds_a_token: 0.0,
     takes_turns: false,
 };
 
@@ -92,6 +97,13 @@ impl Kind {
                 turn: Length { median: 1_000, longest: 12_000 },
                 longest_history: 90_000,
                 ..EDITOR
+            },
+            Self::LongAgents => Shape {
+                users: 80.0,
+                longest_history: 175_000,
+                answer: Length { median: 355, longest: 8_000 },
+                seconds_a_token: 0.02,
+                ..Self::Agents.shape()
             },
             // 400 repositories of 24,000 tokens are three times 200,000 blocks.
             Self::WorkingSet => {

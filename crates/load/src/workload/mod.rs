@@ -223,6 +223,15 @@ mod tests {
     }
 
     #[test]
+    fn long_agents_have_the_lengths_of_recorded_ones() {
+        let offer = offer(Kind::LongAgents, FLEET, 80.0);
+        assert!((85_000.0..95_000.0).contains(&offer.mean_prompt_tokens));
+        let step: Vec<_> = Workload::new(Kind::LongAgents, FLEET, 7).step(80.0, MINUTE).collect();
+        let tokens: u32 = step.iter().map(|request| request.output_tokens).sum();
+        assert!((500..560).contains(&(tokens as usize / step.len())));
+    }
+
+    #[test]
     fn a_large_working_set_is_bound_by_the_links() {
         let offer = offer(Kind::WorkingSet, FLEET, 120.0);
         assert!(offer.ceiling < offer.compute_ceiling / 2.0);

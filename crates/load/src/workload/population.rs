@@ -108,7 +108,8 @@ impl Population {
         let request = self.take_turn(user);
         let session = &mut self.users[user];
         let new = if cold { request.prompt_tokens() } else { session.history.tokens - before };
-        session.answered = now.map_or(0.0, |now| now + f64::from(new) / compute_pace);
+        let decoding = f64::from(request.output_tokens) * self.shape.seconds_a_token;
+        session.answered = now.map_or(0.0, |now| now + f64::from(new) / compute_pace + decoding);
         request
     }
 
