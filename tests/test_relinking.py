@@ -228,17 +228,21 @@ def test_a_restarted_bridge_ends_the_streams_of_its_former_run_and_no_other(node
         assert is_right(send(router, 2, 20, stream=True), 2, 20)
 
 
-def test_a_dead_bridges_jobs_do_not_wait_for_their_deadlines(nodes, pool):
-    router = nodes.router()
-    _, engine = behind_proxy(nodes, router)
+@pytest.mark.parametrize("is_proxied", [True, False])
+def test_a_dead_bridges_jobs_wait_only_if_it_may_live_and_they_cannot_move(nodes, pool, is_proxied):
+    """A proxy closes a dead bridge's link just as it resets that of one which is held up."""
+    router, engine = nodes.router(), nodes.engine(on_request=own_answer)
+    way = nodes.proxy(router.listen).address if is_proxied else router.listen
+    nodes.bridge(engine, "--routers", way)
     nodes.ready()
     stream, whole = begin(pool, router, 1, 100_000), pool.submit(send, router, 2, 300)
     eventually(lambda: running(engine) == 2, "both requests")
     _, other = behind_proxy(nodes, router, token_time=0)
     nodes.ready()
     nodes["bridge-0"].kill()
-    assert "event: error" in stream.result(timeout=1.5).body
-    eventually(lambda: other.seen, "the other request to move", 1)
+    ends_by = time.monotonic() + (10 if is_proxied else 1.5)
+    eventually(lambda: other.seen, "the other request to move", 1.5)
+    assert "event: error" in stream.result(timeout=ends_by - time.monotonic()).body
     assert is_right(whole.result(), 2, 300)
 
 
