@@ -56,13 +56,21 @@ An independent test (by a model) found that a proxy which was down for 0.5 or 5 
 | Every stream behind a proxy waits until its deadline | It would also cover a bridge that is held up, but a dead bridge's streams would end 9 s later |
 | The router tries the proxy | Chosen. If the router cannot reach it, as with a sidecar, a dead bridge's streams wait until their deadline and its other requests move after 2 s |
 
-Two cases remain. A bridge that is held up for over 0.3 s just when a proxy resets its link still looks dead (`reset_while_bridge_is_held_up`). And a proxy that takes connections and closes them for over a second looks to the bridge like a dead router (`proxy_turns_links_away`).
+Two cases remained. A bridge that was held up for over 0.3 s just when a proxy reset its link still looked dead. And a proxy that took connections and closed them for over a second looked to the bridge like a dead router.
+
+## What a proxy does is no evidence
+
+Both cases came from reading a proxy's behaviour as its peer's, and the router's tries of the proxy only narrowed the first. The mistake under it was to have one moment for two decisions: when to look elsewhere, and when to give up. Looking elsewhere should be early, and costs little if it is wrong. Giving up gains nothing but an earlier error.
+
+So a bridge behind a proxy is now *overdue* after the 0.3 s. Its requests move if they can and if a sound engine takes them, and all others wait until their own deadlines. The router's tries of the proxy are deleted. The price is that a dead bridge's unmovable stream ends after 9.3 s behind a proxy, where it took 0.35 s. On a direct link, the bridge's own host closed the connection, and nothing has changed.
+
+The bridge likewise keeps its jobs until their deadline whatever its proxy does. That alone would let a dead router's requests hold seats for 9.3 s behind any balancer. So while a proxy takes and closes connections, the bridge connects to the router's advertised address twice a second, and a refusal there ends the jobs in a second as before. No answer, or any other, changes nothing. A router behind a tunnel must therefore advertise the tunnel, as it must anyway.
 
 ## Breaks in quick succession
 
 With six fleets on four busy cores, 6 of 12 runs that broke a four-worker bridge's links again and again lost answers. The router had three faults. It missed a reset that fell between two of its tries of a proxy, so it now holds each try's link until the next. It gave a bridge that had only just come back no more than 0.3 s, and now gives 2 s more. And a request whose bridge came back without its job was refused before that bridge had reported, so the second of grace now starts again at the new link.
 
-That left 2 of 24 runs, in which the resets kept a bridge away for over a second. This is `proxy_turns_links_away`, so the test now breaks links at most twice before it lets them come back.
+That left 2 of 24 runs, in which the resets kept a bridge away for over a second. That was the second case above.
 
 ## What went wrong on the way
 

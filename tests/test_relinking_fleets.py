@@ -12,7 +12,7 @@ from collections import Counter
 
 import pytest
 from cluster import eventually
-from fleet import Proxy, known_bug, metric, promise, shut
+from fleet import Proxy, metric, promise, shut
 from test_relinking import (
     PROMPT_TOKENS,
     begin,
@@ -101,8 +101,7 @@ def test_every_answer_is_whole_while_links_break(nodes, pool, shape):
         nodes.ready()
 
     def trouble():
-        """Every third break is followed by one that meets the new dials. Then the links may come
-        back, because a bridge that is turned away for a second gives its jobs up."""
+        """Every third break is followed by one that meets the new dials."""
         chance, workers = random.Random(1), 4 if shape in ("ranks", "engines") else 1
         for turn in range(15):
             time.sleep(chance.uniform(0.02, 0.4))
@@ -152,7 +151,6 @@ def test_a_proxy_that_stays_down_holds_no_stream_or_seat_past_the_deadline(nodes
     eventually(lambda: not running(engine), "a free seat", 3)
 
 
-@known_bug("reset_while_bridge_is_held_up")
 def test_a_stream_outlasts_a_reset_while_its_bridge_is_held_up(nodes, pool):
     router = nodes.router()
     link, _ = behind_proxy(nodes, router)
@@ -164,7 +162,6 @@ def test_a_stream_outlasts_a_reset_while_its_bridge_is_held_up(nodes, pool):
     promise(is_right(answer.result(), 1, 100), answer.result().body[-200:])
 
 
-@known_bug("proxy_turns_links_away")
 def test_a_stream_outlasts_a_proxy_that_closes_new_connections_for_a_while(nodes, pool):
     router = nodes.router()
     link, _ = behind_proxy(nodes, router)

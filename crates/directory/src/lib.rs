@@ -14,7 +14,6 @@ mod names;
 mod pace;
 mod partitions;
 mod peers;
-mod proxy;
 mod purging;
 mod reader;
 mod session;
@@ -55,7 +54,6 @@ pub use self::purging::PurgeReceipt;
 use self::purging::Purging;
 use self::session::Reception;
 use crate::quota::Quotas;
-pub use proxy::Proxy;
 use quillpath_node::admin::on_scrape;
 use quillpath_node::args::Profile;
 use quillpath_node::clock;
@@ -148,7 +146,7 @@ pub trait Watcher: Send + Sync + 'static {
     }
 
     /// Comes after the worker's last update on this link, and before [`left`](Self::left).
-    fn link_ended(&self, _slot: Slot, _end: LinkEnd, _proxy: Option<Proxy>) {}
+    fn link_ended(&self, _slot: Slot, _end: LinkEnd) {}
 
     /// The worker's link has closed, or has been silent for long. The slot may be used again.
     fn left(&self, slot: Slot);
@@ -158,6 +156,7 @@ pub trait Watcher: Send + Sync + 'static {
 pub struct LinkEnd {
     /// The worker or a proxy closed it. Otherwise this end gave it up.
     pub was_hung_up: bool,
+    pub is_proxied: bool,
     pub round_trip: Duration,
 }
 

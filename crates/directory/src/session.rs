@@ -19,7 +19,7 @@ use super::courier::Courier;
 use super::groups::Groups;
 use super::indexer::{Input, Queue};
 use super::members::Node;
-use super::{Directory, LinkEnd, Proxy, Watcher, WorkerLink, pace};
+use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
 use quillpath_node::link::{Network, Peer, Receiver, STALL_LIMIT, Sender, Urgency};
 
@@ -224,7 +224,7 @@ impl Reception {
                 let parts = Arc::new(Semaphore::new(parts));
                 let courier = watcher.map(|_| &*self.courier);
                 let session = Session { directory, queue, courier, slot, parts };
-                let proxy = receiver.peer().proxy;
+                let is_proxied = receiver.peer().is_proxied;
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
@@ -239,9 +239,7 @@ impl Reception {
                 };
                 if let Some(courier) = courier {
                     let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
-                    let proxy =
-                        proxy.map(|address| Proxy { network: self.network.clone(), address });
-                    self.watcher.link_ended(slot, LinkEnd { was_hung_up, round_trip }, proxy);
+                    self.watcher.link_ended(slot, LinkEnd { was_hung_up, is_proxied, round_trip });
                     courier.left(slot).await;
                 }
                 info!("{name} has left");

@@ -78,8 +78,8 @@ pub struct Peer {
     pub ahead_ms: i64,
     pub release: Release,
     pub revision: Revision,
-    /// The address that it sees in place of this end's own, if a proxy lies between the two.
-    pub proxy: Option<SocketAddr>,
+    /// It sees another address in place of this end's own.
+    pub is_proxied: bool,
 }
 
 pub struct Credentials {
@@ -120,7 +120,7 @@ impl Credentials {
         );
         // A NAT changes a dialler's host and, as a rule, keeps its port. A proxy takes another port.
         let own = tcp.local_addr()?;
-        let proxy = heard.sees.filter(|seen| {
+        let is_proxied = heard.sees.is_some_and(|seen| {
             seen.port() != own.port() || !dialling && seen.ip() != own.ip().to_canonical()
         });
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
@@ -160,7 +160,7 @@ impl Credentials {
             stream,
             urgency,
             runtime,
-            peer: Peer { is_store, ahead_ms, release, revision, proxy },
+            peer: Peer { is_store, ahead_ms, release, revision, is_proxied },
         })
     }
 

@@ -17,6 +17,7 @@ use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Retired};
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Order, Role, ToRouter};
 use quillpath_index::stream::Roster;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tracing::{info, warn};
 
@@ -121,13 +122,12 @@ impl Dialler {
                     (pause, last_error) = (SHORTEST_REDIAL, String::new());
                 }
                 Err(error) => {
-                    match error.chain().filter_map(|it| it.downcast_ref()).find(|it| is_hang_up(it))
-                    {
-                        Some(it) if it.kind() == ConnectionRefused => {
-                            self.shared.ties.refused(&address)
+                    let mut causes = error.chain().filter_map(|it| it.downcast_ref());
+                    if let Some(hang_up) = causes.find(|it| is_hang_up(it)) {
+                        self.shared.ties.turned_away(&address);
+                        if hang_up.kind() != ConnectionRefused {
+                            self.look_behind(&address);
                         }
-                        Some(_) => _ = self.shared.ties.answered(&address, None),
-                        None => {}
                     }
                     let error = format!("{error:#}");
                     if error != last_error {
@@ -140,6 +140,20 @@ impl Dialler {
             // Its router waits only briefly before it gives those jobs up.
             let has_jobs = self.shared.ties.wait_for(&address);
             sleep(jittered(if has_jobs { SHORTEST_REDIAL } else { pause })).await;
+        }
+    }
+
+    /// A proxy takes connections and closes them, whether its router is dead or only out of its
+    /// reach. That router's own address can tell which.
+    fn look_behind(&self, proxy: &str) {
+        for (router, own) in self.shared.ties.to_check_behind(proxy) {
+            let ties = self.shared.ties.clone();
+            self.shared.spawn(async move {
+                let outcome = timeout(TRIAL, TcpStream::connect(&*own)).await;
+                if matches!(outcome, Ok(Err(error)) if error.kind() == ConnectionRefused) {
+                    ties.note_gone(router);
+                }
+            });
         }
     }
 
@@ -166,8 +180,8 @@ impl Dialler {
             bail!("{dialled} gave no welcome: is it a router's --listen address?");
         };
         // A balancer may have led to another router than the one whose jobs are waiting.
-        shared.ties.answered(dialled, Some(incarnation)).into_iter().for_each(|it| self.target(it));
-        let is_proxied = receiver.peer().proxy.is_some();
+        shared.ties.answered(dialled, incarnation).into_iter().for_each(|it| self.target(it));
+        let is_proxied = receiver.peer().is_proxied;
         let at = Whereabouts { dialled: dialled.clone(), advertised: address.clone(), is_proxied };
         let (jobs, orders) = shared.network.dial(dialled).await?;
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;

@@ -16,6 +16,8 @@ use super::tie::Tie;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Once its address has answered without it, only another address can still lead to it.
 const LAST_CHANCE: Duration = Duration::from_secs(1);
+/// How often a router is looked for behind a proxy that turns links away.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Those are counted in steps that really ran, so a bridge that wakes from a pause blames nobody.
 const STEP: Duration = Duration::from_millis(100);
 
@@ -35,6 +37,19 @@ struct Entry {
     loose: Option<(RouterId, Duration)>,
     /// For how long it has had none.
     waited: Duration,
+    next_check: Duration,
+}
+
+impl Entry {
+    fn keep_for_at_most(&mut self, time: Duration) {
+        self.loose.iter_mut().for_each(|(_, left)| *left = time.min(*left));
+    }
+
+    /// What a proxy does says nothing of its router, whose requests can wait until their deadline.
+    fn turned_away(&mut self) {
+        let until_deadline = DEADLINE.saturating_sub(self.waited);
+        self.keep_for_at_most(if self.at.is_proxied { until_deadline } else { LAST_CHANCE });
+    }
 }
 
 #[derive(Default)]
@@ -50,10 +65,8 @@ impl Ties {
     ) -> (RouterId, Arc<Tie>) {
         let mut ties = self.0.lock();
         let (id, tie) = ties.remove(&router).map_or((link, Arc::default()), |it| (it.id, it.tie));
-        ties.insert(
-            router,
-            Entry { id, tie: tie.clone(), at, loose: None, waited: Duration::ZERO },
-        );
+        let (loose, waited, next_check) = Default::default();
+        ties.insert(router, Entry { id, tie: tie.clone(), at, loose, waited, next_check });
         (id, tie)
     }
 
@@ -66,9 +79,9 @@ impl Ties {
     ) -> impl Future<Output = Option<RouterId>> + use<> {
         if let Some(entry) = self.0.lock().get_mut(&router) {
             entry.tie.unlink();
-            match &mut entry.loose {
+            match entry.loose {
                 // This link never took it up, as when the bridge is turned away.
-                Some((_, left)) => *left = LAST_CHANCE.min(*left),
+                Some(_) => entry.turned_away(),
                 None => entry.loose = Some((link, PATIENCE)),
             }
         }
@@ -90,28 +103,37 @@ impl Ties {
         }
     }
 
-    /// Nothing listens at this address. If it is a proxy's, that says nothing of the router, whose
-    /// requests can wait until their deadline.
-    pub fn refused(&self, dialled: &str) {
-        for entry in self.0.lock().values_mut().filter(|it| *it.at.dialled == *dialled) {
-            let Some((_, left)) = &mut entry.loose else { continue };
-            *left = match entry.at.is_proxied {
-                true => DEADLINE.saturating_sub(entry.waited),
-                false => LAST_CHANCE.min(*left),
-            };
-        }
+    /// This address has refused a connection, or closed it.
+    pub fn turned_away(&self, dialled: &str) {
+        let mut ties = self.0.lock();
+        ties.values_mut().filter(|it| *it.at.dialled == *dialled).for_each(Entry::turned_away);
     }
 
-    /// This address closed a connection, or led to the router `found`. Returns the own
-    /// addresses of other routers whose jobs wait for it.
-    pub fn answered(&self, dialled: &str, found: Option<Incarnation>) -> Vec<Arc<str>> {
+    /// The routers whose jobs wait for this proxy, and their own addresses, if a check is due.
+    pub fn to_check_behind(&self, proxy: &str) -> Vec<(Incarnation, Arc<str>)> {
+        let mut due = Vec::new();
+        for (&router, it) in self.0.lock().iter_mut().filter(|it| it.1.loose.is_some()) {
+            let is_behind = *it.at.dialled == *proxy && *it.at.advertised != *proxy;
+            if it.at.is_proxied && is_behind && it.waited >= it.next_check {
+                it.next_check = it.waited + CHECK_INTERVAL;
+                due.push((router, it.at.advertised.clone()));
+            }
+        }
+        due
+    }
+
+    pub fn note_gone(&self, router: Incarnation) {
+        self.0.lock().entry(router).and_modify(|it| it.keep_for_at_most(LAST_CHANCE));
+    }
+
+    /// This address has led to the router `found`. Returns the own addresses of other routers whose
+    /// jobs wait for it.
+    pub fn answered(&self, dialled: &str, found: Incarnation) -> Vec<Arc<str>> {
         let mut ties = self.0.lock();
-        let missed =
-            ties.iter_mut().filter(|it| *it.1.at.dialled == *dialled && Some(*it.0) != found);
+        let missed = ties.iter_mut().filter(|it| *it.1.at.dialled == *dialled && *it.0 != found);
         let shorten = |(_, entry): (_, &mut Entry)| {
-            let (_, left) = entry.loose.as_mut()?;
-            *left = LAST_CHANCE.min(*left);
-            Some(entry.at.advertised.clone())
+            entry.keep_for_at_most(LAST_CHANCE);
+            entry.loose.map(|_| entry.at.advertised.clone())
         };
         missed.filter_map(shorten).collect()
     }
@@ -180,12 +202,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn jobs_wait_until_their_deadline_for_a_proxy_that_is_down() {
+    async fn jobs_wait_until_their_deadline_for_a_proxy_that_turns_links_away() {
         let ((ties, _), began) = (with_a_job(), Instant::now());
         let lapse = tokio::spawn(ties.loosen(ROUTER, RouterId(0)));
-        ties.answered("balancer", None);
         while !lapse.is_finished() {
-            ties.refused("balancer");
+            ties.turned_away("balancer");
             sleep(STEP / 3).await;
         }
         assert_eq!(began.elapsed().as_secs(), DEADLINE.as_secs());
@@ -202,13 +223,23 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn jobs_lapse_soon_once_their_routers_address_has_answered_without_it() {
-        for found in [None, Some(Incarnation(2))] {
-            let ((ties, _), began) = (with_a_job(), Instant::now());
-            let lapse = ties.loosen(ROUTER, RouterId(0));
-            assert!(ties.answered("elsewhere", found).is_empty());
-            assert!(ties.answered("balancer", Some(ROUTER)).is_empty());
-            assert_eq!(ties.answered("balancer", found), ["own".into()]);
-            assert_eq!((lapse.await, began.elapsed()), (Some(RouterId(0)), LAST_CHANCE));
-        }
+        let ((ties, _), began, found) = (with_a_job(), Instant::now(), Incarnation(2));
+        let lapse = ties.loosen(ROUTER, RouterId(0));
+        assert!(ties.answered("elsewhere", found).is_empty());
+        assert!(ties.answered("balancer", ROUTER).is_empty());
+        assert_eq!(ties.answered("balancer", found), ["own".into()]);
+        assert_eq!((lapse.await, began.elapsed()), (Some(RouterId(0)), LAST_CHANCE));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn jobs_lapse_soon_once_their_router_is_gone_from_behind_its_proxy() {
+        let ((ties, _), began) = (with_a_job(), Instant::now());
+        assert!(ties.to_check_behind("balancer").is_empty());
+        let lapse = ties.loosen(ROUTER, RouterId(0));
+        assert_eq!(ties.to_check_behind("balancer"), [(ROUTER, "own".into())]);
+        assert!(ties.to_check_behind("balancer").is_empty());
+        ties.note_gone(ROUTER);
+        ties.turned_away("balancer");
+        assert_eq!((lapse.await, began.elapsed()), (Some(RouterId(0)), LAST_CHANCE));
     }
 }

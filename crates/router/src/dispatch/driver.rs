@@ -174,6 +174,7 @@ impl Driver {
                     return Poll::Ready(match news {
                         Some(News::Update(update)) => Input::Update(*id, update),
                         Some(News::Relinked(slot)) => Input::Relinked(*id, slot),
+                        Some(News::Overdue) => Input::Overdue(*id),
                         None if job.worker.is_lost() => Input::LinkLost(*id),
                         None => Input::Overrun(*id),
                     });

@@ -18,6 +18,8 @@ pub enum News {
     Update(Update),
     /// The job's bridge has linked again.
     Relinked(Slot),
+    /// It has not, in the time that this takes.
+    Overdue,
 }
 
 pub struct Inbox {
@@ -65,8 +67,8 @@ impl Inbox {
         self.computed.fetch_max(tokens.saturating_add(unreported), Relaxed);
     }
 
-    pub fn relinked(&self, slot: Slot) {
-        _ = self.sender.try_send(News::Relinked(slot));
+    pub fn tell(&self, news: News) {
+        _ = self.sender.try_send(news);
     }
 }
 

@@ -1,11 +1,9 @@
-//! How long a router waits for a bridge whose link has ended, before it gives that bridge's jobs up.
+//! How long a router waits for a bridge whose link has ended.
 //!
-//! A link that a proxy closes looks just like one whose bridge has died. But a live bridge dials again
-//! at once, so the wait is no longer than that takes, unless something shows that it may be held up.
-//! If it came through a proxy, that time runs only while the router's own links pass there.
+//! A live bridge dials again at once, so it is overdue after the time that this takes. If its own host
+//! closed the link, it is then taken for dead. What a proxy does says nothing of the bridge, so
+//! requests that cannot go elsewhere wait on, for as long as their deadlines let them.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use quillpath_core::Time;
@@ -47,12 +45,7 @@ impl Beat {
         }
     }
 
-    pub fn patience(
-        &self,
-        now: Time,
-        end: LinkEnd,
-        proxy_passes: Option<Arc<AtomicBool>>,
-    ) -> Patience {
+    pub fn patience(&self, now: Time, end: LinkEnd) -> Patience {
         let silence = now - self.heard;
         let hindrance = match end.was_hung_up {
             // A link that the kernel gives up early gets the time that any silent one does.
@@ -60,32 +53,36 @@ impl Beat {
             true if silence > GAP || now < self.recovered_at => RECOVERY,
             true => Duration::ZERO,
         };
-        let left = REDIALLING + ROUND_TRIPS * end.round_trip.min(LONGEST_ROUND_TRIP) + hindrance;
-        Patience { whole: left, left, looked: now, proxy_passes, proxy_waited: Duration::ZERO }
+        let due = REDIALLING + ROUND_TRIPS * end.round_trip.min(LONGEST_ROUND_TRIP) + hindrance;
+        let whole = if end.is_proxied { due.max(STALL_LIMIT) } else { due };
+        Patience { due, whole, waited: Duration::ZERO, looked: now }
     }
 }
 
 /// It counts only the time in which the router could have taken a link.
 #[derive(Default)]
 pub struct Patience {
+    due: Duration,
     whole: Duration,
-    left: Duration,
+    waited: Duration,
     looked: Time,
-    proxy_passes: Option<Arc<AtomicBool>>,
-    proxy_waited: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Overdue,
+    Lost,
 }
 
 impl Patience {
     /// Call at every [`Stalls::TICK`]. A late one counts for a little, so the wait is always bounded.
-    pub fn has_run_out(&mut self, now: Time) -> bool {
+    pub fn tick(&mut self, now: Time) -> Option<Verdict> {
         let passed = now - std::mem::replace(&mut self.looked, now);
-        let spent = if passed < 2 * Stalls::TICK { passed } else { Stalls::TICK / 5 };
-        if self.proxy_passes.as_ref().is_some_and(|it| !it.load(Relaxed)) {
-            (self.left, self.proxy_waited) = (self.whole, self.proxy_waited + spent);
-            return self.proxy_waited >= STALL_LIMIT;
+        self.waited += if passed < 2 * Stalls::TICK { passed } else { Stalls::TICK / 5 };
+        if self.waited >= self.whole {
+            return Some(Verdict::Lost);
         }
-        self.left = self.left.saturating_sub(spent);
-        self.left.is_zero()
+        (self.waited >= self.due).then_some(Verdict::Overdue)
     }
 }
 
@@ -101,9 +98,9 @@ mod tests {
     fn ticks(reports: &[u64], ended: u64, was_hung_up: bool, tick_ms: u64) -> u64 {
         let mut beat = Beat::default();
         reports.iter().for_each(|&at| beat.hear(ms(at)));
-        let end = LinkEnd { was_hung_up, round_trip: Duration::ZERO };
-        let mut patience = beat.patience(ms(ended), end, None);
-        (1..).find(|tick| patience.has_run_out(ms(ended + tick * tick_ms))).unwrap()
+        let end = LinkEnd { was_hung_up, is_proxied: false, round_trip: Duration::ZERO };
+        let mut patience = beat.patience(ms(ended), end);
+        (1..).find(|tick| patience.tick(ms(ended + tick * tick_ms)) == Some(Verdict::Lost)).unwrap()
     }
 
     #[test]
@@ -116,12 +113,14 @@ mod tests {
 
     #[test]
     fn a_bridge_gets_longer_if_its_link_ends_soon_after_it_came_back() {
-        let (mut beat, end) =
-            (Beat::default(), LinkEnd { was_hung_up: true, round_trip: Duration::ZERO });
+        let (mut beat, end) = (
+            Beat::default(),
+            LinkEnd { was_hung_up: true, is_proxied: false, round_trip: Duration::ZERO },
+        );
         beat.come_back(ms(0));
         for (ended, hindrance) in [(100, RECOVERY), (2000, Duration::ZERO)] {
             beat.start(ms(ended));
-            assert_eq!(beat.patience(ms(ended), end, None).whole, REDIALLING + hindrance);
+            assert_eq!(beat.patience(ms(ended), end).whole, REDIALLING + hindrance);
         }
     }
 
@@ -132,17 +131,12 @@ mod tests {
     }
 
     #[test]
-    fn a_bridges_time_begins_when_its_proxy_is_back_and_is_over_in_ten_seconds() {
-        for (down, expected) in [(0..0, 3), (0..50, 52), (2..50, 52), (0..1000, 100)] {
-            let end = LinkEnd { was_hung_up: true, round_trip: Duration::ZERO };
-            let passes = Arc::<AtomicBool>::default();
-            let mut patience = Beat::default().patience(ms(0), end, Some(passes.clone()));
-            let last = (1..).find(|tick| {
-                passes.store(!down.contains(tick), Relaxed);
-                patience.has_run_out(ms(tick * 100))
-            });
-            assert_eq!(last, Some(expected));
-        }
+    fn a_bridge_behind_a_proxy_is_soon_overdue_and_is_lost_after_ten_seconds() {
+        let end = LinkEnd { was_hung_up: true, is_proxied: true, round_trip: Duration::ZERO };
+        let mut patience = Beat::default().patience(ms(0), end);
+        let verdicts = Vec::from_iter((1..=100).map(|tick| patience.tick(ms(tick * 100))));
+        let expected = [&[None; 2][..], &[Some(Verdict::Overdue); 97], &[Some(Verdict::Lost)]];
+        assert_eq!(verdicts, expected.concat());
     }
 
     #[test]

@@ -16,12 +16,12 @@ use quillpath_core::{TenantTag, Time};
 use quillpath_index::stream::Leases;
 use quillpath_routing::Errand;
 
-use super::inbox::{self, Inbox, Updates};
+use super::inbox::{self, Inbox, News, Updates};
 use super::models::{Model, Models};
 use super::naming::Naming;
-use super::relinking::{Beat, Patience};
+use super::relinking::{Beat, Patience, Verdict};
 use quillpath_api::{Exchange, JobMeter, Request};
-use quillpath_directory::{LinkEnd, Proxy, Watcher, WorkerLink};
+use quillpath_directory::{LinkEnd, Watcher, WorkerLink};
 use quillpath_node::clock;
 use quillpath_node::ledger::SharedLedger;
 use quillpath_node::link::InLine;
@@ -61,7 +61,7 @@ impl Worker {
         let jobs = &mut *self.jobs.lock();
         if self.model.spec.is_engine() {
             link.resume(jobs.open.iter().map(|(&id, inbox)| (id, inbox.taken)).collect());
-            jobs.open.values().for_each(|inbox| inbox.relinked(slot));
+            jobs.open.values().for_each(|inbox| inbox.tell(News::Relinked(slot)));
             if !jobs.open.is_empty() {
                 jobs.beat.come_back(clock::now());
             }
@@ -77,6 +77,16 @@ impl Worker {
         // Nothing more will be heard of those that were cancelled.
         self.meters.lock().retain(|id, _| jobs.open.contains_key(id));
         self.model.spec.is_engine() && !jobs.open.is_empty()
+    }
+
+    /// Call at every tick while it has no link.
+    fn is_out_of_time(&self, now: Time) -> bool {
+        let jobs = &mut *self.jobs.lock();
+        let verdict = jobs.patience.tick(now);
+        if verdict == Some(Verdict::Overdue) {
+            jobs.open.values().for_each(|inbox| inbox.tell(News::Overdue));
+        }
+        verdict == Some(Verdict::Lost)
     }
 
     fn give_up(&self) {
@@ -129,7 +139,7 @@ impl Workers {
 
     /// Ends the jobs of bridges that have not linked again in time. Call at every tick.
     pub fn give_up_absent(&self, now: Time) {
-        let is_due = |_: &_, it: &mut Arc<Worker>| it.jobs.lock().patience.has_run_out(now);
+        let is_due = |_: &_, it: &mut Arc<Worker>| it.is_out_of_time(now);
         self.absent.lock().extract_if(is_due).for_each(|(_, worker)| worker.give_up());
     }
 
@@ -234,11 +244,10 @@ impl Watcher for Workers {
         self.get(slot).inspect(|worker| worker.model.pool.pong(clock::now(), slot, sent));
     }
 
-    fn link_ended(&self, slot: Slot, end: LinkEnd, proxy: Option<Proxy>) {
+    fn link_ended(&self, slot: Slot, end: LinkEnd) {
         if let Some(worker) = self.get(slot) {
             let jobs = &mut *worker.jobs.lock();
-            let proxy = proxy.filter(|_| worker.model.spec.is_engine() && !jobs.open.is_empty());
-            jobs.patience = jobs.beat.patience(clock::now(), end, proxy.map(Proxy::watch));
+            jobs.patience = jobs.beat.patience(clock::now(), end);
         }
     }
 

@@ -86,6 +86,8 @@ pub enum Input {
     Update(AttemptId, Update),
     /// Its bridge has linked again, in this slot, and goes on where it was.
     Relinked(AttemptId, Slot),
+    /// Its bridge has no link, and is late with a new one. It may yet come.
+    Overdue(AttemptId),
     LinkLost(AttemptId),
     /// The client left so much unread that the attempt was dropped.
     Overrun(AttemptId),
@@ -97,6 +99,7 @@ impl Input {
             Self::Timer => None,
             Self::Update(id, _)
             | Self::Relinked(id, _)
+            | Self::Overdue(id)
             | Self::LinkLost(id)
             | Self::Overrun(id) => Some(id),
         }
@@ -353,6 +356,12 @@ impl Request {
             Input::Relinked(_, slot) => {
                 self.relinked = now;
                 self.attempts.lead.iter_mut().for_each(|it| (it.slot, it.heard) = (slot, now));
+                None
+            }
+            Input::Overdue(_) if self.is_bound_to_engine() => None,
+            Input::Overdue(_) => {
+                self.displace();
+                self.leave(AttemptError::LinkLost, Fate::Ends, router, |it| !it.is_suspect);
                 None
             }
             Input::Overrun(_) => self.retry(AttemptError::Unread, router),
