@@ -1,0 +1,138 @@
+"""A router on cores of its own, with what is behind it and a client on the others."""
+
+import ctypes
+import json
+import os
+import signal
+import subprocess
+import sysconfig
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
+
+import peers
+from cluster import eventually, request
+
+CORES = sorted(os.sched_getaffinity(0))
+# The benchmark has a network namespace to itself, so these are free.
+PORT, ADMIN_PORT, LINK_PORT, FIRST_ENGINE_PORT, FIRST_BRIDGE_PORT = 8000, 8001, 8002, 4000, 7000
+ENGINES = [f"http://127.0.0.1:{FIRST_ENGINE_PORT + number}" for number in range(24)]
+
+
+def cpu_seconds(pid: int) -> float:
+    clock = ctypes.c_int()
+    ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock))
+    return time.clock_gettime(clock.value)
+
+
+def await_page(port: int, path: str, is_ready: Callable[[str], bool] = lambda _: True) -> None:
+    def attempt() -> bool:
+        with suppress(OSError):
+            response = request(f"http://127.0.0.1:{port}{path}")
+            return response.status == 200 and is_ready(response.text)
+        return False
+
+    eventually(attempt, f"{path} on port {port}", 90)
+
+
+class Stage(ExitStack):
+    """Leaving the block ends all that was started."""
+
+    def __init__(self, cores: int) -> None:
+        super().__init__()
+        self.own, self.others = CORES[:cores], CORES[cores:]
+        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="quillpath-")))
+        self.pids: defaultdict[str, list[int]] = defaultdict(list)
+        self.certificate, self.corpus = self.folder / "cert.pem", self.folder / "corpus"
+        sources = sorted(Path(sysconfig.get_path("stdlib")).glob("*.py"))
+        self.corpus.write_text("".join(it.read_text(errors="ignore") for it in sources))
+
+    def spawn(self, role: str, *argv: object, output: int = 2) -> Any:
+        cores = ",".join(map(str, self.own if role == "router" else self.others))
+        # Earlier releases have no such flag, and pass over the variable.
+        variables = {**os.environ, "HOME": str(self.folder), "QUILLPATH_FOUNDER": "true"}
+        pinned = ["taskset", "--cpu-list", cores, *map(str, argv)]
+        process = subprocess.Popen(
+            pinned, stdin=subprocess.PIPE, stdout=output, text=True, env=variables, process_group=0
+        )
+        self.callback(process.wait)
+        self.callback(lambda: process.poll() is None and os.killpg(process.pid, signal.SIGKILL))
+        self.pids[role].append(process.pid)
+        return process
+
+    def helper(self, role: str, *flags: object) -> Any:
+        return self.spawn(role, os.environ["TOKENS_BENCH"], role, *flags, output=subprocess.PIPE)
+
+    def tls_flags(self) -> list[str]:
+        key = self.folder / "key.pem"
+        command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=r"
+        command += " -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
+        files = ["-out", str(self.certificate), "-keyout", str(key)]
+        subprocess.run(command.split() + files, check=True, capture_output=True)
+        return [f"--tls-cert={self.certificate}", f"--tls-key={key}"]
+
+    def start_router(self, program: str, *flags: str) -> None:
+        ports = {"http": PORT, "admin": ADMIN_PORT, "listen": LINK_PORT}
+        addresses = [f"--{flag}=127.0.0.1:{port}" for flag, port in ports.items()]
+        settings = ["--name=router", "--log=error", "--request-mib=100000", *flags]
+        self.spawn("router", program, "router", *addresses, *settings)
+        await_page(ADMIN_PORT, "/metrics")
+
+    def start_workers(self, count: int) -> None:
+        self.helper(
+            "workers", f"--router=127.0.0.1:{LINK_PORT}", "--count", count
+        ).stdout.readline()
+        await_page(PORT, "/health")
+
+    def start_engines(self) -> None:
+        half = len(ENGINES) // 2
+        for first in (FIRST_ENGINE_PORT, FIRST_ENGINE_PORT + half):
+            self.helper("engines", "--first-port", first, "--count", half).stdout.readline()
+
+    def start_bridges(self, program: str) -> None:
+        for port, engine in enumerate(ENGINES, FIRST_BRIDGE_PORT):
+            node = [f"--name=bridge-{port}", f"--admin=127.0.0.1:{port}", "--listen=127.0.0.1:0"]
+            ends = [f"--routers=127.0.0.1:{LINK_PORT}", f"--engine={engine}"]
+            self.spawn("bridges", program, "bridge", "--log=error", *node, *ends)
+        for port, _ in enumerate(ENGINES, FIRST_BRIDGE_PORT):
+            await_page(port, "/ready")
+        await_page(PORT, "/health")
+
+    def start_smg(self) -> None:
+        flags = (
+            f"--host=127.0.0.1 --port={PORT} --prometheus-host=127.0.0.1 --log-level=error "
+            f"--prometheus-port={ADMIN_PORT} --policy=cache_aware --disable-tokenizer-autoload "
+            "--worker-startup-check-interval=1 --worker-urls"
+        )
+        self.spawn(
+            "router", peers.python("smg"), "-m", "smg.launch_router", *flags.split(), *ENGINES
+        )
+        await_page(PORT, "/workers", lambda it: it.count('"is_healthy":true') == len(ENGINES))
+
+    def router_kb(self) -> float:
+        pages = int(Path(f"/proc/{self.pids['router'][0]}/statm").read_text().split()[1])
+        return pages * os.sysconf("SC_PAGE_SIZE") / 1000
+
+    def measure(self, settle: float, seconds: float, *flags: object) -> dict[str, Any]:
+        """What a client sees in so many `seconds`, once it has run for the time to `settle`."""
+        client = self.helper("client", f"--port={PORT}", "--corpus", self.corpus, *flags)
+
+        def mark() -> tuple[Any, dict[str, float]]:
+            print(file=client.stdin, flush=True)
+            seen = json.loads(client.stdout.readline())
+            used = {role: sum(map(cpu_seconds, pids)) for role, pids in self.pids.items()}
+            return seen, {**used, "wall": time.monotonic()}
+
+        mark()
+        time.sleep(settle)
+        _, before = mark()
+        time.sleep(seconds)
+        seen, after = mark()
+        seen.update(seconds={it: after[it] - before[it] for it in after}, kb=self.router_kb())
+        client.communicate()
+        del self.pids["client"]
+        return dict(seen)
