@@ -13,7 +13,7 @@ COPY plugins/vllm/quillpath_vllm/*.py /opt/quillpath/python/quillpath_vllm/
 RUN install -d -o 10001 -g 10001 /data
 USER 10001:10001
 WORKDIR /data
-ENV QUILLPATH_LOG_FORMAT=json
+ENV QUILLPATH_LOG_FORMAT=json XDG_STATE_HOME=/data
 # A router's clients, every node's admin API, and links between nodes.
 EXPOSE 8000 8001 8002
 ENTRYPOINT ["quillpath"]

@@ -145,6 +145,8 @@ class Process(Node):
         with open(self.log_file, "a") as log:
             argv = [*self.argv, *map(str, overriding)]
             environment = os.environ | (env or {})
+            if self.role == "bridge":
+                environment["XDG_STATE_HOME"] = self.log_file.removesuffix(".log")
             is_told = any(it.startswith(("--join", "--expect-model")) for it in argv)
             if self.role == "router" and self.founds and not is_told:
                 environment["QUILLPATH_FOUNDER"] = "true"

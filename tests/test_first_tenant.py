@@ -8,7 +8,7 @@ import zlib
 
 import pytest
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask
 from tenancy import id_of
 
 UNPROVED = {
@@ -89,7 +89,7 @@ def test_a_router_that_may_have_the_record_must_answer_before_another_is_made(no
     assert status(first, "ann") == 200
     for node in (first, second, bridge):
         node.kill()
-    shutil.rmtree(nodes.folder / second.name)
+    shutil.rmtree(nodes.folder / second.name), shutil.rmtree(nodes.folder / bridge.name)
     second.start(), bridge.start()
     bridge.answers("/ready")
     eventually(lambda: first.listen in ask(second, [1], "bob", user="bob").body, "the reason")
@@ -202,7 +202,6 @@ def test_a_files_tenant_gets_it_and_that_names_next_holder_does_not(nodes, names
     assert served(engine) == {names[0]}
 
 
-@known_bug("lost_ledger_forgets_first_tenant")
 def test_an_engine_goes_to_no_other_tenant_when_every_ledger_is_lost(nodes):
     nodes.list_tenants("acme", "globex")
     [router], [engine], [bridge] = serve(nodes)
@@ -211,5 +210,43 @@ def test_an_engine_goes_to_no_other_tenant_when_every_ledger_is_lost(nodes):
     shutil.rmtree(nodes.folder / router.name)
     router.start(), bridge.start()
     nodes.ready()
-    status(router, "globex")
-    promise(served(engine) == {"acme"})
+    assert [status(router, it) for it in ("globex", "acme")] == [403, 200]
+    assert served(engine) == {"acme"}
+
+
+def test_a_reserved_engine_goes_to_no_other_when_every_ledger_and_the_flag_are_lost(nodes):
+    router, engine = nodes.router(), nodes.engine(owner="llamacpp")
+    bridge = nodes.bridge(engine, "--tenant", name("ann"))
+    await_service(router, "ann")
+    router.kill(), bridge.kill(), shutil.rmtree(nodes.folder / router.name)
+    router.start(), bridge.start(), nodes.ready()
+    assert [status(router, it) for it in ("bob", "ann")] == [403, 200]
+
+
+def test_a_reservation_is_on_every_routers_disk_before_the_prompt(nodes):
+    def look(handler, body):
+        on_disk.extend((nodes.folder / it.name / "ledger.json").read_text() for it in routers)
+
+    on_disk, routers = [], [nodes.router(), nodes.router()]
+    engine = nodes.engine(owner="llamacpp", on_request=look)
+    nodes.bridge(engine, "--tenant", name("ann")), nodes.ready()
+    routers[1].kill()
+    refused = ask(routers[0], [1], "ann")
+    assert refused.status == 503 and routers[1].listen in refused.body and not engine.seen
+    routers[1].start().answers("/ready")
+    await_service(routers[0], "ann")
+    assert on_disk and all("reserved weights" in it for it in on_disk)
+    # That tenant's further engines need only one router.
+    routers[1].kill(), nodes["bridge-0"].stop()
+    nodes.bridge(nodes.engine(owner="llamacpp"), "--tenant", name("ann"))
+    await_service(routers[0], "ann")
+
+
+def test_a_bridge_that_can_keep_no_record_says_what_it_needs(nodes):
+    router, engine = nodes.router(), nodes.engine(owner="llamacpp")
+    bridge = nodes.bridge(engine, "--data", nodes.block_secret / "under-a-file")
+    nodes.ready()
+    refused = ask(router, [1], "ann")
+    assert refused.status == 503 and "--data" in refused.body and not engine.seen
+    bridge.restart("--tenant", name("ann"))
+    await_service(router, "ann")

@@ -1,13 +1,14 @@
 """A bridge that finds its engines by a pod selector."""
 
 import hashlib
+import shutil
 import time
 
 import pytest
 from api_servers import api_server
 from cluster import eventually
 from engine import Engine
-from fleet import ask, credit, known_bug, own_host, promise
+from fleet import ask, credit, own_host
 
 PORT, EVENTS, REPLAY = 12_000, 12_008, 12_016
 WITH_EVENTS = [
@@ -177,7 +178,6 @@ def test_a_pod_that_two_selectors_match_keeps_its_first_tenant(nodes, api, first
     assert ask(router, [1], "bob").status == 200
 
 
-@known_bug("pod_is_reserved_twice")
 def test_a_pod_has_one_tenant_before_its_bridges_have_heard_of_each_other(nodes, api):
     engine = engine_at(nodes, honours_salts=False)
     api.add("vllm-0", engine.host)
@@ -185,7 +185,48 @@ def test_a_pod_has_one_tenant_before_its_bridges_have_heard_of_each_other(nodes,
         router = nodes.router().answers("/ready")
         bridge_of(nodes, api, "--routers", router.listen, f"--tenant={tenant}").answers("/ready")
         ask(router, [1], user, user=user)
-    promise({it["user"] for it in engine.seen} == {"ann"}, engine.seen)
+    assert {it["user"] for it in engine.seen} == {"ann"}
+
+
+def test_of_two_tenants_that_come_at_once_through_other_routers_each_pod_gets_one(nodes, api, pool):
+    engines, askers = [engine_at(nodes, honours_salts=False) for _ in range(4)], []
+    for number, engine in enumerate(engines):
+        api.add(f"vllm-{number}", engine.host)
+    for user, flags in (("ann", []), ("bob", [f"--tenant={BOB}"])):
+        router = nodes.router().answers("/ready")
+        bridge_of(nodes, api, "--routers", router.listen, *flags).answers("/ready")
+        eventually(lambda it=router: len(workers(it)) == 4, "every pod")
+        askers.append((router, user))
+    answers = pool.map(lambda it: ask(it[0], [1], it[1], user=it[1]).status, askers * 30)
+    assert 200 in list(answers)
+    assert all(len({it["user"] for it in engine.seen}) <= 1 for engine in engines)
+
+
+@pytest.mark.parametrize("flags", [[], [f"--tenant={ANN}"]])
+def test_a_pod_keeps_its_tenant_when_every_ledger_is_lost(nodes, api, flags):
+    router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
+    api.add("vllm-0", engine.host)
+    bridge = bridge_of(nodes, api, *flags)
+    await_pods(nodes, "vllm-0")
+    assert ask(router, [1], "ann").status == 200
+    bridge.kill(), router.kill(), shutil.rmtree(nodes.folder / router.name)
+    router.start(), bridge_of(nodes, api)
+    await_pods(nodes, "vllm-0")
+    assert [ask(router, [1], it).status for it in ("bob", "ann")] == [403, 200]
+
+
+def test_a_pod_whose_tenant_cannot_be_recorded_gets_no_prompt_and_others_need_no_lease(nodes, api):
+    router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
+    api.add("one", engine.host), api.add("all", engine_at(nodes, model="other").host)
+    api.grant_leases(False), bridge_of(nodes, api)
+    await_pods(nodes, "one", "all")
+    refused = ask(router, [1], "ann", model="coder")
+    assert refused.status == 503 and "get and create leases" in refused.body and not engine.seen
+    assert ask(router, [1], "ann", model="other").status == 200
+    api.grant_leases(True)
+    eventually(lambda: ask(router, [1], "ann", model="coder").status == 200, "an answer")
+    api.stop()
+    assert ask(router, [1], "ann", model="coder").status == 200
 
 
 def test_an_api_server_that_is_down_changes_nothing(nodes, api):

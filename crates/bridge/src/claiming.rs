@@ -1,8 +1,8 @@
-//! Giving an engine that cannot keep tenants apart to the first who uses it, for good.
+//! Recording whose an engine is that cannot keep tenants apart, before it gets a prompt.
 //!
-//! Routers keep the record, since a bridge has no disk and another may take its place. Every router
-//! must say that it knows of no claim before one is made, so any one that has it is enough later.
-//! Bridges ask routers in one order, so the first decides between tenants that come at once.
+//! Routers keep the record, since another bridge may take this one's place. Every router must answer
+//! before a new one is made, so any one that has it is enough later. Bridges ask routers in one order,
+//! so the first decides between tenants that come at once. A [copy](Deeds) outlasts the routers' disks.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -12,21 +12,34 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::{join_all, select_ok};
 use quillpath_core::Namespace;
 use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::{Claim, Claimed};
+use quillpath_core::ledger::{Claim, Claimed, Claims};
 use quillpath_core::wire::{FromRouter, ToRouter};
 use quillpath_engine::SaltCheck;
+use quillpath_node::ledger::unix_time;
 use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
 
+use super::deeds::{Deed, Deeds};
 use super::health::TICK;
 use super::{Args, Bridge};
 
-/// For a router's answer, which may have to wait for its disk.
+/// For an answer that may have to wait for a disk.
 const PATIENCE: Duration = Duration::from_secs(4);
+
+fn unrecorded(error: anyhow::Error) -> Barred {
+    Barred::Unrecorded(format!("{error:#}"))
+}
+
+async fn patiently<T>(
+    who: &str,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    timeout(PATIENCE, work).await.with_context(|| format!("{who} does not answer"))?
+}
 
 impl Bridge {
     /// Must be asked just before each prompt goes to the engine. It waits for any trial that is under
-    /// way, and for the record of the engine's first tenant.
+    /// way, and for the record of the engine's one tenant.
     pub(super) async fn admit(&self, namespace: &Namespace) -> Result<(), Barred> {
         let mut has_terms = self.args.group.is_none();
         loop {
@@ -45,7 +58,9 @@ impl Bridge {
                     Box::pin(self.agree_on_tenant()).await?;
                     has_terms = true;
                 }
-                Some(Err(Barred::Unrecorded(_))) => Box::pin(self.claim(namespace)).await?,
+                Some(Err(Barred::Unrecorded(_))) => {
+                    Box::pin(self.claim(namespace)).await.map_err(unrecorded)?
+                }
                 Some(outcome) => {
                     outcome?.then(|| self.note_holder());
                     return Ok(());
@@ -55,11 +70,72 @@ impl Bridge {
     }
 
     pub(super) fn note_holder(&self) {
-        let ledger = self.uplink.ledger();
-        let unnoted = self.state.lock().isolation.unnoted(&ledger.get(), &self.claimed);
-        for (claimed, claim) in unnoted {
-            ledger.change(|ledger| ledger.add_claim(&claimed, &claim));
+        let note = {
+            let (state, ledger) = (&mut *self.state.lock(), self.uplink.ledger().get());
+            self.heed(state, &ledger);
+            state.isolation.take_note(&ledger, unix_time())
+        };
+        note.inspect(|note| self.uplink.ledger().add_claims(note));
+    }
+
+    /// Tells the ledger what the engine's deed says, and keeps a bridge's folder up to date.
+    pub(super) async fn keep_deed(&self) {
+        // Whoever needs these tries them again, and is told of a failure.
+        let Deeds::Folder(folder) = &self.deeds else {
+            while self.state.lock().listing.weights.is_empty() {
+                sleep(TICK).await;
+            }
+            _ = self.read_deed().await;
+            return std::future::pending().await;
+        };
+        let mut changes = self.uplink.ledger().subscribe();
+        loop {
+            let ledger = changes.borrow_and_update().clone();
+            if self.state.lock().isolation.check() != SaltCheck::Honoured {
+                _ = folder.keep(ledger.claims()).await;
+            }
+            changes.changed().await.expect("the uplink has the ledger");
         }
+    }
+
+    fn weights(&self) -> Claimed {
+        Claimed::weights(&self.state.lock().listing.weights)
+    }
+
+    async fn read_deed(&self) -> anyhow::Result<()> {
+        let has_deed = self.state.lock().isolation.has_deed();
+        if let (Deeds::Leases(leases), Some(pod), false) =
+            (&self.deeds, &self.engine.target.pod, has_deed)
+            && let Some(deed) = patiently("Kubernetes", leases.read(pod)).await?
+        {
+            self.note_deed(deed);
+        }
+        Ok(())
+    }
+
+    fn note_deed(&self, Deed { tenant, is_reserved }: Deed) {
+        let claimed = if is_reserved { self.weights().reserved(true) } else { self.weights() };
+        self.state.lock().isolation.note_deed(tenant.clone());
+        self.uplink.ledger().add_claims(&Claims::of(claimed, tenant));
+    }
+
+    async fn write_deed(&self, deed: Deed) -> anyhow::Result<()> {
+        let has_deed = self.state.lock().isolation.has_deed();
+        match (&self.deeds, &self.engine.target.pod) {
+            (Deeds::Leases(leases), Some(pod)) if !has_deed => {
+                self.note_deed(patiently("Kubernetes", leases.offer(pod, deed)).await?);
+            }
+            (Deeds::Leases(_), _) => {}
+            (Deeds::Folder(folder), _) => {
+                let claims = self.uplink.ledger().get().claims();
+                match patiently("its bridge's disk", folder.keep(claims)).await {
+                    // The flag is a record too.
+                    Err(_) if deed.is_reserved => {}
+                    outcome => outcome?,
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Bridges of a group pass engines to each other with their caches full. So the first to use one
@@ -68,33 +144,56 @@ impl Bridge {
         let Args { group, tenant, tenant_id, .. } = &self.args;
         let [group, tenant, id] = [group, tenant, tenant_id].map(|it| it.as_deref().unwrap_or(""));
         let (group, own) = (Claimed::group(group), Claim::of(&format!("{tenant}/{id}")));
-        let record = async || self.record_claim(&group, own.clone()).await;
-        let recorded = self.has_terms.get_or_try_init(record).await;
-        recorded.map_err(|error| Barred::Unrecorded(format!("{error:#}")))?;
+        let record = async || self.record_claim(&group, own.clone(), Claims::default()).await;
+        self.has_terms.get_or_try_init(record).await.map_err(unrecorded)?;
         (self.uplink.ledger().get().claim_on(&group) == own).then_some(()).ok_or(Barred::Group)
     }
 
-    /// Succeeds once some tenant's claim, not always this one's, is on a router's disk.
-    async fn claim(&self, namespace: &Namespace) -> Result<(), Barred> {
+    /// Succeeds once the tenant is on record, or a record has been found that bars it.
+    async fn claim(&self, namespace: &Namespace) -> anyhow::Result<()> {
         let _alone = self.claiming.lock().await;
-        let weights = Claimed::weights(&self.state.lock().listing.weights);
-        if self.state.lock().isolation.is_recorded() {
+        let (ledger, weights) = (self.uplink.ledger(), self.weights());
+        let is_undecided = || {
+            self.change(|state| {
+                self.heed(state, &ledger.get());
+                state.isolation.ignores_salts()
+                    && matches!(state.isolation.admit(namespace), Err(Barred::Unrecorded(_)))
+            })
+        };
+        let (tenant, is_reserved) =
+            (ledger.get().claim_by(&namespace.tenant), self.args.tenant.is_some());
+        self.read_deed().await?;
+        if !is_undecided() {
             return Ok(());
         }
-        let wanted = self.uplink.ledger().get().claim_by(&namespace.tenant);
-        let recorded = self.record_claim(&weights, wanted).await;
-        self.change(|state| {
-            if recorded.is_ok() {
+        if is_reserved {
+            let claimed = weights.reserved(self.engine.target.pod.is_some());
+            let more =
+                self.state.lock().isolation.reservation(&ledger.get(), tenant.clone(), unix_time());
+            self.record_claim(&claimed, tenant.clone(), more).await?;
+        } else {
+            self.record_claim(&weights, tenant.clone(), Claims::default()).await?;
+        }
+        if is_undecided() {
+            self.write_deed(Deed { tenant, is_reserved }).await?;
+            self.change(|state| {
+                self.heed(state, &ledger.get());
                 state.isolation.note_recorded(weights);
-            }
-            self.heed(state, &self.uplink.ledger().get());
-        });
-        recorded.map_err(|error| Barred::Unrecorded(format!("{error:#}")))
+            });
+        }
+        Ok(())
     }
 
-    async fn record_claim(&self, claimed: &Claimed, wanted: Claim) -> anyhow::Result<()> {
+    /// Succeeds once some claim, not always the `wanted` one, is on a router's disk, and `more` too.
+    async fn record_claim(
+        &self,
+        claimed: &Claimed,
+        wanted: Claim,
+        more: Claims,
+    ) -> anyhow::Result<()> {
         let known =
             || Some(self.uplink.ledger().get().claim_on(claimed)).filter(|it| !it.is_empty());
+        let is_new = || known().is_none() || !self.uplink.ledger().get().has_claims(&more);
         let resolve = async |seed: &String| match timeout(PATIENCE, lookup_host(seed)).await {
             Ok(Ok(found)) => Vec::from_iter(found),
             _ => Vec::new(),
@@ -103,16 +202,17 @@ impl Bridge {
         let addresses = join_all(seeds.iter().map(resolve)).await;
         let mut routers = BTreeSet::from_iter(addresses.iter().flatten().copied());
         ensure!(!routers.is_empty(), "no name of --routers resolves");
-        if known().is_none() {
+        if is_new() {
             let asked = routers.iter().map(async |&it| {
                 self.ask(it, claimed, Claim::default()).await.is_ok().then_some(it)
             });
             let answered = BTreeSet::from_iter(join_all(asked).await.into_iter().flatten());
-            if known().is_none() {
+            if is_new() {
                 for (seed, own) in seeds.iter().zip(&addresses) {
                     let is_heard = own.iter().any(|it| answered.contains(it));
                     ensure!(is_heard, "the router {seed} does not answer, and may know of another");
                 }
+                self.uplink.ledger().add_claims(&more);
                 for &router in &answered {
                     _ = self.ask(router, claimed, known().unwrap_or(wanted.clone())).await;
                 }
@@ -132,7 +232,7 @@ impl Bridge {
         select_ok(routers.into_iter().map(saves)).await.map(drop)
     }
 
-    /// Has a router take the claim unless it has one. Learns which it has, and says if that is saved.
+    /// Has a router take the claim unless it has one. Trades all claims with it, and says if they are saved.
     async fn ask(
         &self,
         router: SocketAddr,
@@ -141,15 +241,15 @@ impl Bridge {
     ) -> anyhow::Result<bool> {
         let exchange = async {
             let (sender, mut receiver) = self.network.dial(&router.to_string()).await?;
-            _ = sender.send(&ToRouter::Claim { claimed: claimed.clone(), claim });
+            let known = Box::new(self.uplink.ledger().get().claims());
+            _ = sender.send(&ToRouter::Claim { claimed: claimed.clone(), claim, known });
             match receiver.recv().await {
-                Some(FromRouter::Claim { claim, is_saved }) => Ok((claim, is_saved)),
+                Some(FromRouter::Claim { claims, is_saved }) => Ok((claims, is_saved)),
                 _ => bail!("the router at {router} hung up"),
             }
         };
-        let answer = timeout(PATIENCE, exchange).await;
-        let (claim, is_saved) = answer.with_context(|| format!("{router} does not answer"))??;
-        self.uplink.ledger().change(|ledger| ledger.add_claim(claimed, &claim));
+        let (claims, is_saved) = patiently(&router.to_string(), exchange).await?;
+        self.uplink.ledger().add_claims(&claims);
         Ok(is_saved)
     }
 }

@@ -9,6 +9,7 @@ mod blocks;
 mod body;
 mod claiming;
 mod crew;
+mod deeds;
 mod ending;
 mod engine;
 mod events;
@@ -34,13 +35,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures_util::StreamExt;
-use quillpath_core::ledger::Claimed;
 use quillpath_node::args::{HolderArgs, node_name};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
 
 use self::blocks::Socket;
 use self::crew::{Crew, Kit};
+use self::deeds::{Deeds, Folder};
 use self::group::Notice;
 use self::pods::PodArgs;
 pub use self::post::{Stage, Standing};
@@ -117,7 +118,7 @@ pub struct Args {
     pub engine_seats: Option<u32>,
 
     /// Serve only this tenant. An engine that ignores cache_salt otherwise serves the first to use
-    /// it, if the routers have no tenants file. Empty the engine's caches before changing this
+    /// it. Empty the engine's caches before changing this
     #[arg(long, value_name = "NAME")]
     pub tenant: Option<String>,
 
@@ -125,6 +126,11 @@ pub struct Args {
     /// needs it, if the routers have a tenants file. Empty the engine's caches before changing it
     #[arg(long, value_name = "ID", requires = "tenant")]
     pub tenant_id: Option<String>,
+
+    /// Folder in which to remember whose prompts lie in engines that ignore cache_salt [default: one
+    /// under ~/.local/state/quillpath, for this --name and --routers]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
 
     /// Vouch that any cache behind the engine, such as LMCache, honours cache_salt. Without this,
     /// tenants share only an engine that shows that it has none
@@ -175,13 +181,12 @@ impl Args {
         self.engine.is_none()
     }
 
-    /// What the ledger calls an engine. It keeps its record under any bridge of its group, and a
-    /// pod leaves it to no other pod.
-    fn claimed(&self, target: &Target) -> Claimed {
+    /// An engine keeps its record under any bridge of its group. A pod's is its lease.
+    fn name_in_ledger(&self, target: &Target) -> Option<String> {
         match (&target.pod, &self.group) {
-            (Some(pod), _) => Claimed::pod(&pod.uid),
-            (None, Some(group)) => Claimed::worker(&target.name(group)),
-            (None, None) => Claimed::worker(&self.holder.node.name),
+            (Some(_), _) => None,
+            (None, Some(group)) => Some(target.name(group)),
+            (None, None) => Some(self.holder.node.name.clone()),
         }
     }
 
@@ -254,9 +259,12 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     };
     let crew = Arc::new(Crew::default());
     let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.iter().cloned());
-    let mut rolls = match &args.pods.engine_selector {
+    let (mut rolls, deeds) = match &args.pods.engine_selector {
         Some(selector) => args.pods.follow(selector).await?,
-        None => sources::follow(&Vec::from_iter(sources)).map(Ok).boxed(),
+        None => (
+            sources::follow(&Vec::from_iter(sources)).map(Ok).boxed(),
+            Deeds::Folder(Folder::open(&args)?.into()),
+        ),
     };
     let notice = args.group.as_ref().map(|_| Notice::default());
     if let Some((group, notice)) = args.group.as_ref().zip(notice.clone()) {
@@ -269,5 +277,5 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         }
     };
     admin::serve(&args, &crew).await?;
-    crew.serve(Kit { args, network, key, socket }, rolls, stop).await
+    crew.serve(Kit { args, network, deeds, key, socket }, rolls, stop).await
 }

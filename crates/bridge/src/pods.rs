@@ -17,6 +17,7 @@ use kube::{Client, Config};
 use serde::Deserialize;
 use tokio::time::sleep;
 
+use super::deeds::{Deeds, Leases};
 use super::sources::{Duty, PodId, Roll, Rolls, Target};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -140,7 +141,7 @@ impl Known {
 impl PodArgs {
     /// The engines, whenever they may have changed. While the API server is away nothing comes.
     /// The only error is its refusal of the selector.
-    pub async fn follow(&self, selector: &str) -> anyhow::Result<Rolls> {
+    pub async fn follow(&self, selector: &str) -> anyhow::Result<(Rolls, Deeds)> {
         let mut config = self.config().await?;
         config.default_retry = false;
         config.connect_timeout = Some(Duration::from_secs(5));
@@ -148,6 +149,7 @@ impl PodArgs {
         let namespace = self.engine_namespace.as_ref().unwrap_or(&config.default_namespace).clone();
         let pods = format!("the pods with {selector} in the namespace {namespace}");
         let client = Client::try_from(config).context("cannot make a client for Kubernetes")?;
+        let leases = Leases(Api::namespaced(client.clone(), &namespace));
         let kind = ApiResource::from_gvk(&GroupVersionKind::gvk("", "v1", "Pod"));
         let api = Api::<Pod>::namespaced_with(client, &namespace, &kind);
         let watch = watcher::Config::default().labels(selector).timeout(WATCH_S);
@@ -165,7 +167,7 @@ impl PodArgs {
             Ok(roll)
         };
         let rolls = events.ready_chunks(BATCH).map(move |events| apply(events).transpose());
-        Ok(rolls.filter_map(std::future::ready).boxed())
+        Ok((rolls.filter_map(std::future::ready).boxed(), Deeds::Leases(leases)))
     }
 
     /// Nothing is inferred from the user's home, so a bridge never reaches a cluster by accident.

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use super::Args;
 use super::blocks::{Mover, Socket};
 use super::crew::Pasts;
+use super::deeds::Deeds;
 use super::engine::{Engine, NoEngine};
 use super::health::CALL_TIMEOUT;
 use super::metrics::Metrics;
@@ -69,6 +70,7 @@ pub struct Post {
     pub metrics: Arc<Metrics>,
     pub engine: Engine,
     pub digest: u64,
+    deeds: Deeds,
     /// Taken when it first joins, since only another process joins again.
     pasts: Mutex<Option<Pasts>>,
     /// Empty until it has joined.
@@ -80,7 +82,7 @@ pub struct Post {
 }
 
 impl Post {
-    pub fn new(args: Args, engine: Engine, pasts: Pasts) -> Self {
+    pub fn new(args: Args, engine: Engine, pasts: Pasts, deeds: Deeds) -> Self {
         let (digest, pasts) = (engine.target.digest(), Mutex::new(Some(pasts)));
         let (metrics, ranks, problem, is_resting, dismissed, evicted) = Default::default();
         Self {
@@ -88,6 +90,7 @@ impl Post {
             metrics,
             engine,
             digest,
+            deeds,
             pasts,
             ranks,
             problem,
@@ -217,7 +220,10 @@ impl Post {
                 uplink.declare_block_secret(mover.transfer.secret_id());
                 tokio::spawn(uplink.clone().report_unreached_stores());
             }
-            let links = (uplink, network.clone().for_routers());
+            if let Deeds::Folder(folder) = &self.deeds {
+                uplink.ledger().add_claims(&folder.claims());
+            }
+            let links = (uplink, network.clone().for_routers(), self.deeds.clone());
             Ok(Bridge::new(args, model.clone(), kind, engine, links, mover, self.metrics.clone()))
         };
         let ranks = (0..).zip(&numbers).map(start_rank).collect::<anyhow::Result<Vec<_>>>()?;
@@ -261,6 +267,7 @@ impl Bridge {
             self.stir().boxed(),
             self.sound().boxed(),
             self.follow_ledger().boxed(),
+            self.keep_deed().boxed(),
         ];
         let chores = chores.into_iter().map(|chore| chore.map(Ok).boxed());
         let all =

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::Args;
 use super::blocks::Mover;
+use super::deeds::Deeds;
 use super::engine::{Engine, Listing};
 use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
@@ -44,8 +45,7 @@ pub struct Bridge {
     pub network: Network,
     /// What every bridge of its group tells routers that it is.
     shared_id: Option<u32>,
-    /// What the ledger calls this engine.
-    pub claimed: Claimed,
+    pub deeds: Deeds,
     /// Held while the engine's first tenant is being recorded.
     pub claiming: tokio::sync::Mutex<()>,
     /// Set once its group's `--tenant` is on a router's disk.
@@ -130,7 +130,7 @@ pub struct Handle {
 }
 
 impl State {
-    fn new(model: &ModelSpec, kind: EngineKind, args: &Args) -> Self {
+    fn new(model: &ModelSpec, kind: EngineKind, args: &Args, engine: &Engine) -> Self {
         let (version, has_events) = (args.weights_version.as_deref(), args.engine_events.is_some());
         let evidence = match kind {
             _ if has_events => Evidence::Events,
@@ -146,6 +146,7 @@ impl State {
             isolation: Isolation::new(
                 args.tenant.clone(),
                 args.tenant_id.as_deref().map(TenantId::parse),
+                args.name_in_ledger(&engine.target),
             ),
             seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
@@ -234,19 +235,19 @@ impl Bridge {
         model: ModelSpec,
         kind: EngineKind,
         engine: Engine,
-        (uplink, network): (Uplink, Network),
+        (uplink, network, deeds): (Uplink, Network, Deeds),
         mover: Option<Arc<Mover>>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            state: Mutex::new(State::new(&model, kind, &args)),
+            state: Mutex::new(State::new(&model, kind, &args, &engine)),
             is_up: watch::Sender::new(false),
             signals: Signals::default(),
             shared_id: args.group.as_ref().map(|_| {
                 (engine.target.digest() as u32).wrapping_add(engine.rank.unwrap_or(0).into())
             }),
-            claimed: args.claimed(&engine.target),
+            deeds,
             args,
             model,
             engine,
@@ -336,9 +337,7 @@ impl Bridge {
     pub(super) fn heed(&self, state: &mut State, ledger: &Ledger) {
         // Most engines serve all tenants, and this is on each request's path.
         if state.isolation.check() != SaltCheck::Honoured {
-            state
-                .isolation
-                .follow(ledger, [&Claimed::weights(&state.listing.weights), &self.claimed]);
+            state.isolation.follow(ledger, &Claimed::weights(&state.listing.weights));
         }
         let shares_cache = self.args.trust_engine_cache;
         if ledger.nonce().is_some_and(|nonce| state.mirror.follow_nonce(nonce, shares_cache)) {

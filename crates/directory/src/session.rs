@@ -88,14 +88,15 @@ impl Reception {
             Ok(Some(ToRouter::Quota(hello))) => {
                 self.directory.quotas.clone().answer(*hello, link).await
             }
-            Ok(Some(ToRouter::Claim { claimed, claim })) => {
+            Ok(Some(ToRouter::Claim { claimed, claim, known })) => {
                 let ledger = &self.directory.ledger;
+                ledger.add_claims(&known);
                 if !claim.is_empty() {
                     ledger.change(|it| it.add_first_claim(&claimed, &claim));
                 }
-                let claim = ledger.get().claim_on(&claimed);
-                let is_saved = !claim.is_empty() && ledger.saved().await;
-                let _ = link.0.send(&FromRouter::Claim { claim, is_saved });
+                let now = ledger.get();
+                let is_saved = !now.claim_on(&claimed).is_empty() && ledger.saved().await;
+                let _ = link.0.send(&FromRouter::Claim { claims: now.claims(), is_saved });
             }
             Ok(Some(ToRouter::Mate { group, mate })) => {
                 self.groups.answer((group, mate), link).await

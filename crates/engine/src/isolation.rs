@@ -3,8 +3,10 @@
 //! Some engines, and some caches behind engines, accept `cache_salt` and ignore it. Nothing that
 //! they report says so. A bridge therefore sends one prompt under two salts and looks at the hits.
 
+use std::time::Duration;
+
 pub use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::{Claim, Claimed, Ledger};
+use quillpath_core::ledger::{Claim, Claimed, Claims, Ledger};
 use quillpath_core::offer::{FIRST_TENANT, admits};
 use quillpath_core::wire::Past;
 use quillpath_core::{Namespace, Tenant, TenantId};
@@ -39,8 +41,8 @@ impl SaltCheck {
     }
 }
 
-/// The one tenant of an engine that ignores salts is named by the operator. It may also be the first
-/// to come, once the ledger has that on record.
+/// The one tenant of an engine that ignores salts is named by the operator, or is the first to come.
+/// Either is served only once that is on record.
 pub struct Isolation {
     check: SaltCheck,
     reserved_for: Option<String>,
@@ -52,11 +54,17 @@ pub struct Isolation {
     /// Those who may have used the engine, by the ledger, and the weights that they claimed.
     claim: Claim,
     weights: Claimed,
-    /// Those for whom it may have been reserved under another name, or who have had it if it is a
-    /// reserved pod, and who that is if only one.
+    /// The engine's name in the ledger. A pod has none, since its deed goes with it.
+    worker: Option<String>,
+    /// A pod's tenant, once it has one.
+    deed: Claim,
+    /// That tenant, or those for whom the engine may have been reserved under another name, and who
+    /// that is if only one.
     rivals: Option<Option<Tenant>>,
-    /// The weights whose claim a router has been seen to have on its disk.
+    /// The weights with which its tenant has been seen on disk, and those with which the ledger has
+    /// been told of the worker.
     recorded: Option<Claimed>,
+    noted: Option<Claimed>,
     /// The first whom this bridge has served, as long as the engine may have their prompts.
     served: Option<Tenant>,
     /// The [`digest`] of that tenant, or of one whom another bridge served before.
@@ -72,7 +80,7 @@ pub struct Isolation {
 }
 
 impl Isolation {
-    pub fn new(reserved_for: Option<String>, id: Option<TenantId>) -> Self {
+    pub fn new(reserved_for: Option<String>, id: Option<TenantId>, worker: Option<String>) -> Self {
         let mut isolation = Self {
             check: SaltCheck::Pending,
             reserved_for,
@@ -81,14 +89,17 @@ impl Isolation {
             claim: Claim::default(),
             weights: Claimed::default(),
             rivals: None,
+            worker,
+            deed: Claim::default(),
             recorded: None,
+            noted: None,
             served: None,
             first: None,
             is_mixed: false,
             was_out: false,
             relies_on_salt: false,
         };
-        isolation.follow(&Ledger::default(), [&Claimed::default(); 2]);
+        isolation.follow(&Ledger::default(), &Claimed::default());
         isolation
     }
 
@@ -173,36 +184,41 @@ impl Isolation {
     }
 
     /// The ledger has the claims, and the id of a cluster without a tenants file.
-    pub fn follow(&mut self, ledger: &Ledger, [weights, worker]: [&Claimed; 2]) {
+    pub fn follow(&mut self, ledger: &Ledger, weights: &Claimed) {
         self.weights.clone_from(weights);
-        self.claim = match self.reserved_for {
-            Some(_) => ledger.claim_on(worker),
-            None => ledger.claim_on(weights).and(&ledger.claim_on(worker)),
-        };
+        self.claim = ledger.claim_on(weights);
         self.holder = match self.reserved_for.as_deref() {
             Some(name) => {
                 Some(ledger.tenant(name.into(), self.id.unwrap_or_else(|| ledger.keyless_id(name))))
             }
             None => ledger.claimant(&self.claim),
         };
-        let unreserved = ledger.claim_on(&weights.at(worker));
         let reserved = |as_pods| ledger.claim_on(&weights.reserved(as_pods));
-        let rivals = match (&self.reserved_for, worker.is_pod()) {
-            // Nobody has named this pod, so --tenant is no word that its cache is empty.
-            (Some(_), true) => unreserved.and(&self.claim),
+        let rivals = match &self.worker {
+            // Nobody has named a pod, so --tenant is no word that its cache is empty.
+            _ if self.reserved_for.is_some() || !self.deed.is_empty() => self.deed.clone(),
             // A pod has one UID, so it cannot be another pod under a new name.
-            (None, true) if unreserved.is_empty() => reserved(false),
-            (None, false) if unreserved.is_empty() => reserved(false).and(&reserved(true)),
-            _ => Claim::default(),
+            None => reserved(false),
+            Some(name) if ledger.was_reserved(weights, name) == Some(false) => Claim::default(),
+            Some(_) => reserved(false).and(&reserved(true)),
         };
         self.rivals = (!rivals.is_empty()).then(|| ledger.claimant(&rivals));
+    }
+
+    /// It counts from the next [`follow`](Self::follow).
+    pub fn note_deed(&mut self, tenant: Claim) {
+        self.deed = tenant;
+    }
+
+    pub fn has_deed(&self) -> bool {
+        !self.deed.is_empty()
     }
 
     pub fn note_recorded(&mut self, weights: Claimed) {
         self.recorded = Some(weights);
     }
 
-    pub fn is_recorded(&self) -> bool {
+    fn is_recorded(&self) -> bool {
         self.recorded.as_ref() == Some(&self.weights)
     }
 
@@ -210,22 +226,34 @@ impl Isolation {
         self.rivals.as_ref().is_some_and(|it| !it.as_ref().is_some_and(|it| it.has_id_of(tenant)))
     }
 
-    /// What the ledger lacks of whose engine this is. It keeps a bridge that has lost its flag, under
-    /// any name, from giving a reserved engine to another, and a reservation from ending this one.
-    pub fn unnoted(&self, ledger: &Ledger, worker: &Claimed) -> Vec<(Claimed, Claim)> {
-        let Some(holder) = self.holder.as_ref().filter(|_| self.ignores_salts()) else {
-            return Vec::new();
-        };
-        let places = match self.reserved_for {
-            Some(_) if self.served.is_some() => {
-                vec![worker.clone(), self.weights.reserved(worker.is_pod())]
+    /// What every router must have before a reserved engine serves `own`. It keeps a bridge that has
+    /// lost its flag, under any name, from giving the engine to another.
+    pub fn reservation(&self, ledger: &Ledger, own: Claim, unix_time: Duration) -> Claims {
+        let claims = Claims::of(self.weights.reserved(self.worker.is_none()), own);
+        match &self.worker {
+            Some(name) if ledger.was_reserved(&self.weights, name) == Some(false) => {
+                claims.and(&ledger.note_on((&self.weights, name), true, unix_time))
             }
-            None if !self.has_rival(holder) => vec![self.weights.at(worker)],
-            _ => Vec::new(),
-        };
-        let own = ledger.claim_by(holder);
-        let lacks = |it: &Claimed| ledger.claim_on(it).and(&own) != ledger.claim_on(it);
-        places.into_iter().filter(lacks).map(|it| (it, own.clone())).collect()
+            _ => claims,
+        }
+    }
+
+    /// The note of whose worker this is, by which another's reservation leaves it to the first
+    /// tenant. It is given once, since the ledger drops the oldest.
+    pub fn take_note(&mut self, ledger: &Ledger, unix_time: Duration) -> Option<Claims> {
+        let (name, holder) = self.worker.as_deref().zip(self.holder.as_ref())?;
+        let is_reserved = self.reserved_for.is_some();
+        let is_own = if is_reserved { self.served.is_some() } else { !self.has_rival(holder) };
+        // Until then it has heard from no router.
+        ledger.nonce().filter(|_| is_own && self.ignores_salts())?;
+        let is_new = self.noted.replace(self.weights.clone()).as_ref() != Some(&self.weights)
+            && ledger.was_reserved(&self.weights, name) < Some(is_reserved);
+        let note = is_new.then(|| ledger.note_on((&self.weights, name), is_reserved, unix_time))?;
+        Some(match is_reserved {
+            // It may have served its tenant while it still passed its trials.
+            true => note.and(&self.reservation(ledger, ledger.claim_by(holder), unix_time)),
+            false => note,
+        })
     }
 
     /// Must be asked just before each request goes to the engine, once no trial is pending.
@@ -252,7 +280,7 @@ impl Isolation {
             return Err(Barred::Pod);
         } else if self.holder.is_none() && !self.claim.is_empty() || self.has_rival(tenant) {
             return Err(Barred::Contested);
-        } else if self.reserved_for.is_none() && !(self.holder.is_some() && self.is_recorded()) {
+        } else if self.holder.is_none() || !self.is_recorded() {
             return Err(Barred::Unrecorded(String::new()));
         }
         self.served.get_or_insert_with(|| tenant.clone());
@@ -280,14 +308,14 @@ mod tests {
     fn claim(isolation: &mut Isolation, names: &[&str]) {
         let (mut ledger, weights) = (Ledger::default(), Claimed::weights("w"));
         names.iter().for_each(|name| ledger.add_claim(&weights, &Claim::of(name)));
-        isolation.follow(&ledger, [&weights, &Claimed::worker("b")]);
+        isolation.follow(&ledger, &weights);
         isolation.note_recorded(weights);
     }
 
     #[test]
     fn the_first_tenant_is_served_only_once_it_alone_is_on_record() {
         let [first, second] = ["0123456789abcdef", "default"].map(|it| Namespace::new(it, ""));
-        let mut isolation = Isolation::new(None, None);
+        let mut isolation = Isolation::new(None, None, None);
         isolation.record(SaltCheck::Unproven);
         assert!(matches!(isolation.admit(&first), Err(Barred::Unrecorded(_))));
         claim(&mut isolation, &[first.tenant.as_str()]);
@@ -298,7 +326,7 @@ mod tests {
 
     #[test]
     fn a_tenant_that_was_served_before_a_pass_ended_keeps_others_out() {
-        let mut isolation = Isolation::new(None, None);
+        let mut isolation = Isolation::new(None, None, None);
         isolation.record(SaltCheck::Honoured);
         assert_eq!(isolation.admit(&Namespace::new("0123456789abcdef", "")), Ok(()));
         isolation.record(SaltCheck::Backed);
@@ -313,7 +341,7 @@ mod tests {
                 _ => ([true, false, false, false], [false, true, false, false]),
             };
             for (name, expected) in [(None, keyless), (Some("acme".into()), reserved)] {
-                let mut isolation = Isolation::new(name, None);
+                let mut isolation = Isolation::new(name, None, None);
                 isolation.record(check);
                 assert_eq!(served(&mut isolation), expected);
             }
@@ -322,7 +350,7 @@ mod tests {
 
     #[test]
     fn a_trial_that_proves_nothing_leaves_a_pass_standing_only_for_the_same_engine() {
-        let mut isolation = Isolation::new(None, None);
+        let mut isolation = Isolation::new(None, None, None);
         isolation.record(SaltCheck::Honoured);
         isolation.record(SaltCheck::Unproven);
         assert_eq!(isolation.check(), SaltCheck::Honoured);
@@ -342,7 +370,7 @@ mod tests {
             &[Pending, Unproven],
             &[Pending, Honoured, Ignored],
         ] {
-            let mut isolation = Isolation::new(None, None);
+            let mut isolation = Isolation::new(None, None, None);
             isolation.record(Honoured);
             assert_eq!(served(&mut isolation), [true; 4]);
             checks.iter().for_each(|&check| isolation.record(check));
@@ -352,7 +380,7 @@ mod tests {
 
     #[test]
     fn a_cache_that_holds_only_its_one_tenants_prompts_goes_on_serving_that() {
-        let mut isolation = Isolation::new(None, None);
+        let mut isolation = Isolation::new(None, None, None);
         isolation.record(SaltCheck::Honoured);
         assert_eq!(isolation.admit(&Namespace::new("default", "")), Ok(()));
         isolation.record(SaltCheck::Ignored);
@@ -362,7 +390,7 @@ mod tests {
     #[test]
     fn only_an_outage_after_the_last_tenants_request_separates_two_processes() {
         for (is_before, is_after) in [(false, false), (true, false), (false, true)] {
-            let mut isolation = Isolation::new(None, None);
+            let mut isolation = Isolation::new(None, None, None);
             isolation.record(SaltCheck::Honoured);
             is_before.then(|| isolation.went_out());
             served(&mut isolation);
@@ -375,7 +403,7 @@ mod tests {
 
     #[test]
     fn a_later_pass_does_not_undo_a_leak() {
-        let mut isolation = Isolation::new(None, None);
+        let mut isolation = Isolation::new(None, None, None);
         [SaltCheck::Ignored, SaltCheck::Pending, SaltCheck::Honoured]
             .into_iter()
             .for_each(|check| isolation.record(check));

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
 
 pub type Stamp = (u64, i64, i64);
 
@@ -91,6 +92,14 @@ impl StateFile {
         let file = self.clone();
         on_own_thread(move || file.save(&value)).await?
     }
+}
+
+/// For a node without `--data`, unless it has no home. `place` tells it from others of its name.
+pub fn default_folder(name: &str, place: &[u8]) -> Option<PathBuf> {
+    let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+        .filter(|folder| folder.is_absolute())
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    Some(state.join(format!("quillpath/{name}-{}", hex::encode(&Sha256::digest(place)[..8]))))
 }
 
 /// Makes a folder and the missing ones above it, so that their names outlast a power cut.

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use quillpath_core::model::ModelSpec;
-use sha2::{Digest, Sha256};
 
 use self::dispatch::Dispatcher;
 use self::metrics::Metrics;
@@ -118,17 +117,13 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The same name at the same address is the same router, even if the cluster secret has changed.
 fn default_folder(name: &str, network: &Network) -> Result<PathBuf> {
-    let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
-        .filter(|folder| folder.is_absolute())
-        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
-        .context("there is no home folder")?;
     let named_after = |prefix: &[u8]| {
-        let id = Sha256::new_with_prefix(prefix).chain_update(&*network.advertised()).finalize();
-        state.join(format!("quillpath/{name}-{}", hex::encode(&id[..8])))
+        let place = [prefix, network.advertised().as_bytes()].concat();
+        quillpath_node::state::default_folder(name, &place).context("there is no home folder")
     };
     // Releases 4998ff3 and 9bb35fe named it after the secret too.
-    let earlier = named_after(&network.keyed(ModelSpec::engine(name)).key_seed.0);
-    let folder = named_after(&[]);
+    let earlier = named_after(&network.keyed(ModelSpec::engine(name)).key_seed.0)?;
+    let folder = named_after(&[])?;
     if earlier.exists() && !folder.exists() {
         std::fs::rename(&earlier, &folder)
             .with_context(|| format!("cannot rename {}", earlier.display()))?;

@@ -244,8 +244,9 @@ impl Rig {
         let [events, replay] = &stream.endpoints;
         let line = format!(
             "bridge --name b --admin {admin} --routers {} --engine {url} \
-             --engine-events {events} --engine-replay {replay}",
-            network.advertised()
+             --engine-events {events} --engine-replay {replay} --data {}",
+            network.advertised(),
+            folder.path().display()
         );
         let Command { args } = Command::parse_from(line.split(' ').chain(flags.iter().copied()));
         tokio::spawn(async { serve(args, std::future::pending()).await.unwrap() });

@@ -8,14 +8,17 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
-use super::table::Entry;
+use super::roster::Roster;
+use super::table::{self, Entry, Table};
+use super::tenure::hash;
 use crate::{Generation, Tenant};
 
-/// What is claimed: the engines of some weights, or one that an operator had reserved.
+/// What is claimed: some engines.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claimed(Arc<str>);
 
@@ -32,26 +35,9 @@ impl Claimed {
         Self(format!("group {name}").into())
     }
 
-    pub fn worker(name: &str) -> Self {
-        Self(format!("worker {name}").into())
-    }
-
-    pub fn pod(uid: &str) -> Self {
-        Self(format!("pod {uid}").into())
-    }
-
-    pub fn is_pod(&self) -> bool {
-        self.0.starts_with("pod ")
-    }
-
     /// The engines of these weights that were reserved, as pods or under some name.
     pub fn reserved(&self, as_pods: bool) -> Self {
         Self(format!("reserved {}{}", if as_pods { "pods of " } else { "" }, self.0).into())
-    }
-
-    /// A worker of these weights that was not.
-    pub fn at(&self, worker: &Self) -> Self {
-        Self(format!("{} of {}", worker.0, self.0).into())
     }
 }
 
@@ -81,7 +67,54 @@ impl Claim {
     }
 }
 
+/// The part of a ledger that says whose engines are, under any secret.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    claims: Table<Claim>,
+    engines: Roster,
+}
+
+impl Claims {
+    pub fn of(Claimed(key): Claimed, claim: Claim) -> Self {
+        Self { claims: [(key, claim)].into(), ..Self::default() }
+    }
+
+    pub fn and(mut self, other: &Self) -> Self {
+        table::merge(&mut self.claims, &other.claims);
+        self.engines.merge(&other.engines);
+        self
+    }
+}
+
 impl Ledger {
+    pub fn claims(&self) -> Claims {
+        let mut claims = Table::new();
+        self.books.values().for_each(|book| table::merge(&mut claims, &book.claims));
+        Claims { claims, engines: self.engines.clone() }
+    }
+
+    pub fn has_claims(&self, wanted: &Claims) -> bool {
+        let own = self.claims();
+        own.clone().and(wanted) == own
+    }
+
+    pub fn add_claims(&mut self, Claims { claims, engines }: &Claims) {
+        for (key, claim) in table::news(claims, &self.claims().claims) {
+            self.add_claim(&Claimed(key), &claim);
+        }
+        self.engines.merge(engines);
+    }
+
+    /// `None` unless the worker of this name is known to have had one tenant.
+    pub fn was_reserved(&self, weights: &Claimed, worker: &str) -> Option<bool> {
+        self.engines.was_reserved(hash(&(weights, worker)))
+    }
+
+    /// The note that a worker has had one tenant, which is yet to be added.
+    pub fn note_on(&self, at: (&Claimed, &str), is_reserved: bool, unix_time: Duration) -> Claims {
+        Claims { engines: self.engines.next(hash(&at), is_reserved, unix_time), ..<_>::default() }
+    }
+
     /// The books of other secrets count too, since a new secret empties no engine.
     pub fn claim_on(&self, Claimed(key): &Claimed) -> Claim {
         let on = |key: &str| {

@@ -11,6 +11,7 @@ mod listing;
 mod models;
 mod outline;
 mod retired;
+mod roster;
 mod saved;
 mod shards;
 mod table;
@@ -26,11 +27,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::book::Book;
-pub use self::claims::{Claim, Claimed};
+pub use self::claims::{Claim, Claimed, Claims};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::models::{Models, TokenizerId};
 pub use self::outline::Outline;
 pub use self::retired::Retired;
+use self::roster::Roster;
 pub use self::saved::Saved;
 pub use self::vetting::{Applicant, Verdict, Vetting};
 use crate::model::ModelSpec;
@@ -54,6 +56,8 @@ pub struct Ledger {
     #[serde(rename = "facts")]
     books: BTreeMap<ClusterId, Book>,
     models: Models,
+    #[serde(default)]
+    engines: Roster,
     /// Stands for this process in the purges that it makes.
     #[serde(skip)]
     writer: u64,
@@ -70,7 +74,7 @@ fn after(last: u64, unix_time: Duration) -> u64 {
 
 impl Ledger {
     pub fn is_empty(&self) -> bool {
-        self.books.is_empty() && self.models.is_empty()
+        self.books.is_empty() && self.models.is_empty() && self.engines.len() == 0
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -78,6 +82,7 @@ impl Ledger {
             self.books.entry(cluster).or_default().merge(book);
         }
         self.models.merge(&other.models);
+        self.engines.merge(&other.engines);
     }
 
     pub fn without_models(self) -> Self {
@@ -93,6 +98,7 @@ impl Ledger {
         Self {
             books: self.books.iter().filter_map(news).collect(),
             models: self.models.news_for(&known.models),
+            engines: self.engines.news_for(&known.engines),
             ..*self
         }
     }

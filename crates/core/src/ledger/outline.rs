@@ -34,6 +34,7 @@ impl Ledger {
         Self {
             books,
             models: if is_news { self.models.clone() } else { Models::default() },
+            engines: self.engines.clone(),
             ..*self
         }
     }

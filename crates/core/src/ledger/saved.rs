@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 use super::book::Book;
 use super::earlier::{CountedTenure, HoldersBook};
+use super::roster::Roster;
 use super::{Claim, Claimed, ClusterId, Ledger, Models};
 use crate::{Owner, Tenant};
 
@@ -15,6 +16,7 @@ pub struct Saved {
     cluster: Option<ClusterId>,
     facts: Option<BTreeMap<ClusterId, Book>>,
     models: Models,
+    engines: Roster,
     /// Release 92908b1b wrote this in place of `facts`.
     books: Option<BTreeMap<ClusterId, HoldersBook>>,
     /// Releases 4998ff3 and 9bb35fe wrote this, and no `cluster`.
@@ -54,6 +56,6 @@ impl Saved {
             claims.insert(Claimed::REST.into(), Claim::of(Tenant::OPEN));
         }
         books.retain(|_, book| *book != Book::default());
-        Ledger { cluster, books, models, writer: 0 }
+        Ledger { cluster, books, models, engines: self.engines, writer: 0 }
     }
 }

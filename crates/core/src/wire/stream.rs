@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::codec::known_items;
 use super::{JobId, Load, Mate, Order, Update, packed};
 use crate::TenantTag;
-use crate::ledger::{Claim, Claimed, Ledger, Outline};
+use crate::ledger::{Claim, Claimed, Claims, Ledger, Outline};
 use crate::model::ModelSpec;
 use crate::wire::FleetSize;
 use crate::wire::Holdings;
@@ -253,11 +253,12 @@ pub enum ToRouter {
     Outline(Box<Outline>),
     /// Part of the answer to [`FromRouter::TakeStock`]. An empty one ends it.
     Stock(Vec<Stock>),
-    /// From a bridge, on a link that carries nothing else. The router takes the claim unless it has
-    /// one, so an empty one only asks.
+    /// From a bridge, on a link that carries nothing else. The router takes what is `known`, and then
+    /// the claim unless it has one, so an empty one only asks.
     Claim {
         claimed: Claimed,
         claim: Claim,
+        known: Box<Claims>,
     },
     /// From a bridge of a group, on a link that carries nothing else. Each gets [`FromRouter::Mates`].
     Mate {
@@ -310,9 +311,9 @@ pub enum FromRouter {
     /// router still wants, and how many [numbered](Update::is_numbered) updates it has taken of each.
     /// All others are cancelled.
     Resume(Vec<(JobId, u64)>),
-    /// The claim that the router has, and whether that would outlast its restart.
+    /// The claims that the router has, and whether they would outlast its restart.
     Claim {
-        claim: Claim,
+        claims: Claims,
         is_saved: bool,
     },
     /// The other bridges of the group that have lately spoken to this router.

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures_util::TryFutureExt;
-use quillpath_core::ledger::{ClusterId, Ledger, Retired, Saved};
+use quillpath_core::ledger::{Claims, ClusterId, Ledger, Retired, Saved};
 use quillpath_core::model::ModelSpec;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -62,6 +62,12 @@ impl SharedLedger {
                 news.correct_dates(ledger, unix_time());
                 ledger.merge(&news);
             });
+        }
+    }
+
+    pub fn add_claims(&self, heard: &Claims) {
+        if !self.get().has_claims(heard) {
+            self.change(|ledger| ledger.add_claims(heard));
         }
     }
 

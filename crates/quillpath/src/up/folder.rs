@@ -126,6 +126,10 @@ impl Folder {
         self.path.join("routers").join(name)
     }
 
+    pub fn bridge(&self) -> PathBuf {
+        self.path.join("bridge")
+    }
+
     pub fn stores(&self) -> PathBuf {
         self.path.join("stores")
     }

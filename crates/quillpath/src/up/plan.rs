@@ -60,6 +60,9 @@ pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(
             argv.flag("listen", outside.bind(link));
             argv.optional("advertise", args.hosts.advertise.as_ref().map(|_| &address));
             argv.path("data", data.as_deref())?;
+            if role == Role::Bridge {
+                argv.path("data", Some(&folder.bridge()))?;
+            }
             if role == Role::Router {
                 argv.path("data", Some(&folder.router(&name)))?;
                 let others: Vec<&str> =

@@ -1,0 +1,117 @@
+//! The record of whose prompts an engine holds that lies beside it, and so outlasts every router.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use k8s_openapi::api::coordination::v1::Lease;
+use kube::Api;
+use quillpath_core::ledger::{Claim, Claims};
+use quillpath_node::state::{StateFile, default_folder, on_own_thread};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Args;
+use super::sources::PodId;
+
+const ANNOTATION: &str = "quillpath/tenant";
+
+#[derive(Clone)]
+pub enum Deeds {
+    /// For engines that an operator has named.
+    Folder(Arc<Folder>),
+    Leases(Leases),
+}
+
+/// A bridge's own copy of the ledger's claims.
+pub struct Folder {
+    /// None if the bridge has neither `--data` nor a home.
+    file: Option<StateFile>,
+    saved: parking_lot::Mutex<Claims>,
+    writing: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Folder {
+    /// Nothing is made until there is a claim, so most bridges need no disk.
+    pub fn open(args: &Args) -> anyhow::Result<Self> {
+        let mut routers = args.holder.routers.clone();
+        routers.sort();
+        let default = || default_folder(&args.holder.node.name, routers.join(",").as_bytes());
+        let file = |folder: &Path| StateFile::new(folder, "claims.json");
+        let file = args.data.clone().or_else(default).as_deref().map(file);
+        let found = file.as_ref().filter(|it| it.stamp().is_some());
+        let saved: Claims = found.map(StateFile::load).transpose()?.unwrap_or_default();
+        Ok(Self { file, saved: saved.into(), writing: Arc::default() })
+    }
+
+    pub fn claims(&self) -> Claims {
+        self.saved.lock().clone()
+    }
+
+    pub async fn keep(self: &Arc<Self>, claims: Claims) -> anyhow::Result<()> {
+        let alone = self.writing.clone().lock_owned().await;
+        let (this, all) = (self.clone(), self.claims().and(&claims));
+        if all == self.claims() {
+            return Ok(());
+        }
+        let advice = "give its bridge a --data folder that it can write, or a --tenant";
+        let file = self.file.clone().context(advice)?;
+        let save = move || {
+            // A request that gives up does not end the write.
+            let _alone = alone;
+            file.save(&all).map(|()| *this.saved.lock() = all)
+        };
+        on_own_thread(save).await?.context(advice)
+    }
+}
+
+/// Whose a pod is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deed {
+    pub tenant: Claim,
+    pub is_reserved: bool,
+}
+
+/// A pod's deed is a Lease. Only one bridge can create that, whichever routers it has, and Kubernetes
+/// deletes it with the pod.
+#[derive(Clone)]
+pub struct Leases(pub Api<Lease>);
+
+fn name_of(pod: &PodId) -> String {
+    format!("quillpath-{}", pod.uid)
+}
+
+fn explained(error: kube::Error) -> anyhow::Error {
+    let advice = match &error {
+        kube::Error::Api(status) if status.code == 403 => {
+            "its bridge needs a Role that may get and create leases"
+        }
+        _ => "its bridge cannot ask Kubernetes for the pod's lease",
+    };
+    tracing::debug!("{advice}: {error}");
+    anyhow::anyhow!(advice)
+}
+
+impl Leases {
+    pub async fn read(&self, pod: &PodId) -> anyhow::Result<Option<Deed>> {
+        let name = name_of(pod);
+        let deed = |it: Lease| serde_json::from_str(it.metadata.annotations?.get(ANNOTATION)?).ok();
+        let found = self.0.get_opt(&name).await.map_err(explained)?;
+        found.map(|it| deed(it).with_context(|| format!("the lease {name} is damaged"))).transpose()
+    }
+
+    /// Gives the pod this deed unless it has one, and returns the one that it has.
+    pub async fn offer(&self, pod: &PodId, deed: Deed) -> anyhow::Result<Deed> {
+        let lease = serde_json::from_value(json!({"metadata": {
+            "name": name_of(pod),
+            "annotations": {ANNOTATION: serde_json::to_string(&deed)?},
+            "ownerReferences": [{"apiVersion": "v1", "kind": "Pod", "name": pod.name, "uid": pod.uid}],
+        }}))?;
+        match self.0.create(&Default::default(), &lease).await {
+            Err(kube::Error::Api(status)) if status.code == 409 => {
+                self.read(pod).await?.context("the pod's lease has just been deleted")
+            }
+            outcome => outcome.map(|_| deed).map_err(explained),
+        }
+    }
+}
