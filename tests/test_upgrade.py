@@ -207,6 +207,27 @@ def test_a_name_that_has_other_keys_than_the_routers_last_read_gets_no_cache(rel
     assert not credit(start(nodes, "stores/store-0", "stores/store-1"), TRUNK, "acme")
 
 
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_a_rotation_before_the_migration_keeps_the_cache(release, nodes):
+    file = unpack(release, nodes.folder)
+    for name in ("globex", "acme", "acme"):
+        key = tenant("rotate", name, "--tenants", file)
+    assert "caches: 2." in tenant("migrate", "--tenants", file, "--from", nodes.folder)
+    router = start(nodes, "stores/store-0", "stores/store-1")
+    assert held(router, TRUNK) == len(TRUNK) and cached(router, key, TRUNK) > 0
+
+
+@pytest.mark.parametrize("is_signed_again", [False, True])
+def test_a_hand_over_between_a_rotation_and_the_migration_gets_no_cache(is_signed_again, nodes):
+    file = unpack("92908b1b", nodes.folder)
+    key = tenant("rotate", "acme", "--tenants", file)
+    file.write_text(file.read_text().replace(key, "sk-new"))
+    if is_signed_again:
+        tenant("rotate", "acme", "--tenants", file)
+    assert '"acme"' in tenant("migrate", "--tenants", file, "--from", nodes.folder)
+    assert not credit(start(nodes, "stores/store-0", "stores/store-1"), TRUNK, "acme")
+
+
 def test_blocks_that_name_no_owner_outlast_purges_and_removals_of_other_tenants(nodes):
     file = migrated("674b11b", nodes.folder)
     tenant("add", "stranger", "--tenants", file)

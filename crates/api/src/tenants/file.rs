@@ -31,6 +31,8 @@ pub struct Listing {
     pub keys: HashMap<KeyHash, Arc<str>>,
     pub tenants: HashMap<Arc<str>, Settings>,
     pub(super) has_ids: bool,
+    /// Each `id_from` whose `id_check` fits.
+    pub(super) id_sources: HashMap<Arc<str>, Box<str>>,
     /// The tenants whose `id_check` does not fit, in order.
     stale: Vec<Arc<str>>,
     /// What is wrong with the file that has come since this one, and the keys which that revokes.
@@ -195,7 +197,7 @@ impl Reader<'_> {
         let Entry::Vacant(place) = listing.tenants.entry(tenant.clone()) else {
             return Err(fault(name, "duplicate key"));
         };
-        let (Written { keys, id, check }, mut settings) = entry(name, settings)?;
+        let (Written { keys, id, check, source }, mut settings) = entry(name, settings)?;
         if let Some(id) = &id
             && !ids.insert(*id.get_ref())
         {
@@ -219,8 +221,12 @@ impl Reader<'_> {
         }
         (settings.id, settings.basis) =
             Fingerprint::of(&tenant, &mut hashes).id(id.map(Spanned::into_inner), check);
-        if settings.basis == IdBasis::Stale {
-            listing.stale.push(tenant);
+        match (settings.basis, source) {
+            (IdBasis::Stale, _) => listing.stale.push(tenant),
+            (IdBasis::Checked, Some(source)) => {
+                _ = listing.id_sources.insert(tenant, source.into())
+            }
+            _ => {}
         }
         place.insert(settings);
         Ok(())
@@ -241,6 +247,7 @@ struct Written<'a> {
     keys: &'a [Spanned<DeValue<'a>>],
     id: Option<Spanned<TenantId>>,
     check: Option<&'a str>,
+    source: Option<&'a str>,
 }
 
 fn entry<'a, T>(
@@ -249,6 +256,7 @@ fn entry<'a, T>(
 ) -> Result<(Written<'a>, Settings), Fault> {
     let missing = || fault(name, "expected [tenants.NAME] with keys = [\"KEY\"] below it");
     let (mut keys, mut id, mut check, mut found) = (None, None, None, Settings::default());
+    let mut source = None;
     for (setting, value) in settings.as_table().ok_or_else(missing)? {
         let wrong = |problem| fault(value, problem);
         match &**setting.get_ref() {
@@ -265,6 +273,10 @@ fn entry<'a, T>(
             "id_check" => {
                 let text = value.get_ref().as_str();
                 check = Some(text.ok_or_else(|| wrong("`id_check` must be a quoted string"))?);
+            }
+            "id_from" => {
+                let text = value.get_ref().as_str();
+                source = Some(text.ok_or_else(|| wrong("`id_from` must be a quoted string"))?);
             }
             "requests_ended" => {
                 let text = value.get_ref().as_str();
@@ -298,13 +310,13 @@ fn entry<'a, T>(
             _ => {
                 let limits = Measure::ALL.map(Measure::setting).join(", ");
                 let problem = format!(
-                    "unknown setting; a tenant has keys, id, id_check, requests_ended, weight, priority, max_wait_s, {limits}"
+                    "unknown setting; a tenant has keys, id, id_check, id_from, requests_ended, weight, priority, max_wait_s, {limits}"
                 );
                 return Err(fault(setting, &problem));
             }
         }
     }
-    Ok((Written { keys: keys.ok_or_else(missing)?, id, check }, found))
+    Ok((Written { keys: keys.ok_or_else(missing)?, id, check, source }, found))
 }
 
 fn limit(value: &DeValue<'_>) -> Option<u32> {

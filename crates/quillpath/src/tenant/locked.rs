@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quillpath_api::tenants::file::{self, Listing, Settings};
+use quillpath_core::KeyHash;
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 
 /// Where Linux keeps a file's access list, and the most that it holds.
@@ -52,6 +53,10 @@ impl LockedFile {
             Some(owner) => format!("that is a key, and not a name; its tenant is {owner:?}"),
             None => format!("{} has no tenant {name:?}", self.path.display()),
         })
+    }
+
+    pub fn keys_of(&self, name: &str) -> Vec<KeyHash> {
+        self.listing.keys.iter().filter(|it| **it.1 == *name).map(|it| *it.0).collect()
     }
 
     pub fn draft(mut self, text: String) -> Result<Draft> {

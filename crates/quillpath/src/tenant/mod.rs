@@ -12,10 +12,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use quillpath_api::tenants::file::{self, Listing, some_of};
-use quillpath_api::tenants::migration::{OldCaches, Plan};
+use quillpath_api::tenants::migration::{OldCaches, Plan, id_source};
 use quillpath_api::tenants::{KEY_BYTES, KEY_PREFIX};
 use quillpath_core::{IdBasis, TenantId, TenantTag};
 
+use self::entry::Entry;
 use self::locked::LockedFile;
 use crate::client::RouterArgs;
 use crate::names;
@@ -166,8 +167,17 @@ fn add(Named { name, file }: &Named) -> Result<()> {
 /// default id would be the same for everyone who ever has the name.
 fn id_in_force(file: &LockedFile, name: &str) -> Result<TenantId> {
     let settings = file.tenant(name)?;
-    let has_keys = || file.listing.keys.values().any(|it| **it == *name);
+    let has_keys = || !file.keys_of(name).is_empty();
     if settings.basis.is_from_keys() && !has_keys() { new_id() } else { Ok(settings.id) }
+}
+
+/// An entry's first id must not hide from `migrate` which keys it had.
+fn sign(file: &LockedFile, entry: &mut Entry<'_>, id: TenantId) {
+    let is_first = entry.written_id().is_none();
+    entry.sign(id);
+    if is_first {
+        entry.set("id_from", &id_source(id, &file.keys_of(entry.name)));
+    }
 }
 
 fn rotate(rotation: &Rotation) -> Result<()> {
@@ -186,7 +196,7 @@ fn rotate(rotation: &Rotation) -> Result<()> {
         key.iter().for_each(|key| entry.push_key(key));
         entry.revoke_older(|old| !keep_old && only.as_deref().is_none_or(|it| it == old));
         if basis != IdBasis::Bare {
-            entry.sign(id);
+            sign(&file, entry, id);
         }
         if *end_requests {
             entry.set("requests_ended", &jiff::Timestamp::now().to_string());
@@ -208,7 +218,7 @@ fn keep(Named { name, file }: &Named) -> Result<()> {
     if basis.is_from_keys() {
         let text = text::edit_one(&file.text, name, |entry| {
             id = entry.written_id().unwrap_or(id);
-            entry.sign(id);
+            sign(&file, entry, id);
         })?;
         file.draft(text)?.commit()?;
     }
@@ -220,8 +230,8 @@ async fn remove(Named { name, file }: &Named, routers: &RouterArgs) -> Result<()
     let file = LockedFile::open(&file.path)?;
     let (id, text) = (file.tenant(name)?.id, text::remove(&file.text, name)?);
     // A file that lags, or is rolled back, may give these keys another id than this one does.
-    let keys = file.listing.keys.iter().filter(|it| **it.1 == **name);
-    let mut earlier = Vec::from_iter(keys.map(|(&key, _)| TenantId::of_key(name, key)));
+    let mut earlier =
+        Vec::from_iter(file.keys_of(name).into_iter().map(|key| TenantId::of_key(name, key)));
     text::edit_one(&file.text, name, |entry| earlier.extend(entry.written_id()))?;
     let draft = file.draft(text)?;
     let unconfirmed =

@@ -26,6 +26,7 @@ const KEPT_LEDGER: &str = "ledger.old.json";
 const ROSTERS: [&str; 2] = ["tenants.json", "tenants.old.json"];
 /// A store of release 674b11b had this, and no ledger.
 const FIRST_STORE: &str = "blocks-v1.sqlite";
+const KNOWN_BYTES: usize = 8;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -51,7 +52,7 @@ pub struct OldCaches {
 
 /// What a migration would do to a file.
 pub struct Plan {
-    /// The entries without an id that have a cache.
+    /// The entries without an id of their own that have a cache.
     pub ids: BTreeMap<Arc<str>, TenantId>,
     /// The entries that will reach no earlier cache, in order.
     pub cold: Vec<Arc<str>>,
@@ -115,7 +116,13 @@ impl OldCaches {
                 continue;
             }
             let keys = keys.get(&**name).map_or(&[][..], Vec::as_slice);
-            let id = (settings.basis == IdBasis::Default).then(|| self.id_of(name, keys)).flatten();
+            let id = match listing.id_sources.get(name) {
+                Some(source) => {
+                    keys_behind(source, settings.id).and_then(|keys| self.id_of(name, &keys))
+                }
+                None if settings.basis == IdBasis::Default => self.id_of(name, keys),
+                None => None,
+            };
             match id.filter(|&id| taken.insert(id)) {
                 Some(id) => _ = plan.ids.insert(name.clone(), id),
                 None => plan.cold.push(name.clone()),
@@ -137,6 +144,24 @@ impl OldCaches {
         let former = formers.chain(self.formers.get(name)).max();
         generations::find(former, &self.rosters, name, keys).map(heir)
     }
+}
+
+/// An entry's `id_from`, which a command writes as it gives the entry its first `id`. It has as much
+/// of each key's hash as earlier releases kept, so a migration still knows it after a rotation.
+pub fn id_source(id: TenantId, keys: &[KeyHash]) -> String {
+    let starts = keys.iter().map(|key| format!(" {}", hex::encode(&key[..KNOWN_BYTES])));
+    format!("{id}{}", String::from_iter(starts))
+}
+
+/// `None` if the entry has had another id since.
+fn keys_behind(source: &str, id: TenantId) -> Option<Vec<KeyHash>> {
+    let mut words = source.split(' ');
+    words.next().filter(|&first| TenantId::parse(first) == id)?;
+    let padded = |start| {
+        let mut key = KeyHash::default();
+        hex::decode_to_slice(start, &mut key[..KNOWN_BYTES]).ok().map(|()| key)
+    };
+    words.map(padded).collect()
 }
 
 /// Many names have one generation, so the id's number is there to tell them apart.
