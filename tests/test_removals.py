@@ -213,3 +213,26 @@ def test_a_removed_key_stays_refused_through_a_change_of_secret_while_its_entry_
     secret.write_text("the second secret of this cluster")
     assert takes(router.restart(), "o")
     promise(not takes(router, "a"))
+
+
+@pytest.mark.parametrize("keeps_router", [True, False])
+def test_a_purge_holds_after_a_restore_and_a_return_to_the_old_secret(nodes, keeps_router):
+    def restart(text, *while_stopped):
+        for node in nodes.nodes:
+            node.stop()
+        done = quillpath("store", *while_stopped, "--data", store.data)
+        assert done.returncode == 0, done
+        secret.write_text(f"the {text} secret of this cluster")
+        keeps_router or shutil.rmtree(nodes.folder / router.name)
+        for node in nodes.nodes:
+            node.start()
+        nodes.ready()
+
+    secret, backup = nodes.folder / "secret", nodes.folder / "backup"
+    secret.write_text("the first secret of this cluster")
+    router, _, store = filled(nodes, "--cluster-secret-file", secret)
+    restart("second", "backup", "--to", backup)
+    assert purge(router, "acme").returncode == 0
+    restart("first", "restore", "--from", backup, "--replace")
+    eventually(lambda: not on_disk(store, "acme", [PROMPT]), "the erasure")
+    assert cached(router, "a", PROMPT) == 0 and on_disk(store, "other", [PROMPT])

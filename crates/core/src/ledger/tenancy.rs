@@ -82,10 +82,15 @@ impl Ledger {
         self.purge_tag(TenantTag::of(name));
     }
 
+    /// It holds under each secret that this copy knows of, since the cluster may go back to one.
     pub fn purge_tag(&mut self, tag: TenantTag) {
-        let (writer, cluster) = (self.writer, self.cluster);
-        self.book_mut().tenures.update(tag, |tenure| tenure.purge(writer, cluster));
-        self.book_mut().has_purge = true;
+        self.book_mut();
+        for (&cluster, book) in &mut self.books {
+            // No two secrets may have one generation, or a store could not tell their blocks apart.
+            let writer = self.writer ^ self.cluster.0 ^ cluster.0;
+            book.tenures.update(tag, |tenure| tenure.purge(writer, cluster));
+            book.has_purge = true;
+        }
     }
 
     /// Purges a name, and closes its id for good, so that a router whose file lags cannot refill
