@@ -5,7 +5,7 @@ import shutil
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
-from fleet import known_bug, metric, promise
+from fleet import metric
 from tenancy import cached, change, id_of, list_keys, purge, send, show, takes, tenant, with_id
 from test_purges import begin_stream
 from test_store_damage import on_disk
@@ -203,16 +203,33 @@ def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nod
     assert on_disk(store, "other", [PROMPT])
 
 
-@known_bug("new_secret_reopens_ids")
 def test_a_removed_key_stays_refused_through_a_change_of_secret_while_its_entry_is_listed(nodes):
-    """Another secret's removals may be another cluster's, which must lock out nobody here."""
+    """Another secret's removals may be another cluster's, so they bar keys and close no id."""
     secret = nodes.folder / "secret"
     secret.write_text("the first secret of this cluster")
     router, _, _ = filled(nodes, "--cluster-secret-file", secret)
     remove(nodes, router, "acme")
     secret.write_text("the second secret of this cluster")
     assert takes(router.restart(), "o")
-    promise(not takes(router, "a"))
+    assert not takes(router, "a") and "tenant rotate" in send(router, "a", [1]).body
+    key = tenant(nodes, "rotate", "acme")
+    eventually(lambda: takes(router, key), "the new key")
+
+
+def test_a_foreign_disks_removal_bars_only_the_same_key_and_costs_no_cache(nodes):
+    staging, worker, store = filled(nodes)
+    list_keys(nodes, acme=with_id("one", "a"), other=with_id("two", "o"))
+    show(staging, nodes.tenants, nodes.tenants.read_text())
+    remove(nodes, staging, "acme"), remove(nodes, staging, "other")
+    staging.stop(), worker.stop(), store.stop()
+    list_keys(nodes, acme=with_id("one", "a", "own"), other=with_id("three", "o"))
+    flags = ["--cluster-secret-file", shutil.copy(nodes.block_secret, nodes.folder / "secret")]
+    live = nodes.router(*flags)
+    nodes.worker(*flags, "--routers", live.listen), nodes.ready()
+    cached(live, "a", PROMPT)
+    store.start(*flags, "--routers", live.listen)
+    eventually(lambda: not takes(live, "a"), "the removal")
+    assert cached(live, "own", PROMPT) == WHOLE and takes(live, "o")
 
 
 @pytest.mark.parametrize("keeps_router", [True, False])

@@ -143,6 +143,10 @@ impl Head {
             (Unserved::Removed, _) => {
                 "the API key's tenant was removed; its entry in the tenants file needs a new id"
             }
+            (Unserved::RemovedElsewhere, _) => {
+                "the API key's tenant was removed under another cluster secret; if it is to stay, \
+                 `quillpath tenant rotate` gives it a new key"
+            }
             (Unserved::Unlisted, Some(_)) => "the API key belongs to no tenant",
             (Unserved::Unlisted, None) => {
                 "no API key; send one as `Authorization: Bearer KEY` or `x-api-key: KEY`"

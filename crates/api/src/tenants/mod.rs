@@ -57,6 +57,8 @@ pub enum Unserved {
     Unlisted,
     /// The file has it, but its tenant was removed.
     Removed,
+    /// The same, under another cluster secret.
+    RemovedElsewhere,
 }
 
 type Watches = Mutex<HashMap<u64, Watched>>;
@@ -130,12 +132,12 @@ impl Tenants {
     /// The tenant of a request that bears `key`. Wait until the file is [`fresh`](Self::fresh) first.
     pub fn identify(&self, key: Option<&[u8]>) -> Result<Tenant, Unserved> {
         let tenant = self.listed(key).ok_or(Unserved::Unlisted)?;
-        if self.is_removed(&tenant, || key.map(hash)) { Err(Unserved::Removed) } else { Ok(tenant) }
+        self.removal(&tenant, || key.map(hash)).map_or(Ok(tenant), Err)
     }
 
     /// An id that follows from keys changes with any edit of them, so a file that lags may have one
     /// that the removal never saw. There the key decides.
-    fn is_removed(&self, tenant: &Tenant, key: impl Fn() -> Option<KeyHash>) -> bool {
+    fn removal(&self, tenant: &Tenant, key: impl Fn() -> Option<KeyHash>) -> Option<Unserved> {
         let ledger = self.ledger.get();
         let has_id_from_keys = || {
             self.file.as_ref().is_some_and(|(_, listing)| {
@@ -146,7 +148,12 @@ impl Tenants {
                     .is_some_and(|it| it.basis.is_from_keys())
             })
         };
-        ledger.is_removed(tenant) || ledger.has_removed_key(tenant, key) && has_id_from_keys()
+        if ledger.is_removed(tenant) || ledger.has_removed_key(tenant, &key) && has_id_from_keys() {
+            return Some(Unserved::Removed);
+        }
+        ledger
+            .was_removed_elsewhere(tenant, key, has_id_from_keys)
+            .then_some(Unserved::RemovedElsewhere)
     }
 
     /// Whether the cache that a request was given has been ended since.
@@ -255,7 +262,7 @@ impl Tenants {
 
     /// Ends the requests of closed ids, however late this router hears of them.
     pub fn end_removed(&self) {
-        self.cancel_watches(|it| self.is_removed(&it.tenant, || it.key));
+        self.cancel_watches(|it| self.removal(&it.tenant, || it.key).is_some());
     }
 
     fn cancel_watches(&self, is_ended: impl Fn(&Watched) -> bool) {

@@ -72,9 +72,22 @@ impl Ledger {
 
     /// Whether an entry of this name had the key when it was removed. Most names need no `key`.
     pub fn has_removed_key(&self, tenant: &Tenant, key: impl Fn() -> Option<KeyHash>) -> bool {
-        let tenure = self.tenure(tenant.tag());
-        !tenure.closed.is_empty()
-            && key().is_some_and(|key| tenure.is_closed(TenantId::of_key(tenant.as_str(), key)))
+        self.tenure(tenant.tag()).has_closed_key(tenant.as_str(), key)
+    }
+
+    /// Whether this entry was removed under another secret, and had the key then. That may have been
+    /// in another cluster, so only the key is barred, and a new one reaches the cache.
+    pub fn was_removed_elsewhere(
+        &self,
+        tenant: &Tenant,
+        key: impl Fn() -> Option<KeyHash>,
+        has_id_from_keys: impl Fn() -> bool,
+    ) -> bool {
+        let others = self.books.iter().filter(|it| *it.0 != self.cluster);
+        others.filter_map(|it| it.1.tenures.get(tenant.tag())).any(|tenure| {
+            tenure.has_closed_key(tenant.as_str(), &key)
+                && (tenure.is_removed(tenant.generation()) || has_id_from_keys())
+        })
     }
 
     /// Ends the cache of every id that a name has had.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::ClusterId;
-use crate::{Generation, Tenant, TenantId};
+use crate::{Generation, KeyHash, Tenant, TenantId};
 
 /// A generation is this mark, then 23 bits that stand for the name's purges, then 40 bits of the
 /// id. They decide what is erased. What is shared follows from the tenant's seed, which covers both
@@ -97,6 +97,11 @@ impl Tenure {
 
     pub fn is_closed(&self, id: TenantId) -> bool {
         !self.closed.is_empty() && self.has_closed(number_of(id) & ID_BITS)
+    }
+
+    pub fn has_closed_key(&self, name: &str, key: impl Fn() -> Option<KeyHash>) -> bool {
+        !self.closed.is_empty()
+            && key().is_some_and(|key| self.is_closed(TenantId::of_key(name, key)))
     }
 
     fn has_closed(&self, id_bits: u64) -> bool {
