@@ -6,7 +6,7 @@ import time
 import pytest
 from clients import expected, prompt_of, quillpath
 from cluster import eventually
-from fleet import known_bug, metric, promise
+from fleet import metric
 from tenancy import cached, list_keys, purge, send
 
 PROMPT = prompt_of("revocation", 256)
@@ -157,7 +157,7 @@ def test_prune_lists_the_blocks_that_no_entry_has_and_erases_them_only_with_yes(
     assert metric(nodes["store-0"], "store_blocks ") == 8
 
 
-def test_a_router_that_sees_only_the_copy_that_a_command_replaced_reports_it(nodes):
+def test_a_router_that_sees_only_the_copy_that_an_editor_replaced_reports_it(nodes):
     """An open file's path leads to the old copy, as the mount of one file in a container does."""
     key = tenant(nodes, "add", "acme")
     held = nodes.enter_context(nodes.tenants.open())
@@ -165,13 +165,15 @@ def test_a_router_that_sees_only_the_copy_that_a_command_replaced_reports_it(nod
     nodes.worker()
     nodes.ready()
     assert statuses(router, key) == [200] and not metric(router, "tenants_file_bad")
-    tenant(nodes, "rotate", "acme")
+    for _ in range(2):
+        old, key = key, tenant(nodes, "rotate", "acme")
+        eventually(lambda it=(old, key): statuses(router, *it) == [401, 200], "the rotation")
+    list_keys(nodes, acme=["sk-new"])
     eventually(lambda: metric(router, "tenants_file_bad"), "the report")
     status = quillpath("status", "--admin", router.admin)
     assert status.returncode == 1 and "mount its folder" in status.stdout, status
 
 
-@known_bug("linked_file_keeps_revoked_key")
 def test_a_rotation_reaches_a_router_that_reads_a_hard_link(nodes):
     key, link = tenant(nodes, "add", "acme"), nodes.folder / "link.toml"
     link.hardlink_to(nodes.tenants)
@@ -179,7 +181,18 @@ def test_a_rotation_reaches_a_router_that_reads_a_hard_link(nodes):
     nodes.ready()
     tenant(nodes, "rotate", "acme")
     time.sleep(1)
-    promise(statuses(router, key) == [401])
+    assert statuses(router, key) == [401]
+
+
+def test_a_command_finishes_the_work_of_one_that_was_killed_before_it_reached_a_link(nodes):
+    key, link = tenant(nodes, "add", "acme"), nodes.folder / "link.toml"
+    link.hardlink_to(nodes.tenants), link.chmod(0o400)
+    (nodes.folder / ".tenants.toml.original").hardlink_to(link)
+    list_keys(nodes, acme=["sk-second"]), nodes.tenants.chmod(0o440)
+    new = tenant(nodes, "rotate", "acme")
+    assert link.samefile(nodes.tenants) and link.stat().st_mode & 0o777 == 0o440
+    assert new in link.read_text() and key not in link.read_text()
+    assert not list(nodes.folder.glob(".tenants*"))
 
 
 def test_a_purge_of_a_revoked_key_is_refused_since_it_would_erase_nothing(nodes):

@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,6 +99,17 @@ pub struct Settings {
 
 pub fn hash(key: &[u8]) -> KeyHash {
     Sha256::digest(key).into()
+}
+
+/// A command rewrites the copy that it has just replaced, which this may have opened before that.
+pub fn read(path: &Path) -> Result<Vec<u8>, String> {
+    let stamp = || std::fs::metadata(path).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()));
+    let attempt = || {
+        let (before, bytes) = (stamp(), std::fs::read(path));
+        (stamp() == before || !path.is_file()).then_some(bytes)
+    };
+    let bytes = (0..4).find_map(|_| attempt()).unwrap_or_else(|| std::fs::read(path));
+    bytes.map_err(|error| error.to_string())
 }
 
 pub fn parse(path: &Path, read: Result<Vec<u8>, String>) -> anyhow::Result<Listing> {

@@ -96,7 +96,7 @@ impl Tenants {
     pub fn open(path: Option<&Path>) -> Result<Self> {
         let mut tenants = Self::default();
         if let Some(path) = path {
-            let contents = std::fs::read(path).map_err(|error| error.to_string());
+            let contents = file::read(path);
             let listing = file::parse(path, contents.clone())?;
             ensure!(
                 !listing.tenants.is_empty(),

@@ -94,7 +94,8 @@ async fn read(path: &Path) -> Contents {
                 .into(),
         );
     }
-    tokio::fs::read(path).await.map_err(|error| error.to_string())
+    let path = path.to_owned();
+    spawn_blocking(move || file::read(&path)).await.map_err(|error| error.to_string())?
 }
 
 fn is_blank(contents: &Contents) -> bool {

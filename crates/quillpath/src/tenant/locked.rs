@@ -1,9 +1,12 @@
 //! Replaces a tenants file whole, one command at a time.
+//!
+//! A hard link, or a mount of the file alone, stays with the old inode. So while the new copy stands
+//! in for it, that inode is rewritten, and then it is put back.
 
 use std::ffi::OsString;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +31,9 @@ pub struct LockedFile {
 pub struct Draft {
     // Dropped first, so that it is gone before the next command has the lock.
     path: tempfile::TempPath,
+    /// Locked, so that no command begins while it stands in.
+    file: File,
+    text: String,
     old: LockedFile,
 }
 
@@ -61,13 +67,18 @@ impl LockedFile {
 
     pub fn draft(mut self, text: String) -> Result<Draft> {
         self.listing = Listing::default();
-        let mut name = OsString::from(".");
-        name.extend([self.path.file_name().unwrap_or_default(), ".draft".as_ref()]);
-        let path = tempfile::TempPath::try_from_path(self.path.with_file_name(name))?;
-        write_like(&self.file, &path, &text)
+        let path = tempfile::TempPath::try_from_path(self.beside("draft"))?;
+        let file = write_like(&self.file, &path, &text)
             .with_context(|| format!("cannot write a new copy of {}", self.path.display()))?;
-        file::parse(&self.path, Ok(text.into())).context("the edit would spoil the file")?;
-        Ok(Draft { path, old: self })
+        file::parse(&self.path, Ok(text.clone().into()))
+            .context("the edit would spoil the file")?;
+        Ok(Draft { path, file, text, old: self })
+    }
+
+    fn beside(&self, ending: &str) -> PathBuf {
+        let mut name = OsString::from(".");
+        name.extend([self.path.file_name().unwrap_or_default(), ".".as_ref(), ending.as_ref()]);
+        self.path.with_file_name(name)
     }
 }
 
@@ -78,11 +89,41 @@ impl Draft {
             fs::read(path).is_ok_and(|now| now == self.old.text.as_bytes()),
             "another program changed {shown} meanwhile, so it is left as it is; run this again"
         );
+        // A command that was killed may have left the inode there, and this one then finishes its work.
+        let original = self.old.beside("original");
+        let is_kept = fs::hard_link(path, &original).is_ok() || is_like(&original, &self.file);
+        ensure!(
+            is_kept || self.old.file.metadata()?.nlink() == 1,
+            "{shown} has hard links that cannot be updated; give routers its folder, and delete them"
+        );
+        let sync_folder = || File::open(path.parent().unwrap_or(path))?.sync_all();
         let renamed = self.path.persist(path).map_err(|failure| failure.error);
-        renamed
-            .and_then(|()| File::open(path.parent().unwrap_or(path))?.sync_all())
-            .with_context(|| format!("cannot replace {shown}"))
+        renamed.and_then(|()| sync_folder()).with_context(|| format!("cannot replace {shown}"))?;
+        let put_back = || {
+            rewrite(&original, &self.file, &self.text)?;
+            fs::rename(&original, path)?;
+            anyhow::Ok(sync_folder()?)
+        };
+        is_kept.then(put_back).transpose().map(drop).with_context(|| {
+            format!("{shown} is changed, but its hard links and mounts are not until the next edit")
+        })
     }
+}
+
+fn is_like(path: &Path, model: &File) -> bool {
+    let both = fs::symlink_metadata(path).ok().zip(model.metadata().ok());
+    both.is_some_and(|(found, model)| found.is_file() && found.uid() == model.uid())
+}
+
+/// It is never empty meanwhile, since routers may be reading it.
+fn rewrite(path: &Path, model: &File, text: &str) -> Result<()> {
+    // It may be read-only.
+    fs::set_permissions(path, Permissions::from_mode(fs::metadata(path)?.mode() | 0o200))?;
+    let file = OpenOptions::new().write(true).open(path)?;
+    copy_access(model, &file)?;
+    file.write_all_at(text.as_bytes(), 0)?;
+    file.set_len(text.len() as u64)?;
+    Ok(file.sync_all()?)
 }
 
 /// The command before this one replaces the file that it had locked, so the lock is tried again.
@@ -105,24 +146,30 @@ fn lock(path: &Path) -> io::Result<(PathBuf, File, Vec<u8>)> {
     }
 }
 
-/// Writes a file that just those can read who can read `model`.
-fn write_like(model: &File, path: &Path, text: &str) -> Result<()> {
+fn write_like(model: &File, path: &Path, text: &str) -> Result<File> {
     // A command that was killed may have left one.
     match fs::remove_file(path) {
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
         _ => {}
     }
     let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    file.lock()?;
+    copy_access(model, &file)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    Ok(file)
+}
+
+/// Lets just those read `file` who can read `model`.
+fn copy_access(model: &File, file: &File) -> Result<()> {
     let old = model.metadata()?;
-    fchown(&file, Some(old.uid()), Some(old.gid()))
+    fchown(file, Some(old.uid()), Some(old.gid()))
         .context("it would lose its owner or group; run this as its owner, or as root")?;
     let mut list = vec![0; ACCESS_LIST_BYTES];
     match fgetxattr(model, ACCESS_LIST, &mut list[..]) {
-        Ok(length) => fsetxattr(&file, ACCESS_LIST, &list[..length], XattrFlags::empty())?,
+        Ok(length) => fsetxattr(file, ACCESS_LIST, &list[..length], XattrFlags::empty())?,
         // The folder may have given it one.
-        Err(_) => _ = fremovexattr(&file, ACCESS_LIST),
+        Err(_) => _ = fremovexattr(file, ACCESS_LIST),
     }
-    file.set_permissions(old.permissions())?;
-    file.write_all(text.as_bytes())?;
-    Ok(file.sync_all()?)
+    Ok(file.set_permissions(old.permissions())?)
 }

@@ -113,7 +113,7 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 fn read(path: &Path) -> Result<Listing> {
-    file::parse(path, std::fs::read(path).map_err(|error| error.to_string()))
+    file::parse(path, file::read(path))
 }
 
 /// A reader that has had enough, such as `head`, is no error.

@@ -186,7 +186,7 @@ pub fn ensure_migrated(path: &Path, folder: &Path) -> Result<()> {
     if nodes.count() == 0 {
         return Ok(());
     }
-    let contents = std::fs::read(path).map_err(|error| error.to_string());
+    let contents = file::read(path);
     let plan = old.plan(&file::parse(path, contents)?);
     if !plan.is_done && !plan.ids.is_empty() {
         bail!(
