@@ -14,14 +14,14 @@
 
 ## Where it is kept
 
-A bridge has no disk, so the claim is a grow-only set of names in the routers' ledger. A set with two names serves nobody.
+Another bridge may take an engine over, so the claim is a grow-only set of names in the routers' ledger. A set with two names serves nobody.
 
 - Merging alone would turn two clients that start together into such a set, for good. So a bridge asks routers in order of address, and each takes a claim only if it has none.
 - A router with an empty folder must not decide while the one with the record is down. So a new claim needs an answer from every entry of `--routers`, and an old one needs only one router that has it on disk. A first draft wrote as it read, which would have left a half-made claim for the next request to trust.
 - Claims under an earlier cluster secret count, since a new secret empties no engine.
 - An earlier release's ledger becomes a claim of `default` on all weights, since that is whose prompts its engines hold.
 
-**Dropped before it was built:** a numbered epoch that an operator raises after emptying the engines. `--tenant` already says that. A reserved engine's use is noted under its worker's name, so that dropping the flag does not give the engine back to the first tenant. That note is not awaited.
+**Dropped before it was built:** a numbered epoch that an operator raises after emptying the engines. `--tenant` already says that. A reserved engine's use is noted under its worker's name, so that dropping the flag does not give the engine back to the first tenant.
 
 **What went wrong.** A full engine that had passed its trial and served one key was no longer called mixed. A silence then made it `unproven`, and that key's alone, where requests used to wait for the next pass. An existing test caught it.
 
@@ -29,4 +29,26 @@ A bridge has no disk, so the claim is a grow-only set of names in the routers' l
 
 **With a tenants file** only `default` could claim at first, so a cluster of one tenant refused that tenant. Letting a file's only tenant claim too was built, but needed a mark on `Tenant` that was no part of its identity. Now any tenant can, by name and id. The price is that a cluster with a file also depends on its ledger, unless it gives `--tenant`.
 
-**Left.** A cluster that loses every ledger, or a new `--dir`, cannot know the last tenant. Nor can anything tell who used an engine before it was bridged.
+## A record that outlasts the routers
+
+Two leaks were left. A reservation was noted after its first prompt. And if every router lost its folder while the bridge restarted, the engine went to a new first tenant.
+
+A reservation is now confirmed as a claim is. That waits for every router only the first time that a tenant reserves engines of some weights, or takes one from the first tenant. Each exchange trades all claims, so a bridge cannot learn of the first tenant without the reservations.
+
+| What else could know | Verdict |
+|---|---|
+| The engine's count of prompts since it started | It does not say whose they were. Refusing a used engine breaks `up --engines` on one that somebody has tried by hand, and a cache behind it outlasts the count |
+| Emptying the engine first | llama.cpp needs `--slot-save-path` for that and vLLM its development mode, and neither reaches a cache behind it. It would also wipe the work of those who use it directly |
+| A marker prompt for each tenant | It is evicted before the prompts that it stands for |
+| A file for each engine's address on the host | It outlives the engine, so a second `up` with a new key would be refused for ever |
+| **A folder beside the bridge** | Chosen for named engines. It is made only when there is a claim. If it cannot be written, a first tenant gets a 503 that names `--data` and `--tenant` |
+| **A Lease for each pod** | Chosen for [pods](pods.md#a-pod-keeps-its-tenant), whose bridges have no lasting disk |
+
+The first four were weighed and not built.
+
+## Keeping the ledger small
+
+It had an entry for every pod or named worker that ever had one tenant. Pods now have none. A worker's entry only excuses it from others' reservations, so dropping one can cause a refusal and never a leak. The ledger keeps the latest 4,096.
+The entry that ends such an excuse replaces it and is dated after it, so an old copy cannot bring the excuse back. For that the list lies outside the books of the secrets: an old secret's would never have been trimmed. A worker writes its entry once, or 4,097 of them would push each other out for ever.
+
+**Left.** Nodes that have lost every record, such as `up` with a new `--dir`, cannot know the last tenant. Nor can anything tell who used an engine before it was bridged. After every ledger is lost, a new pod or bridge can claim the weights before an old one has spoken. They then serve nobody, but a cache that they share was open meanwhile.

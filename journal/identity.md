@@ -47,6 +47,21 @@ A bridge follows the ledger until it has given out its first salt, and reads its
 We wrongly took the generation for a mere label. The names and digests of engines' blocks cover it, so every engine block of 92908b1b would have missed. A tenant now carries the old form too, as its *seal*.
 What is left: blocks that an earlier release wrote look the same under every secret, so a missed purge does not reach them after a change of secret. `tenant prune` or another purge does.
 
+**Going back to an old secret.** A purge was written only in the book of the secret in force, so a restore and a return to the old secret undid it. It is now written in every book that the router has. A cluster that never saw this one's folders still erases nothing here. If no node had the old book at the time, the purge does not reach it.
+
+**A removal, and then a new secret.** The removed keys worked again wherever the entry was still listed. Routers with new folders and a store with an old one see just the same whether the secret has changed or the disk is foreign, so one of the two must lose.
+
+| Option | Outcome |
+|---|---|
+| The nonce names the secret that its router's folder had | One router with an empty folder reopens the keys |
+| Count removals that are older than this secret's nonce | A staging cluster is usually older too, and it asks a clock |
+| Close the id under every secret | A foreign disk costs a tenant its cache |
+| Bar the very keys that the removed entry had | Chosen. A foreign disk stops only a tenant with the same name, id and key, and a rotation lets it back in with its cache |
+
+**A rotation before the migration.** The migration knows a tenant by its keys, and the rotation had dropped them. Old ledgers have only the start of each key's hash, so the default id cannot be worked out from them, and a command that is given only the file cannot know that a migration is due. So the command that gives an entry its first id writes those starts beside it, as `id_from`. They count only while the entry still has that id, and its check fits.
+
+**Engines' blocks of 9bb35fe** do not come back, and did not under 92908b1b, which put the plug-in's version into their names on purpose. No migration should keep them. Some were [computed with another tenant's adapter](bugs/adapter_taints_stored_blocks.md) or under settings that their name left out, and nothing on disk tells those from sound ones.
+
 **`/explain` at a worker or store.** It is given a name, and the ledger no longer has the name's id.
 
 | Option | Outcome |

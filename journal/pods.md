@@ -21,8 +21,13 @@ The first tenant's claim stays on the weights, and so holds for a new pod too: e
 ## A pod keeps its tenant
 
 At first `--tenant` was the operator's word that the cache was empty, as it is for a named engine. An independent test (by a model) gave two tenants' bridges selectors that matched one pod, and the second tenant was served from the first's cache. A rollback of the chart's selector, whose tenant stays, would do the same.
-A selector names no engine, so it vouches for none. A reserved bridge now refuses a pod that the ledger shows with another tenant.
-The record follows the first prompt, so two tenants whose first prompts come within the ledger's delay are both served until it arrives, and then neither. To record it first would make every new pod wait for every router.
+A selector names no engine, so it vouches for none. So a reserved bridge refused a pod that the ledger showed with another tenant. But that record followed the first prompt, and bridges with different routers never saw each other's.
+
+| Where to record it first | Why not, or why |
+|---|---|
+| At every router | Each new pod waits for all of them, two clusters still share no record, and the ledger grows with every pod |
+| In an annotation of the pod | Whoever may patch a pod may change its image |
+| **In a Lease named after the pod's UID** | Chosen. Only one bridge can create it, it outlasts every node of ours, and Kubernetes deletes it with its owner. Only a pod with one tenant needs it, and only before its first prompt |
 
 ## Not Ready
 

@@ -106,3 +106,16 @@ Six clients sent 34,857 requests in three runs of a minute, through 52 confirmed
 **A new secret reopens closed ids.** This stays open. A node keeps the earlier secret's facts, but cannot tell them from those on another cluster's disk. Believing them would let a removal in a staging cluster lock out the same entry in production for good.
 
 **A purge of a revoked key succeeded, and erased nothing.** The ledger used to know every key, and now the text passed for a name that the file lacks. Those must stay purgeable, so a router refuses the shape of the commands' keys, and the keys that it has seen leave. That memory decides nothing about caches.
+
+## Hard links, and mounts of the file alone
+
+Both stay with the old inode when a new file is renamed over it, so a rotated key went on working there.
+
+| Option | Outcome |
+|---|---|
+| Refuse a file that has several links | A leaked key then cannot be rotated, and a command cannot see a mount |
+| Revoke through the ledger | `rotate` would need a router, and the ledger would grow with every key |
+| Write in place | A crash leaves half a file |
+| Rename the new copy in, rewrite the old inode, and rename that back | Chosen. The path always leads to a whole file. A reader of a link sees an edit in place, for which routers already look twice |
+
+The file is written twice. A command that is killed in between leaves `.NAME.original`, and the next one finishes its work. An editor that renames still leaves a link behind.
