@@ -20,7 +20,7 @@ const ANNOTATION: &str = "quillpath/tenant";
 pub enum Deeds {
     /// For engines that an operator has named.
     Folder(Arc<Folder>),
-    Leases(Leases),
+    Leases(Arc<Leases>),
 }
 
 /// A bridge's own copy of the ledger's claims.
@@ -74,7 +74,6 @@ pub struct Deed {
 
 /// A pod's deed is a Lease. Only one bridge can create that, whichever routers it has, and Kubernetes
 /// deletes it with the pod.
-#[derive(Clone)]
 pub struct Leases(pub Api<Lease>);
 
 fn name_of(pod: &PodId) -> String {

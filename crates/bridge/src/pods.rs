@@ -167,7 +167,7 @@ impl PodArgs {
             Ok(roll)
         };
         let rolls = events.ready_chunks(BATCH).map(move |events| apply(events).transpose());
-        Ok((rolls.filter_map(std::future::ready).boxed(), Deeds::Leases(leases)))
+        Ok((rolls.filter_map(std::future::ready).boxed(), Deeds::Leases(leases.into())))
     }
 
     /// Nothing is inferred from the user's home, so a bridge never reaches a cluster by accident.
