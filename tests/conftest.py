@@ -9,6 +9,9 @@ from clients import KEYS
 from cluster import ROOT, binary, up
 from fleet import Fleet
 
+# Most scripted engines render no chats. Tests of the check give their bridges `UNTRUSTED`.
+os.environ["QUILLPATH_TRUST_TEMPLATE"] = "true"
+
 
 @pytest.fixture(scope="session")
 def cluster():

@@ -8,10 +8,11 @@ from pathlib import Path
 import anthropic
 import pytest
 from engine import MODEL
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 from test_stalls import bridged
 
 QUESTION = {"role": "user", "content": "Go."}
+UNTRUSTED = {"QUILLPATH_TRUST_TEMPLATE": "false"}
 VOCABULARY = Path(__file__).parents[1] / "crates/prompt/vocabulary/tokenizer.json"
 
 
@@ -189,7 +190,7 @@ def rendering(owner, shown):
 def behind_template(nodes, shown, owner="vllm"):
     """Gives the engine, and a way to send it Messages through a router with no tokeniser."""
     router, engine = nodes.router(), nodes.engine(**rendering(owner, shown))
-    nodes.bridge(engine)
+    nodes.bridge(engine, env=UNTRUSTED)
     nodes.ready()
     return engine, partial(ask, router, path="/v1/messages", model=MODEL, max_tokens=9)
 
@@ -260,56 +261,18 @@ def test_an_engine_that_is_too_busy_to_render_a_chat_does_not_get_it_unchecked(n
     assert not engine.seen and answers[-1].status == 400, answers
 
 
-@pytest.mark.parametrize("owner", ["vllm", "sglang", "llamacpp"])
-def test_what_an_engine_leaves_out_is_noticed_from_its_counts(nodes, owner):
-    trials = []
-
-    def on_probe(handler, body):
-        if handler.path == "/v1/chat/completions":
-            trials.append(body)
-            shown = [it | {"tool_calls": it.get("tool_calls", [])[:1]} for it in body["messages"]]
-            tokens = len(json.dumps(without_system(body | {"messages": shown})))
-            return handler.reply({"choices": [], "usage": {"prompt_tokens": tokens}})
-
-    engine, send = behind_template(nodes, without_system, owner)
-    engine.on_get, engine.on_probe = lambda _: None, on_probe
-    both = [QUESTION, TURN[1] | {"content": [CALL, CALL | {"id": "2", "name": "other"}]}]
-    both.append(TURN[2] | {"content": [RESULT, RESULT | {"tool_use_id": "2"}]})
-    counts = []
-    for _ in range(2):
-        assert send(messages=TURN, tools=[READ]).status == 200
-        answer = send(system="Speak French.", messages=[QUESTION])
-        assert answer.status == 400 and "Speak French." in answer.body, answer.body
-        answer = send(messages=both, tools=[READ])
-        assert answer.status == 400 and "other" in answer.body, answer.body
-        counts.append(len(trials))
-    assert counts[0] == counts[1] and "French" not in json.dumps(trials)
-
-
-def test_counts_also_show_that_a_schema_has_to_be_repeated(nodes):
-    def tokens(chat):
-        descriptions = [it["function"].get("description") for it in chat.get("tools", [])]
-        return list(json.dumps([descriptions, chat.get("messages")]).encode())
-
-    router, (engine,) = bridged(nodes, 1, tokens=lambda it: it.get("prompt") or tokens(it))
-    tool = READ | {"input_schema": {"properties": {"port": {"enum": [8443]}}}}
-    ask(router, path="/v1/messages", max_tokens=2, messages=[QUESTION], tools=[tool])
-    assert "8443" in engine.seen[0]["tools"][0]["function"]["description"]
-
-
-@known_bug("dropped_text_unseen_without_tokenizer")
 def test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats(nodes):
     engine, send = behind_template(nodes, without_system)
     assert send(path=None, messages=[QUESTION]).status == 200
     engine.on_get = engine.on_probe = lambda *_: None
     answer = send(system="Speak French.", messages=[QUESTION])
-    assert answer.status == 400 or "Go." in answer.body, answer.body
-    promise(answer.status == 400 or "French" in answer.body, answer.body)
+    assert answer.status == 400 and "French" in answer.body, answer.body
 
 
-def test_an_unknown_server_that_renders_no_chats_gets_only_what_every_template_prints(nodes):
-    router, engine = nodes.router(), nodes.engine(owner="another")
-    bridge = nodes.bridge(engine)
+@pytest.mark.parametrize("owner", ["vllm", "sglang", "llamacpp", None, "another"])
+def test_an_engine_that_renders_no_chats_gets_only_what_every_template_prints(nodes, owner):
+    router, engine = nodes.router(), nodes.engine(owner=owner)
+    bridge = nodes.bridge(engine, env=UNTRUSTED)
     nodes.ready()
     send = partial(ask, router, path="/v1/messages", max_tokens=2)
     doubtful = [

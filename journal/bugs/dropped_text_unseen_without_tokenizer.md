@@ -14,16 +14,12 @@ If the text beside a call is missing, the chat is rendered again up to that call
 
 **Cost.** Two short calls to the engine for each converted request, or one on llama.cpp. Requests that a router with the template would have fitted to it are refused.
 
-**On an engine that renders no chats,** the bridge compares the prompt's count in two small chats of its own, which differ in the length of one part. It tries each of nine kinds of part once for each run of the engine, at two steps each.
-That was first only for SGLang, and is now also for vLLM, llama.cpp and a server that gives no name. `test_what_an_engine_leaves_out_is_noticed_from_its_counts` shows it. No live engine was tried, as current ones render.
-Any other server may only estimate its counts, or take a trial for a client's request. It gets a 400 for all but plain questions and answers, unless its bridge has `--trust-template`.
+**An engine that renders no chats** gets only plain questions and answers. Anything else gets a 400 that names `--tokenizer` and `--trust-template`.
+`test_an_engine_that_renders_no_chats_gets_only_what_every_template_prints` shows it. Current vLLM, SGLang and llama.cpp all render, so this meets older releases, proxies and scripted engines.
 
-**What stays.** The counts miss a loss that depends on a part's place or words, and show nothing if they do not follow the prompt. `test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats` is expected to fail.
-
-**Tried.** A build gave that 400 on every engine that renders no chats, and deleted the counts. That leaves nothing unchecked, but it also refused every agent on an older SGLang or behind a proxy, and on the scripted engines
-of the independent tests, which have to pass as they are. To go back to it, drop the test of `is_foreign` in the bridge's `objection`.
-
-**No general fix is possible.** Take two engines that render no chats and whose counts do not follow the prompt, of which one prints a system message. They differ only in what the model writes, which proves nothing, and one must be served and the other refused. `--tokenizer` tells them apart.
+**Tried and removed.** The bridge compared the prompt's count in pairs of small chats that differed in the length of one part, for nine kinds of part. That missed any loss which depends on a part's place or words,
+and every loss if the counts did not follow the prompt. Two such engines, of which one prints a system message, differ only in what the model writes, so no trial can tell them apart. It had been kept because refusing
+also stops scripted engines. Those are now vouched for with `QUILLPATH_TRUST_TEMPLATE=true`. The commit "Refuse what an engine that renders no chats may leave out" deleted it.
 
 **Other ways.** Always passing the system message as the user's would change the prompt of every sound template.
 

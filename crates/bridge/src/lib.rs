@@ -138,7 +138,7 @@ pub struct Args {
     pub trust_engine_cache: bool,
 
     /// Vouch that the engine's chat template prints system messages, tools, calls and results. This
-    /// is needed only for a server of unknown kind that renders no chats, if routers have no --tokenizer
+    /// is needed only for an engine that renders no chats, if routers have no --tokenizer
     #[arg(long)]
     pub trust_template: bool,
 

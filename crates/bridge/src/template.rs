@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::body::without_no_thinking;
-use super::engine::{Part, Unsuccessful};
+use super::engine::Unsuccessful;
 use super::job::{RelayJob, work_on};
 use super::relay::{JSON, error_body};
 
@@ -39,8 +39,8 @@ struct Piece {
     description: String,
     /// The place of its message, if it is the text beside a call.
     beside_call: Option<usize>,
-    /// What kind of part it is, if some templates leave out all of that kind.
-    part: Option<Part>,
+    /// It is a question or an answer, which every template prints.
+    is_plain: bool,
 }
 
 /// A chat with marks, and the piece of each mark's number.
@@ -54,22 +54,21 @@ struct Marked {
 struct Marker(Vec<Piece>);
 
 impl Marker {
-    fn add(
-        &mut self,
-        description: String,
-        beside_call: Option<usize>,
-        part: Option<Part>,
-    ) -> String {
-        self.0.push(Piece { description, beside_call, part });
+    fn add(&mut self, description: String, beside_call: Option<usize>, is_plain: bool) -> String {
+        self.0.push(Piece { description, beside_call, is_plain });
         mark(self.0.len() - 1)
     }
 
-    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool, system: Part) {
+    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool) {
         let role = message["role"].as_str().unwrap_or_default().to_owned();
         let has_reasoning = message.get("reasoning_content").is_some_and(|it| it != "");
-        let mut replace = |piece: &mut Value, beside_call, part| {
+        let mut replace = |piece: &mut Value, beside_call, is_plain| {
             let mark = |it: &str| {
-                self.add(format!("this part of a `{role}` message: `{it:.80}`"), beside_call, part)
+                self.add(
+                    format!("this part of a `{role}` message: `{it:.80}`"),
+                    beside_call,
+                    is_plain,
+                )
             };
             if let Some(text) = piece.as_str() {
                 *piece = match role == "system" && has_tools {
@@ -80,21 +79,17 @@ impl Marker {
             }
         };
         let beside_call = message.get("tool_calls").map(|_| at);
-        let kind = match &*role {
-            "system" => Some(system),
-            "tool" => Some(Part::Result),
-            _ => beside_call.map(|_| Part::TextBesideCall),
-        };
+        let is_plain = beside_call.is_none() && matches!(&*role, "user" | "assistant");
         match message.get_mut("content") {
             Some(Value::Array(parts)) => {
                 for part in parts {
                     match part.get_mut("text") {
-                        Some(text) => replace(text, beside_call, kind),
+                        Some(text) => replace(text, beside_call, is_plain),
                         None => *part = json!({"type": "text", "text": "media"}),
                     }
                 }
             }
-            Some(text) => replace(text, beside_call, kind),
+            Some(text) => replace(text, beside_call, is_plain),
             None => {}
         }
         // Models expect the reasoning of earlier turns to be dropped.
@@ -104,11 +99,9 @@ impl Marker {
             message["reasoning"] = "reasoning".into();
         }
         let calls = message.get_mut("tool_calls").and_then(Value::as_array_mut);
-        for (place, call) in
-            calls.into_iter().flatten().filter_map(|it| it.get_mut("function")).enumerate()
-        {
+        for call in calls.into_iter().flatten().filter_map(|it| it.get_mut("function")) {
             let mut name = call["name"].clone();
-            replace(&mut name, None, Some(if place == 0 { Part::Call } else { Part::SecondCall }));
+            replace(&mut name, None, false);
             *call = json!({"name": name, "arguments": "{}"});
         }
     }
@@ -128,19 +121,14 @@ impl Marked {
             (chat.add_generation_prompt, chat.continue_final_message) = (None, None);
         }
         let has_tools = chat.tools.as_ref().is_some_and(|it| !it.is_empty());
-        let system = match chat.messages.last().is_some_and(|it| it["role"] == "tool") {
-            true => Part::SystemBeforeResult,
-            false if has_tools => Part::SystemBesideTools,
-            false => Part::System,
-        };
         for (at, message) in chat.messages.iter_mut().enumerate() {
-            marker.mark_message(message, at, has_tools, system);
+            marker.mark_message(message, at, has_tools);
         }
         let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
             let is_forbidden = chat.tool_choice.is_some_and(|it| it == "none");
             let description = match is_forbidden {
                 true => "A tool.".into(),
-                false => marker.add("the tools".into(), None, Some(Part::Tools)),
+                false => marker.add("the tools".into(), None, false),
             };
             json!([{"type": "function", "function": {"name": "tool", "description": description,
                 "parameters": {"type": "object", "properties": {}}}}])
@@ -225,6 +213,8 @@ impl RelayJob {
         }
         let model = self.bridge.name_at_engine();
         let (marked, prompt) = self.render_marked(None).await?;
+        // A count is true whatever the prompt lacks.
+        let only_counts = matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH);
         let (missing, rewrites_schemas) = match &prompt {
             Some(prompt) => {
                 let missing = self.omission(&marked, prompt).await?;
@@ -237,10 +227,9 @@ impl RelayJob {
                     marked.has_tools && !engine.prints_schemas(kind, &model).await?,
                 )
             }
-            None if self.bridge.args.trust_template => return Ok(None),
-            // Another server may take a trial for a client's request, or only estimate its counts.
-            None if self.bridge.state.lock().listing.is_foreign => {
-                let doubt = marked.pieces.iter().find(|it| it.part.is_some());
+            None if self.bridge.args.trust_template || only_counts => return Ok(None),
+            None => {
+                let doubt = marked.pieces.iter().find(|it| !it.is_plain);
                 return Ok(doubt.map(|Piece { description, .. }| {
                     format!(
                         "this model's engine does not show whether its chat template prints \
@@ -248,13 +237,7 @@ impl RelayJob {
                     )
                 }));
             }
-            None => {
-                let missing = self.uncounted(&marked, &model).await?;
-                (missing, marked.has_tools && engine.omits(&model, Part::Schema).await?)
-            }
         };
-        // A count is true whatever the prompt lacks.
-        let only_counts = matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH);
         if let Some(Piece { description, .. }) = missing.filter(|_| !only_counts) {
             let advice = "A router that has the model's --tokenizer fits most requests to it";
             return Ok(Some(format!(
@@ -268,22 +251,6 @@ impl RelayJob {
         }
         if rewrites_schemas {
             *body = work_on(body.clone(), with_whole_schemas).await?.unwrap_or(body.clone());
-        }
-        Ok(None)
-    }
-
-    /// The first piece of a kind that the engine's counts of tokens ignore.
-    async fn uncounted<'a>(
-        &self,
-        marked: &'a Marked,
-        model: &str,
-    ) -> anyhow::Result<Option<&'a Piece>> {
-        for piece in &marked.pieces {
-            if let Some(part) = piece.part
-                && self.bridge.engine.omits(model, part).await?
-            {
-                return Ok(Some(piece));
-            }
         }
         Ok(None)
     }

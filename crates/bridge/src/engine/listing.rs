@@ -25,8 +25,6 @@ pub struct Listing {
     /// The model that this one is an adapter of.
     base: Option<String>,
     pub kind: EngineKind,
-    /// It names itself as a server that the bridge does not know.
-    pub is_foreign: bool,
     pub window: Option<u32>,
     /// If the engine may cut a long prompt and not say so, the fewest tokens that it then counts.
     pub cuts_prompts_at: Option<u32>,
@@ -101,7 +99,6 @@ impl Listing {
         );
         let model = named.unwrap_or(first);
         let own_name = name.filter(|_| named.is_some()).unwrap_or(&model.id).to_owned();
-        let is_foreign = model.kind() == EngineKind::Other && model.owned_by.is_some();
         // vLLM may give a name that it does not list as an adapter's parent.
         let base_of = |adapter: &Card| {
             let base = models.iter().find(|it| Some(&it.id) == adapter.parent.as_ref());
@@ -110,8 +107,7 @@ impl Listing {
         let base = if model.parent.is_some() { base_of(model) } else { model };
         let alike = models.iter().find(|it| it.has_weights_of(base)).copied().unwrap_or(base);
         let weights = alike.rest["root"].as_str().unwrap_or(&alike.id).to_owned();
-        let listing =
-            Self { name: own_name, weights, kind: model.kind(), is_foreign, ..Self::default() };
+        let listing = Self { name: own_name, weights, kind: model.kind(), ..Self::default() };
         if model.parent.is_some() {
             // The engine's other names stand for other weights.
             let window = model.window().or(base.window());

@@ -1,6 +1,5 @@
 //! An engine's HTTP API.
 
-mod counting;
 mod endings;
 mod listing;
 mod reasoning;
@@ -30,7 +29,6 @@ use quillpath_core::task::Task;
 use quillpath_engine::Gauges;
 use serde_json::Value;
 
-pub use self::counting::Part;
 use self::endings::EndToken;
 pub use self::listing::Listing;
 pub use self::reasoning::declared_reasoning;

@@ -1,7 +1,5 @@
 //! Has an engine render a chat without answering it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
@@ -11,9 +9,8 @@ use memchr::memmem;
 use quillpath_core::offer::EngineKind;
 use quillpath_prompt::{probing_function, shows_schema};
 use serde_json::{Value, json};
-use tokio::sync::OnceCell;
 
-use super::{Engine, Part, Unsuccessful, read_whole};
+use super::{Engine, Unsuccessful, read_whole};
 use crate::job::work_on;
 
 /// vLLM answers gpt-oss's chats through Harmony's library, and only `/tokenize` uses the template.
@@ -24,8 +21,6 @@ const HARMONY: &str = "<|channel|>";
 pub(super) struct Habits {
     prints_schemas: Option<bool>,
     uses_harmony: Option<bool>,
-    /// For each part of a chat that has been tried, whether its counts ignore that.
-    pub ignored: BTreeMap<Part, Arc<OnceCell<bool>>>,
 }
 
 impl Engine {
