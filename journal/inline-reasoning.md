@@ -21,5 +21,5 @@ With a parser, a mention got a false 400 at first: vLLM's `/tokenize` ignores `r
 decides nothing better: vLLM 0.32's `qwen3` and `deepseek_r1` parsers both end reasoning at the first tag, even a quoted one. So the router does too, and escapes the later ones.
 
 **Cost.** Reasoning that quotes its own closing tag has its rest shown as text, with a parser or without.
-The request's own switch stands for that of earlier turns, so turning thinking off in mid-session keeps their reasoning as text, and turning it on cuts an earlier single mention.
+The request's own switch first stood for that of earlier turns, which [cut answers](bugs/thinking_switched_on_cuts_answer.md). The router now writes the opening tag into the answer.
 A vLLM with `--reasoning-config` and no parser is taken to have one, which also only keeps text.

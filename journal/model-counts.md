@@ -38,3 +38,10 @@ streams' events to count them. The cost was not measured.
 
 An independent test (by a model) compared counts with answers' usage on live vLLM 0.32, and found two differences. Its `/tokenize` ignores `reasoning_content`, so a step with reasoning counted 244 tokens for 375.
 And the bridge did not repeat schemas for a count, so a tool on Gemma 4's template gave 109 for 157. A count now sends both names, and is fitted as an answer's chat is.
+
+## Counts and second asks
+
+A count was outside limits and the log, and its job claimed an engine that serves one tenant, although it leaves nothing in the cache. It is now a request with no tokens, and skips that claim, as `/detokenize` does.
+
+A request that asked a second engine paid for both prompts, since all that an engine was sent counts as computed. The first had usually computed nothing, and asking was the router's choice.
+Of engines' jobs that overlap, only the one that answers is now paid, or the largest if none does. Jobs in sequence, as after a death, still add up.

@@ -63,4 +63,5 @@ A list of whole phrases missed each new limit. Now any client error that speaks 
 llama.cpp refuses images with a 500, which becomes a 400. Both kinds were checked on both live engines.
 
 We expected Codex to drop an image at OpenAI's words for it. Codex 0.182 shows "Invalid image" and sends it again on the next turn, so that thread is lost whatever we say. It does compact after an overflow.
-Dropping the image in the router would change the request unasked, and calling it an overflow would make Codex throw history away.
+Dropping every refused image would change a request unasked, and calling it an overflow would make Codex throw history away. But the history shows which images the user has seen refused: the user speaks again after them, with no answer between.
+So if an engine refuses Codex's images, the router puts a note in place of those alone and asks once more. A new image still gets its 400. This keeps no state, and costs each later turn a quick refusal, with a line in the log.

@@ -1,6 +1,7 @@
 """A chat completion with both tools and a format gives calls, or else text of that format."""
 
 import json
+from functools import partial
 
 import openai
 import pydantic
@@ -139,6 +140,46 @@ def test_what_cannot_be_carried_over_is_refused_by_name(nodes):
 def test_a_cut_or_unbound_answer_does_not_look_complete(nodes, stream, said, finish, error):
     with pytest.raises(error):
         parse(answering(nodes, said, finish=finish), stream, [QUESTION])
+
+
+SCHEMA = Report.model_json_schema()
+
+
+@streams
+def test_an_engines_own_field_for_a_format_keeps_the_tools_too(nodes, stream):
+    def call_last_tool(handler, body):
+        assert not rule.keys() & body.keys() and body["tool_choice"] == "required"
+        said.update(calling(body["tools"][-1]["function"]["name"], arguments))
+        return usual(handler, body)
+
+    said, report = {}, '{"passes": true}'
+    router = answering(nodes, said, finish="tool_calls")
+    usual, router.engine.on_request = router.engine.on_request, call_last_tool
+    for rule, arguments, text in [
+        *(
+            ({"structured_outputs": {"json": it}}, report, report)
+            for it in (SCHEMA, json.dumps(SCHEMA))
+        ),
+        *(({it: SCHEMA}, report, report) for it in ("guided_json", "json_schema")),
+        ({"structured_outputs": {"json_object": True, "regex": None}}, '{"answer": {}}', "{}"),
+        ({"structured_outputs": {"choice": ['a"b', "c"]}}, r'{"answer": "a\"b"}', 'a"b'),
+        ({"guided_choice": ["b", "c"]}, '{"answer": "c"}', "c"),
+    ]:
+        answer = ask(router, messages=[QUESTION], tools=TOOLS, stream=stream, **rule)
+        assert answer.text == text and router.engine.seen[-1]["tools"][:-1] == TOOLS, arguments
+
+
+def test_a_grammar_that_would_remove_the_tools_is_refused(nodes):
+    router = answering(nodes, {"content": "a"})
+    send = partial(ask, router, messages=[QUESTION], tools=TOOLS)
+    rules = [{it: "a"} for it in ("regex", "ebnf", "grammar", "guided_regex", "guided_grammar")]
+    nested = [{"regex": "a"}, {"grammar": "a"}, {"json": SCHEMA, "whitespace_pattern": " "}]
+    for rule in rules + [{"structured_outputs": it} for it in nested]:
+        answer = send(**rule)
+        assert answer.status == 400 and all(it in answer.body for it in [*rule, "`tool_choice`"])
+        assert send(**rule, tool_choice="none").text == "a"
+    for harmless in [{"grammar": ""}, {"structured_outputs": {"structural_tag": "{}"}}]:
+        assert send(**harmless).text == "a" and harmless.items() <= router.engine.seen[-1].items()
 
 
 def test_a_stand_in_answers_as_if_it_had_no_format(nodes):

@@ -10,6 +10,7 @@ from cluster import eventually
 from engine import MODEL
 from fleet import ask, credit
 from test_accounts import VOCABULARY, with_engine
+from test_stalls import bridged
 
 TEXT = "Rename every function in this file. " * 40
 CHAT = {"model": MODEL, "messages": [{"role": "user", "content": TEXT}]}
@@ -59,7 +60,41 @@ def test_the_engine_counts_for_a_router_without_the_tokeniser(nodes, owner):
     for body in (CHAT, {"prompt": "Hé"}, {"prompt": "a"}):
         listed = {"count": len(tokens(body)), "max_model_len": engine.window}
         assert count(router, "/tokenize", **body) == listed | {"tokens": tokens(body)}
-    assert not engine.seen and not nodes.logged(router)
+    assert not engine.seen
+
+
+@pytest.mark.parametrize("path", ["/v1/messages/count_tokens", "/tokenize"])
+def test_a_count_is_a_request_in_limits_and_the_log(nodes, path):
+    nodes.list_tenants(acme="requests_per_minute = 2")
+    router, _ = nodes.router(), nodes.bridge(nodes.engine(on_probe=tokenise))
+    nodes.ready()
+    answers = [ask(router, tenant="acme", path=path, **CHAT) for _ in range(3)]
+    assert [it.status for it in answers] == [200, 200, 429]
+    last_line(nodes, router, 3)
+    lines = [
+        (it["endpoint"], it["outcome"], it["prompt_tokens"]["computed"])
+        for it in nodes.logged(router)
+    ]
+    assert lines == [(path, it, 0) for it in ("answered", "answered", "busy")]
+
+
+def test_a_count_does_not_claim_an_engine_that_has_one_tenant(nodes):
+    router, _ = nodes.router(), nodes.bridge(nodes.engine(on_probe=tokenise, owner="llamacpp"))
+    nodes.ready()
+    assert count(router, **CHAT) and count(router, "/tokenize", prompt="a")
+    assert ask(router, tenant="acme", path="/detokenize", tokens=[1]).status == 200
+    assert [ask(router, [1], it).status for it in ("globex", "acme")] == [200, 403]
+
+
+def test_a_request_that_asks_a_second_engine_is_charged_for_one_prompt(nodes):
+    def hang_once(handler, _):
+        if sum(len(it.seen) for it in engines) == 1:
+            handler.rank.awake.clear()
+
+    router, engines = bridged(nodes, 3, on_request=hang_once)
+    assert ask(router, list(range(300)), stream=True).is_whole
+    assert sum(len(it.seen) for it in engines) == 2
+    assert last_line(nodes, router)["prompt_tokens"]["computed"] == 300
 
 
 def test_a_router_with_the_tokeniser_counts_by_itself(nodes):

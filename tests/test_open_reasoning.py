@@ -1,5 +1,6 @@
 """Telling reasoning from an answer's text."""
 
+import itertools
 import json
 from functools import partial
 
@@ -46,6 +47,7 @@ def reasoning_engine(nodes, owner, has_parser, opens, *flags):
     def after(said, beside=QUESTION, **more):
         return send(messages=[QUESTION, {"role": "assistant", "content": said}, beside], **more)
 
+    after.engine = engine
     return after
 
 
@@ -69,7 +71,7 @@ def test_all_text_is_text_on_an_engine_that_parses_reasoning(nodes, owner):
 @pytest.mark.parametrize("opens", [False, True])
 def test_on_another_the_first_closing_tag_ends_reasoning_that_was_opened(nodes, owner, opens):
     after = reasoning_engine(nodes, owner, False, opens)
-    opening = "" if opens else "<think>\n"
+    opening = "<think>\n"
     assert kept(after(f"{opening}One `</think>`Two.")) == ["Two"]
     for said in MENTIONS:
         off = {"thinking": {"type": "disabled"}} if opens else {}
@@ -87,20 +89,42 @@ def test_on_another_the_first_closing_tag_ends_reasoning_that_was_opened(nodes, 
     assert kept(after(said, beside)) == ["One", "Two"]
 
 
-@pytest.mark.parametrize(
-    ("flags", "expected"), [([], ["One", "Two"]), (["--engine-reasoning=opened"], ["Two"])]
-)
-def test_an_engine_that_does_not_say_loses_no_text_unless_its_bridge_is_told(
-    nodes, flags, expected
-):
-    assert kept(reasoning_engine(nodes, "another", False, True, *flags)(MENTIONS[0])) == expected
+def text_of(answer):
+    if answer.events:
+        return "".join(it.get("delta", {}).get("text", "") for _, _, it in answer.events)
+    return json.loads(answer.body)["content"][0]["text"]
 
 
-@known_bug("thinking_switched_on_cuts_answer")
-def test_thinking_that_is_switched_on_later_cuts_no_earlier_answer(nodes):
+@pytest.mark.parametrize("flags", [[], ["--engine-reasoning=opened"]])
+def test_an_engine_that_does_not_say_has_opened_no_thought_unless_its_bridge_is_told(nodes, flags):
+    answer = reasoning_engine(nodes, "another", False, True, *flags)(MENTIONS[0])
+    assert kept(answer) == ["One", "Two"] and text_of(answer).startswith("<think>") == bool(flags)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_no_switch_of_thinking_cuts_an_earlier_answer_or_shows_its_reasoning(nodes, stream):
     after = reasoning_engine(nodes, "vllm", False, True)
-    assert kept(after(MENTIONS[0], thinking={"type": "disabled"})) == ["One", "Two"]
-    promise("One" in kept(after(MENTIONS[0], thinking={"type": "adaptive"})), "its start is lost")
+    show_prompt = after.engine.on_request
+
+    def answer(handler, body):
+        thinks = body.get("chat_template_kwargs", {}).get("enable_thinking", True)
+        handler.engine.words = lambda _: ["Musing.\n</think>" * thinks, MENTIONS[0]]
+        return handler.answer(body | {"max_tokens": 2})
+
+    switches = [{}, *({"thinking": {"type": it}} for it in ("disabled", "adaptive"))]
+    for first, second in itertools.product(switches, switches):
+        after.engine.on_request = answer
+        said = text_of(after("Hello.", stream=stream, **first))
+        after.engine.on_request = show_prompt
+        prompt = after(said, **second)
+        assert kept(prompt) == ["One", "Two"] and "Musing" not in prompt.body, (first, second)
+
+
+def test_an_answer_that_cannot_begin_with_reasoning_gets_no_tag(nodes):
+    after = reasoning_engine(nodes, "vllm", False, True)
+    bound = after("Hello.", output_config={"format": {"schema": {"type": "array"}}})
+    continued = after("Hello.", {"role": "assistant", "content": "It is"})
+    assert text_of(bound)[0] == text_of(continued)[0] == "["
 
 
 @known_bug("continued_stream_comes_at_once")

@@ -223,3 +223,28 @@ def test_a_refusal_has_the_words_on_which_agents_recover(nodes):
         for answer, cue in zip((message([IMAGE]), response), cues, strict=True):
             assert answer.status == 400 and cue in answer.body and words in answer.body, answer.body
         assert BAD_IMAGE[0] not in message("No picture.").body
+
+
+@pytest.mark.parametrize("is_from_tool", [False, True])
+def test_codex_goes_on_after_an_image_was_refused_once(nodes, is_from_tool):
+    router = answering(nodes, {"content": "Yes."})
+    usual, error = router.engine.on_request, {"error": {"message": "Failed to load image"}}
+    router.engine.on_request = lambda handler, body: (
+        handler.reply(error, 400) if "BAD" in json.dumps(body) else usual(handler, body)
+    )
+
+    def send(items, client="codex_exec"):
+        return ask(router, path="/v1/responses", input=items, headers={"originator": client}).status
+
+    good, bad = ([{"type": "input_image", "image_url": f"data:,{it}"}] for it in ("GOOD", "BAD"))
+    said, shown = {"role": "assistant", "content": "Yes."}, [{"role": "user", "content": bad}]
+    if is_from_tool:
+        shown = [{"type": "function_call", "call_id": "a", "name": "view", "arguments": "{}"}]
+        shown.append({"type": "function_call_output", "call_id": "a", "output": bad})
+    history = [{"role": "user", "content": good}, said, *shown]
+    assert send(history) == 400
+    for later in ([QUESTION], [QUESTION, said, QUESTION]):
+        assert send(history + later) == 200
+        seen = json.dumps(router.engine.seen[-1])
+        assert "GOOD" in seen and "you cannot see it" in seen
+    assert send([*history, QUESTION, said, *shown]) == send([*history, QUESTION], "other") == 400

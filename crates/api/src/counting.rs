@@ -12,24 +12,28 @@ use quillpath_core::names::{Served, Wish};
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
 use quillpath_core::{Namespace, Tenant};
 use quillpath_node::clock;
+use quillpath_node::http::Connection;
 use quillpath_prompt::{Body, Counting, Kind, Prompt, rendering_bytes, write_ids};
 use serde_json::json;
 
-use super::admission::account::Reservation;
 use super::admission::intake::Upload;
 use super::admission::offload::Line;
 use super::answer::refusals::engine_error;
 use super::answer::relay;
 use super::answer::reply::broken_off;
-use super::body::{self, Reply};
+use super::body::Reply;
 use super::error::ApiError;
 use super::head::Head;
 use super::metering::guess::Guess;
+use super::metering::tally::Tally;
 use super::naming::check_tenant;
 use super::prepare::{Received, suit_engines, window};
 use super::service::Service;
 use super::wording::{Misfits, Wordings};
-use super::{Answer, Backend, Piece, Request, Unread};
+use super::{Answer, Backend, Outcome, Piece, Request, Unread};
+
+pub const TOKENIZE: &str = "/tokenize";
+pub const COUNT_TOKENS: &str = "/v1/messages/count_tokens";
 
 /// Who makes a body's tokens.
 enum Counter {
@@ -43,13 +47,45 @@ impl<B: Backend> Service<B> {
         kind: Kind,
         head: &Head,
         body: &mut Upload,
-        mut room: Reservation,
-    ) -> Result<Response<Reply>, ApiError> {
-        let Received { bytes, arrived, patience } =
-            self.receive(head.tenant()?, body, &mut room).await?;
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
+        let path = if kind == Kind::Tokenize { TOKENIZE } else { COUNT_TOKENS };
+        // The metrics are of answers.
+        let unobserved = Service { observer: Arc::new(()), ..self.clone() };
+        let mut tally = Tally::open(&unobserved, path, "", head);
+        let counted = async {
+            let (_, tenant, received) = self.take_body(head, body, connection, &mut tally).await?;
+            let standing = match self.api.tenants.limits(&tenant) {
+                Some(limits) => {
+                    tally.meter(true);
+                    self.charge(&tenant, limits, [1, 0, 0], head, &mut tally).await?
+                }
+                None => Vec::new(),
+            };
+            Ok((self.counted(kind, head, tenant, received, &mut tally).await?, standing))
+        };
+        match counted.await {
+            Ok((json, standing)) => {
+                let mut response = tally.answer(Outcome::Answered, json).await;
+                response.headers_mut().extend(standing);
+                response
+            }
+            Err(error) => tally.refuse(error).await,
+        }
+    }
+
+    async fn counted(
+        &self,
+        kind: Kind,
+        head: &Head,
+        tenant: Tenant,
+        Received { bytes, arrived, patience }: Received,
+        tally: &mut Tally,
+    ) -> Result<Vec<u8>, ApiError> {
+        let room = tally.room.as_mut().expect("the body has its room");
         let (held, account) = (bytes.len(), room.account.clone());
         room.hold(held + rendering_bytes(&bytes))?;
-        let (service, tenant) = (self.clone(), head.tenant()?.clone());
+        let service = self.clone();
         // A template may take long over the shortest body.
         let choose = move || service.choose_counter(kind, tenant, bytes);
         let (served, counter, peak) =
@@ -98,13 +134,14 @@ impl<B: Backend> Service<B> {
                 (serde_json::from_slice(&reply).unwrap_or_else(|_| listed()), reply)
             }
         };
-        if kind != Kind::Tokenize {
-            return Ok(body::json(json!({"input_tokens": count}).to_string()));
-        }
         room.hold(2 * list.len())?;
+        tally.prepared(arrived, &served.model, None);
+        if kind != Kind::Tokenize {
+            return Ok(json!({"input_tokens": count}).to_string().into());
+        }
         let window = json!(window(&served));
         let opening = format!(r#"{{"count":{count},"max_model_len":{window},"tokens":"#);
-        Ok(body::long_json([opening.as_bytes(), &list, b"}"].concat(), async move { drop(room) }))
+        Ok([opening.as_bytes(), &list, b"}"].concat())
     }
 
     /// Also gives the memory that counting takes.

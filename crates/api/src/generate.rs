@@ -4,18 +4,22 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, try_join};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
 use quillpath_core::model::OutputToken;
+use quillpath_core::quota::Limits;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update, in_proportion};
 use quillpath_core::{Tenant, Time};
-use quillpath_prompt::Prompt;
+use quillpath_prompt::{Prompt, rendering_bytes, without_refused_images};
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::admission::account::Account;
 use super::admission::intake::Upload;
+use super::admission::offload::{Line, Patience};
 use super::answer::output::Output;
 use super::answer::refusals::engine_error;
 use super::answer::relay;
@@ -24,7 +28,7 @@ use super::answer::resume::Digest;
 use super::answer::stand_in::{EarlierText, StandIn};
 use super::answer::translate::{Asking, Translated};
 use super::body::{self, Reply};
-use super::error::ApiError;
+use super::error::{ApiError, BAD_IMAGE};
 use super::format::{Shape, Sink, Usage};
 use super::head::{Head, header_value};
 use super::metering::batches::DoubtfulBatch;
@@ -79,6 +83,22 @@ impl<B: Backend> Service<B> {
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
+        // A body that has been mended has nothing more to mend.
+        loop {
+            let response = self.answer(shape, head, body, connection).await;
+            if body.replacement.is_none() {
+                return response;
+            }
+        }
+    }
+
+    async fn answer(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: &mut Upload,
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape.path(), "", head);
         let mut standing = Vec::new();
         let begun = async {
@@ -105,7 +125,7 @@ impl<B: Backend> Service<B> {
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
-            Asked { envelope, is_streamed, max_tokens, stop, images, .. },
+            Asked { envelope, is_streamed, max_tokens, stop, images, mendable, .. },
             plan,
             mut answer,
             usage,
@@ -136,7 +156,15 @@ impl<B: Backend> Service<B> {
                     let source = Translated::new(answer, usage, asking);
                     reply::respond(source, writer(Sink::default()), tally, batching).await
                 }
-                Err(error) => tally.refuse(error).await,
+                Err(error) => {
+                    if let Some(sent) = mendable.filter(|_| error.cause() == BAD_IMAGE) {
+                        match Box::pin(mend(sent, &mut tally)).await {
+                            Ok(mended) => body.replacement = mended,
+                            Err(busy) => return tally.refuse(busy).await,
+                        }
+                    }
+                    tally.refuse(error).await
+                }
             },
         };
         response.headers_mut().extend(headers.into_iter().chain(standing));
@@ -303,6 +331,18 @@ impl<B: Backend> Service<B> {
         let Request { model, namespace, prompt, arrived, .. } = &*request;
         let uncached = self.backend.uncached_tokens(model, namespace, prompt, *arrived).await;
         let estimate = [1, uncached, output_tokens].map(i64::from);
+        self.charge(tenant, limits, estimate, head, tally).await
+    }
+
+    /// Charges so many requests, computed tokens and output tokens, unless they pass a limit.
+    pub async fn charge(
+        &self,
+        tenant: &Tenant,
+        limits: Limits,
+        estimate: [i64; 3],
+        head: &Head,
+        tally: &mut Tally,
+    ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         let verdict;
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
         (verdict, tally.permit) =
@@ -428,6 +468,15 @@ impl Admitted {
         let events = if *is_streamed && model.is_engine() { FEW_EVENTS_BYTES } else { 0 };
         UNREAD_UPDATES.min(updates as usize) * size_of::<Update>() + events
     }
+}
+
+/// The body without the images of its failed turns, if it has any.
+async fn mend(body: Bytes, tally: &mut Tally) -> Result<Option<Bytes>, ApiError> {
+    let room = tally.room.as_mut().expect("the body has its room");
+    room.hold_more(rendering_bytes(&body))?;
+    let patience = Patience { since: Instant::now(), extra: Duration::ZERO };
+    let work = move || Ok(without_refused_images(&body));
+    room.account.turns.on_thread(Line::Parse, patience, work).await
 }
 
 async fn engine_failure(

@@ -48,6 +48,8 @@ pub struct Asked {
     /// A hash of what its conversation's requests have in common, if it is for an engine.
     conversation: Option<u64>,
     pub images: u32,
+    /// The body, if it has images and is Codex's, which cannot take back any that are refused.
+    pub mendable: Option<Bytes>,
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
     pub is_streamed: bool,
@@ -67,7 +69,10 @@ impl Asked {
     pub fn held_bytes(&self) -> usize {
         let stop_bytes: usize = self.stop.iter().map(String::len).sum();
         // A stream writes the echo twice at its start.
-        3 * self.envelope.echo.len() + stop_bytes + self.wordings.held_bytes()
+        3 * self.envelope.echo.len()
+            + stop_bytes
+            + self.wordings.held_bytes()
+            + self.mendable.as_ref().map_or(0, Bytes::len)
     }
 }
 
@@ -210,6 +215,7 @@ impl<B: Backend> Service<B> {
             served,
             conversation,
             images,
+            mendable: (images > 0 && body.is_codex).then_some(body.bytes),
             max_tokens,
             stop,
             is_streamed,

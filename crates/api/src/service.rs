@@ -15,6 +15,7 @@ use serde_json::json;
 use super::admission::intake::Upload;
 use super::body::{self, Reply};
 use super::browsers::Welcome;
+use super::counting::{COUNT_TOKENS, TOKENIZE};
 use super::error::{ApiError, Dialect};
 use super::format::Shape;
 use super::head::{Head, header_value};
@@ -47,8 +48,7 @@ enum Endpoint {
     Generate(Shape),
     Prefetch(Shape),
     Task(Task),
-    Tokenize,
-    CountTokens,
+    Count(Kind),
     Models(Option<String>),
     Health,
     Preflight,
@@ -63,8 +63,8 @@ impl Endpoint {
                 (Self::Prefetch(shape), Method::POST)
             }
             _ if let Some(task) = Task::at(path) => (Self::Task(task), Method::POST),
-            "/tokenize" => (Self::Tokenize, Method::POST),
-            "/v1/messages/count_tokens" => (Self::CountTokens, Method::POST),
+            TOKENIZE => (Self::Count(Kind::Tokenize), Method::POST),
+            COUNT_TOKENS => (Self::Count(Kind::CountTokens), Method::POST),
             "/health" => (Self::Health, Method::GET),
             "/v1/models" => (Self::Models(None), Method::GET),
             _ if let Some(name) = path.strip_prefix(MODEL_PATH) => {
@@ -184,14 +184,12 @@ impl<B: Backend> Service<B> {
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Result<Response<Reply>, ApiError> {
-        let reserve = || self.api.accounts.reserve(head.tenant()?, connection);
         match endpoint? {
             Endpoint::Generate(shape) => Ok(self.generate(shape, head, body, connection).await),
             Endpoint::Prefetch(shape) => Ok(self.prefetch(shape, head, body, connection).await),
             // Boxed, so that other requests carry no room for it.
             Endpoint::Task(task) => Ok(Box::pin(self.task(task, head, body, connection)).await),
-            Endpoint::Tokenize => self.count(Kind::Tokenize, head, body, reserve()?).await,
-            Endpoint::CountTokens => self.count(Kind::CountTokens, head, body, reserve()?).await,
+            Endpoint::Count(kind) => Ok(Box::pin(self.count(kind, head, body, connection)).await),
             Endpoint::Preflight => Ok(body::json("{}")),
             Endpoint::Models(name) => self.models(head, name.as_deref()),
             Endpoint::Health if self.backend.is_ready() && self.backend.names().has_workers() => {

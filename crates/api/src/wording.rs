@@ -17,6 +17,8 @@ pub struct Wording {
     /// The opening that the client gave the answer, if the engine will repeat it.
     pub repeated: String,
     pub continues_text: bool,
+    /// The answer's text begins within reasoning, and lacks this tag.
+    pub opening_tag: Option<&'static str>,
     /// The stop strings, if the engine is asked for a stream without them, which is then cut.
     pub cut_at: Vec<String>,
     pub final_answer: Option<FinalAnswer>,
@@ -51,6 +53,7 @@ impl Wordings {
             body: encoder.engine_json(body, &served.model),
             is_converted,
             continues_text: body.continues_text(),
+            opening_tag: body.opening_tag(),
             repeated: body.repeated_prefill().unwrap_or_default(),
             cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
             final_answer: body.final_answer(),

@@ -213,7 +213,8 @@ impl RelayJob {
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
         let Relay { namespace, path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
         let waits = self.bridge.state.lock().isolation.check() == SaltCheck::Pending;
-        if let Err(barred) = self.bridge.admit(&self.relay.namespace).await {
+        let only_counts = [Relay::TOKENS_PATH, Relay::COUNT_PATH].contains(&&**path);
+        if let Err(barred) = self.admit().await {
             return Ok(match barred {
                 // Its router could not know these, and may have another engine.
                 _ if waits => self.hand_back(),
@@ -236,7 +237,6 @@ impl RelayJob {
             )
         };
         let (is_vllm, is_sglang) = (kind == EngineKind::Vllm, kind.is_sglang());
-        let only_counts = [Relay::TOKENS_PATH, Relay::COUNT_PATH].contains(&&**path);
         let (is_notice, needs_counts) = (*is_notice || only_counts, self.relay.wants_counts);
         let (own_salt, transfer_params, is_converted) =
             (salt.clone(), self.transfer_params(), self.relay.is_converted);
@@ -308,6 +308,15 @@ impl RelayJob {
         }
     }
 
+    /// What only uses an engine's tokeniser leaves nothing in its cache, and so does not claim it.
+    async fn admit(&self) -> Result<(), Barred> {
+        let path = &*self.relay.path;
+        match [Relay::TOKENS_PATH, Relay::COUNT_PATH, Task::Detokenize.path()].contains(&path) {
+            true => Ok(()),
+            false => self.bridge.admit(&self.relay.namespace).await,
+        }
+    }
+
     fn transfer_params(&self) -> Option<serde_json::Value> {
         self.permit.as_deref().map(Permit::params)
     }
@@ -328,7 +337,7 @@ impl RelayJob {
         loop {
             let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
             // The engine may have been replaced meanwhile. The router then finds another.
-            self.bridge.admit(&self.relay.namespace).await?;
+            self.admit().await?;
             let (Turn::Slice { cached, .. } | Turn::Whole { cached }) = turn;
             let at_first_try = *earlier
                 .get_or_insert_with(|| bridge.state.lock().tries.begin(&self.relay, cached));

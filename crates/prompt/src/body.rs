@@ -44,6 +44,7 @@ pub struct Body {
     pub stream: bool,
     /// An engine is to begin each answer with the prompt, or with a chat's last message.
     pub echoes_prompt: bool,
+    pub is_codex: bool,
     /// From 1 to [`MAX_OUTPUT_TOKENS`]. An engine is sent the client's own number.
     pub max_tokens: Option<u32>,
     /// None of them is empty. An engine may be given more, or longer ones, than a stand-in takes.
@@ -119,6 +120,7 @@ impl Body {
     /// Takes the tools that Codex offers on every turn, although they cannot be honoured. Older
     /// releases show only in their headers. Call this before the prompt is encoded.
     pub fn take_as_codex(&mut self) {
+        self.is_codex = true;
         Arc::get_mut(&mut self.content).into_iter().for_each(|it| it.routine_loss = None);
     }
 
@@ -189,11 +191,11 @@ impl Reader<'_> {
         let (kind, fields) = (self.kind, self.fields);
         let (mut aliases, mut echo, mut prompts) = (Vec::new(), String::new(), 1);
         let (mut loss, mut routine_loss) = (None, None);
+        // Only Codex sends this field, which OpenAI's API does not document.
+        let is_codex = fields.get("client_metadata").is_some();
         let mut translated =
             |Translation { chat, settings, loss: fault, routine_loss: routine }| {
                 loss = fault.map(BadRequest::from);
-                // Only Codex sends this field, which OpenAI's API does not document.
-                let is_codex = fields.get("client_metadata").is_some();
                 routine_loss = routine.filter(|_| !is_codex).map(BadRequest::from);
                 (Input::Chat(chat.into()), Some(settings))
             };
@@ -212,7 +214,7 @@ impl Reader<'_> {
         };
         let mut given = None;
         if matches!(kind, Kind::Chat | Kind::Tokenize) && fields.get("messages").is_some() {
-            match chat_format::carry(fields, &mut input) {
+            match chat_format::carry(fields, &mut input, self.parser) {
                 Ok(fields) => given = fields,
                 Err(fault) => loss = Some(fault.into()),
             }
@@ -243,6 +245,7 @@ impl Reader<'_> {
             model: fields.read("model", name)?,
             stream: fields.read("stream", flag)?.unwrap_or(false),
             echoes_prompt,
+            is_codex,
             max_tokens: self.max_tokens()?,
             stop: self.stop()?,
             cache_salt: fields.read("cache_salt", name)?.unwrap_or_default(),

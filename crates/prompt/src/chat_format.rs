@@ -7,28 +7,53 @@ use minijinja::Value;
 use crate::body::{Input, is_true_to_engines};
 use crate::chat::Chat;
 use crate::error::Fault;
-use crate::final_answer::{function, is_free, schema_of};
+use crate::final_answer::{function, is_free};
 use crate::formats::openai::{tool_entry, write_content};
-use crate::json::{Record, Writer, Written, list, read};
+use crate::json::{Parser, Record, Writer, Written, list, read};
+use crate::rules::{self, Rule};
 
 /// Gives a chat its final answer, if it needs one, and then returns the fields that it came with.
-pub(crate) fn carry(fields: &Record, input: &mut Input) -> Result<Option<Record>, Fault> {
-    let has_tools = || fields.get("tools").is_some_and(|it| it.len() > Some(0));
-    let format = fields.get("response_format").and_then(Record::of);
-    let format = format.filter(|_| has_tools() && is_free(fields.get("tool_choice")));
-    let Some(schema) = format.and_then(schema_of) else { return Ok(None) };
+pub(crate) fn carry(
+    fields: &Record,
+    input: &mut Input,
+    parser: &mut Parser,
+) -> Result<Option<Record>, Fault> {
+    let has_tools = fields.get("tools").is_some_and(|it| it.len() > Some(0));
+    if !has_tools || !is_free(fields.get("tool_choice")) {
+        return Ok(None);
+    }
+    let mut found = Vec::new();
+    for name in rules::FIELDS {
+        let rules = fields.read(name, |value| rules::read(name, value, parser))?;
+        found.extend(rules.into_iter().flatten().map(|rule| (name, rule)));
+    }
+    let Some((field, rule)) = found.first() else { return Ok(None) };
     let refusal = |obstacle: &str| {
         Fault::new(format_args!(
             "beside `tools`, it cannot go with {obstacle}. Leave that out, or set `tool_choice` to \
              `none` for the format alone, or to `required` for calls alone"
         ))
     };
-    let carried = match (input, obstacle(fields)) {
-        (_, Some(name)) => Err(refusal(&format!("`{name}`"))),
-        (Input::Chat(chat), None) => function(chat, &schema).map(|it| chat.final_answer = Some(it)),
+    let carried = match (input, rule, found.get(1).map(|it| it.0).or_else(|| obstacle(fields))) {
+        (_, Rule::Other(name), _) => Err(Fault::new(format_args!(
+            "`{name:.100}` would keep the model from calling any of the `tools`. Give a JSON schema \
+             or a list of choices, or set `tool_choice` to `none`"
+        ))),
+        _ if let Some((other, Rule::Other(option))) = found.get(1)
+            && other == field =>
+        {
+            Err(refusal(&format!("`{option:.100}`")))
+        }
+        (_, _, Some(name)) => Err(refusal(&format!("`{name}`"))),
+        (Input::Chat(chat), Rule::Json(format) | Rule::Choice(format), None) => {
+            function(chat, format).map(|(mut answer, tool)| {
+                answer.is_text = matches!(rule, Rule::Choice(_));
+                chat.final_answer = Some((answer, tool));
+            })
+        }
         _ => Err(refusal("a tool that is not a named function, or a chat that is not valid")),
     };
-    carried.map(|()| Some(fields.clone())).map_err(|fault| fault.at("response_format"))
+    carried.map(|()| Some(fields.clone())).map_err(|fault| fault.at(field))
 }
 
 /// A field that another grammar or several answers would follow from, or that asks about tokens,
@@ -36,7 +61,9 @@ pub(crate) fn carry(fields: &Record, input: &mut Input) -> Result<Option<Record>
 fn obstacle(fields: &Record) -> Option<&str> {
     let is_obstacle = |name: &str, value: &Value| match name {
         "n" | "n_cmpl" => *value != Value::from(1),
-        "prompt_logprobs" | "structured_outputs" => true,
+        "prompt_logprobs" | "guided_whitespace_pattern" => true,
+        "structured_outputs" => value.get_attr("structural_tag").is_ok_and(|it| it.is_true()),
+        "response_format" => value.get_attr("type").is_ok_and(|it| it == "structural_tag".into()),
         "logprobs"
         | "echo"
         | "use_beam_search"
@@ -53,7 +80,7 @@ fn obstacle(fields: &Record) -> Option<&str> {
 pub(crate) fn write(out: &mut Writer, given: &Record, chat: &Chat) -> Written {
     let items = |name| given.get(name).and_then(|it| read::items(it).ok()).unwrap_or_default();
     let added = chat.final_answer.iter().map(|(_, tool)| tool_entry(tool).into());
-    let mut fields = (given.without(&["response_format", "messages"]))
+    let mut fields = (given.without(&rules::FIELDS).without(&["messages"]))
         .with("tools", list(items("tools").iter().cloned().chain(added)))
         .with("tool_choice", chat.tool_choice.clone());
     if given.get("stream").is_some_and(Value::is_true) {

@@ -25,6 +25,8 @@ pub struct FinalAnswer {
     pub name: String,
     /// The one argument that holds the text, if that is not all of them.
     pub argument: Option<&'static str>,
+    /// That argument is a string, and the client gets its text and not its JSON.
+    pub is_text: bool,
 }
 
 impl Body {
@@ -114,7 +116,8 @@ pub(crate) fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool
         .with("description", Vec::from_iter(description.into_iter().flatten()).join("\n\n"))
         .with("parameters", with_types(&parameters))
         .with("strict", true);
-    Ok((FinalAnswer { name, argument }, Tool { function: function.into(), defer_loading: None }))
+    let tool = Tool { function: function.into(), defer_loading: None };
+    Ok((FinalAnswer { name, argument, is_text: false }, tool))
 }
 
 /// An object whose one member has `schema`. Definitions stay at the top, where references lead.

@@ -1,7 +1,7 @@
 //! Finds the reasoning that an engine with no parser for it has left in an earlier answer's text.
 //!
-//! Text alone cannot show whether a tag ends reasoning or is only mentioned, so this goes by what
-//! the engine has said of itself.
+//! Text alone cannot show whether a tag ends reasoning or is only mentioned. So reasoning is only
+//! what follows an opening tag, which the router gives an answer if its prompt had that tag.
 
 use std::sync::Arc;
 
@@ -10,7 +10,9 @@ use quillpath_core::offer::Reasoning;
 use crate::Body;
 use crate::body::Input;
 use crate::chat::{Chat, Message, Part};
+use crate::final_answer::{is_free, schema_of};
 use crate::fit::{NO_EFFORT, SWITCHES};
+use crate::json::Record;
 use crate::text::Text;
 use crate::whole::THOUGHT;
 
@@ -23,8 +25,6 @@ pub(crate) enum Form {
     None,
     /// Those that begin with a tag that opens it.
     Tagged,
-    /// Also those that have a closing tag, since their prompts had the opening one.
-    Opened,
 }
 
 impl Body {
@@ -34,19 +34,33 @@ impl Body {
             chat.reasoning = reasoning;
         }
     }
+
+    /// The tag that a converted request's answer will lack, because its prompt ends with it.
+    pub fn opening_tag(&self) -> Option<&'static str> {
+        let Input::Chat(chat) = &self.content.input else { return None };
+        let settings = self.content.settings.as_ref()?;
+        let switch = SWITCHES.iter().find_map(|it| chat.variables.get(it)).map(|it| it.is_true());
+        let thinks = switch.or(chat.reasoning_effort.as_deref().map(|it| it != NO_EFFORT));
+        let is_opened = match chat.reasoning {
+            Reasoning::AlwaysOpened => true,
+            Reasoning::Opened => thinks != Some(false),
+            Reasoning::OpenedOnRequest => thinks == Some(true),
+            Reasoning::Parsed | Reasoning::Tagged => false,
+        };
+        // With no parser for reasoning, a grammar holds from the first token.
+        let is_bound = || {
+            settings.get("response_format").and_then(Record::of).and_then(schema_of).is_some()
+                || settings.get("structured_outputs").is_some()
+                || chat.final_answer.is_some()
+                || chat.may_call() && !is_free(chat.tool_choice.as_ref())
+        };
+        (is_opened && !chat.continue_final_message && !is_bound()).then_some(THOUGHT[0])
+    }
 }
 
 impl Form {
     pub fn of(chat: &Chat) -> Self {
-        let switch = SWITCHES.iter().find_map(|it| chat.variables.get(it)).map(|it| it.is_true());
-        let thinks = switch.or(chat.reasoning_effort.as_deref().map(|it| it != NO_EFFORT));
-        match (chat.reasoning, thinks) {
-            (Reasoning::Parsed, _) => Self::None,
-            (Reasoning::AlwaysOpened, _)
-            | (Reasoning::Opened, None | Some(true))
-            | (Reasoning::OpenedOnRequest, Some(true)) => Self::Opened,
-            _ => Self::Tagged,
-        }
+        if chat.reasoning == Reasoning::Parsed { Self::None } else { Self::Tagged }
     }
 
     /// The part in which an answer's reasoning ends, and after how many bytes. That is at its first
@@ -58,8 +72,7 @@ impl Form {
         let texts = || message.numbered_texts().filter(|(_, it)| !it.trim().is_empty());
         let (_, first) = texts().next()?;
         let after = |[opening, _]: [&str; 2]| first.trim_start().strip_prefix(opening);
-        let tags = [THOUGHT, CHANNEL].into_iter().find(|&it| after(it).is_some());
-        let tags @ [_, closing] = tags.or((self == Self::Opened).then_some(THOUGHT))?;
+        let tags @ [_, closing] = [THOUGHT, CHANNEL].into_iter().find(|&it| after(it).is_some())?;
         let end = texts().find_map(|(part, it)| Some((part, it.find(closing)? + closing.len())));
         // An answer may have run out within its reasoning.
         let has_run_out = after(tags).is_some_and(|it| it.starts_with('\n'));

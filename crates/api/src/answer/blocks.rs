@@ -89,14 +89,22 @@ pub struct Blocks {
     /// The ids of the calls that have been written.
     ids: HashSet<String>,
     final_answer: Option<FinalAnswer>,
+    /// It goes before the first text, so that later turns show where reasoning began.
+    opening_tag: Option<&'static str>,
 }
 
 impl Blocks {
-    pub fn new(final_answer: Option<FinalAnswer>) -> Self {
-        Self { final_answer, ..Self::default() }
+    pub fn new(final_answer: Option<FinalAnswer>, opening_tag: Option<&'static str>) -> Self {
+        Self { final_answer, opening_tag, ..Self::default() }
     }
 
     pub fn text(&mut self, block: Block, text: &str, writer: &mut Writer) {
+        if let Some(tag) = self.opening_tag.take_if(|_| !text.is_empty())
+            && block == Block::Text
+            && !text.trim_start().starts_with(tag)
+        {
+            return self.text(block, &format!("{tag}\n{text}"), writer);
+        }
         match block {
             // The client expects all text to be of its format, so any other counts as reasoning.
             Block::Text if self.final_answer.is_some() => {
@@ -236,13 +244,18 @@ impl Blocks {
     /// The place and text of the first call that is the final answer. Fails if a finished answer
     /// lacks the client's format.
     fn answer(&self, is_finished: bool) -> Result<Option<(usize, String)>, ApiError> {
-        let Some(FinalAnswer { name, argument }) = &self.final_answer else { return Ok(None) };
+        let Some(FinalAnswer { name, argument, is_text }) = &self.final_answer else {
+            return Ok(None);
+        };
         let found = self.calls.iter().enumerate().find(|(_, it)| it.name == *name);
         let text = found.and_then(|(place, Call { arguments, .. })| {
             let arguments = if arguments.is_empty() { "{}" } else { arguments };
             let members: HashMap<String, &RawValue> = serde_json::from_str(arguments).ok()?;
             let text = argument.map_or(Some(arguments), |it| Some(members.get(it)?.get()));
-            Some((place, text?.to_owned()))
+            Some((
+                place,
+                if *is_text { serde_json::from_str(text?).ok()? } else { text?.to_owned() },
+            ))
         });
         if is_finished && text.is_none() && (found.is_some() || self.calls.is_empty()) {
             let message = "the engine did not hold the model to the format or to a call";

@@ -106,7 +106,7 @@ impl<A: Answer> Translated<A> {
     /// `usage` is the router's, which stands until the engine gives its own.
     pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
         let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
-        let Wording { repeated, continues_text, cut_at, final_answer, .. } = wording;
+        let Wording { repeated, continues_text, cut_at, final_answer, opening_tag, .. } = wording;
         let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
         let is_stream = answer.relay_head().is_some_and(|(_, it)| it.starts_with(EVENT_STREAM));
         let (doubted, buffer, finish) = Default::default();
@@ -118,7 +118,7 @@ impl<A: Answer> Translated<A> {
             doubted,
             window,
             buffer,
-            blocks: Blocks::new(final_answer),
+            blocks: Blocks::new(final_answer, opening_tag),
             scanner,
             is_stream,
             finish,

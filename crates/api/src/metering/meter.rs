@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 #[derive(Clone, Default)]
@@ -16,24 +16,46 @@ struct Shared {
 
 #[derive(Default)]
 struct Reading {
-    computed: u32,
+    jobs: Vec<Job>,
     open_jobs: u32,
+    has_races: bool,
+}
+
+#[derive(Default)]
+struct Job {
+    computed: u32,
+    /// It began while an earlier one was open, on an engine.
+    is_racing: bool,
+    has_answered: bool,
 }
 
 /// One job's part. A backend keeps it for as long as the job's worker may have more to report.
 pub struct JobMeter {
     meter: Meter,
-    computed: u32,
+    place: usize,
 }
 
 impl Meter {
     pub fn open_job(&self) -> JobMeter {
-        self.0.reading.lock().open_jobs += 1;
-        JobMeter { meter: self.clone(), computed: 0 }
+        let mut reading = self.0.reading.lock();
+        let is_racing = reading.has_races && reading.open_jobs > 0;
+        reading.open_jobs += 1;
+        reading.jobs.push(Job { is_racing, ..Job::default() });
+        JobMeter { meter: self.clone(), place: reading.jobs.len() - 1 }
+    }
+
+    /// All that an engine was sent counts as computed, and it is the router that chooses to ask a
+    /// second one. So of engines that have a request at once, only one is paid.
+    pub(super) fn expect_races(&self) {
+        self.0.reading.lock().has_races = true;
     }
 
     pub(super) fn computed(&self) -> u32 {
-        self.0.reading.lock().computed
+        let paid = |race: &[Job]| {
+            race.iter().max_by_key(|it| (it.has_answered, it.computed)).map_or(0, |it| it.computed)
+        };
+        let jobs = &self.0.reading.lock().jobs;
+        jobs.chunk_by(|_, next| next.is_racing).map(paid).fold(0, u32::saturating_add)
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -52,23 +74,28 @@ impl Meter {
 }
 
 impl JobMeter {
-    /// Replaces the job's count.
-    pub fn set(&mut self, computed: u32) {
-        let mut reading = self.meter.0.reading.lock();
-        reading.computed = (reading.computed - self.computed).saturating_add(computed);
-        self.computed = computed;
+    fn job(&self) -> MappedMutexGuard<'_, Job> {
+        MutexGuard::map(self.meter.0.reading.lock(), |it| &mut it.jobs[self.place])
     }
 
-    /// The same, unless its bridge has reported none because the new count includes earlier tries.
+    /// Replaces the job's count.
+    pub fn set(&mut self, computed: u32) {
+        self.job().computed = computed;
+    }
+
+    /// The same as its engine answers, unless its bridge has reported none because the new count
+    /// includes earlier tries.
     pub fn correct(&mut self, computed: u32) {
-        if self.computed > 0 {
-            self.set(computed);
+        let mut job = self.job();
+        if job.computed > 0 {
+            (job.computed, job.has_answered) = (computed, true);
         }
     }
 
     /// A worker that has forgotten the job reports less than it did before.
     pub fn raise(&mut self, computed: u32) {
-        self.set(self.computed.max(computed));
+        let mut job = self.job();
+        job.computed = job.computed.max(computed);
     }
 }
 

@@ -175,6 +175,9 @@ impl Tally {
 
     pub fn sent(&mut self, request: &Request, likely_tokens: u32) {
         self.serve_as(&request.namespace.tenant);
+        if let Some((meter, _)) = self.meter.as_ref().filter(|_| request.model.is_engine()) {
+            meter.expect_races();
+        }
         self.observer.sent(self.job.insert(Dispatched::of(request, likely_tokens)));
     }
 

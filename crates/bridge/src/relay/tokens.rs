@@ -16,7 +16,7 @@ use crate::job::RelayJob;
 /// A count that takes longer gives up its turn.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Counts are under no tenant's limits, and an engine tokenises all prompts in one line. So it is
+/// Counts take no turn in the queue, and an engine tokenises all prompts in one line. So it is
 /// given one count at a time, and tenants take turns.
 #[derive(Default)]
 pub struct CountTurns {

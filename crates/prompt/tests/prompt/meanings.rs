@@ -188,7 +188,11 @@ fn a_closing_tag_ends_reasoning_only_if_that_was_opened() {
         (AlwaysOpened, true, [true; 3]),
     ] {
         for (effort, opened) in [Some("none"), None, Some("low")].into_iter().zip(opened) {
-            for (opening, is_open) in [("<think>", tagged), ("", opened)] {
+            let asked = json!({"input": "a", "reasoning": {"effort": effort}});
+            let mut body = parse(Kind::Responses, &asked);
+            body.set_reasoning(reasoning);
+            assert_eq!(body.opening_tag().is_some(), opened, "{reasoning:?} {effort:?}");
+            for (opening, is_open) in [("<think>", tagged), ("", false)] {
                 let verdict = |rest| is_reasoning(reasoning, effort, &format!("{opening}{rest}"));
                 assert_eq!(verdict("Hm.</think>b"), is_open, "{reasoning:?} {effort:?}");
                 assert!(!verdict("`</think>`</think>b"), "a second tag ends nothing");
@@ -201,7 +205,7 @@ fn a_closing_tag_ends_reasoning_only_if_that_was_opened() {
 fn only_the_first_end_of_inline_reasoning_ends_it() {
     let template = "{% for m in messages %}{{ m.content if m.reasoning_content \
         else m.content.split('</think>')[-1] }}{% endfor %}";
-    for (opening, reasoning) in [("<think>", Reasoning::Tagged), ("", Reasoning::Opened)] {
+    for (opening, reasoning) in [("<think>", Reasoning::Tagged), ("<think>\n", Reasoning::Opened)] {
         for answer in ["Use `</think>` here.", "Like <think>b</think>.", "</think>", "Done."] {
             let text = format!("{opening}Hm.</think>{answer}");
             let input = json!({"input": [said("assistant", &*text), said("user", "a")]});

@@ -32,6 +32,8 @@ pub struct Upload {
     body: Lingering,
     encoding: Result<Option<Encoding>, Unsupported>,
     is_read: bool,
+    /// What is to be read in its place.
+    pub replacement: Option<Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +51,7 @@ impl Upload {
             Some(b"zstd") => Ok(Some(Encoding::Zstd)),
             Some(_) => Err(Unsupported),
         };
-        Self { body, encoding, is_read }
+        Self { body, encoding, is_read, replacement: None }
     }
 
     pub fn is_read(&self) -> bool {
@@ -84,6 +86,9 @@ impl Upload {
         room: &mut Reservation,
         limit: Duration,
     ) -> Result<Bytes, ApiError> {
+        if let Some(body) = self.replacement.take() {
+            return room.hold(footprint(body.len())).map(|()| body);
+        }
         let read = async {
             let encoding = self.encoding.map_err(|Unsupported| unsupported())?;
             let sent = self.collect(room).await?;
