@@ -192,10 +192,11 @@ def test_a_stream_outlives_a_pause_and_ends_in_an_error_if_its_engine_dies(fleet
     assert response.status == 200 and events[-1].startswith(ending)
 
 
-def test_ranks_that_sglang_has_yet_to_report_are_bridged_too(nodes):
+@pytest.mark.parametrize("sizes", [{"dp_size": 3}, {"dp_size": 1, "attn_dp_size": 3}])
+def test_ranks_that_sglang_has_yet_to_report_are_bridged_too(nodes, sizes):
     def on_get(handler):
         if handler.path == "/server_info":
-            return handler.reply(engine.server_info() | {"dp_size": 3})
+            return handler.reply(engine.server_info() | sizes)
         if handler.path == "/v1/loads":
             return handler.reply({"loads": engine.loads()["loads"][1:2]})
 

@@ -223,7 +223,11 @@ impl Engine {
     pub async fn ranks(&self, kind: EngineKind) -> anyhow::Result<Vec<u16>> {
         let reporting = Vec::from_iter(self.gauges(kind).await?.into_keys());
         let settings = if kind.is_sglang() { self.settings(kind).await.ok() } else { None };
-        Ok(match settings.and_then(|it| u16::try_from(it["dp_size"].as_u64()?).ok()) {
+        // Each replica has a scheduler for each of its groups of attention.
+        let schedulers = |it: Value| {
+            it["dp_size"].as_u64()?.checked_mul(it["attn_dp_size"].as_u64().unwrap_or(1))
+        };
+        Ok(match settings.and_then(|it| u16::try_from(schedulers(it)?).ok()) {
             Some(count) if usize::from(count) > reporting.len() => Vec::from_iter(0..count),
             _ if reporting.is_empty() => vec![0],
             _ => reporting,
