@@ -94,6 +94,8 @@ It is whole on 218, and none is refused. The other two are gpt-oss's, which drop
 
 Tools that a search found used to stay out of the list of tools, to keep the prefix. They now join it, since engines parse and constrain calls by that list. On a template that cannot defer tools,
 each search therefore costs one miss. `allowed_tools` costs the same, as neither engine's chat has it.
+Claude Code 2.1.361 defers some of its own tools, and kept 1% of a 70 kB prompt when it loaded one. The manual's settings now include `ENABLE_TOOL_SEARCH=false`. Giving the template a shorter list
+than the parser would need no setting, but SGLang and llama.cpp build both from one field, and nothing shows that a model which was not trained to will call a tool that its list lacks.
 
 The checks are about 1% of a router's profile. On a session of 200 calls (190 kB), a converted request took 1.0 to 1.3 times the CPU of the same build's chat, against 0.9 to 1.15 before.
 The machine was very busy, and the two builds had different link-time settings, so only those ratios compare.
