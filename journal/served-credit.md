@@ -18,9 +18,36 @@ The first three were not built for this purpose.
 
 ## Ending that credit
 
-We cannot tell which of the engine's blocks a request produced. But engines evict in order of use, and a request's
-last blocks go first. So when a block leaves that was stored after a request arrived, that request and all before it have
-gone or are going. It costs one map entry for each store event, and errs early by about an answer's length.
+The first rule assumed that we cannot tell which of the engine's blocks a request produced. Engines evict in order of use, so when a block
+left the GPU that was stored after a request arrived, that request and all before it lost their credit. On four scripted SGLangs with host
+memory, later turns then hit 54% of their tokens, against 94% for prompts that routers can key.
+
+Reading every removal that vLLM 0.36 and SGLang 1.0.1 publish showed that most are not the loss that the rule took them for:
+
+| Removal | What it means |
+|---|---|
+| From the GPU, with a copy on the host (both) | Nothing is lost |
+| From the host, with a copy on the GPU (SGLang reclaims duplicates) | Nothing is lost |
+| Of one of two copies on the GPU (vLLM) | Nothing is lost |
+| Of the name of a large block's start, as the block fills (vLLM, hybrid models) | Nothing is lost. The name is seconds old, so this ended everyone's credit |
+| Of an answer's blocks, which vLLM by default does not copy to the host. Of blocks that SGLang's selective policy never copied | Those are lost, but older prompts live on |
+| With an `ownership`, or `REMOTE`, or from disk | A tier that earns no credit |
+
+| Design | Verdict |
+|---|---|
+| Keep the rule, and count copies in both memories | Cures the scripted case, but not real vLLM, whose answers have no copies |
+| Have the engine return the prompt's ids | Exact, but a long array with every answer, and no help for images, which ids do not tell apart |
+| Label requests with `session_id`, which the newest events repeat | Only in the newest releases, and SGLang gives sessions a meaning of its own |
+| Find the prompt by its length | **Chosen** |
+
+The first guess was wrong: we can nearly always tell. An engine stores a prompt's last blocks in one event, which ends within a block of
+the `prompt_tokens` in its answer. The mirror keeps the shape of all chains without their tokens, and a prompt follows the run that ends
+there. If several do, it follows all and takes the least. Its credit shrinks in proportion as the run does, in whatever order the engine
+evicts, and ends once nothing that was stored for it is left. Earlier turns' records cover what came before. A seeded test with random
+evictions from both memories finds credit equal to what can hit after each of 2,000 steps.
+
+The order of use remains for prompts with no such run: cancelled ones, those that hit whole, and those whose ancestors were stored before
+the bridge came. Proportion is only an estimate where an image's few keys stand for many tokens.
 
 Served blocks hang below those that events show, in the same tree, and events take over any that they later name. So a
 rightly rendered prompt keeps exact credit even if its answer outruns its events.

@@ -57,3 +57,23 @@ def test_the_newest_prompts_keep_their_credit_when_load_has_turned_the_cache_ove
     engine.on_probe = lambda _, body: probes.append(body)
     eventually(lambda: len(probes) > 2, "the idle engine to be asked")
     assert credit(router, prompt)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_prompt_that_routers_key_otherwise_is_credited_while_the_host_has_it(nodes, stream):
+    def others(body):
+        return [it + 1 for it in body["prompt"]]
+
+    def copied(events):
+        return [*events, *(it | {"medium": "CPU"} for it in events if "token_ids" in it)]
+
+    router, [engine] = bridged(nodes, 1, tokens=others, reword=copied, capacity=100)
+    rank, prompts = engine.ranks[0], [tokens(1280 + 32 * it) for it in range(4)]
+    for prompt in prompts:
+        assert ask(router, prompt, stream=stream).is_whole
+    await_credit(router, prompts[-1], len(prompts[-1]))
+    await_credit(router, prompts[0], len(prompts[0]))
+    hashes = rank.hashes(others(engine.seen[1]), engine.seen[1]["cache_salt"])
+    rank.publish(removed(hashes[20:]) | {"medium": "CPU"})
+    await_credit(router, prompts[1], 320)
+    await_credit(router, prompts[0], len(prompts[0]))

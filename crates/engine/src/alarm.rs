@@ -2,6 +2,7 @@
 //! rests on what was served, so requests that share only an opening no longer find each other.
 
 use std::fmt;
+use std::ops::Range;
 
 /// What one side made of a prompt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,8 +15,17 @@ pub struct Counts {
 impl Counts {
     /// Whether far less hit than was `expected`. The two may count in different tokens.
     pub fn misses_most_of(self, expected: Self) -> bool {
-        let share = |it: Self| Some(it.cached? as f32 / it.prompt.max(1) as f32);
-        share(self).zip(share(expected)).is_some_and(|(hit, expected)| 4.0 * hit < expected)
+        self.share().zip(expected.share()).is_some_and(|(hit, expected)| 4.0 * hit < expected)
+    }
+
+    /// The tokens that missed. If hits are not reported, they are taken to be as `expected`.
+    pub fn computed(self, expected: Self) -> Range<u32> {
+        let forecast = expected.share().unwrap_or(0.0) * self.prompt as f32;
+        self.cached.unwrap_or(forecast as u32)..self.prompt
+    }
+
+    fn share(self) -> Option<f32> {
+        Some(self.cached? as f32 / self.prompt.max(1) as f32)
     }
 }
 

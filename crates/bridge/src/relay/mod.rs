@@ -188,14 +188,15 @@ impl RelayJob {
     fn review(&self, usage: Option<&Counted>, forecast: Forecast) -> Option<u32> {
         let (relay, metrics) = (&self.relay, &self.bridge.metrics);
         let loaded = self.found().loaded.cached();
+        let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };
         self.bridge.change(|state| {
             state.pulse.stepped(now());
             if !forecast.is_truncated {
-                state.mirror.served(&relay.short_hashes, self.stamp);
+                let computed = usage.map_or(0..0, |it| it.counts.computed(ours));
+                state.mirror.answered(&relay.short_hashes, self.stamp, computed);
             }
             let usage = usage?;
             let engine = Counts { cached: state.hits(usage.counts.cached), ..usage.counts };
-            let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };
             state.queue.finished(now(), self.ticket, engine, usage.completion_tokens);
             if engine.misses_most_of(ours) && !forecast.is_truncated {
                 self.relied_on.inspect(|&stamp| state.mirror.missed(stamp));

@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::event::{EngineEvent, EngineHash, Medium, Salt, Stored};
+use super::runs::Chain;
 use super::salt::Salts;
 use super::served::Served;
 use super::slots::Slots;
@@ -103,8 +104,15 @@ impl Cache {
                 self.windows.store(windowed);
                 let Some(&tail) = windowed.hashes.last() else { return };
                 self.restore(tail, false);
-                if self.group.is_none() && windowed.medium == Medium::Device {
-                    self.served.stored(tail);
+                if self.group.is_none() {
+                    let (hashes, medium) = (&[tail], windowed.medium);
+                    self.served.stored(&Chain {
+                        hashes,
+                        parent: None,
+                        block_size: 0,
+                        medium,
+                        adds_copies: false,
+                    });
                 }
             }
             EngineEvent::Removed { hashes, medium, group } => {
@@ -199,26 +207,31 @@ impl Cache {
 
     fn store(&mut self, event: &Stored, salts: &Salts) {
         let on_device = event.medium == Medium::Device;
-        if let Some(tail) = event.tail.filter(|_| on_device) {
-            self.served.stored(tail);
-            self.block_size = event.block_size;
+        // Only the device holds a block twice. vLLM announces a hit again from its root. But so it
+        // stores a prompt that it computed again on purpose, as for `prompt_logprobs`.
+        let may_add_copies = on_device && !self.is_radix_tree;
+        let adds_copies = may_add_copies && event.parent.is_some();
+        if on_device {
+            self.block_size = self.block_size.max(event.block_size);
+        }
+        // vLLM names the start of a large block too, and removes that name as the block fills.
+        if !on_device || event.block_size == self.block_size {
+            let Stored { ref hashes, parent, medium, .. } = *event;
+            let block_size = self.block_size as u32;
+            self.served.stored(&Chain { hashes, parent, block_size, medium, adds_copies });
         }
         let mut parent = event.parent;
         if let Some(parent) = parent {
             self.restore(parent, on_device);
         }
-        for (index, &hash) in event.hashes.iter().enumerate() {
+        for (index, &hash) in event.hashes[..event.plain].iter().enumerate() {
             self.filled.extend(self.holes.take(&hash));
             self.blocks.extend(self.doubted.remove_entry(&hash));
             if let Some(block) = self.blocks.get_mut(&hash) {
                 match &mut block.copies[event.medium as usize] {
                     copies @ 0 => *copies = 1,
-                    // Only the device holds a block twice.
-                    _ if !on_device || self.is_radix_tree => {}
-                    // vLLM announces a hit again from its root. But so it stores a prompt that it
-                    // computed again on purpose, as for `prompt_logprobs`.
-                    _ if event.parent.is_none() => block.doubtful += 1,
-                    copies => *copies += 1,
+                    copies if adds_copies => *copies += 1,
+                    _ => block.doubtful += u32::from(may_add_copies),
                 }
                 self.restore(hash, false);
             } else if let Some(mut block) = self.derive(event, index, parent, salts) {
@@ -331,9 +344,7 @@ impl Cache {
     }
 
     fn remove(&mut self, hash: EngineHash, medium: Medium) {
-        if medium == Medium::Device {
-            self.served.removed(&mut self.tree, hash);
-        }
+        self.served.removed(&mut self.tree, hash, medium);
         let Some(block) = self.blocks.get_mut(&hash).or(self.doubted.get_mut(&hash)) else {
             return;
         };

@@ -24,10 +24,9 @@ pub enum Salt {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Stored {
-    /// The leading blocks that hold plain text for the base model.
     pub hashes: Vec<EngineHash>,
-    /// The last of all its blocks.
-    pub tail: Option<EngineHash>,
+    /// So many of the leading blocks hold plain text for the base model.
+    pub plain: usize,
     pub parent: Option<EngineHash>,
     /// Empty if the event names its blocks without describing them.
     pub tokens: Vec<u32>,
@@ -101,7 +100,7 @@ fn decode_event(event: &ValueRef) -> Result<Option<EngineEvent>, BadBatch> {
 
 fn decode_stored(fields: &Fields) -> Result<Option<EngineEvent>, BadBatch> {
     let Some(medium) = fields.medium() else { return Ok(None) };
-    let (mut hashes, group) = (fields.hashes()?, fields.group());
+    let (hashes, group) = (fields.hashes()?, fields.group());
     let block_size = fields.number("block_size") as usize;
     let kind = fields.text("kv_cache_spec_kind");
     if !matches!(kind, None | Some("full_attention" | "mla_attention" | "sink_full_attention")) {
@@ -109,14 +108,12 @@ fn decode_stored(fields: &Fields) -> Result<Option<EngineEvent>, BadBatch> {
         let windowed = Windowed { hashes, block_size, window, medium, group };
         return Ok(Some(EngineEvent::Windowed(windowed)));
     }
-    let tail = hashes.last().copied();
     let parent = fields.get("parent_block_hash").map(hash).transpose()?;
     let tokens = fields.list("token_ids").iter().map(token).collect::<Option<Vec<_>>>();
     let tokens = tokens.filter(|tokens| Some(tokens.len()) == hashes.len().checked_mul(block_size));
 
-    if fields.get("lora_id").is_some() || fields.text("lora_name").is_some() {
-        hashes.clear();
-    }
+    let has_adapter = fields.get("lora_id").is_some() || fields.text("lora_name").is_some();
+    let mut plain = if has_adapter { 0 } else { hashes.len() };
     let mut salt = fields.salt();
     // An extra key is the salt if it stands alone on a chain's first block. Any other stands for
     // media or embeddings, which our keys do not cover.
@@ -126,11 +123,11 @@ fn decode_stored(fields: &Fields) -> Result<Option<EngineEvent>, BadBatch> {
             Some([only]) if position == 0 && parent.is_none() && text(only).is_some() => {
                 salt = Salt::Given(text(only).unwrap_or_default().to_owned());
             }
-            Some(_) => hashes.truncate(position),
+            Some(_) => plain = plain.min(position),
         }
     }
     let tokens = tokens.unwrap_or_default();
-    let stored = Stored { hashes, tail, parent, tokens, block_size, salt, medium, group };
+    let stored = Stored { hashes, plain, parent, tokens, block_size, salt, medium, group };
     Ok(Some(EngineEvent::Stored(stored)))
 }
 

@@ -7,6 +7,7 @@
 
 mod cache;
 mod event;
+mod runs;
 mod salt;
 mod served;
 mod slots;
@@ -17,6 +18,7 @@ mod windows;
 
 pub use quillpath_core::PROOF_LIFE;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -224,6 +226,17 @@ impl Mirror {
 
     /// The engine has computed a prompt. Credits what its events do not show of it.
     pub fn served(&mut self, short_hashes: &[ShortHash], stamp: Stamp) {
+        self.serve(short_hashes, stamp, None);
+    }
+
+    /// The same, when it has said which of the prompt's tokens it has `computed`, up to the last.
+    pub fn answered(&mut self, short_hashes: &[ShortHash], stamp: Stamp, computed: Range<u32>) {
+        let size = self.block_tokens().unwrap_or(1);
+        let has_stored = self.has_events() && computed.start / size < computed.end / size;
+        self.serve(short_hashes, stamp, has_stored.then_some(computed));
+    }
+
+    fn serve(&mut self, short_hashes: &[ShortHash], stamp: Stamp, computed: Option<Range<u32>>) {
         if !self.shares_blocks() {
             return self.cache.slots.computed(short_hashes, stamp);
         }
@@ -231,7 +244,7 @@ impl Mirror {
         // An engine keeps only whole blocks of its own size.
         let kept = short_hashes.len().saturating_sub(block_size.saturating_sub(1) / BLOCK_TOKENS);
         if short_hashes[..kept].last().is_some_and(|&last| !tree.contains(last)) {
-            served.add(tree, &short_hashes[..kept], stamp, self.capacity);
+            served.add(tree, &short_hashes[..kept], stamp, computed, self.capacity);
             self.collect();
         }
     }
@@ -273,6 +286,7 @@ impl Mirror {
                 self.proven = Some(probe.sent);
                 self.cache.mend();
                 self.cache.trim();
+                self.cache.served.probed(&mut self.cache.tree);
                 self.collect();
             }
             Verdict::Incomplete => {}

@@ -2,18 +2,26 @@
 //!
 //! A router's keys may not be the engine's tokens: it could not render the request, or rendered it
 //! wrongly. Or the engine has no events. The engine holds the prompt all the same, so the router's
-//! own keys are credited. Engines evict in order of use, so once one evicts a block that it stored
-//! after a request began, that request's turn has come too, and every earlier one's has passed.
+//! own keys are credited.
+//!
+//! The engine's count of a prompt's tokens tells which of its [runs](Runs) is that prompt's end,
+//! and credit then shrinks with that run. Any other prompt goes by the order of use, in which
+//! engines evict: once one loses a block that it stored after the request began, its turn has come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use foldhash::HashMap;
 
-use super::event::EngineHash;
+use super::event::{EngineHash, Medium};
+use super::runs::{Chain, Runs};
 use super::tree::Tree;
-use quillpath_core::ShortHash;
+use quillpath_core::{BLOCK_TOKENS, ShortHash};
 
 const MAX_PROMPTS: usize = 1 << 16;
+
+/// A router without the model's tokeniser can count several tokens for one of the engine's.
+const MAX_KEYED_A_TOKEN: usize = 4;
 
 /// Orders requests by their arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,12 +30,27 @@ pub struct Stamp(u64);
 #[derive(Default)]
 pub struct Served {
     latest: Stamp,
-    /// What requests up to this one left in the cache is gone.
+    /// What requests up to this one left in the cache has had its turn to go.
     evicted: Stamp,
-    /// The last block of each credited prompt.
-    prompts: BTreeMap<Stamp, ShortHash>,
-    /// The last block of each of the engine's stores, which it evicts first, and when it came.
-    tails: HashMap<EngineHash, Stamp>,
+    /// What requests up to this one left is surely gone.
+    cleared: Stamp,
+    prompts: BTreeMap<Stamp, Prompt>,
+    /// How many of them are credited up to each block.
+    ends: HashMap<ShortHash, u32>,
+    /// Those that go by the order of use.
+    in_order: BTreeSet<Stamp>,
+    /// Those whose events may still be on their way, with the tokens that were computed for them:
+    /// from before the last probe's reply, and from after it.
+    awaited: [Vec<(Stamp, Range<u32>)>; 2],
+    runs: Runs,
+}
+
+struct Prompt {
+    /// The last block that is credited.
+    last: ShortHash,
+    blocks: u32,
+    /// The same length in the engine's tokens, once its run is known.
+    tokens: u32,
 }
 
 impl Served {
@@ -36,42 +59,104 @@ impl Served {
         self.latest
     }
 
-    /// Credits a prompt, and drops the oldest until no more than `capacity` blocks are.
+    /// Credits a prompt, and drops the oldest until they fit the engine's memory: `capacity` blocks,
+    /// or more if its events show that. `computed` is the prompt's end, in the engine's tokens.
     pub fn add(
         &mut self,
         tree: &mut Tree,
         short_hashes: &[ShortHash],
         stamp: Stamp,
+        computed: Option<Range<u32>>,
         capacity: usize,
     ) {
-        let Some(&last) = short_hashes.last().filter(|_| stamp > self.evicted) else { return };
+        let is_due = stamp <= if computed.is_some() { self.cleared } else { self.evicted };
+        let Some(&last) = short_hashes.last().filter(|_| !is_due) else { return };
         tree.serve(short_hashes, stamp);
-        self.prompts.insert(stamp, last);
+        *self.ends.entry(last).or_default() += 1;
+        self.forget(tree, stamp);
+        self.prompts.insert(stamp, Prompt { last, blocks: short_hashes.len() as u32, tokens: 0 });
+        match computed {
+            Some(computed) => self.awaited[1].push((stamp, computed)),
+            None => _ = self.in_order.insert(stamp),
+        }
+        let capacity = capacity.max(MAX_KEYED_A_TOKEN * self.runs.tokens() / BLOCK_TOKENS);
         while let Some((&oldest, _)) = self.prompts.first_key_value()
             && (tree.served() > capacity || self.prompts.len() > MAX_PROMPTS)
         {
-            self.evict_to(tree, oldest);
+            self.forget(tree, oldest);
+        }
+        if self.awaited[1].len() > MAX_PROMPTS {
+            self.probed(tree);
         }
     }
 
-    pub fn stored(&mut self, tail: EngineHash) {
-        self.tails.insert(tail, self.latest);
+    /// Every event from before the last such call has now been applied.
+    pub fn probed(&mut self, tree: &mut Tree) {
+        self.awaited.swap(0, 1);
+        for (stamp, computed) in std::mem::take(&mut self.awaited[1]) {
+            let Some(prompt) = self.prompts.get_mut(&stamp) else { continue };
+            match self.runs.follow(stamp, &computed) {
+                Some((left, stored)) => {
+                    prompt.tokens = stored;
+                    self.shorten(tree, stamp, left);
+                }
+                None => _ = self.in_order.insert(stamp),
+            }
+        }
+        self.evict_to(tree, self.evicted);
     }
 
-    pub fn removed(&mut self, tree: &mut Tree, hash: EngineHash) {
-        if let Some(stamp) = self.tails.remove(&hash) {
-            self.evict_to(tree, stamp);
+    pub fn stored(&mut self, chain: &Chain) {
+        self.runs.store(chain, self.latest);
+    }
+
+    pub fn removed(&mut self, tree: &mut Tree, hash: EngineHash, medium: Medium) {
+        let mut losses = Vec::new();
+        let Some(run) = self.runs.remove(hash, medium, &mut losses) else { return };
+        for (stamp, left) in losses {
+            self.shorten(tree, stamp, left);
         }
+        self.evict_to(tree, run.0);
     }
 
     pub fn evict_to(&mut self, tree: &mut Tree, stamp: Stamp) {
         self.evicted = self.evicted.max(stamp);
-        while let Some(prompt) = self.prompts.first_entry().filter(|it| *it.key() <= stamp) {
-            tree.unserve(prompt.remove(), stamp);
+        while let Some(&oldest) = self.in_order.first().filter(|&&it| it <= stamp) {
+            self.forget(tree, oldest);
+        }
+    }
+
+    /// Credits the same share of a prompt's keys as the engine has `left` of its tokens.
+    fn shorten(&mut self, tree: &mut Tree, stamp: Stamp, left: u32) {
+        let Some(prompt) = self.prompts.get_mut(&stamp) else { return };
+        let blocks = u64::from(prompt.blocks) * u64::from(left) / u64::from(prompt.tokens.max(1));
+        let Some(last) = tree.last_within(prompt.last, blocks as u32) else {
+            return self.forget(tree, stamp);
+        };
+        *self.ends.entry(last).or_default() += 1;
+        let before = std::mem::replace(&mut prompt.last, last);
+        self.release(tree, before);
+    }
+
+    fn forget(&mut self, tree: &mut Tree, stamp: Stamp) {
+        self.in_order.remove(&stamp);
+        if let Some(prompt) = self.prompts.remove(&stamp) {
+            self.release(tree, prompt.last);
+        }
+    }
+
+    fn release(&mut self, tree: &mut Tree, last: ShortHash) {
+        match self.ends.get_mut(&last) {
+            Some(prompts @ 2..) => *prompts -= 1,
+            _ => {
+                self.ends.remove(&last);
+                tree.unserve(last, |it| self.ends.contains_key(&it));
+            }
         }
     }
 
     pub fn clear(&mut self) {
-        *self = Self { latest: self.latest, evicted: self.latest, ..Self::default() };
+        let latest = self.latest;
+        *self = Self { latest, evicted: latest, cleared: latest, ..Self::default() };
     }
 }

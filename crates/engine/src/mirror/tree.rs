@@ -25,6 +25,7 @@ struct Place {
     position: u32,
     /// Engine blocks that hold this one. Long ones can share a start and then differ.
     holders: u32,
+    children: u32,
     /// When it was last served. It counts only while there is no holder.
     stamp: Stamp,
 }
@@ -74,20 +75,28 @@ impl Tree {
         }
     }
 
-    /// Drops the blocks up to `last` that are not held, and were not served after `stamp`.
-    pub fn unserve(&mut self, last: ShortHash, stamp: Stamp) {
+    /// Drops the served blocks up to `last` that lead to no other block, and end no other prompt.
+    pub fn unserve(&mut self, last: ShortHash, is_end: impl Fn(ShortHash) -> bool) {
         let (mut next, mut first) = (Some(last), None);
-        while let Some(short_hash) =
-            next.filter(|&it| self.served_at(it).is_some_and(|at| at <= stamp))
-        {
-            let Place { extent, position, .. } = self.places[&short_hash];
-            let own = &self.extents[extent.0 as usize];
-            let above = if position > own.start { Some(extent) } else { own.parent };
-            let above = above.map(|id| &self.extents[id.0 as usize]);
-            (first, next) =
-                (next, above.map(|it| it.short_hashes[(position - 1 - it.start) as usize]));
+        while let Some(block) = next.filter(|&it| self.served_at(it).is_some() && !is_end(it)) {
+            let place = self.places[&block];
+            if place.children > u32::from(first.is_some()) {
+                break;
+            }
+            (first, next) = (next, self.last_within(block, place.position));
         }
         first.into_iter().for_each(|short_hash| self.remove(short_hash));
+    }
+
+    /// The last of the first so many `blocks` of the chain that ends with `last`.
+    pub fn last_within(&self, last: ShortHash, blocks: u32) -> Option<ShortHash> {
+        let place = self.places.get(&last)?;
+        let position = place.position.min(blocks.checked_sub(1)?);
+        let mut extent = &self.extents[place.extent.0 as usize];
+        while position < extent.start {
+            extent = &self.extents[extent.parent?.0 as usize];
+        }
+        Some(extent.short_hashes[(position - extent.start) as usize])
     }
 
     /// A block's place, which is made if need be. Its parent must be there.
@@ -99,7 +108,10 @@ impl Tree {
     }
 
     fn insert(&mut self, parent: Option<ShortHash>, short_hash: ShortHash) {
-        let parent = parent.map(|parent| self.places[&parent]);
+        let parent = parent.and_then(|parent| self.places.get_mut(&parent)).map(|parent| {
+            parent.children += 1;
+            *parent
+        });
         let (above, position) = parent.map_or((None, 0), |it| (Some(it.extent), it.position + 1));
         let ends_here = |&id: &ExtentId| {
             let extent = &self.extents[id.0 as usize];
@@ -109,7 +121,7 @@ impl Tree {
         self.extents[id.0 as usize].short_hashes.push(short_hash);
         self.places.insert(
             short_hash,
-            Place { extent: id, position, holders: 0, stamp: Stamp::default() },
+            Place { extent: id, position, holders: 0, children: 0, stamp: Stamp::default() },
         );
         self.served += 1;
         match self.events.last_mut() {
@@ -144,7 +156,10 @@ impl Tree {
 
     /// Drops a block and its descendants, deepest first.
     pub fn remove(&mut self, short_hash: ShortHash) {
-        let Some(place) = self.places.get(&short_hash) else { return };
+        let Some(&place) = self.places.get(&short_hash) else { return };
+        if let Some(parent) = self.last_within(short_hash, place.position) {
+            self.places.entry(parent).and_modify(|parent| parent.children -= 1);
+        }
         let mut cuts = vec![(place.extent, place.position)];
         let mut visited = 0;
         while let Some(&(id, from)) = cuts.get(visited) {

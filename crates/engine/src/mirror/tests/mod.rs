@@ -1,3 +1,5 @@
+mod served;
+
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -448,61 +450,6 @@ proptest! {
     fn no_payload_panics(payload in prop::collection::vec(any::<u8>(), 0..64)) {
         Rig::new().mirror.receive(&Batch { sequence: 0, payload: payload.into() });
     }
-}
-
-impl Rig {
-    /// Has the engine serve a prompt that routers key as `ours`, and store block `hash` for it.
-    fn serve(&mut self, ours: &[u32], hash: u64) {
-        let stamp = self.mirror.admit(&[]);
-        self.publish(stored(&[hash], None, &[hash as u32; 16]));
-        let keys = Namespace::new("default", "").root(&model()).chain(ours);
-        self.mirror.served(&keys.map(BlockKey::short_hash).collect::<Vec<_>>(), stamp);
-    }
-}
-
-#[test]
-fn a_prompt_that_events_do_not_show_is_credited_until_the_engine_evicts_what_came_with_it() {
-    let mut rig = Rig::new();
-    let [first, second] = [1000, 2000].map(|n| [tokens(32), vec![n; 64]].concat());
-    rig.serve(&first, 101);
-    rig.serve(&second, 102);
-    assert_eq!([rig.credit(&first), rig.credit(&second)], [96, 96]);
-    rig.publish(removed(&[101]));
-    assert_eq!([rig.credit(&first), rig.credit(&second)], [32, 96]);
-    rig.publish(removed(&[102]));
-    assert_eq!(rig.mirror.credited_blocks(), 0);
-}
-
-#[test]
-fn events_take_over_the_credit_of_a_prompt_that_was_served() {
-    let mut rig = Rig::new();
-    rig.serve(&tokens(48), 101);
-    rig.publish(stored(&[1, 2], None, &tokens(32)));
-    assert_eq!(rig.credit(&tokens(48)), 48);
-    rig.publish(removed(&[2]));
-    assert_eq!(rig.credit(&tokens(48)), 16);
-    rig.publish(removed(&[101]));
-    assert_eq!(rig.credit(&tokens(48)), 16);
-}
-
-#[test]
-fn without_events_a_miss_a_failed_check_or_a_lack_of_room_ends_credit() {
-    let mut mirror = Mirror::new(model(), None, Evidence::Served, 1);
-    mirror.set_capacity(Some(3 * 16));
-    mirror.expire(at(0), true);
-    for short_hash in 1..=4 {
-        let stamp = mirror.admit(&[]);
-        mirror.served(&[ShortHash(short_hash)], stamp);
-    }
-    let credited =
-        |mirror: &Mirror| [1, 2, 3, 4].map(|short_hash| mirror.credits(ShortHash(short_hash)));
-    assert_eq!(credited(&mirror), [false, true, true, true]);
-    mirror.missed(mirror.expect(&[ShortHash(3)]).1.unwrap());
-    assert_eq!(credited(&mirror), [false, false, false, true]);
-    let before = mirror.admit(&[]);
-    mirror.doubt(at(0));
-    mirror.served(&[ShortHash(1)], before);
-    assert_eq!(credited(&mirror), [false; 4]);
 }
 
 #[test]
