@@ -164,9 +164,7 @@ def test_salts_are_kept_when_replay_no_longer_reaches_back(nodes):
     hit_after_takeover_without_replay(nodes)
 
 
-@pytest.mark.xfail(reason="no_credit_after_blind_takeover", raises=TimeoutError, strict=False)
 def test_prompts_that_hit_after_such_a_takeover_are_credited(nodes):
-    """It shows in about one run of six, so it may pass."""
     router, prompts = hit_after_takeover_without_replay(nodes)
     eventually(lambda: all(router.holders("default", it) for it in prompts), "their credit")
 

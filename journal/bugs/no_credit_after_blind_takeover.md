@@ -1,9 +1,10 @@
-# Prompts that hit after a takeover without replay now and then get no credit (open)
+# The first prompt after a takeover without replay now and then got no credit (fixed)
 
-**Found by** `tests/test_groups.py`, once in a run of 66 tests. Of 32 more runs, sixteen at once, five did not finish within 25 s.
+**Found by** `tests/test_groups.py`, in about one run of six.
 
-**How it showed.** The new bridge logged twice that replay could not reach some events, and then served. Three old prompts hit, with the right salts. No router credited them in the next 30 s.
+**A wrong guess.** The bridge logged two losses of events, and the scripted engine replays only its last batch, so the test seemed to be at fault. With an engine that keeps later batches it still failed once in ten.
 
-**Cause.** Not traced. Their credit rests on having been served, so a later reset of the mirror would drop it.
+**Cause.** Only the first of three prompts lacked credit. It had reached the new bridge while that was still reading the engine's past, and had waited there. A loss of events ends the credit of every request that has
+been admitted, although this one had not been sent.
 
-**Test.** The salts' assertions stay in a test that must pass. The credit's is now in `test_prompts_that_hit_after_such_a_takeover_are_credited`, unchanged, which may fail.
+**Fix.** Losses before the first salt is given out bar no request. The test is unchanged.

@@ -156,6 +156,9 @@ impl Mirror {
 
     /// The `cache_salt` to send the engine.
     pub fn salt(&mut self, namespace: &Namespace) -> String {
+        if !self.salts.used {
+            self.cache.served.begin();
+        }
         self.salts.for_engine(namespace)
     }
 

@@ -155,6 +155,11 @@ impl Served {
         }
     }
 
+    /// No request has reached the engine yet, so those that wait have lost nothing.
+    pub fn begin(&mut self) {
+        (self.evicted, self.cleared) = Default::default();
+    }
+
     pub fn clear(&mut self) {
         let latest = self.latest;
         *self = Self { latest, evicted: latest, cleared: latest, ..Self::default() };

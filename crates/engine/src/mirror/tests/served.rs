@@ -161,3 +161,17 @@ fn sessions_are_credited_with_just_what_the_engine_can_hit() {
         }
     }
 }
+
+#[test]
+fn a_request_that_waited_while_a_successor_read_the_engines_past_is_credited() {
+    let mut rig = Rig::new();
+    rig.mirror.succeed(None);
+    (0..2).for_each(|hash| rig.publish_unheard(vec![blocks(&[hash], None)]));
+    let stamp = rig.mirror.admit(&[]);
+    rig.oldest = 1;
+    assert_eq!(rig.probe(), Verdict::Lost);
+    rig.mirror.salt(&Namespace::new("default", ""));
+    rig.mirror.served(&keys(&tokens(32)), stamp);
+    rig.probe();
+    assert_eq!(rig.credit(&tokens(32)), 32);
+}
