@@ -54,6 +54,14 @@ def test_a_lone_worker_computes_exactly_the_never_seen_tokens(form, tmp_path):
     assert step["tokens"]["computed"] == step["mean_never_seen"]
 
 
+def test_every_generator_waits_until_the_fast_tiers_are_full():
+    with up(*SMALL, "--speed", 20) as cluster:
+        # It sends a quarter of the fillers, and the other generators are late.
+        flags = ["--workload", "hot-prefix", "--seed", 1, "--only-step", 0, "--shard", "3/4"]
+        assert load(cluster, *flags, "--http2")["wrong"] == 0
+        assert all(metric(worker, "worker_blocks") > 19_400 for worker in cluster.workers)
+
+
 def test_no_answer_is_lost_when_a_router_dies_mid_stream():
     with up(*SMALL, "--decode-tokens-per-s", 50, "--test-hooks") as cluster:
         flags = ["--workload", "long-answers", "--no-fill", "--seed", 1, "--rate", 10]

@@ -133,6 +133,19 @@ impl Workers {
         self.set_speed(speeds[1]).await;
     }
 
+    /// Keeps the workers that say that they hold fewer than `full` blocks, and returns how many they
+    /// lack together, if there are any.
+    pub async fn forget_full(&mut self, full: f64) -> Option<f64> {
+        let check = async |admin: &String| {
+            let blocks = self.blocks(admin).await.filter(|&blocks| blocks < full)?;
+            Some((admin.clone(), full - blocks))
+        };
+        let lacking: Vec<f64>;
+        (self.admins, lacking) =
+            all(self.admins.iter().map(check)).await.into_iter().flatten().unzip();
+        (!lacking.is_empty()).then(|| lacking.iter().sum())
+    }
+
     /// The blocks in the emptiest fast tier, if every worker says how many it holds.
     pub async fn fewest_blocks(&self) -> Option<f64> {
         let blocks = all(self.admins.iter().map(|admin| self.blocks(admin))).await;

@@ -29,7 +29,7 @@ const SETTLE: Duration = Duration::from_secs(1);
 /// Workers evict runs of blocks, so a full tier is a little under its capacity.
 const FULL_SHARE: f64 = 0.97;
 const HASTE: f64 = 50.0;
-const MOST_TOP_UPS: u32 = 30;
+const MOST_TOP_UPS_IN_VAIN: u32 = 10;
 /// A step's requests and answers are held in memory.
 const MOST_REQUESTS: f64 = 50e6;
 
@@ -304,27 +304,30 @@ impl<'a> Session<'a> {
         if self.fills() {
             let fillers = self.traffic.fill(self.run.shard.select(0..self.traffic.fillers()));
             self.sender.closed_loop("filling", fillers, self.at_once())?;
-            // Other generators would go on meanwhile, and more fillers would evict their sessions.
-            if self.run.shard == Shard::WHOLE {
-                self.top_up()?;
-            }
+            // Every generator waits here, since later fillers would evict its sessions.
+            self.top_up()?;
         }
         self.sender.closed_loop("warming up", requests, self.at_once())?;
         self.top_up()
     }
 
-    /// Routers spread fillers unevenly, so the emptiest worker may need more.
+    /// Routers spread fillers unevenly, so some workers may need more. It ends when none does, or
+    /// when those that do have long got none.
     fn top_up(&mut self) -> anyhow::Result<()> {
-        if self.args.no_fill || self.traffic.is_trace() || !self.leads() {
+        if self.args.no_fill || self.traffic.is_trace() {
             return Ok(());
         }
-        for _ in 0..MOST_TOP_UPS {
-            if self.fast_tiers() != FastTiers::NotFull {
+        let (mut unfilled, full) = (self.workers.clone(), self.full_blocks());
+        let (mut least, mut in_vain) = (f64::INFINITY, 0);
+        while let Some(lacking) = self.sender.runtime.block_on(unfilled.forget_full(full)) {
+            in_vain = if lacking < least { 0 } else { in_vain + 1 };
+            least = least.min(lacking);
+            if in_vain == MOST_TOP_UPS_IN_VAIN {
                 break;
             }
             let first = self.next_filler;
-            self.next_filler += 4 * u64::from(self.target.fleet.workers);
-            let fillers = self.traffic.fill(first..self.next_filler);
+            self.next_filler += self.at_once() as u64 * 2 * u64::from(self.run.shard.count);
+            let fillers = self.traffic.fill(self.run.shard.select(first..self.next_filler));
             self.sender.closed_loop("topping up", fillers, self.at_once())?;
         }
         Ok(())
