@@ -98,7 +98,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         if news != News::None {
             tell.notify_one();
         }
-    });
+    })?;
     let held = host.clone();
     let engine = Arc::new(Engine {
         model: args.model.spec(),

@@ -89,6 +89,10 @@ fn round_up(time: Time, step: Duration, epoch: Time) -> Time {
 }
 
 impl Answer {
+    fn next_tick(&mut self, now: Time, epoch: &mut Option<Time>) -> Time {
+        self.timing.next_tick(now, self.unsent.len() as u32, *epoch.get_or_insert(now))
+    }
+
     pub fn take_due(&mut self, now: Time) -> Vec<OutputToken> {
         let due = self.timing.take_due(now, self.unsent.len());
         self.unsent.by_ref().take(due).map(|index| self.seed.token(index)).collect()
@@ -120,8 +124,7 @@ impl Decoder {
         if answer.unsent.is_empty() {
             return cache.release(answer.pin);
         }
-        let epoch = *self.epoch.get_or_insert(now);
-        let tick = answer.timing.next_tick(now, answer.unsent.len() as u32, epoch);
+        let tick = answer.next_tick(now, &mut self.epoch);
         self.answers.insert(ticket, (tick, answer));
         self.ticks.insert((tick, ticket));
     }
@@ -135,7 +138,7 @@ impl Decoder {
         }
         while let Some(&(_, ticket)) = self.ticks.first().filter(|&&(tick, _)| tick <= now) {
             self.ticks.pop_first();
-            let (_, mut answer) = self.answers.remove(&ticket).expect("a tick has its answer");
+            let (tick, answer) = self.answers.get_mut(&ticket).expect("a tick has its answer");
             let tokens = answer.take_due(now);
             let progress = Update::Progress(Duration::ZERO);
             out.update(ticket, if tokens.is_empty() { progress } else { Update::Tokens(tokens) });
@@ -146,7 +149,12 @@ impl Decoder {
                 out.update(ticket, Update::Lagging(left));
             }
             let was_turn = answer.timing.gap.is_zero();
-            self.carry_on(now, ticket, answer, cache);
+            if answer.unsent.is_empty() {
+                self.cancel(ticket..=ticket, cache);
+            } else {
+                *tick = answer.next_tick(now, &mut self.epoch);
+                self.ticks.insert((*tick, ticket));
+            }
             if was_turn {
                 break;
             }

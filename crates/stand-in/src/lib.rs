@@ -50,6 +50,9 @@ use quillpath_core::scheduler::{Efficiency, FirstClaim, Meter};
 use quillpath_core::wire::{Event, Member, Paces, ToPeer};
 use quillpath_core::{BlockKey, Owner, Time};
 
+/// A spill may wait so much longer, to share the wake-up for a batch of tokens.
+const SPILL_SLACK: std::time::Duration = std::time::Duration::from_millis(100);
+
 /// How soon routers should hear from the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum News {
@@ -212,7 +215,11 @@ impl<K: Kernel> Worker<K> {
         let outbound = self.outbound.poll(now, held, &self.jobs, &self.paces, &mut self.out);
         let emptying = (self.is_emptying && self.spill.is_half_empty()).then_some(now);
         let progress = Some(self.progress_at).filter(|_| !self.jobs.is_empty());
-        [progress, prefill, decode, outbound, emptying, self.spill.due(), self.claim.ends(now)]
+        let spill = self
+            .spill
+            .due()
+            .map(|due| decode.filter(|&tick| tick <= due + SPILL_SLACK).unwrap_or(due));
+        [progress, prefill, decode, outbound, emptying, spill, self.claim.ends(now)]
             .into_iter()
             .flatten()
             .min()

@@ -12,7 +12,7 @@ use quillpath_core::{Seeds, TenantTag, Time};
 use quillpath_stand_in::{Caller, News, Output, StandIn, Worker};
 use tokio::sync::Notify;
 
-use quillpath_node::clock;
+use quillpath_node::clock::{self, Alarm};
 use quillpath_node::link::{Dialler, Listener, Network, Receiver, Sender};
 
 /// The most links that a worker keeps to peers, and the most from them. Past that the idlest is
@@ -47,7 +47,7 @@ impl Host {
         worker: Worker<StandIn>,
         network: &Network,
         on_news: impl Fn(News) + Send + 'static,
-    ) -> Arc<Self> {
+    ) -> std::io::Result<Arc<Self>> {
         let host = Arc::new_cyclic(|host: &Weak<Self>| {
             let (for_peers, for_stores) = (host.clone(), host.clone());
             let from_peer = move |peer: &Member, reply| {
@@ -79,8 +79,8 @@ impl Host {
                 stores: Dialler::new(network.clone(), STORE_LINKS, Box::new(from_store)),
             }
         });
-        tokio::spawn(host.clone().drive(on_news));
-        host
+        tokio::spawn(host.clone().drive(Alarm::new()?, on_news));
+        Ok(host)
     }
 
     /// Lets stores keep this worker's records apart from other secrets'. Call before any job.
@@ -151,14 +151,18 @@ impl Host {
         self.change(|worker, _| worker.caller_lost(caller));
     }
 
-    async fn drive(self: Arc<Self>, on_news: impl Fn(News)) {
+    async fn drive(self: Arc<Self>, mut alarm: Alarm, on_news: impl Fn(News)) {
         loop {
             let (due, news) = self.step();
             on_news(news);
-            match due.map(|due| due - clock::now()) {
+            match due {
                 // Sockets get their turn between slices, even when the lane is behind.
-                Some(pause) if pause.is_zero() => tokio::task::yield_now().await,
-                Some(pause) => _ = tokio::time::timeout(pause, self.wake.notified()).await,
+                Some(due) if due <= clock::now() => tokio::task::yield_now().await,
+                Some(due) => tokio::select! {
+                    biased;
+                    () = self.wake.notified() => {}
+                    () = alarm.at(due) => {}
+                },
                 None => self.wake.notified().await,
             }
         }

@@ -76,7 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
         News::None => {}
         News::Routine => reporter.changed(),
         News::Urgent => reporter.changed_urgently(),
-    });
+    })?;
     host.declare_block_secret(secret_id);
     tokio::spawn(host.clone().serve_peers(network.listen().await?));
     tokio::spawn(follow_stores(host.clone(), uplink.clone()));

@@ -18,7 +18,7 @@ use quillpath_core::ledger::{Ledger, Retired};
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Order, Role, ToRouter};
 use quillpath_index::stream::Roster;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::reporter::Reporter;
@@ -354,8 +354,7 @@ impl Dialler {
         [sender, jobs]: [&Sender<ToRouter>; 2],
         mut receiver: Receiver<FromRouter>,
     ) -> Result<Infallible> {
-        let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
-        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut checks = clock::ticks(CHECK_INTERVAL);
         let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
         // Since both links were last known to pass. With jobs at stake, the job link must show that.
         let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));

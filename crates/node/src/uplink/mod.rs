@@ -14,8 +14,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
-    Event, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock, ToRouter,
-    Update,
+    Event, FleetSize, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock,
+    ToRouter, Update,
 };
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -118,6 +118,7 @@ struct Shared {
     report_due: Notify,
     report_urgent: Notify,
     batches_to_drop: AtomicU64,
+    fleet_size: Mutex<FleetSize>,
     stores: watch::Sender<Vec<Member>>,
     links: watch::Sender<Vec<LinkedRouter>>,
     /// Names and addresses on which the node's first try has not yet ended.
@@ -164,6 +165,7 @@ impl Uplink {
             report_due: Notify::new(),
             report_urgent: Notify::new(),
             batches_to_drop: AtomicU64::new(0),
+            fleet_size: Mutex::default(),
             stores: watch::Sender::default(),
             links: watch::Sender::default(),
             started: AtomicBool::new(false),

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures_util::future::join_all;
-use quillpath_core::wire::{FetchId, FromStore, Member, ToRouter, ToStore};
-use tokio::time::{sleep, timeout};
+use quillpath_core::wire::{FetchId, FleetSize, FromStore, Member, ToRouter, ToStore};
+use tokio::time::timeout;
 
 use super::Uplink;
+use crate::clock;
 use crate::link::Network;
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// One store is asked after so many pauses, though nothing is known against it. A link that is open
-/// or unused does not show that it leads nowhere.
+/// or unused does not show that it leads nowhere. A large fleet asks less often, as it reports.
 const PAUSES_PER_CHECK: usize = 10;
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 
@@ -35,11 +36,15 @@ impl Uplink {
         let mut known = HashSet::default();
         // Nodes that start together check different stores, at different times.
         for turn in usize::from(fastrand::u16(..)).. {
-            sleep(PAUSE).await;
+            // A whole pause as a rule, and half of one at least after slow dials.
+            clock::ticks(PAUSE / 2).tick().await;
+            let [own, small] =
+                [*self.0.fleet_size.lock(), FleetSize::default()].map(|it| it.interval(true));
+            let pauses = PAUSES_PER_CHECK * own.div_duration_f32(small).round() as usize;
             let stores = self.0.stores.borrow().clone();
             let doubtful = network.unreached_among(stores.iter().map(|it| it.address.clone()));
-            let checked = (turn % PAUSES_PER_CHECK == 0)
-                .then(|| stores.get(turn / PAUSES_PER_CHECK % stores.len().max(1)))
+            let checked = (turn % pauses == 0)
+                .then(|| stores.get(turn / pauses % stores.len().max(1)))
                 .flatten();
             let is_due = |it: &&Member| {
                 let is_suspect = doubtful.contains(&it.address) || failed.contains(*it);

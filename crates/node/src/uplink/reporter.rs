@@ -75,6 +75,7 @@ impl Reporter {
 
     pub fn set_fleet_size(&self, size: FleetSize) {
         self.state.lock().cadence.size = size;
+        *self.shared.fleet_size.lock() = size;
     }
 
     pub fn probed(&self, router: RouterId, sent: Time) {
