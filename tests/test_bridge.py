@@ -175,14 +175,18 @@ def test_a_request_leaves_a_frozen_engine_whose_credit_returns_with_it(fleet):
 
 
 @pytest.mark.parametrize(
-    ("signals", "ending"),
-    [([signal.SIGKILL], "event: error"), ([signal.SIGSTOP, signal.SIGCONT], "data: [DONE]")],
+    ("signals", "seed", "ending"),
+    [
+        ([signal.SIGKILL], None, "data: [DONE]"),
+        ([signal.SIGKILL], 1, "event: error"),
+        ([signal.SIGSTOP, signal.SIGCONT], 1, "data: [DONE]"),
+    ],
 )
-def test_a_stream_outlives_a_pause_and_ends_in_an_error_if_its_engine_dies(fleet, signals, ending):
+def test_only_a_stream_that_cannot_move_ends_with_its_engine(fleet, signals, seed, ending):
     body = {"model": "stand-in", "prompt": prompt_of(4, 100), "max_tokens": 400, "stream": True}
     address = fleet.router.url.removeprefix("http://")
     with contextlib.closing(http.client.HTTPConnection(address, timeout=30)) as connection:
-        connection.request("POST", "/v1/completions", json.dumps(body), bearer())
+        connection.request("POST", "/v1/completions", json.dumps(body | {"seed": seed}), bearer())
         response = connection.getresponse()
         engine = fleet.engines[response.headers["x-quillpath-worker"]]
         for number in signals:

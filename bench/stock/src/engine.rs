@@ -1,6 +1,7 @@
 //! The product's own worker, with its paces and checks, behind vLLM's interface.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -151,7 +152,7 @@ impl Drop for Job {
 impl Backend for Engine {
     type Job = Job;
 
-    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: u32, _: Value) -> Job {
+    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: Range<u32>, _: Value) -> Job {
         let id = JobId(self.ids.fetch_add(1, Relaxed));
         if self.withholds.swap(false, Relaxed) {
             self.news.notify_one();
@@ -170,7 +171,7 @@ impl Backend for Engine {
         let job = wire::Job {
             namespace,
             prompt,
-            output: 0..output,
+            output,
             batch: Duration::ZERO,
             plan: Default::default(),
             terms,

@@ -5,6 +5,7 @@ mod batching;
 mod engine;
 mod events;
 mod front;
+mod ids;
 mod openai;
 mod salting;
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -19,6 +20,7 @@ use quillpath_prompt::{Body, Kind, Tokenizer};
 use serde_json::{Value, json};
 
 use crate::events::Publisher;
+use crate::ids;
 
 #[derive(clap::Args)]
 pub struct Sockets {
@@ -49,7 +51,7 @@ pub trait Backend: Send + Sync + 'static {
         self: &Arc<Self>,
         salt: &str,
         tokens: Vec<u32>,
-        wanted: u32,
+        wanted: Range<u32>,
         transfer: Value,
     ) -> Self::Job;
 }
@@ -64,6 +66,13 @@ pub trait Tokens: Send + 'static {
 struct Extras {
     #[serde(default)]
     kv_transfer_params: Value,
+    return_token_ids: Option<bool>,
+    min_tokens: Option<u32>,
+}
+
+#[derive(serde::Deserialize)]
+struct Ids {
+    tokens: Vec<u32>,
 }
 
 struct Api<B> {
@@ -79,6 +88,7 @@ pub fn routes<B: Backend>(backend: Arc<B>, model: &ModelArgs) -> anyhow::Result<
         let (count, limit) = (tokens.len(), MAX_PROMPT_TOKENS);
         Ok::<_, Failure>(Json(json!({"count": count, "max_model_len": limit, "tokens": tokens})))
     };
+    let detokenize = async |Json(Ids { tokens })| Json(json!({"prompt": ids::text(&tokens)}));
     let card = json!({"id": model.model, "object": "model", "owned_by": "vllm",
         "root": model.model, "max_model_len": MAX_PROMPT_TOKENS});
     let tokenizer = Tokenizer::load(model.tokenizer.as_deref())?;
@@ -89,6 +99,8 @@ pub fn routes<B: Backend>(backend: Arc<B>, model: &ModelArgs) -> anyhow::Result<
         .route("/v1/completions", answer(Kind::Completion))
         .route("/v1/chat/completions", answer(Kind::Chat))
         .route("/tokenize", post(tokenize))
+        // Bridges would take a 405 to mean that it can show a prompt's text too.
+        .route("/detokenize", post(detokenize).get(StatusCode::NOT_FOUND))
         .with_state(Arc::new(Api { backend, model: model.model.clone(), tokenizer })))
 }
 
@@ -109,11 +121,25 @@ async fn complete<B: Backend>(
     kind: Kind,
     bytes: Bytes,
 ) -> Result<Response, Failure> {
-    let (body, tokens) = read(&api.tokenizer, kind, bytes.clone())?;
+    let (body, mut tokens) = read(&api.tokenizer, kind, bytes.clone())?;
     let extras: Extras = serde_json::from_slice(&bytes).map_err(Failure::bad_request)?;
+    if let Some(given) = extras.kv_transfer_params.get("prompt_token_ids") {
+        tokens = serde::Deserialize::deserialize(given).map_err(Failure::bad_request)?;
+    }
     let (prompt, wanted) = (tokens.len(), body.max_tokens.unwrap_or(16));
+    if extras.min_tokens > Some(wanted) {
+        return Err(Failure::bad_request("min_tokens is too large"));
+    }
+    let has_ids = body.stream && extras.return_token_ids == Some(true);
+    let prompt_ids = has_ids.then(|| serde_json::to_string(&tokens).ok()).flatten();
+    let done = ids::split_answer(&mut tokens);
     let mut answer = Answer {
-        job: api.backend.start(&body.cache_salt, tokens, wanted, extras.kv_transfer_params),
+        job: api.backend.start(
+            &body.cache_salt,
+            tokens,
+            done..done + wanted,
+            extras.kv_transfer_params,
+        ),
         model: api.model.clone(),
         salt: body.cache_salt.clone(),
         is_chat: kind == Kind::Chat,
@@ -121,6 +147,8 @@ async fn complete<B: Backend>(
         cached: 0,
         wanted,
         left: wanted,
+        prompt_ids,
+        place: has_ids.then_some(done),
     };
     if !body.stream {
         let mut text = String::new();
@@ -153,6 +181,9 @@ struct Answer<J> {
     cached: u32,
     wanted: u32,
     left: u32,
+    /// Only if ids were asked for: the prompt's until they are sent, and the next token's place.
+    prompt_ids: Option<String>,
+    place: Option<u32>,
 }
 
 impl<J: Tokens> Answer<J> {
@@ -167,8 +198,21 @@ impl<J: Tokens> Answer<J> {
     async fn next_events(&mut self, wants_usage: bool) -> Result<String, Failure> {
         let tokens = self.next().await?;
         let text: String = tokens.iter().flat_map(|token| token.text()).map(char::from).collect();
-        let choice = self.choice(&text, "delta", self.left == 0);
+        let mut choice = self.choice(&text, "delta", self.left == 0);
+        choice["token_ids"] = Value::Null;
+        if let Some(place) = &mut self.place {
+            choice["token_ids"] =
+                (*place..).zip(&tokens).map(|(at, &it)| ids::of(at, it)).collect();
+            *place += tokens.len() as u32;
+        }
         let mut events = format!("data: {}\n\n", self.message(Some(choice), ".chunk"));
+        if self.left + tokens.len() as u32 == self.wanted {
+            let list = self.prompt_ids.take().unwrap_or("null".into());
+            events.insert_str(
+                events.len() - "}\n\n".len(),
+                &format!(r#","prompt_token_ids":{list}"#),
+            );
+        }
         if self.left == 0 && wants_usage {
             let mut message = self.message(None, ".chunk");
             message["usage"] = self.usage();

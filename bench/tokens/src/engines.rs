@@ -32,7 +32,9 @@ struct Caller {
 
 struct Answer {
     caller: usize,
-    head: &'static str,
+    head: String,
+    /// What it gives as each token's id.
+    ids: &'static str,
     token: OutputToken,
     later: Sequence,
     unsent: usize,
@@ -48,11 +50,11 @@ impl Answer {
         self.unsent -= 1;
         let token = std::mem::replace(&mut self.token, self.later.next().expect("it is endless"));
         let (token, finish) = (token.text(), if self.unsent == 0 { r#""length""# } else { "null" });
-        let text = String::from_utf8_lossy(&token);
+        let (text, ids) = (String::from_utf8_lossy(&token), self.ids);
         let choice = format_args!(
-            r#"{{"index":0,"delta":{{"content":"{text}"}},"finish_reason":{finish}}}"#
+            r#"{{"index":0,"delta":{{"content":"{text}"}},"finish_reason":{finish},"token_ids":{ids}}}"#
         );
-        let mut out = std::mem::take(&mut self.head).to_owned();
+        let mut out = std::mem::take(&mut self.head);
         out += &chunk(&format!("{OPENING}{choice}]}}\n\n"));
         if self.unsent == 0 {
             out.extend(self.usage.iter().map(|usage| chunk(&format!("{OPENING}],{usage}}}\n\n"))));
@@ -94,7 +96,13 @@ impl Caller {
                 let token = Seed([1; 32]).token(fastrand::u32(..));
                 let usage = says(r#""include_usage":true"#).then_some(usage);
                 let later = Sequence::after(&token.text());
-                return Some(Answer { caller, head: STREAM_HEAD, token, later, unsent, usage });
+                let (mut head, mut ids) = (STREAM_HEAD.to_owned(), "null");
+                if says(r#""return_token_ids":true"#) {
+                    let list = "12345,".repeat(prompt);
+                    head += &chunk(&format!("{OPENING}],\"prompt_token_ids\":[{list}1]}}\n\n"));
+                    ids = "[12345]";
+                }
+                return Some(Answer { caller, head, ids, token, later, unsent, usage });
             }
             _ => {
                 let choice = r#"{"index":0,"text":"a","message":{"role":"assistant","content":"a"},"finish_reason":"length"}"#;

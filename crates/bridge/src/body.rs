@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quillpath_core::offer::EngineKind;
 use quillpath_engine::Counts;
+use quillpath_splice::Tracing;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
@@ -60,6 +62,8 @@ pub struct Outgoing {
     pub calls: Option<CallWatch>,
     /// Only if the router wants them, and the engine can give them.
     pub running: Option<RunningCounts>,
+    /// Only if the router can move the stream, and another engine could go on with it.
+    pub tracing: Option<Tracing>,
 }
 
 /// The prompts of a batch, without reading a lone prompt's ids.
@@ -89,6 +93,8 @@ pub struct Changes<'a> {
     pub is_converted: bool,
     /// The router needs a stream's counts as they rise.
     pub needs_counts: bool,
+    /// The kind of the engine, if the router can move the stream.
+    pub traced_on: Option<EngineKind>,
 }
 
 /// Asks for the answer's token ids, if they are needed to tell a cut call from a whole one.
@@ -198,8 +204,26 @@ impl Outgoing {
             Changes { is_sglang: true, is_converted: true, .. } => watch_stops(&mut fields)?,
             _ => None,
         };
+        let named = given.iter().map(|(name, value)| (&**name, value.get()));
+        let mut tracing =
+            changes.traced_on.filter(|_| stream).and_then(|it| Tracing::of(it, named));
+        if let Some(Tracing { hiding: hiding @ Some(_), .. }) = &mut tracing {
+            set(&mut fields, "return_token_ids", &true)?;
+            // The watch reads the ids too, and takes them out itself.
+            hiding.take_if(|_| calls.as_ref().is_some_and(|it| it.hides_ids));
+        }
         let body = serde_json::to_vec(&fields)?.into();
-        Ok(Self { body, stream, wants_usage, answers, kept_tokens, truncation, calls, running })
+        Ok(Self {
+            body,
+            stream,
+            wants_usage,
+            answers,
+            kept_tokens,
+            truncation,
+            calls,
+            running,
+            tracing,
+        })
     }
 
     /// Whether the engine computes only part of a prompt of so many tokens.
@@ -285,7 +309,7 @@ const CACHED: &str = "/usage/prompt_tokens_details/cached_tokens";
 /// A stream's last chunk, with what the engine has moved from there to a usage event that only the
 /// bridge asked for: vLLM's `system_fingerprint` and llama.cpp's `timings`. None if it moved nothing.
 pub fn with_trailing_fields(chunk: &[u8], usage: &[u8]) -> Option<Bytes> {
-    let mut fields = object(chunk.strip_prefix(b"data:")?).ok()?;
+    let mut fields = object(chunk).ok()?;
     let mut moved = object(usage).ok()?;
     let is_set = |value: &RawValue| value.get() != "null";
     moved.retain(|name, value| {
@@ -295,7 +319,7 @@ pub fn with_trailing_fields(chunk: &[u8], usage: &[u8]) -> Option<Bytes> {
     });
     moved.first_key_value()?;
     fields.append(&mut moved);
-    Some([b"data: ", &serde_json::to_vec(&fields).ok()?[..], b"\n\n"].concat().into())
+    Some(serde_json::to_vec(&fields).ok()?.into())
 }
 
 /// The status of an error that the engine has put in a stream.

@@ -1,35 +1,14 @@
 //! Whether an engine has really finished an answer.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Deserializer};
+use quillpath_splice::{Choice, Chunk};
 use serde_json::Value;
 
 use quillpath_core::finish::Finish;
 
 /// SGLang gives this as the stop string of an answer whose model produced no valid token.
-const BROKEN_MODEL: &str = "NaN happened";
-
-#[derive(Deserialize)]
-struct Message<'a> {
-    #[serde(borrow)]
-    choices: Vec<Choice<'a>>,
-}
-
-#[derive(Deserialize)]
-struct Choice<'a> {
-    index: Option<i64>,
-    /// Empty for an answer that goes on, and none if the engine does not say.
-    #[serde(default, borrow, deserialize_with = "present")]
-    finish_reason: Option<Cow<'a, str>>,
-    #[serde(default)]
-    matched_stop: Value,
-}
-
-fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Cow<'de, str>>, D::Error> {
-    Option::deserialize(field).map(|reason| Some(reason.unwrap_or_default()))
-}
+const BROKEN_MODEL: &str = r#""NaN happened""#;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the engine aborted the answer")]
@@ -51,20 +30,24 @@ impl Choices {
     /// Reads a response, or the next event's data. It fails if the engine cut an answer short for
     /// reasons of its own, as when it shuts down.
     pub fn read(&mut self, json: &[u8]) -> Result<(), Aborted> {
+        self.take(&Chunk::read(json), json)
+    }
+
+    /// The same for one that has been read.
+    pub fn take(&mut self, Chunk { choices, .. }: &Chunk, json: &[u8]) -> Result<(), Aborted> {
         if json == b"[DONE]" && self.gives_reasons && !self.have_finished() {
             return Err(Aborted::Otherwise);
         }
-        let Ok(Message { choices }) = serde_json::from_slice(json) else { return Ok(()) };
         let is_alone = choices.len() == 1;
-        for Choice { index, finish_reason, matched_stop } in choices {
+        for Choice { index, finish_reason, matched_stop, .. } in choices {
             self.gives_reasons |= finish_reason.is_some();
-            let reason = finish_reason.unwrap_or_default();
+            let reason = finish_reason.as_deref().unwrap_or_default();
             // vLLM's `repetition` is a stop that the request asked for.
             let is_known =
-                matches!(&*reason, "" | "repetition") || Finish::of(&reason, None).is_some();
+                matches!(reason, "" | "repetition") || Finish::of(reason, None).is_some();
             if reason == "abort" {
                 return Err(Aborted::OnPurpose);
-            } else if !is_known || matched_stop == BROKEN_MODEL {
+            } else if !is_known || matched_stop.is_some_and(|it| it.get() == BROKEN_MODEL) {
                 return Err(Aborted::Otherwise);
             }
             let index = index.unwrap_or(0);

@@ -196,6 +196,9 @@ impl RelayJob {
                 Some(Advice::AskAnother) => Some(Update::Stalled { may_be_cause: true }),
                 Some(Advice::AskOthers) => Some(Update::Stalled { may_be_cause: false }),
                 Some(Advice::Move(lag)) => Some(Update::Lagging(lag)),
+                None if is_streaming && state.seems_frozen(now) => {
+                    Some(Update::Stalled { may_be_cause: true })
+                }
                 None => state.queue.lag(now, self.ticket).map(Update::Lagging),
             };
             // Routers take a report that adds little time to mean that the answer has stopped.
@@ -240,6 +243,9 @@ impl RelayJob {
         let (is_notice, needs_counts) = (*is_notice || only_counts, self.relay.wants_counts);
         let (own_salt, transfer_params, is_converted) =
             (salt.clone(), self.transfer_params(), self.relay.is_converted);
+        let traced_on = Some(kind).filter(|_| {
+            self.relay.wants_trail && self.relay.client_streams && Task::at(path).is_none()
+        });
         let rewriting = work_on(body.clone(), move |body| {
             let (salt, model) = (own_salt.as_deref(), Some(&*model));
             Outgoing::new(
@@ -254,6 +260,7 @@ impl RelayJob {
                     is_sglang,
                     is_converted,
                     needs_counts,
+                    traced_on,
                 },
             )
         });
@@ -284,6 +291,9 @@ impl RelayJob {
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let send = |body| self.bridge.engine.send(Method::POST, path, &headers, body);
         let body = take(&mut request.body);
+        if !self.relay.trail.is_empty() {
+            return Box::pin(self.relay_moved(&headers, body, forecast, request)).await;
+        }
         let converted = (is_vllm && is_converted).then(|| body.clone());
         let mut response = send(body).await?;
         if let Some(body) = converted.filter(|_| response.status() == StatusCode::BAD_REQUEST) {

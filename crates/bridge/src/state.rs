@@ -10,7 +10,7 @@ use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::task::{Task, Tasks};
 use quillpath_core::wire::{Bridged, Event, JobId, Load, Order, Plan, Relay, Remains, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash};
-use quillpath_core::{Seeds, TenantId};
+use quillpath_core::{Seeds, TenantId, Time};
 use quillpath_engine::{
     Agreement, Alarm, Entry, Evidence, Isolation, Mirror, Pulse, Queue, SaltCheck, Stamp, Ticket,
     Turn,
@@ -175,6 +175,14 @@ impl State {
 
     pub fn jobs_in_engine(&self) -> usize {
         self.jobs.len().saturating_sub(self.turns.len())
+    }
+
+    /// Whether its streams should go on elsewhere. Only a prompt can explain a long step.
+    pub fn seems_frozen(&self, now: Time) -> bool {
+        let only_decodes = self.jobs_in_engine() <= self.streaming.len();
+        !self.pulse.is_answering(now) && self.pulse.awaited_until(now).is_none()
+            || self.queue.is_stalled()
+            || only_decodes && self.pulse.has_missed_steps(now)
     }
 
     /// Whether the router's tokens for a request are likely to be the engine's.
@@ -398,8 +406,8 @@ impl Bridge {
             hides_hits: state.listing.hides_hits || kind == EngineKind::Vllm && state.was_uncounted,
             lacks_events: !state.mirror.has_events(),
             unserved,
-            continues_streams: false,
-            ignores_prompt_ids: false,
+            continues_streams: true,
+            ignores_prompt_ids: self.engine.ignores_prompt_ids(),
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);

@@ -166,6 +166,11 @@ impl Pulse {
         Some(self.silence(now).min(now - self.woke)).filter(|&time| time > STALLED)
     }
 
+    /// Whether its scheduler has been silent for longer than any step that only decodes.
+    pub fn has_missed_steps(&self, now: Time) -> bool {
+        now - self.stepped.max(self.woke) > PROOF_LIFE
+    }
+
     /// Whether it answers at all, as a dead or frozen engine does not.
     pub fn is_answering(&self, now: Time) -> bool {
         self.answered.is_some_and(|answered| now - answered < PROOF_LIFE)

@@ -171,13 +171,13 @@ impl Backend for Engine {
         self: &Arc<Self>,
         salt: &str,
         tokens: Vec<u32>,
-        wanted: u32,
+        wanted: std::ops::Range<u32>,
         transfer: Value,
     ) -> Self::Job {
         let (outputs, job) = mpsc::unbounded_channel();
         let namespace = self.salting.namespace(salt);
-        let mut request = Request::new(&self.model, salt, namespace, tokens, wanted, outputs);
-        request.transfer = transfer;
+        let mut request = Request::new(&self.model, salt, namespace, tokens, wanted.end, outputs);
+        (request.answered, request.transfer) = (wanted.start, transfer);
         _ = self.arrivals.send(request);
         job
     }

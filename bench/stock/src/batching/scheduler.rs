@@ -86,7 +86,7 @@ pub struct Request {
     state: State,
     hit: Option<u32>,
     seed: Option<Seed>,
-    answered: u32,
+    pub answered: u32,
     /// The step that made its last token, as the time at which that step ends.
     last_token: Option<Duration>,
 }

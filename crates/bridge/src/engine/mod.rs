@@ -4,6 +4,7 @@ mod endings;
 mod listing;
 mod reasoning;
 mod rendering;
+mod sampling;
 mod tasks;
 mod tokenising;
 
@@ -28,6 +29,7 @@ use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_engine::Gauges;
 use serde_json::Value;
+use tokio::sync::OnceCell;
 
 use self::endings::EndToken;
 pub use self::listing::Listing;
@@ -87,6 +89,7 @@ pub struct Engine {
     renders: Arc<AtomicBool>,
     end_token: Arc<Mutex<EndToken>>,
     habits: Arc<Mutex<rendering::Habits>>,
+    sampling: Arc<Mutex<Arc<OnceCell<sampling::Sampling>>>>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -109,6 +112,7 @@ impl Engine {
             renders: Arc::default(),
             end_token: Arc::default(),
             habits: Arc::default(),
+            sampling: Arc::default(),
             client,
         }
     }
@@ -176,6 +180,7 @@ impl Engine {
         page.inspect_err(|_| {
             self.has_no_lora.store(false, Relaxed);
             *self.habits.lock() = Default::default();
+            *self.sampling.lock() = Arc::default();
         })
     }
 

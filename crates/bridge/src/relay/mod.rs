@@ -2,6 +2,8 @@
 
 mod calls;
 mod cut;
+mod moved;
+mod outbox;
 mod running;
 mod sse;
 mod stream;
@@ -24,6 +26,7 @@ use tokio::time::sleep;
 use self::calls::UnknownEnding;
 pub use self::calls::{CallWatch, Evidence};
 pub use self::running::RunningCounts;
+pub use self::sse::{Event, Events};
 pub use self::tokens::CountTurns;
 pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};

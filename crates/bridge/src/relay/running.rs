@@ -60,14 +60,15 @@ impl RunningCounts {
         Self { answers_per_prompt, are_hidden, answers: BTreeMap::new(), events: 0 }
     }
 
-    /// Returns the counts with this event's, unless the router can tell them.
-    pub fn read(&mut self, json: &[u8]) -> Option<EngineUsage> {
-        let (index, (counts, _)) = (index_in(json)?, counts_in(json)?);
+    /// Takes an event's counts, and says whether the router needs to be told them.
+    pub fn read(&mut self, json: &[u8]) -> bool {
+        let Some((index, (counts, _))) = index_in(json).zip(counts_in(json)) else { return false };
         let before = self.answers.insert(index, counts).map(|it| it.completion_tokens);
         self.events += 1;
-        if before.is_some_and(|it| counts.completion_tokens.checked_sub(it) == Some(1)) {
-            return None;
-        }
+        before.is_none_or(|it| counts.completion_tokens.checked_sub(it) != Some(1))
+    }
+
+    pub fn total(&self) -> EngineUsage {
         let (mut prompt, mut completion, mut last) = (0_u32, 0_u32, None);
         for (index, counts) in &self.answers {
             let number = Some(index / self.answers_per_prompt);
@@ -76,7 +77,7 @@ impl RunningCounts {
             }
             completion = completion.saturating_add(counts.completion_tokens);
         }
-        Some(EngineUsage { prompt, cached: None, completion, after_events: Some(self.events) })
+        EngineUsage { prompt, cached: None, completion, after_events: Some(self.events) }
     }
 
     /// An event's data as the client asked for it.
@@ -101,7 +102,10 @@ mod tests {
         let mut told = |index, prompt: u32, completion: u32| {
             let usage = format!(r#"{{"prompt_tokens":{prompt},"completion_tokens":{completion}}}"#);
             assert_eq!(counts.hide(event(index, &usage)), event(index, "null"));
-            counts.read(&event(index, &usage)).map(|it| (it.prompt, it.completion))
+            counts
+                .read(&event(index, &usage))
+                .then(|| counts.total())
+                .map(|it| (it.prompt, it.completion))
         };
         assert_eq!([told(0, 10, 1), told(0, 10, 2)], [Some((10, 1)), None]);
         assert_eq!([told(1, 10, 1), told(2, 7, 5)], [Some((10, 3)), Some((17, 8))]);
@@ -112,6 +116,6 @@ mod tests {
     fn the_last_usage_is_left_alone() {
         let last = r#"{"choices":[],"usage":{"prompt_tokens":1,"completion_tokens":2}}"#;
         let mut counts = RunningCounts::new(1, true);
-        assert_eq!((counts.read(last.as_bytes()), counts.hide(last.into())), (None, last.into()));
+        assert_eq!((counts.read(last.as_bytes()), counts.hide(last.into())), (false, last.into()));
     }
 }

@@ -1,110 +1,45 @@
-//! Passing an engine's stream on. Until its head is sent, another engine can still be asked.
+//! Passing an engine's stream on, without what only the bridge has asked for.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::Response;
 use hyper::body::Incoming;
-use quillpath_core::PROMISED_WAIT;
-use quillpath_core::wire::{EngineUsage, Update};
-use quillpath_engine::Seating;
-use tokio::time::timeout;
+use quillpath_core::stop::StopScanner;
+use quillpath_core::wire::Update;
+use quillpath_node::clock::now;
+use quillpath_splice::{Chunk, Prompt, Seam, prompt_ids};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::cut::meets_stop;
-use super::sse::{Event, Events, data_event};
-use super::{Counted, Forecast, JSON, content_type, error_body};
+use super::outbox::Outbox;
+use super::sse::{Event, Events};
+use super::{Counted, Forecast, content_type, error_body};
 use crate::body::{Outgoing, Usage, streamed_error, with_trailing_fields};
 use crate::ending::{Aborted, Choices, says_nothing};
 use crate::job::RelayJob;
-use quillpath_core::stop::StopScanner;
-use quillpath_node::clock::now;
-
-/// vLLM gives the role before it looks at how a request has ended, and a parser may then be silent
-/// for long. So such messages are held back until the job is this old, and for at least the second.
-const HOLD: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(250)];
-/// How often a stream that is held for its seat asks again, since it may have no more to say.
-const SEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Stream<'a> {
     job: &'a RelayJob,
     forecast: Forecast,
-    /// `None` once the head is sent.
-    content_type: Option<String>,
-    held: Vec<u8>,
-    has_begun: bool,
-    /// The job's own time at the last keep-alive.
-    own: Duration,
-    /// Running counts that the router has yet to be told.
-    counts: Option<EngineUsage>,
+    request: Outgoing,
+    outbox: Outbox<'a>,
+    /// Only if another engine began the answer.
+    seam: Option<Seam>,
+    scanner: Option<StopScanner>,
+    choices: Choices,
+    usage: Option<Counted>,
+    /// The event that ended the answer, while the next may have fields that belong in it.
+    last_chunk: Option<Bytes>,
 }
 
-impl<'a> Stream<'a> {
-    pub fn new(job: &'a RelayJob, response: &Response<Incoming>, forecast: Forecast) -> Self {
-        let (held, has_begun, own, counts) = Default::default();
-        let content_type = Some(content_type(response));
-        Self { job, forecast, content_type, held, has_begun, own, counts }
-    }
-
-    pub async fn send(&mut self, event: Option<Bytes>) {
-        let Self { job, forecast, .. } = *self;
-        if let Some(content_type) = self.content_type.take() {
-            job.begin_answer(content_type, job.cached(forecast), forecast);
-            job.bridge.state.lock().streaming.insert(job.ticket);
-        }
-        let held = Some(Bytes::from(std::mem::take(&mut self.held))).filter(|it| !it.is_empty());
-        let mut pieces = held.into_iter().chain(event).peekable();
-        while let Some(bytes) = pieces.next() {
-            if let Some(counts) = self.counts.take_if(|_| pieces.peek().is_none()) {
-                job.router.send_in_turn(job.id, Update::RelayUsage(counts)).await;
-            }
-            job.router.send_in_turn(job.id, Update::RelayBody(bytes)).await;
-        }
-    }
-
-    /// Notes a message, which shows that the prompt is computed.
-    pub fn step(&mut self, choices: &Choices) {
-        let job = self.job;
-        if !std::mem::replace(&mut self.has_begun, true) {
-            job.bridge.change(|state| {
-                // Requests that share the prompt need not wait for the end of this answer.
-                let is_unseen = !state.agrees_on(&job.relay) || !state.mirror.has_events();
-                if is_unseen && !self.forecast.is_truncated {
-                    state.mirror.served(&job.relay.short_hashes, job.stamp);
-                }
-                state.queue.began(now(), job.ticket);
-            });
-        }
-        let (mut state, now) = (job.bridge.state.lock(), now());
-        state.pulse.stepped(now);
-        state.queue.heard(now, job.ticket, choices.seated());
-    }
-
-    /// A keep-alive comes from the engine's server, and shows nothing of its scheduler. So before
-    /// the first message it passes only for a prompt that has long been computed, and still is.
-    async fn keep_alive(&mut self, event: Bytes) {
-        if self.seating() != Seating::Stay {
-            return;
-        }
-        let own = self.job.bridge.state.lock().queue.own_time(now(), self.job.ticket);
-        if self.has_begun || std::mem::replace(&mut self.own, own) < own && own >= PROMISED_WAIT {
-            self.send(Some(event)).await;
-        }
-    }
-
-    fn seating(&self) -> Seating {
-        match self.content_type {
-            Some(_) => self.job.bridge.state.lock().queue.seating(now(), self.job.ticket),
-            None => Seating::Stay,
-        }
-    }
-
-    pub fn fail(&self, status: u16, error: Bytes) -> Update {
-        if self.content_type.is_some() {
-            return self.job.judge_error(status, JSON.into(), error);
-        }
-        self.job.note_engine_error(status);
-        Update::RelayEnd([&b"event: error\n"[..], &data_event(&error)].concat().into())
-    }
+/// Why no more events are read.
+enum Ending {
+    Done,
+    /// This event completes a stop string that the engine does not know.
+    Cut(Bytes),
+    Error(u16, Bytes),
 }
 
 /// An error's status and body, in whichever way the stream gave it.
@@ -123,122 +58,195 @@ impl RelayJob {
         &self,
         response: Response<Incoming>,
         forecast: Forecast,
-        Outgoing { wants_usage, mut truncation, mut calls, mut running, .. }: Outgoing,
+        request: Outgoing,
     ) -> anyhow::Result<Update> {
-        let mut stream = Stream::new(self, &response, forecast);
-        let mut events = Events::new(response.into_body());
-        let stops = Some(&self.relay.cut_at).filter(|it| !it.is_empty());
-        let mut scanner = stops.cloned().map(StopScanner::new);
-        let (mut last_usage, mut choices) = (None, Choices::default());
-        let (mut last_chunk, mut held_until) = (None::<Bytes>, None);
-        loop {
-            let mut wake_at = held_until.filter(|_| !stream.held.is_empty());
-            if let Some(until) = wake_at {
-                match stream.seating() {
-                    Seating::Leave => return Ok(self.hand_back()),
-                    Seating::Hold => wake_at = Some(now() + SEAT_INTERVAL),
-                    Seating::Stay if until <= now() => {
-                        stream.send(None).await;
-                        continue;
-                    }
-                    Seating::Stay => {}
-                }
-            }
-            let event = match wake_at {
-                Some(at) => timeout(at - now(), events.next()).await.ok(),
-                None => Some(events.next().await),
-            };
-            let event = event.transpose()?;
-            let counts = match (&event, &mut running) {
-                (Some(Event::Data(data)), Some(running)) => running.read(data),
-                _ => None,
-            };
-            let event = match (event, &mut truncation) {
-                (None, _) => continue,
-                (Some(Event::Data(data)), Some(truncation)) => match truncation.check_event(data) {
-                    Ok(data) => Event::Data(data),
-                    Err(error) => return Ok(stream.fail(400, error)),
-                },
-                (Some(event), _) => event,
-            };
-            let event = match (event, &running) {
-                (Event::Data(data), Some(running)) => Event::Data(running.hide(data)),
-                (event, _) => event,
-            };
-            if let Some(chunk) = last_chunk.take() {
-                let whole = match &event {
-                    Event::Data(data) if Usage::find(data).is_some() => {
-                        with_trailing_fields(&chunk, data)
-                    }
-                    _ => None,
-                };
-                stream.send(Some(whole.unwrap_or(chunk))).await;
-            }
-            stream.counts = counts.or(stream.counts);
-            let data = match event {
-                Event::Data(data) => match &mut calls {
-                    Some(watch) => self.settle_calls(data, watch).await?,
-                    None => data,
-                },
-                Event::Error(data) => {
-                    let (status, error) = named_error(data);
-                    return Ok(stream.fail(status, error));
-                }
-                Event::KeepAlive(event) => {
-                    stream.keep_alive(event).await;
-                    continue;
-                }
-            };
-            match choices.read(&data) {
-                Err(Aborted::OnPurpose) if stream.content_type.is_some() => {
-                    return Ok(self.aborted());
-                }
-                read => read?,
-            }
-            if let Some(status) = streamed_error(&data) {
-                return Ok(stream.fail(status, data));
-            }
-            stream.step(&choices);
-            let mut event = data_event(&data);
-            if let Some(scanner) = &mut scanner
-                && meets_stop(scanner, &serde_json::from_slice(&data).unwrap_or_default())
-            {
-                stream.send(None).await;
-                self.hang_up(events).await;
-                self.release_slot().await;
-                return Ok(Update::RelayEnd(event));
-            }
-            if choices.have_finished() || data == "[DONE]" {
-                self.release_slot().await;
-            }
-            if data == "[DONE]" {
-                stream.send(None).await;
-                self.review(last_usage.as_ref(), forecast);
-                last_usage.inspect(|usage| self.send_usage(usage, forecast));
+        let mut outbox = Outbox::new(self, content_type(&response), forecast);
+        outbox.trail = request.tracing.map(|it| self.new_trail(it));
+        let events = Events::new(response.into_body());
+        Stream::new(self, forecast, request, outbox, None).relay(None, events).await
+    }
+}
+
+impl<'a> Stream<'a> {
+    pub fn new(
+        job: &'a RelayJob,
+        forecast: Forecast,
+        request: Outgoing,
+        outbox: Outbox<'a>,
+        seam: Option<Seam>,
+    ) -> Self {
+        let stops = Some(&job.relay.cut_at).filter(|it| !it.is_empty());
+        let (scanner, (choices, usage, last_chunk)) =
+            (stops.cloned().map(StopScanner::new), Default::default());
+        Self { job, forecast, request, outbox, seam, scanner, choices, usage, last_chunk }
+    }
+
+    /// Passes on any `first` event and the others. Returns the job's last update.
+    pub async fn relay(
+        mut self,
+        first: Option<Bytes>,
+        mut events: Events,
+    ) -> anyhow::Result<Update> {
+        let job = self.job;
+        match self.read(first, &mut events).await {
+            Ok(Ending::Done) => {
+                job.release_slot().await;
+                let end = self.outbox.end(b"[DONE]");
+                // A continuation's counts are not those of what this engine did.
+                job.review(self.usage.as_ref().filter(|_| self.seam.is_none()), self.forecast);
+                self.usage.inspect(|usage| job.send_usage(usage, self.forecast));
                 // Reading to the end lets the connection be used again.
                 let _ = timeout(Duration::from_millis(100), events.next()).await;
-                return Ok(Update::RelayEnd(event));
+                Ok(end)
             }
-            if let Some(usage) = Usage::find(&data) {
-                last_usage = Some(Counted::of(&usage));
-                if usage.stands_alone() && !wants_usage {
-                    continue;
-                } else if self.may_hit_own_work(forecast) {
-                    event = data_event(&self.corrector(forecast)(&usage));
+            Ok(Ending::Cut(data)) => {
+                self.outbox.await_end();
+                job.hang_up(events).await;
+                job.release_slot().await;
+                Ok(self.outbox.end(&data))
+            }
+            Ok(Ending::Error(status, error)) => Ok(self.outbox.fail(status, error).await),
+            Err(error) => {
+                self.outbox.salvage().await;
+                match error.downcast_ref() {
+                    Some(Aborted::OnPurpose) if self.outbox.may_go_elsewhere() => Ok(job.aborted()),
+                    _ => Err(error),
                 }
-            } else if !wants_usage && choices.have_finished() {
-                last_chunk = Some(event);
-                continue;
-            }
-            if stream.content_type.is_some() && says_nothing(&data) {
-                stream.held.extend_from_slice(&event);
-                held_until.get_or_insert((self.came + HOLD[0]).max(now() + HOLD[1]));
-            } else if stream.seating() != Seating::Stay {
-                stream.held.extend_from_slice(&event);
-                held_until = Some(now());
-            } else {
-                stream.send(Some(event)).await;
             }
         }
+    }
+
+    async fn read(
+        &mut self,
+        mut first: Option<Bytes>,
+        events: &mut Events,
+    ) -> anyhow::Result<Ending> {
+        let (mut timer, mut timed) = (pin!(sleep(Duration::ZERO)), None);
+        loop {
+            let due = self.outbox.due;
+            if let Some(due) = due.filter(|_| std::mem::replace(&mut timed, due) != due) {
+                match due - now() {
+                    Duration::ZERO => {
+                        self.outbox.flush().await;
+                        timed = None;
+                        continue;
+                    }
+                    left => timer.as_mut().reset(Instant::now() + left),
+                }
+            }
+            let event = match first.take() {
+                Some(data) => Event::Data(data),
+                None => tokio::select! {
+                    biased;
+                    () = &mut timer, if due.is_some() => {
+                        self.outbox.flush().await;
+                        continue;
+                    }
+                    event = events.next() => event?,
+                },
+            };
+            match event {
+                Event::Data(data) => {
+                    if let Some(ending) = self.take(data).await? {
+                        return Ok(ending);
+                    }
+                }
+                Event::Error(data) => {
+                    self.release_last_chunk(None);
+                    let (status, error) = named_error(data);
+                    return Ok(Ending::Error(status, error));
+                }
+                Event::KeepAlive(_) if self.choices.have_finished() => {}
+                Event::KeepAlive(event) => self.outbox.keep_alive(event).await,
+            }
+        }
+    }
+
+    fn release_last_chunk(&mut self, usage: Option<&[u8]>) {
+        if let Some(chunk) = self.last_chunk.take() {
+            let whole = usage.and_then(|it| with_trailing_fields(&chunk, it));
+            self.outbox.append(&whole.unwrap_or(chunk));
+        }
+    }
+
+    /// Notes which prompt the stream's first event names, and takes that out.
+    fn take_prompt(&mut self, data: &mut Bytes) {
+        let Some(trail) = self.outbox.trail.as_mut().filter(|it| !it.has_begun()) else { return };
+        let (job, list) = (self.job, prompt_ids(data));
+        let prompt = list.clone().map(|it| Prompt::of_json(&data[it]));
+        if let Some((hiding, list)) = self.request.tracing.and_then(|it| it.hiding).zip(list) {
+            *data = hiding.apply(data, list);
+        }
+        let cached = job.relay.earlier.saving(job.saving(self.forecast)(job.cached(self.forecast)));
+        trail.begin(&Chunk::read(data), prompt, (cached, job.relay.prompt_tokens));
+        prompt.inspect(|_| job.learn_sampling());
+    }
+
+    /// Takes an event's data.
+    async fn take(&mut self, mut data: Bytes) -> anyhow::Result<Option<Ending>> {
+        let (job, now) = (self.job, now());
+        if let Some(status) = streamed_error(&data) {
+            self.release_last_chunk(None);
+            return Ok(Some(Ending::Error(status, data)));
+        }
+        if let Some(seam) = &mut self.seam {
+            data = seam.mend(data);
+        }
+        self.take_prompt(&mut data);
+        let chunk = Chunk::read(&data);
+        self.choices.take(&chunk, &data)?;
+        self.outbox.step(now, self.choices.seated());
+        let has_usage = chunk.usage.is_some();
+        self.outbox.trail.iter_mut().for_each(|it| it.add(&chunk));
+        let Outgoing { wants_usage, tracing, truncation, calls, running, .. } = &mut self.request;
+        if let Some((hiding, list)) = tracing.and_then(|it| it.hiding).zip(chunk.ids_in(&data)) {
+            if chunk.has_only_ids(&data) {
+                return Ok(None);
+            }
+            data = hiding.apply(&data, list);
+        }
+        if let Some(running) = running {
+            // The router takes counts to cover all events that come with them.
+            let is_news = running.read(&data) || self.outbox.counts.is_some();
+            self.outbox.counts = is_news.then(|| running.total());
+        }
+        if let Some(truncation) = truncation {
+            data = match truncation.check_event(data) {
+                Ok(data) => data,
+                Err(error) => return Ok(Some(Ending::Error(400, error))),
+            };
+        }
+        if let Some(running) = running {
+            data = running.hide(data);
+        }
+        if let Some(watch) = calls {
+            data = job.settle_calls(data, watch).await?;
+        }
+        let (wants_usage, usage) = (*wants_usage, has_usage.then(|| Usage::find(&data)).flatten());
+        self.release_last_chunk(usage.as_ref().map(|_| &data[..]));
+        if data == "[DONE]" {
+            return Ok(Some(Ending::Done));
+        }
+        if let Some(scanner) = &mut self.scanner
+            && meets_stop(scanner, &serde_json::from_slice(&data).unwrap_or_default())
+        {
+            return Ok(Some(Ending::Cut(data)));
+        }
+        let has_finished = self.choices.have_finished();
+        self.usage = usage.as_ref().map(Counted::of).or(self.usage.take());
+        match usage {
+            Some(usage) if usage.stands_alone() && !wants_usage => {}
+            Some(usage) if self.seam.is_none() && job.may_hit_own_work(self.forecast) => {
+                self.outbox.put(now, &job.corrector(self.forecast)(&usage));
+            }
+            None if !wants_usage && has_finished => self.last_chunk = Some(data),
+            _ if !self.outbox.has_said() && says_nothing(&data) => self.outbox.hold(&data),
+            _ => self.outbox.put(now, &data),
+        }
+        if has_finished {
+            job.release_slot().await;
+            self.outbox.await_end();
+        }
+        Ok(None)
     }
 }

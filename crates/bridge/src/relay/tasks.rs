@@ -7,13 +7,14 @@ use quillpath_core::wire::Update;
 use quillpath_engine::Counts;
 use serde::Deserialize;
 
-use super::sse::{Event, Events, data_event};
-use super::stream::{Stream, named_error};
+use super::outbox::Outbox;
+use super::sse::{Event, Events};
+use super::stream::named_error;
 use super::{Counted, Forecast, content_type, is_event_stream};
 use crate::body::streamed_error;
-use crate::ending::Choices;
 use crate::engine::{MAX_REPLY_BYTES, TooLong, lacks_endpoint, read_whole};
 use crate::job::{RelayJob, work_on};
+use quillpath_node::clock::now;
 
 /// What a response says of its work, in OpenAI's way or in llama.cpp's.
 #[derive(Default, Deserialize)]
@@ -102,28 +103,29 @@ impl RelayJob {
         response: Response<Incoming>,
         forecast: Forecast,
     ) -> anyhow::Result<Update> {
-        let mut stream = Stream::new(self, &response, forecast);
+        let mut outbox = Outbox::new(self, content_type(&response), forecast);
         let mut events = Events::new(response.into_body());
         loop {
             let data = match events.next().await? {
                 Event::Data(data) if streamed_error(&data).is_none() => data,
                 Event::Data(data) | Event::Error(data) => {
                     let (status, error) = named_error(data);
-                    return Ok(stream.fail(status, error));
+                    return Ok(outbox.fail(status, error).await);
                 }
                 Event::KeepAlive(_) => continue,
             };
-            stream.step(&Choices::default());
+            outbox.step(now(), 1);
             let work = Work::of(&data);
             if work.stop {
-                stream.send(None).await;
+                let end = outbox.end(&data);
                 let usage = work.counted();
                 self.review(usage.as_ref(), forecast);
                 self.release_slot().await;
                 usage.inspect(|usage| self.send_usage(usage, forecast));
-                return Ok(Update::RelayEnd(data_event(&data)));
+                return Ok(end);
             }
-            stream.send(Some(data_event(&data))).await;
+            outbox.append(&data);
+            outbox.flush().await;
         }
     }
 }

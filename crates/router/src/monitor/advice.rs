@@ -51,6 +51,11 @@ fn advise(cluster: &Cluster, engines: &[Advised]) -> Option<String> {
         |it: &Advised| it.offer.kind == EngineKind::Vllm || it.offer.kind.is_sglang();
     if is_late && !engines.is_empty() {
         Some("Give routers a longer --max-wait-s, so that requests wait for busy engines.".into())
+    } else if let Some(Advised { name, .. }) = first(&|it| it.offer.ignores_prompt_ids) {
+        Some(format!(
+            "Start the engine of {name} with --enable-prompt-token-ids, so that it can go on with \
+             the streams of an engine that fails."
+        ))
     } else if let Some(Advised { model, .. }) = first(&|it| !it.has_tokenizer) {
         Some(format!(
             "Give routers --tokenizer, a folder with the tokenizer.json of {model}, so that they \

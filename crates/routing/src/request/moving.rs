@@ -96,7 +96,7 @@ impl Request {
                 }
                 _ => return Err(input),
             },
-            Input::Update(_, Update::Leaving) => {
+            Input::Update(_, Update::Leaving) | Input::Overdue(_) => {
                 self.move_on(AttemptError::Slow, false, router);
                 return Ok(None);
             }

@@ -1,0 +1,80 @@
+//! Asks vLLM for those of its settings that decide how it can go on with another engine's stream.
+
+use hyper::Method;
+use memchr::memmem;
+use quillpath_engine::trial_salt;
+use serde_json::{Value, json};
+
+use super::{Engine, read_whole};
+use crate::relay::{Event, Events};
+
+/// No template makes more tokens of a chat of one letter.
+const TEMPLATE_TOKENS: u32 = 1024;
+
+#[derive(Clone, Default)]
+pub struct Sampling {
+    /// Later releases take a chat's prompt as ids only with `--enable-prompt-token-ids`.
+    pub ignores_prompt_ids: bool,
+    /// It ends answers before the window does.
+    pub has_limit: bool,
+    /// Those that it applies unless a request sets them.
+    pub penalties: Vec<&'static str>,
+}
+
+const PENALTIES: [&str; 2] = ["presence_penalty", "frequency_penalty"];
+
+impl Engine {
+    pub fn knows_sampling(&self) -> bool {
+        self.sampling.lock().initialized()
+    }
+
+    pub fn ignores_prompt_ids(&self) -> bool {
+        self.sampling.lock().get().is_some_and(|it| it.ignores_prompt_ids)
+    }
+
+    /// It is asked once for each run of the engine, and waits for no step of the model.
+    pub async fn sampling(&self, model: &str, window: Option<u32>) -> Sampling {
+        let ask = async || {
+            let (ignores_prompt_ids, penalties, most) = tokio::join!(
+                self.overlooks_bad_ids(model),
+                self.usual_penalties(model),
+                self.most_tokens(model, None)
+            );
+            let has_limit = most.zip(window).is_some_and(|(most, window)| {
+                most < window.saturating_sub(TEMPLATE_TOKENS.min(window / 8))
+            });
+            anyhow::Ok(Sampling {
+                ignores_prompt_ids: ignores_prompt_ids?,
+                has_limit,
+                penalties: penalties?,
+            })
+        };
+        let known = self.sampling.lock().clone();
+        let worst = || Sampling { penalties: PENALTIES.into(), ..Sampling::default() };
+        known.get_or_try_init(ask).await.cloned().unwrap_or_else(|_| worst())
+    }
+
+    /// The request has two mistakes, and the refusal names the first that the engine has looked at.
+    async fn overlooks_bad_ids(&self, model: &str) -> anyhow::Result<bool> {
+        let body = json!({"model": model, "messages": [{"role": "user", "content": "a"}],
+            "max_tokens": 1, "min_tokens": 2, "kv_transfer_params": {"prompt_token_ids": [-1]},
+            "cache_salt": trial_salt(0)});
+        let sent = self.send(Method::POST, "/v1/chat/completions", &[], body.to_string().into());
+        let refusal = read_whole(sent.await?.into_body()).await?;
+        Ok(memmem::find(&refusal, b"min_tokens").is_some())
+    }
+
+    /// The first event of a response repeats the settings that it is sampled with.
+    async fn usual_penalties(&self, model: &str) -> anyhow::Result<Vec<&'static str>> {
+        let body = json!({"model": model, "input": "a", "max_output_tokens": 1, "store": false,
+            "stream": true, "cache_salt": trial_salt(0)});
+        let response =
+            self.send(Method::POST, "/v1/responses", &[], body.to_string().into()).await?;
+        let first: Value = match Events::new(response.into_body()).next().await {
+            Ok(Event::Data(data)) => serde_json::from_slice(&data).unwrap_or_default(),
+            _ => Value::Null,
+        };
+        let is_set = |name: &&str| first["response"][name].as_f64().is_some_and(|it| it != 0.0);
+        Ok(PENALTIES.into_iter().filter(is_set).collect())
+    }
+}

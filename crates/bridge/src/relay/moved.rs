@@ -1,0 +1,237 @@
+//! Going on with a stream that another engine began. [`quillpath_splice`] decides how.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use hyper::body::Incoming;
+use hyper::{Method, Response};
+use quillpath_core::offer::EngineKind;
+use quillpath_core::wire::Update;
+use quillpath_node::clock::now;
+use quillpath_splice::{
+    Hiding, Planner, Prompt, Request, Seam, Splice, Tracing, Trail, Verdict, Vocabulary, prompt_ids,
+};
+
+use super::outbox::Outbox;
+use super::sse::{Event, Events};
+use super::stream::{Stream, named_error};
+use super::{Forecast, refer};
+use crate::body::{Outgoing, streamed_error};
+use crate::engine::Tokenised;
+use crate::job::{RelayJob, work_on};
+
+/// How often the client gets a keep-alive while the engine repeats a part of the answer.
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
+
+/// One job's calls to its engine.
+#[derive(Clone, Copy)]
+struct Caller<'a> {
+    job: &'a RelayJob,
+    kind: EngineKind,
+    headers: &'a [(String, String)],
+}
+
+enum Trial {
+    Proved(Box<(Trail, Seam)>, Option<Bytes>),
+    Wrong,
+    OtherPrompt,
+    Error(u16),
+}
+
+impl Vocabulary for Caller<'_> {
+    async fn text(&self, tokens: &[u32]) -> Result<String> {
+        let (engine, model) = (&self.job.bridge.engine, self.job.bridge.name_at_engine());
+        let text = match self.kind.is_sglang() {
+            true => engine.detokenize_all(&model, tokens.to_vec()).await,
+            false => engine.detokenize(&model, tokens.to_vec()).await?,
+        };
+        text.context("the engine does not show its tokens' text")
+    }
+}
+
+impl Caller<'_> {
+    async fn send(&self, body: Bytes) -> Result<Response<Incoming>> {
+        self.job.bridge.engine.send(Method::POST, &self.job.relay.path, self.headers, body).await
+    }
+
+    /// The ids that the first engine made of the prompt, if this one makes the same.
+    async fn find_prompt(
+        &self,
+        request: &Request,
+        body: Bytes,
+        first: Prompt,
+    ) -> Result<Option<Vec<u32>>> {
+        let RelayJob { bridge, relay, .. } = self.job;
+        let is_right = |ids: &Vec<u32>| Prompt::of(ids) == first;
+        if let Some(ids) = request.given_prompt().filter(is_right) {
+            return Ok(Some(ids));
+        }
+        let model = bridge.name_at_engine();
+        let tokenising =
+            bridge.engine.tokenise(self.kind, &model, body.clone(), relay.is_converted);
+        if let Ok(Tokenised::Tokens(ids)) = tokenising.await
+            && is_right(&ids)
+        {
+            return Ok(Some(ids));
+        }
+        // An engine renders some chats in one way to count them, and in another to answer them.
+        let response = self.send(body).await?;
+        if !response.status().is_success() {
+            return Ok(None);
+        }
+        let mut events = Events::new(response.into_body());
+        loop {
+            if let Event::Data(data) | Event::Error(data) = events.next().await? {
+                let ids = prompt_ids(&data).and_then(|it| serde_json::from_slice(&data[it]).ok());
+                return Ok(ids.filter(is_right));
+            }
+        }
+    }
+
+    /// The prompt's ids, unless the engine has to write the whole answer again. The request's limit
+    /// is lowered to the engine's own.
+    async fn prepare(
+        &self,
+        request: &mut Request,
+        body: Bytes,
+        trail: &Trail,
+    ) -> Result<Option<Vec<u32>>> {
+        let Some(first) = trail.prompt().filter(|_| !request.has_media()) else { return Ok(None) };
+        let bridge = &self.job.bridge;
+        if self.kind == EngineKind::Vllm {
+            let (model, window) = (bridge.name_at_engine(), bridge.state.lock().listing.window);
+            let sampling = bridge.engine.sampling(&model, window).await;
+            if sampling.ignores_prompt_ids && request.is_chat
+                || sampling.penalties.iter().any(|name| request.lacks(name))
+            {
+                return Ok(None);
+            }
+            if sampling.has_limit {
+                let most = bridge.engine.most_tokens(&model, request.limit).await;
+                request.limit = Some(most.context("the engine did not name its limit")?);
+            }
+        }
+        self.find_prompt(request, body, first).await
+    }
+
+    async fn try_plan(
+        &self,
+        mut splice: Splice<'_, Self>,
+        events: &mut Events,
+        outbox: &mut Outbox<'_>,
+    ) -> Result<Trial> {
+        let (mut is_first, mut shown) = (true, now());
+        loop {
+            let mut data = match events.next().await? {
+                Event::KeepAlive(_) => continue,
+                Event::Data(data) if data == "[DONE]" => return Ok(Trial::Wrong),
+                Event::Data(data) if streamed_error(&data).is_none() => data,
+                Event::Data(data) | Event::Error(data) => {
+                    return Ok(Trial::Error(named_error(data).0));
+                }
+            };
+            outbox.step(now(), 1);
+            if std::mem::take(&mut is_first) {
+                let list = prompt_ids(&data);
+                if !splice.expects(list.clone().map(|it| Prompt::of_json(&data[it]))) {
+                    return Ok(Trial::OtherPrompt);
+                }
+                let hiding = if self.kind.is_sglang() { Hiding::NoField } else { Hiding::Null };
+                data = list.map(|it| hiding.apply(&data, it)).unwrap_or(data);
+            }
+            match splice.take(&data).await {
+                Ok(Verdict::Unknown) if now() - shown < KEEP_ALIVE => {}
+                Ok(Verdict::Unknown) => {
+                    outbox.show_life().await;
+                    shown = now();
+                }
+                Ok(Verdict::Proved(joint, first)) => return Ok(Trial::Proved(joint, first)),
+                Ok(Verdict::Wrong) | Err(_) => return Ok(Trial::Wrong),
+            }
+        }
+    }
+}
+
+impl RelayJob {
+    /// Engines have the same weights if their operator says so, or else if they load the same path.
+    fn weights(&self) -> String {
+        let version = self.bridge.args.weights_version.clone();
+        version.unwrap_or_else(|| self.bridge.state.lock().listing.weights.clone())
+    }
+
+    pub(super) fn new_trail(&self, tracing: Tracing) -> Trail {
+        Trail::new(tracing, &self.weights())
+    }
+
+    /// Finds out ahead of any move what that will need to know.
+    pub(super) fn learn_sampling(&self) {
+        if !self.bridge.engine.knows_sampling()
+            && self.bridge.state.lock().listing.kind == EngineKind::Vllm
+        {
+            let (bridge, window) = (self.bridge.clone(), self.bridge.state.lock().listing.window);
+            tokio::spawn(
+                async move { bridge.engine.sampling(&bridge.name_at_engine(), window).await },
+            );
+        }
+    }
+
+    /// Returns the job's last update, which it has not sent.
+    pub(crate) async fn relay_moved(
+        &self,
+        headers: &[(String, String)],
+        body: Bytes,
+        forecast: Forecast,
+        mut outgoing: Outgoing,
+    ) -> Result<Update> {
+        let (kind, metrics) = (self.bridge.state.lock().listing.kind, &self.bridge.metrics);
+        let give_up = |reason| {
+            metrics.uncontinued.inc();
+            tracing::info!("cannot go on with another engine's stream: {reason}");
+            Ok(refer(502, reason))
+        };
+        let caller = Caller { job: self, kind, headers };
+        let trail = match outgoing.tracing.map(|it| Trail::read(&self.relay.trail, it)) {
+            Some(Ok(trail)) if !trail.has_begun() => {
+                return self.relay_stream(caller.send(body).await?, forecast, outgoing).await;
+            }
+            Some(Ok(trail)) if trail.has_weights(&self.weights()) => trail,
+            Some(Ok(_)) => return give_up("it has other weights, or lacks --weights-version"),
+            _ => return give_up("this release cannot read its trail"),
+        };
+        let mut request = work_on(body.clone(), move |it| Request::read(kind, &it)).await??;
+        let prompt = caller.prepare(&mut request, body, &trail).await?;
+        let mut planner = Planner::new(trail, request, prompt, caller);
+        let mut outbox = Outbox::new(self, "text/event-stream".into(), forecast);
+        while let Some((plan, body)) = planner.next().await {
+            let (response, is_forced) = (caller.send(body).await?, plan.is_forced());
+            let (status, mut events) = (response.status(), Events::new(response.into_body()));
+            let trial = match status.is_success() {
+                true => {
+                    caller
+                        .try_plan(Splice::new(&mut planner, plan), &mut events, &mut outbox)
+                        .await?
+                }
+                false => Trial::Error(status.as_u16()),
+            };
+            match trial {
+                Trial::Proved(joint, first) => {
+                    let (trail, seam) = *joint;
+                    drop(planner);
+                    metrics.continued.inc();
+                    outgoing.calls.iter_mut().for_each(|it| it.tokens = trail.tokens().to_vec());
+                    outbox.trail = Some(trail);
+                    let stream = Stream::new(self, forecast, outgoing, outbox, Some(seam));
+                    return stream.relay(first, events).await;
+                }
+                Trial::OtherPrompt => planner.start_over(),
+                Trial::Error(408 | 429 | 503) => return Ok(self.hand_back()),
+                Trial::Error(status) => {
+                    ensure!(status < 500 || is_forced, "the engine answered {status}")
+                }
+                Trial::Wrong => {}
+            }
+        }
+        give_up("the engine did not repeat what the client has")
+    }
+}

@@ -1,0 +1,235 @@
+//! What a bridge notes of a stream, so that another can go on with it.
+//!
+//! Its bytes are a [`Head`], four for each of the answer's tokens, a [`Note`], and two for that note's
+//! length. Only the new tokens and the note are sent again. Both structures follow the rules for
+//! [messages](quillpath_core::wire), since the next bridge may be of another release.
+
+use anyhow::Context;
+use bytes::Bytes;
+use quillpath_core::wire::{codec, in_proportion};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Tracing;
+use crate::chunk::{Chunk, Part};
+
+/// So much of the latest text is kept, to find the place in the tokens' text where the client is.
+const TAIL_BYTES: usize = 32;
+
+/// Tells one list of a prompt's ids from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prompt {
+    pub(crate) tokens: u32,
+    hash: u64,
+}
+
+impl Prompt {
+    pub fn of_json(list: &[u8]) -> Self {
+        let hash = match memchr::memchr(b' ', list) {
+            Some(_) => xxh3_64(&Vec::from_iter(list.iter().copied().filter(|&it| it != b' '))),
+            None => xxh3_64(list),
+        };
+        Self { tokens: memchr::memchr_iter(b',', list).count() as u32 + 1, hash }
+    }
+
+    pub fn of(ids: &[u32]) -> Self {
+        Self::of_json(&serde_json::to_vec(ids).expect("numbers can be written"))
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub prompt: Option<Prompt>,
+    /// The JSON of the first event's `id` and `created`, once there is one.
+    pub names: Option<[Option<String>; 2]>,
+    /// The prompt's tokens that hit at the first engine.
+    pub cached: u32,
+    pub weights: u64,
+}
+
+/// A digest of an answer so far, which does not depend on how it was cut into events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Said {
+    pub calls: u32,
+    pub bytes: u64,
+    hash: u64,
+}
+
+impl Said {
+    /// What counts of a piece. Each engine makes up its own ids.
+    pub fn counted(part: Part, text: &str) -> &str {
+        if matches!(part, Part::CallId(_)) { "#" } else { text }
+    }
+
+    pub fn add(&mut self, part: Part, text: &str) {
+        let text = Self::counted(part, text);
+        let place = match part {
+            Part::Text => 0,
+            Part::Reasoning => 1,
+            Part::CallId(index) | Part::Name(index) => 2 + 2 * u64::from(index),
+            Part::Arguments(index) => 3 + 2 * u64::from(index),
+        };
+        // A library's hasher has too much state to send with every batch of events.
+        self.hash = text.bytes().fold(self.hash, |hash, byte| {
+            let mixed = hash.rotate_left(23) ^ (place << 8 | u64::from(byte));
+            mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        });
+        self.bytes += text.len() as u64;
+        self.calls = self.calls.max(part.call().map_or(0, |it| it.saturating_add(1)));
+    }
+}
+
+/// Where a call began.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Opening {
+    /// The tokens before the last event that gave something else, and before the call's first event.
+    pub earliest: u32,
+    pub latest: u32,
+    pub said: Said,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Note {
+    pub said: Said,
+    /// The part that was last added to, and its end unless it is a call's.
+    pub part: Part,
+    pub tail: String,
+    /// The tokens before the last event that gave anything, and before the last with reasoning.
+    pub before_last: u32,
+    pub before_last_thought: Option<u32>,
+    /// Of the first call and the latest.
+    pub openings: Option<[Opening; 2]>,
+    /// The text has more than white space.
+    pub has_words: bool,
+    /// Some event has not named its tokens.
+    pub lacks_ids: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Trail {
+    pub(crate) head: Head,
+    pub(crate) note: Note,
+    pub(crate) tokens: Vec<u32>,
+    /// So many of those had come when the client was last given something.
+    pub(crate) told: usize,
+    pub(crate) tracing: Tracing,
+    /// The length of the head and the number of tokens that the router has.
+    pub(crate) sent: Option<(usize, usize)>,
+}
+
+impl Trail {
+    /// `weights` names the engine's.
+    pub fn new(tracing: Tracing, weights: &str) -> Self {
+        let head = Head { weights: xxh3_64(weights.as_bytes()), ..Head::default() };
+        Self { head, tracing, ..Self::default() }
+    }
+
+    pub fn read(bytes: &[u8], tracing: Tracing) -> anyhow::Result<Self> {
+        let (head, rest) = codec::take(bytes)?;
+        let (rest, length) = rest.split_last_chunk().context("the trail is cut")?;
+        let end = rest.len().checked_sub(u16::from_le_bytes(*length).into());
+        let (tokens, note) = rest.split_at(end.context("the trail is cut")?);
+        let tokens = Vec::from_iter(tokens.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)));
+        let (note, told) = (codec::take(note)?.0, tokens.len());
+        Ok(Self { head, note, tokens, told, tracing, sent: None })
+    }
+
+    pub fn has_weights(&self, weights: &str) -> bool {
+        self.head.weights == xxh3_64(weights.as_bytes())
+    }
+
+    /// Whether the client has had any event.
+    pub fn has_begun(&self) -> bool {
+        self.head.names.is_some()
+    }
+
+    /// The prompt that its tokens follow, if the engine has named all of both.
+    pub fn prompt(&self) -> Option<Prompt> {
+        self.head.prompt.filter(|_| !self.note.lacks_ids)
+    }
+
+    pub fn tokens(&self) -> &[u32] {
+        &self.tokens
+    }
+
+    /// Without ids, another engine would have to write the same answer again by itself.
+    pub fn is_movable(&self) -> bool {
+        let Tracing { is_greedy, shows_tokens, .. } = self.tracing;
+        self.prompt().is_some() || !shows_tokens && (is_greedy || self.note.said.bytes == 0)
+    }
+
+    /// About how many tokens another engine would have to write again, if it `takes_ids`.
+    pub fn tokens_to_repeat(&self, takes_ids: bool) -> usize {
+        match self.note.openings {
+            _ if self.prompt().is_none() => self.note.said.bytes as usize / 4,
+            _ if !takes_ids => self.told,
+            Some([_, last]) => self.told.saturating_sub(last.earliest as usize),
+            None => 0,
+        }
+    }
+
+    /// Notes the stream's first event, before it is [added](Self::add). So many tokens were `cached`
+    /// of those that the router has `guessed` the prompt to have.
+    pub fn begin(&mut self, chunk: &Chunk, prompt: Option<Prompt>, (cached, guessed): (u32, u32)) {
+        let cached = in_proportion(cached, guessed, prompt.map_or(guessed, |it| it.tokens));
+        let names = [chunk.id, chunk.created].map(|it| it.map(|it| it.get().to_owned()));
+        self.head = Head { prompt, names: Some(names), cached, ..self.head };
+        self.sent = None;
+    }
+
+    /// Notes an event, as the client is to get it but for its ids.
+    pub fn add(&mut self, chunk: &Chunk) {
+        let Some(choice) = chunk.choices.first() else { return };
+        let (note, before) = (&mut self.note, self.tokens.len() as u32);
+        let bytes = note.said.bytes;
+        self.tokens.extend(choice.tokens());
+        choice.each_piece(|part, text| note.add(part, &text, before));
+        note.lacks_ids |= note.said.bytes > bytes && choice.token_ids.is_none();
+        if note.said.bytes > bytes || self.tracing.shows_tokens {
+            self.told = self.tokens.len();
+        }
+    }
+
+    /// How many bytes the router is to keep, and what it is to add.
+    pub fn take_news(&mut self) -> (u32, Bytes) {
+        let mut bytes = Vec::with_capacity(128);
+        let kept = self.sent.map_or(0, |(head, tokens)| head + 4 * tokens);
+        let (head, from) = self.sent.unwrap_or_else(|| {
+            codec::append(&self.head, &mut bytes).expect("a head can be written");
+            (bytes.len(), 0)
+        });
+        bytes.extend(self.tokens[from..self.told].iter().flat_map(|it| it.to_le_bytes()));
+        let start = bytes.len();
+        codec::append(&self.note, &mut bytes).expect("a note can be written");
+        bytes.extend(((bytes.len() - start) as u16).to_le_bytes());
+        self.sent = Some((head, self.told));
+        (kept as u32, bytes.into())
+    }
+}
+
+impl Note {
+    /// Takes a piece of the event that follows so many tokens.
+    fn add(&mut self, part: Part, text: &str, before: u32) {
+        if std::mem::replace(&mut self.part, part) != part {
+            self.tail.clear();
+        }
+        match part.call() {
+            Some(index) if index >= self.said.calls => {
+                let new = Opening { earliest: self.before_last, latest: before, said: self.said };
+                self.openings.get_or_insert([new; 2])[1] = new;
+            }
+            Some(_) => {}
+            None => {
+                self.tail += text;
+                let excess = self.tail.len().saturating_sub(TAIL_BYTES);
+                self.tail.drain(..self.tail.floor_char_boundary(excess));
+            }
+        }
+        self.has_words = self.has_words || part == Part::Text && !text.trim().is_empty();
+        if part == Part::Reasoning {
+            self.before_last_thought = Some(before);
+        }
+        self.said.add(part, text);
+        self.before_last = before;
+    }
+}
