@@ -180,12 +180,6 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
         has_cause = "dead" in own or ("draining" in own and not status)
     else:
         has_cause = bool(own & BAD_LINKS) or any(not f.room and f.effect for f in faults)
-        # Nobody else can finish an engine's stream.
-        has_cause |= record.setup["bridged"] and any(
-            attempt["worker"] in fault.nodes
-            and (fault.effect in ("dead", "frozen", "cut") or fault.name == "lose-answers")
-            for fault in faults
-        )
         if attempt is request["attempts"][0] and not attempt["events"]:
             verdict.breach("answers", f"a request was accepted with no token ready {where}")
     if record.knows_faults and not has_cause:

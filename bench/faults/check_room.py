@@ -27,8 +27,7 @@ def check_span(record: Record, span: Row, requests: list[Row], verdict: Verdict)
     verdict.count("requests_with_certain_room", len(requests))
     if not requests:
         verdict.breach("harness", f"no request was sent in {span['name']}")
-    # Nobody else can finish an engine's stream.
-    ends = {"refused"} if record.setup["bridged"] else {"refused", "error"}
+    ends = {"refused", "error"}
     failed = [a for request in requests for a in request["attempts"] if a["end"] in ends]
     if failed:
         kinds = dict(Counter(a["status"] if a["end"] == "refused" else a["end"] for a in failed))
