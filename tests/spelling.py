@@ -1,7 +1,7 @@
 """A scripted engine that has token ids, and the traps that vLLM's have.
 
 Its detokeniser, its watch for stop strings and its parsers begin afresh with each request. So a
-prompt that ends within a character is repeated as text, withheld text is lost, and the rest of a call
+prompt that ends within a character is repeated as text, withheld text is lost, and a call's rest
 comes as content. Its model writes one of `scripts`: the first if it is greedy, or else any.
 """
 

@@ -2,7 +2,7 @@
 
     python bench/live/moves.py -- vllm serve FOLDER --port {port} --dtype float32
 
-FOLDER has the model that `parrot.py` makes. The command is run once for each tool parser. Two bridges
+FOLDER has the model from `parrot.py`. The command runs once for each tool parser. Two bridges
 reach that engine through a proxy, which closes a stream after as many tokens as its `user` says.
 """
 
