@@ -210,6 +210,7 @@ impl Reception {
             Ok(watcher) => {
                 directory.followed.join(slot, &role, incarnation, sender.clone());
                 queue.push(slot, Input::Joined(incarnation, sender.clone()));
+                let runtime = updates.runtime().clone();
                 let passing = pass_updates(
                     self.directory.clone(),
                     updates,
@@ -219,7 +220,7 @@ impl Reception {
                     round_trip,
                 );
                 let (task, mut passing) = passing.remote_handle();
-                quillpath_node::runners::spawn(&self.job_runtime, task);
+                runtime.spawn(task);
                 let parts =
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));

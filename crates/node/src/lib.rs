@@ -3,12 +3,13 @@
 pub mod admin;
 pub mod args;
 pub mod clock;
+pub mod cores;
 pub mod host;
 pub mod http;
+pub mod lateness;
 pub mod ledger;
 pub mod link;
 pub mod release;
-pub mod runners;
 pub mod secret;
 pub mod share;
 pub mod shutdown;

@@ -75,7 +75,10 @@ pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resu
             TIDIED.set(Instant::now());
         }
     };
-    block_on(Builder::new_multi_thread().on_thread_park(tidy), main)
+    block_on(Builder::new_multi_thread().on_thread_park(tidy), async {
+        quillpath_node::cores::start(tidy).context("cannot start the threads for clients")?;
+        main.await
+    })
 }
 
 fn block_on(

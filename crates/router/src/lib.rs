@@ -46,7 +46,6 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let stop = shutdown::requested();
-    quillpath_node::runners::install();
     let directory = Directory::new(&args.directory);
     let ledger = directory.ledger().clone();
     let network = Network::new(&args.node.link)?.for_routers();

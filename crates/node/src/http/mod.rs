@@ -33,7 +33,6 @@ use hyper_util::rt::TokioIo;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -56,6 +55,7 @@ use self::drain::{Peer, until};
 use self::frames::{Paced, Traffic};
 use self::socket::{Ending, Socket};
 use self::streams::{Places, StreamTasks, Watched};
+use crate::cores;
 
 /// The longest request body, for clients and the admin API alike.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
@@ -169,10 +169,6 @@ pub async fn serve<H: Handler>(
     server.cut_off.clone().drop_guard()
 }
 
-fn spawn(task: impl Future<Output = ()> + Send + 'static) {
-    crate::runners::spawn(&Handle::current(), task);
-}
-
 struct Server<H> {
     handler: Arc<H>,
     limits: Limits,
@@ -204,10 +200,12 @@ impl<H: Handler> Server<H> {
             let (server, entry) = (self.clone(), self.connections.enter().await);
             // Separate tasks, so that a plain connection does not carry room for a TLS session.
             match tls.clone() {
-                None => spawn(async move { server.plain(socket, entry.connection()).await }),
-                Some(tls) => {
-                    spawn(async move { server.secure(socket, tls, entry.connection()).await })
-                }
+                None => cores::serve(socket, async move |socket| {
+                    server.plain(socket, entry.connection()).await
+                }),
+                Some(tls) => cores::serve(socket, async move |socket| {
+                    server.secure(socket, tls, entry.connection()).await
+                }),
             }
         }
     }

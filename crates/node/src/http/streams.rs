@@ -83,13 +83,16 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamT
                 wait_out(since(), write_time).await;
             }
         };
-        super::spawn(self.running.track_future(WAITING.scope(Cell::new(None), async {
-            tokio::select! {
-                biased;
-                () = stream => {}
-                () = stalled => {}
-            }
-        })));
+        crate::cores::spawn_nearby(self.running.track_future(WAITING.scope(
+            Cell::new(None),
+            async {
+                tokio::select! {
+                    biased;
+                    () = stream => {}
+                    () = stalled => {}
+                }
+            },
+        )));
     }
 }
 

@@ -19,6 +19,7 @@ use quillpath_core::{TenantTag, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use tokio::runtime;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 use tracing::{debug, warn};
@@ -131,7 +132,7 @@ pub fn open<Out, In>(
     let (read, mut write) = tokio::io::split(stream);
     let shared = Arc::new(Shared::default());
     let writer = shared.clone();
-    crate::runners::spawn(&runtime, async move {
+    runtime.spawn(async move {
         tokio::select! {
             biased;
             () = writer.wait(|outbox| outbox.closed.then_some(())) => {}
@@ -145,7 +146,7 @@ pub fn open<Out, In>(
     });
     let sender = Sender { handle: Arc::new(Handle(shared.clone(), peer)), messages: PhantomData };
     let (frames, buffer, consumed, messages) = Default::default();
-    (sender, Receiver { shared, urgency, peer, read, frames, buffer, consumed, messages })
+    (sender, Receiver { shared, runtime, urgency, peer, read, frames, buffer, consumed, messages })
 }
 
 async fn write_until_finished(
@@ -412,6 +413,7 @@ impl<T> Sender<T> {
 
 pub struct Receiver<T> {
     shared: Arc<Shared>,
+    runtime: runtime::Handle,
     urgency: Urgency,
     peer: Peer,
     read: ReadHalf<Stream>,
@@ -425,6 +427,11 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// What the dialler asked for.
     pub fn urgency(&self) -> Urgency {
         self.urgency
+    }
+
+    /// The one that watches its socket, where it is read most cheaply.
+    pub fn runtime(&self) -> &runtime::Handle {
+        &self.runtime
     }
 
     pub fn peer(&self) -> Peer {

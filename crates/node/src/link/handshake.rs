@@ -124,8 +124,13 @@ impl Credentials {
             seen.port() != own.port() || !dialling && seen.ip() != own.ip().to_canonical()
         });
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
-        if let (Side::Listener { patient, .. }, Urgency::Patient) = (side, asked) {
-            runtime = patient;
+        let other = match (side, asked) {
+            (Side::Listener { patient, .. }, Urgency::Patient) => Some(patient),
+            (Side::Listener { .. }, Urgency::Prompt) => crate::cores::next(),
+            _ => None,
+        };
+        if let Some(other) = other {
+            runtime = other;
             let _inside = runtime.enter();
             tcp = TcpStream::from_std(tcp.into_std()?)?;
         }

@@ -31,7 +31,7 @@ use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
 use quillpath_api::{Backend, Refusal, RefusalKind, Request};
 use quillpath_directory::{Directory, Watcher};
-use quillpath_node::{clock, runners};
+use quillpath_node::{clock, cores};
 
 /// How long a request waits for its model's first worker. Those of a new definition were being
 /// turned away, and redial twice a second. A distant one needs longer to link to a new router.
@@ -104,8 +104,8 @@ impl Dispatcher {
         let shared = Arc::new(shared);
         let held = Gauge::default();
         registry.register("requests_held", "Requests that are waiting at the door", held.clone());
-        // In the queue of the requests, so that it is late when they are.
-        runners::spawn(&Handle::current(), keep_watch(shared.clone(), held));
+        // In a queue with requests, so that it is late when they are.
+        cores::next().unwrap_or_else(Handle::current).spawn(keep_watch(shared.clone(), held));
         let watched = shared.clone();
         tokio::spawn(
             async move { watched.workers.naming.keep_watch(watched.directory.leases()).await },

@@ -1,0 +1,129 @@
+//! A router's threads: one for each core, with its own sockets, timers and queue of tasks.
+//!
+//! A connection or a link stays on the thread that it was given to. So threads share no lock, a
+//! stream's memory stays in one core's cache, and tasks run in the order in which they became ready.
+//! A process that has not [started](start) these runs everything on its one runtime.
+
+mod rounds;
+
+use std::cell::Cell;
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Handle};
+
+pub use self::rounds::Rounds;
+
+/// A thread that is later than another by this much passes new work on.
+const IMBALANCE: Duration = Duration::from_millis(3);
+
+static CORES: OnceLock<Vec<&'static Core>> = OnceLock::new();
+
+thread_local! {
+    static HERE: Cell<Option<&'static Core>> = const { Cell::new(None) };
+}
+
+#[repr(align(128))]
+struct Core {
+    runtime: Handle,
+    rounds: Rounds,
+    connections: AtomicUsize,
+}
+
+/// Whether QUILLPATH_WITHOUT names a part of a token's path, which is then left out to time it.
+#[macro_export]
+macro_rules! is_without {
+    ($part:literal) => {{
+        static IS_NAMED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+            std::env::var("QUILLPATH_WITHOUT").is_ok_and(|it| it.contains($part))
+        });
+        *IS_NAMED
+    }};
+}
+
+/// Starts as many as the current runtime has threads. They last as long as the process, and each
+/// calls `on_idle` when it runs out of work.
+pub fn start(on_idle: fn()) -> io::Result<()> {
+    let start = |_| {
+        let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build()?;
+        let (rounds, connections) = Default::default();
+        if is_without!("cores") {
+            std::mem::forget(runtime);
+            let core =
+                &*Box::leak(Box::new(Core { runtime: Handle::current(), rounds, connections }));
+            tokio::spawn(core.rounds.run());
+            return Ok(core);
+        }
+        let core = Core { runtime: runtime.handle().clone(), rounds, connections };
+        let core = &*Box::leak(Box::new(core));
+        runtime.spawn(core.rounds.run());
+        std::thread::Builder::new().name("clients".into()).spawn(move || {
+            HERE.set(Some(core));
+            runtime.block_on(std::future::pending::<()>())
+        })?;
+        Ok(core)
+    };
+    let cores = (0..Handle::current().metrics().num_workers()).map(start);
+    _ = CORES.set(cores.collect::<io::Result<_>>()?);
+    Ok(())
+}
+
+fn all() -> &'static [&'static Core] {
+    CORES.get().map_or(&[], Vec::as_slice)
+}
+
+/// This thread's, if it is one of these.
+pub fn rounds() -> Option<&'static Rounds> {
+    if is_without!("cores") {
+        return fastrand::choice(all()).map(|it| &it.rounds);
+    }
+    HERE.get().map(|it| &it.rounds)
+}
+
+pub(crate) fn mean_lateness() -> Duration {
+    rounds().inspect(|it| it.keep_measuring());
+    let sum: Duration = all().iter().map(|it| it.rounds.lateness()).sum();
+    sum.checked_div(all().len() as u32).unwrap_or_default()
+}
+
+/// Each one's runtime in turn.
+pub fn next() -> Option<Handle> {
+    static TURN: AtomicUsize = AtomicUsize::new(0);
+    let turn = TURN.fetch_add(1, Relaxed).checked_rem(all().len());
+    turn.map(|turn| all()[turn].runtime.clone())
+}
+
+/// Serves a client on the thread that has the fewest.
+pub(crate) fn serve<F: Future<Output = ()> + Send>(
+    socket: TcpStream,
+    serve: impl FnOnce(TcpStream) -> F + Send + 'static,
+) {
+    let Some(&core) = all().iter().min_by_key(|it| it.connections.load(Relaxed)) else {
+        return drop(tokio::spawn(async { serve(socket).await }));
+    };
+    core.connections.fetch_add(1, Relaxed);
+    let socket = socket.into_std();
+    core.runtime.spawn(async move {
+        if let Ok(socket) = socket.and_then(TcpStream::from_std) {
+            serve(socket).await;
+        }
+        core.connections.fetch_sub(1, Relaxed);
+    });
+}
+
+/// Runs a task on this thread, unless another has more time for it. A gateway's one connection may
+/// bring more work than a thread can do.
+pub(crate) fn spawn_nearby(task: impl Future<Output = ()> + Send + 'static) {
+    let other = HERE.get().and_then(|here| {
+        here.rounds.keep_measuring();
+        let excess = here.rounds.lateness().checked_sub(IMBALANCE)?;
+        fastrand::choice(all()).filter(|other| 2 * other.rounds.lateness() < excess)
+    });
+    match other {
+        Some(other) => other.runtime.spawn(task),
+        None => tokio::spawn(task),
+    };
+}
