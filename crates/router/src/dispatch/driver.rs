@@ -4,7 +4,7 @@
 use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{self, Poll};
 use std::time::{Duration, SystemTime};
 
 use quillpath_core::PROMISED_WAIT;
@@ -18,6 +18,7 @@ use quillpath_routing::{
 };
 
 use super::Shared;
+use super::alarm::Alarm;
 use super::inbox::News;
 use super::models::{InUse, Model};
 use super::workers::OpenJob;
@@ -28,6 +29,7 @@ use quillpath_node::clock;
 pub struct Driver {
     state: routing::Request,
     context: Context,
+    alarm: Alarm,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
     exchange: Option<Exchange>,
@@ -119,6 +121,7 @@ impl Driver {
         let mut driver = Self {
             state,
             context,
+            alarm: Alarm::default(),
             worker,
             exchange: None,
             credit,
@@ -137,7 +140,7 @@ impl Driver {
         while !self.state.is_finished() {
             let input = match unsent.take() {
                 Some(id) => Input::LinkLost(id),
-                None => self.input().await,
+                None => poll_fn(|task| self.poll_input(task)).await,
             };
             if self.state.may_route(&input) {
                 self.look_around().await;
@@ -160,33 +163,27 @@ impl Driver {
         Ok(None)
     }
 
-    async fn input(&mut self) -> Input {
-        let pause = self.state.wake_at() - clock::now();
-        // A timer would cost a new request a tick.
-        if pause.is_zero() && self.context.jobs.is_empty() {
-            return Input::Timer;
+    fn poll_input(&mut self, task: &mut task::Context<'_>) -> Poll<Input> {
+        for (id, job) in &mut self.context.jobs {
+            if !self.state.is_parked(*id)
+                && let Poll::Ready(news) = job.updates.poll_next(task)
+            {
+                return Poll::Ready(match news {
+                    Some(News::Update(update)) => Input::Update(*id, update),
+                    Some(News::Relinked(slot)) => Input::Relinked(*id, slot),
+                    Some(News::Overdue) => Input::Overdue(*id),
+                    None if job.worker.is_lost() => Input::LinkLost(*id),
+                    None => Input::Overrun(*id),
+                });
+            }
         }
-        let input = poll_fn(|task| {
-            for (id, job) in &mut self.context.jobs {
-                if !self.state.is_parked(*id)
-                    && let Poll::Ready(news) = job.updates.poll_next(task)
-                {
-                    return Poll::Ready(match news {
-                        Some(News::Update(update)) => Input::Update(*id, update),
-                        Some(News::Relinked(slot)) => Input::Relinked(*id, slot),
-                        Some(News::Overdue) => Input::Overdue(*id),
-                        None if job.worker.is_lost() => Input::LinkLost(*id),
-                        None => Input::Overrun(*id),
-                    });
-                }
-            }
-            if self.state.is_called(task.waker()) {
-                Poll::Ready(Input::Timer)
-            } else {
-                Poll::Pending
-            }
-        });
-        tokio::time::timeout(pause, input).await.unwrap_or(Input::Timer)
+        let due = self.state.wake_at();
+        // A timer would cost a new request a tick.
+        if self.context.jobs.is_empty() && due <= clock::now() || self.state.is_called(task.waker())
+        {
+            return Poll::Ready(Input::Timer);
+        }
+        self.alarm.poll_at(due, task).map(|()| Input::Timer)
     }
 
     /// Brings up to date what a search for a worker reads.

@@ -1,5 +1,6 @@
 //! Gets each request's answer from the fleet.
 
+mod alarm;
 mod driver;
 mod inbox;
 mod models;
