@@ -1,18 +1,22 @@
-//! Where a job's updates wait for its client.
+//! Where a job's updates wait for its client, and how soon each wakes the request.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::wire::{Slot, UNREPORTED_TOKENS, Update};
-use tokio::sync::{Semaphore, mpsc};
+use quillpath_core::wire::{Order, Slot, UNREPORTED_TOKENS, Update};
+use tokio::task::coop;
 
 use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
+use quillpath_node::cores::{self, Rounds};
+use quillpath_node::lateness;
 
-/// An engine's stream cannot begin again, so only its tenant's memory bounds what it leaves unread.
-type Memory = Option<Arc<Mutex<Backlog>>>;
+/// An engine's first token may follow a piece that gives only the role.
+const FIRST_PIECES: usize = 2;
+/// No more room than this is kept once a slow client has caught up.
+const FEW_UPDATES: usize = 8;
 
 pub enum News {
     Update(Update),
@@ -22,30 +26,53 @@ pub enum News {
     Overdue,
 }
 
+/// The link's end.
 pub struct Inbox {
-    sender: mpsc::Sender<News>,
-    memory: Memory,
+    queue: Arc<Mutex<Queue>>,
     /// The [numbered](Update::is_numbered) updates that it has been given.
     pub taken: u64,
-    computed: Arc<AtomicU32>,
+    /// How long the worker may hold tokens back. With none, the router holds none back either.
+    batch: Duration,
+    /// The tokens that a stand-in has yet to send, and the pieces that any worker has sent.
+    owed: usize,
+    pieces: usize,
 }
 
-/// It ends when its inbox is dropped.
-pub struct Updates(mpsc::Receiver<News>, Memory, Arc<AtomicU32>);
+/// The request's end. It ends when its inbox is dropped.
+pub struct Updates(Arc<Mutex<Queue>>);
 
-pub fn open(request: &Request) -> (Inbox, Updates) {
-    let is_engine = request.model.is_engine();
-    let memory = is_engine.then(|| Arc::new(Mutex::new(request.unread.backlog())));
-    let (sender, receiver) =
-        mpsc::channel(if is_engine { Semaphore::MAX_PERMITS } else { UNREAD_UPDATES });
-    let updates = Updates(receiver, memory.clone(), Arc::default());
-    (Inbox { sender, memory, taken: 0, computed: updates.2.clone() }, updates)
+#[derive(Default)]
+struct Queue {
+    news: VecDeque<News>,
+    reader: Option<Reader>,
+    /// An engine's stream cannot begin again, so only its tenant's memory bounds what it leaves unread.
+    memory: Option<Backlog>,
+    computed: u32,
+    is_closed: bool,
+}
+
+/// A request that waits for news.
+struct Reader {
+    waker: Waker,
+    rounds: Option<&'static Rounds>,
+    /// A round is going to wake it.
+    is_booked: bool,
+}
+
+pub fn open(request: &Request, order: &Order) -> (Inbox, Updates) {
+    let memory = request.model.is_engine().then(|| request.unread.backlog());
+    let queue = Arc::new(Mutex::new(Queue { memory, ..Queue::default() }));
+    let owed = if let Order::Run(job) = order { job.output.len() } else { 0 };
+    let updates = Updates(queue.clone());
+    (Inbox { queue, taken: 0, batch: request.batch, owed, pieces: 0 }, updates)
 }
 
 /// A whole response is counted when it is taken, which is at once.
-fn bytes_of(update: &Update) -> usize {
-    match update {
-        Update::RelayBody(_) | Update::RelayTraced { .. } => size_of::<Update>() + update.weight(),
+fn bytes_of(news: &News) -> usize {
+    match news {
+        News::Update(update @ (Update::RelayBody(_) | Update::RelayTraced { .. })) => {
+            size_of::<Update>() + update.weight()
+        }
         _ => 0,
     }
 }
@@ -54,34 +81,105 @@ impl Inbox {
     /// Returns false if the client has left too much unread.
     pub fn put(&mut self, update: Update) -> bool {
         self.taken += u64::from(update.is_numbered());
-        self.memory.as_ref().is_none_or(|memory| memory.lock().add(bytes_of(&update)))
-            && self.sender.try_send(News::Update(update)).is_ok()
+        let may_wait = self.is_midstream(&update) && !self.batch.is_zero();
+        self.add(News::Update(update), may_wait && !quillpath_node::is_without!("rounds"))
+    }
+
+    /// Whether an update is in the usual course of an answer, and is neither its start nor its end.
+    fn is_midstream(&mut self, update: &Update) -> bool {
+        match update {
+            Update::Began { tokens, .. } | Update::Tokens(tokens) => {
+                (self.owed, self.pieces) =
+                    (self.owed.saturating_sub(tokens.len()), self.pieces + 1);
+                self.pieces > 1 && self.owed > 0
+            }
+            Update::RelayBody(_) | Update::RelayTraced { .. } => {
+                self.pieces += 1;
+                self.pieces > FIRST_PIECES
+            }
+            Update::Progress(_) | Update::RelayUsage(_) => self.pieces > 0,
+            _ => false,
+        }
     }
 
     /// Takes an [`Update::Computed`], which need not wake the request.
     pub fn set_computed(&mut self, tokens: u32) {
         self.taken += 1;
+        let queue = &mut *self.queue.lock();
         // A stand-in goes on to its next report, and that may be on its way.
-        let unreported = if self.memory.is_some() { 0 } else { 2 * UNREPORTED_TOKENS };
+        let unreported = if queue.memory.is_some() { 0 } else { 2 * UNREPORTED_TOKENS };
         // An engine that turns a request down is paid nothing, but may have cached its prompt.
-        self.computed.fetch_max(tokens.saturating_add(unreported), Relaxed);
+        queue.computed = queue.computed.max(tokens.saturating_add(unreported));
     }
 
     pub fn tell(&self, news: News) {
-        _ = self.sender.try_send(news);
+        self.add(news, false);
+    }
+
+    fn add(&self, news: News, may_wait: bool) -> bool {
+        let mut queue = self.queue.lock();
+        let has_room = match &mut queue.memory {
+            Some(memory) => memory.add(bytes_of(&news)),
+            None => queue.news.len() < UNREAD_UPDATES,
+        };
+        if !has_room {
+            return false;
+        }
+        queue.news.push_back(news);
+        if let Some(reader) = queue.reader.take_if(|it| !(may_wait && it.book(self.batch))) {
+            drop(queue);
+            reader.waker.wake();
+        }
+        true
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        let reader = {
+            let mut queue = self.queue.lock();
+            queue.is_closed = true;
+            queue.reader.take()
+        };
+        reader.into_iter().for_each(|it| it.waker.wake());
+    }
+}
+
+impl Reader {
+    /// Says whether a round will wake it. On a busy thread, that is after the next `batch` has come.
+    fn book(&mut self, batch: Duration) -> bool {
+        let Some(rounds) = self.rounds else { return false };
+        if !std::mem::replace(&mut self.is_booked, true) {
+            match rounds.lateness() > lateness::BUSY && !quillpath_node::is_without!("stretch") {
+                true => rounds.wake_after(batch, self.waker.clone()),
+                false => rounds.wake_in_next(self.waker.clone()),
+            }
+        }
+        true
     }
 }
 
 impl Updates {
     /// The prompt tokens that may have been computed for the job so far.
     pub fn computed(&self) -> u32 {
-        self.2.load(Relaxed)
+        self.0.lock().computed
     }
 
     pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<News>> {
-        let news = ready!(self.0.poll_recv(task));
-        if let (Some(memory), Some(News::Update(update))) = (&self.1, &news) {
-            memory.lock().remove(bytes_of(update));
+        // A long backlog must not keep other tasks waiting.
+        let turn = ready!(coop::poll_proceed(task));
+        let queue = &mut *self.0.lock();
+        let news = queue.news.pop_front();
+        if news.is_none() && !queue.is_closed {
+            queue.news.shrink_to(FEW_UPDATES);
+            let known = queue.reader.take().filter(|it| it.waker.will_wake(task.waker()));
+            let waker = known.map_or_else(|| task.waker().clone(), |it| it.waker);
+            queue.reader = Some(Reader { waker, rounds: cores::rounds(), is_booked: false });
+            return Poll::Pending;
+        }
+        turn.made_progress();
+        if let Some((memory, news)) = queue.memory.as_mut().zip(news.as_ref()) {
+            memory.remove(bytes_of(news));
         }
         Poll::Ready(news)
     }

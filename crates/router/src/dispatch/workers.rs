@@ -121,7 +121,7 @@ impl Workers {
     ) -> Option<OpenJob> {
         let worker = self.get(slot).filter(|worker| Arc::ptr_eq(&worker.model, model))?;
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
-        let (inbox, updates) = inbox::open(request);
+        let (inbox, updates) = inbox::open(request, &order);
         let link = {
             let jobs = &mut *worker.jobs.lock();
             let link = jobs.link.clone()?;
