@@ -3,15 +3,15 @@
 //! The `h2` crate reads all that has come before it hands over any request, and never shrinks the
 //! tables in which it keeps streams and frames.
 
+mod paced;
+
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
+
+pub use self::paced::Paced;
 
 /// What a connection may read before its requests are handed over and other connections served.
 const TURN_BYTES: usize = 16 * 1024;
@@ -52,6 +52,8 @@ struct State {
     /// The streams whose response has been neither written to its end nor reset.
     unanswered: HashSet<u32>,
     is_unflushed: bool,
+    /// The latest flush was put off.
+    is_gathering: bool,
     frames_since_idle: usize,
     /// The streams that have a body to come, and on which nothing else has passed.
     bodiless: HashSet<u32>,
@@ -81,6 +83,11 @@ impl Traffic {
     pub fn owes_client(&self) -> bool {
         let state = self.state.lock();
         state.is_unflushed || !state.unanswered.is_empty()
+    }
+
+    /// Whether the connection must be run again for what it has written to leave.
+    pub fn is_gathering(&self) -> bool {
+        self.state.lock().is_gathering
     }
 
     pub fn newest_stream(&self) -> u32 {
@@ -211,125 +218,6 @@ impl Scanner {
         if let (0, [0, 1, size @ ..]) = (self.to_skip % SETTING_BYTES, self.setting) {
             self.table = Some(u32::from_be_bytes(size).min(self.table.unwrap_or(u32::MAX)));
         }
-    }
-}
-
-/// A socket that reads only as much as its [`Traffic`] has been allowed.
-pub struct Paced<'a, S> {
-    socket: S,
-    traffic: &'a Traffic,
-    inbound: Scanner,
-    outbound: Scanner,
-    /// What is left to write of frames that `h2` does not know of.
-    inserted: Vec<u8>,
-}
-
-impl<'a, S> Paced<'a, S> {
-    pub fn new(socket: S, traffic: &'a Traffic) -> Self {
-        let inbound = Scanner { to_skip: PREFACE_BYTES, ..Scanner::default() };
-        Self { socket, traffic, inbound, outbound: Scanner::default(), inserted: Vec::new() }
-    }
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Self { socket, traffic, inbound, .. } = self.get_mut();
-        let state = &mut *traffic.state.lock();
-        if state.may_read == 0 {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let start = buffer.filled().len();
-        let mut limited = socket.take(state.may_read as u64);
-        let read = ready!(Pin::new(&mut limited).poll_read(cx, buffer));
-        // The connection's end waits for a turn of its own, so that a last notice is handed over.
-        if buffer.filled().len() == start && state.may_read < TURN_BYTES {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        read?;
-        state.may_read = limited.limit() as usize;
-        inbound.scan(&buffer.filled()[start..], |frame| traffic.received(state, frame));
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<S: AsyncWrite + Unpin> Paced<'_, S> {
-    fn poll_inserted(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while !self.inserted.is_empty() {
-            self.traffic.state.lock().is_unflushed = true;
-            let written = ready!(Pin::new(&mut self.socket).poll_write(cx, &self.inserted))?;
-            self.inserted.drain(..written);
-        }
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        ready!(self.poll_inserted(cx))?;
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices));
-        let mut state = self.traffic.state.lock();
-        // A failed write ends the connection too, so it also waits for a turn of its own.
-        if written.is_err() && state.may_read < TURN_BYTES {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let written = written?;
-        let mut left = written;
-        state.is_unflushed = true;
-        for slice in slices {
-            let slice = &slice[..left.min(slice.len())];
-            left -= slice.len();
-            self.outbound.scan(slice, |Frame { kind, flags, stream, .. }| {
-                if matches!(kind, HEADERS | RST_STREAM) {
-                    state.bodiless.remove(&stream);
-                }
-                if kind == SETTINGS && flags & ACK != 0 {
-                    let size = state.table_sizes.pop_front().flatten();
-                    state.lowered_table = size.into_iter().chain(state.lowered_table).min();
-                }
-                state.lowered_table.take_if(|_| kind == HEADERS);
-                if kind == RST_STREAM || matches!(kind, DATA | HEADERS) && flags & END_STREAM != 0 {
-                    state.unanswered.remove(&stream);
-                }
-            });
-        }
-        Poll::Ready(Ok(written))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.poll_inserted(cx))?;
-        // `h2` flushes only between whole frames and heads.
-        self.inserted = self.traffic.state.lock().take_continues();
-        ready!(self.poll_inserted(cx))?;
-        ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
-        self.traffic.state.lock().is_unflushed = false;
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }
 
