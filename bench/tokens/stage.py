@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from select import select
 from typing import Any
 
 import peers
@@ -19,7 +20,7 @@ from cluster import eventually, request
 
 CORES = sorted(os.sched_getaffinity(0))
 # The benchmark has a network namespace to itself, so these are free.
-PORT, ADMIN_PORT, LINK_PORT, FIRST_ENGINE_PORT, FIRST_BRIDGE_PORT = 8000, 8001, 8002, 4000, 7000
+PORT, ADMIN_PORT, LINK_PORT, FIRST_ENGINE_PORT, FIRST_NODE_PORT = 8000, 8001, 8002, 4000, 7000
 ENGINES = [f"http://127.0.0.1:{FIRST_ENGINE_PORT + number}" for number in range(24)]
 
 
@@ -36,7 +37,13 @@ def await_page(port: int, path: str, is_ready: Callable[[str], bool] = lambda _:
             return response.status == 200 and is_ready(response.text)
         return False
 
-    eventually(attempt, f"{path} on port {port}", 90)
+    eventually(attempt, f"{path} on port {port}")
+
+
+def read_line(process: Any) -> str:
+    if not select([process.stdout], [], [], 30)[0]:
+        raise TimeoutError(f"no word from {process.args}")
+    return str(process.stdout.readline())
 
 
 class Stage(ExitStack):
@@ -83,24 +90,30 @@ class Stage(ExitStack):
         await_page(ADMIN_PORT, "/metrics")
 
     def start_workers(self, count: int) -> None:
-        self.helper(
-            "workers", f"--router=127.0.0.1:{LINK_PORT}", "--count", count
-        ).stdout.readline()
+        read_line(self.helper("workers", f"--router=127.0.0.1:{LINK_PORT}", "--count", count))
         await_page(PORT, "/health")
 
     def start_engines(self) -> None:
         half = len(ENGINES) // 2
         for first in (FIRST_ENGINE_PORT, FIRST_ENGINE_PORT + half):
-            self.helper("engines", "--first-port", first, "--count", half).stdout.readline()
+            read_line(self.helper("engines", "--first-port", first, "--count", half))
 
-    def start_bridges(self, program: str) -> None:
-        for port, engine in enumerate(ENGINES, FIRST_BRIDGE_PORT):
-            node = [f"--name=bridge-{port}", f"--admin=127.0.0.1:{port}", "--listen=127.0.0.1:0"]
-            ends = [f"--routers=127.0.0.1:{LINK_PORT}", f"--engine={engine}"]
-            self.spawn("bridges", program, "bridge", "--log=error", *node, *ends)
-        for port, _ in enumerate(ENGINES, FIRST_BRIDGE_PORT):
+    def start_nodes(self, program: str, role: str, each_ones_flags: list[list[str]]) -> None:
+        for port, flags in enumerate(each_ones_flags, FIRST_NODE_PORT):
+            node = [f"--name={role}-{port}", f"--admin=127.0.0.1:{port}", "--listen=127.0.0.1:0"]
+            node += [f"--routers=127.0.0.1:{LINK_PORT}", "--log=error"]
+            self.spawn(role, program, role, *node, *flags)
+        for port, _ in enumerate(each_ones_flags, FIRST_NODE_PORT):
             await_page(port, "/ready")
         await_page(PORT, "/health")
+
+    def start_bridges(self, program: str) -> None:
+        self.start_nodes(program, "bridge", [[f"--engine={it}"] for it in ENGINES])
+
+    def start_stand_ins(self, program: str, count: int) -> None:
+        (secret := self.folder / "secret").write_text(os.urandom(32).hex())
+        flags = ["--profile=light", "--speed=1000", "--decode-tokens-per-s=50"]
+        self.start_nodes(program, "worker", count * [[*flags, f"--block-secret-file={secret}"]])
 
     def start_smg(self) -> None:
         flags = (
@@ -123,7 +136,7 @@ class Stage(ExitStack):
 
         def mark() -> tuple[Any, dict[str, float]]:
             print(file=client.stdin, flush=True)
-            seen = json.loads(client.stdout.readline())
+            seen = json.loads(read_line(client))
             used = {role: sum(map(cpu_seconds, pids)) for role, pids in self.pids.items()}
             return seen, {**used, "wall": time.monotonic()}
 

@@ -32,6 +32,9 @@ CASES = {
     "http2-tls": Case(tls=True),
     "http1-tls": Case(http2=False, tls=True),
     "links": Case(workers=2400),
+    # Real ones, for a release that the benchmark's own cannot link to.
+    "stand-ins-http2": Case("stand-ins"),
+    "stand-ins-http1": Case("stand-ins", http2=False),
     "bridges-http2": Case("bridges"),
     "bridges-http1": Case("bridges", http2=False),
     "smg": Case("smg", http2=False),
@@ -56,7 +59,7 @@ COLUMNS = {
 def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[str, float]:
     program, *flags = command.split()
     with Stage(cores) as stage:
-        if case.behind != "workers":
+        if case.behind in ("bridges", "smg"):
             stage.start_engines()
         if case.behind == "smg":
             stage.start_smg()
@@ -67,6 +70,9 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
         if case.behind == "workers":
             stage.start_workers(case.workers)
         client = ["--http2=250"] * case.http2 + [f"--certificate={stage.certificate}"] * case.tls
+        if case.behind == "stand-ins":
+            stage.start_stand_ins(program, case.workers)
+            client.append("--count-only")
         idle_kb = stage.measure(0, 1, *client, "--rate=3000", "--most-waiting=4", "--tokens=1")[
             "kb"
         ]
@@ -81,7 +87,7 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
     return {
         "chats_per_s": chats / wall,
         "router_us": 1e6 * used["router"] / chats,
-        "bridges_us": 1e6 * used.get("bridges", 0) / chats,
+        "bridges_us": 1e6 * used.get("bridge", 0) / chats,
         "router_cores": used["router"] / wall,
         "other_cores": (sum(used.values()) - used["router"]) / wall,
         "first_p50_ms": seen["first_ms"][0],

@@ -41,6 +41,9 @@ pub struct Args {
     /// Use TLS, and trust this certificate
     #[arg(long)]
     certificate: Option<PathBuf>,
+    /// Check only how many tokens an answer has
+    #[arg(long)]
+    count_only: bool,
     #[arg(long, default_value_t = 1)]
     threads: usize,
 }
@@ -179,7 +182,7 @@ impl Client<'_> {
                         Some(open) => open,
                         closed => closed.insert(self.connect(&poller, key)?),
                     };
-                    let stream = Stream::new(due, self.args.chats.tokens);
+                    let stream = Stream::new(due, self.args.chats.tokens, !self.args.count_only);
                     it.protocol.begin(stream, self.chats.next(), &mut it.out);
                     it.flush();
                     tally.waiting += 1;

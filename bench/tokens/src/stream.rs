@@ -91,14 +91,24 @@ pub struct Stream {
     lacking: i64,
     /// The beginning of a line.
     unread: Vec<u8>,
+    is_checked: bool,
     is_wrong: bool,
     is_done: bool,
 }
 
 impl Stream {
-    pub fn new(due: Instant, tokens: u32) -> Self {
+    pub fn new(due: Instant, tokens: u32, is_checked: bool) -> Self {
         let (is_accepted, expected, unread, is_wrong, is_done) = Default::default();
-        Self { is_accepted, due, expected, lacking: tokens.into(), unread, is_wrong, is_done }
+        Self {
+            is_accepted,
+            due,
+            expected,
+            lacking: tokens.into(),
+            unread,
+            is_checked,
+            is_wrong,
+            is_done,
+        }
     }
 
     pub fn take(&mut self, mut data: &[u8], now: Instant, seen: &mut Seen) {
@@ -119,7 +129,8 @@ impl Stream {
         let Some(token) = text.and_then(<[u8]>::first_chunk) else { return };
         match &mut self.expected {
             Some(expected) => {
-                self.is_wrong |= expected.next().is_none_or(|it| it.text() != *token);
+                self.is_wrong |=
+                    self.is_checked && expected.next().is_none_or(|it| it.text() != *token);
                 seen.ages.note(now - self.due);
             }
             None => {
