@@ -91,7 +91,7 @@ class Stage(ExitStack):
 
     def start_workers(self, count: int) -> None:
         read_line(self.helper("workers", f"--router=127.0.0.1:{LINK_PORT}", "--count", count))
-        await_page(PORT, "/health")
+        await_page(ADMIN_PORT, "/ready")
 
     def start_engines(self) -> None:
         half = len(ENGINES) // 2
@@ -105,7 +105,7 @@ class Stage(ExitStack):
             self.spawn(role, program, role, *node, *flags)
         for port, _ in enumerate(each_ones_flags, FIRST_NODE_PORT):
             await_page(port, "/ready")
-        await_page(PORT, "/health")
+        await_page(ADMIN_PORT, "/ready")
 
     def start_bridges(self, program: str) -> None:
         self.start_nodes(program, "bridge", [[f"--engine={it}"] for it in ENGINES])
