@@ -23,6 +23,7 @@ mod service;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod two_caches;
 mod wording;
 
 pub mod tenants;

@@ -193,6 +193,13 @@ impl Isolation {
             }
             None => ledger.claimant(&self.claim),
         };
+        if let Some((served, holder)) = self.served.as_mut().zip(self.holder.as_ref())
+            && ledger.interim_keyless(holder.as_str()).is_some_and(|it| it.has_id_of(served))
+            && ledger.keyless(holder.as_str().into()).has_id_of(holder)
+        {
+            // It is the same key, which a late folder has given its earlier id.
+            (*served, self.first) = (holder.clone(), Some(digest(holder)));
+        }
         let reserved = |as_pods| ledger.claim_on(&weights.reserved(as_pods));
         let rivals = match &self.worker {
             // Nobody has named a pod, so --tenant is no word that its cache is empty.

@@ -18,6 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
+use quillpath_core::ledger::Ledger;
 use quillpath_core::quota::Limits;
 use quillpath_core::{KeyHash, Tenant, TenantId, TenantTag};
 use quillpath_routing::admission::Share;
@@ -159,6 +160,19 @@ impl Tenants {
     /// Whether the cache that a request was given has been ended since.
     pub fn has_lost(&self, tenant: &Tenant) -> bool {
         self.ledger.get().is_retired(tenant)
+    }
+
+    /// A second cache of the same key.
+    pub fn other_cache(&self, tenant: &Tenant) -> Option<Tenant> {
+        if self.file.is_some() || tenant.as_str() == KEYLESS {
+            return None;
+        }
+        let ledger = self.ledger.get();
+        if ledger.lacks_plain_ids() {
+            // Once in a cluster's life: this request's cache may become the second one.
+            self.ledger.change(Ledger::note_plain_ids);
+        }
+        ledger.interim_keyless(tenant.as_str())
     }
 
     /// The tenant that has `name` now.

@@ -26,6 +26,9 @@ pub(super) struct Book {
     pub keyless_id: Option<u64>,
     #[serde(default)]
     pub claims: Table<Claim>,
+    /// A router without a tenants file has served a key while it knew of no `keyless_id`.
+    #[serde(default)]
+    pub has_served_plain_ids: bool,
 }
 
 fn least<T: Ord>(one: Option<T>, other: Option<T>) -> Option<T> {
@@ -40,6 +43,7 @@ impl Book {
     pub fn merge(&mut self, other: &Self) {
         self.has_purge |= other.has_purge;
         self.has_earlier_caches |= other.has_earlier_caches;
+        self.has_served_plain_ids |= other.has_served_plain_ids;
         self.nonce = least(self.nonce, other.nonce);
         self.keyless_id = least(self.keyless_id, other.keyless_id);
         table::merge(&mut self.claims, &other.claims);
@@ -63,6 +67,7 @@ impl Book {
         let is_news = !claims.is_empty()
             || self.has_purge && !known.has_purge
             || self.has_earlier_caches && !known.has_earlier_caches
+            || self.has_served_plain_ids && !known.has_served_plain_ids
             || least(self.nonce, known.nonce) != known.nonce
             || least(self.keyless_id, known.keyless_id) != known.keyless_id
             || tenures.iter().next().is_some();

@@ -46,8 +46,12 @@ impl Ledger {
     /// The id that `name` has at a router without a tenants file: the one that earlier releases
     /// gave it. There is no entry to give a new id, so a closed one is passed over.
     pub fn keyless_id(&self, name: &str) -> TenantId {
-        let tenure = self.tenure(TenantTag::of(name));
         let drawn = self.book().keyless_id.filter(|_| name != Tenant::OPEN).map(TenantId::new);
+        self.first_open_id(name, drawn)
+    }
+
+    fn first_open_id(&self, name: &str, drawn: Option<TenantId>) -> TenantId {
+        let tenure = self.tenure(TenantTag::of(name));
         let mut id = drawn.unwrap_or(TenantId { number: 0, inherited: Some(tenure.floor) });
         while tenure.is_closed(id) {
             id = TenantId::new(hash(&number_of(id)));
@@ -58,6 +62,22 @@ impl Ledger {
     pub fn keyless(&self, name: Arc<str>) -> Tenant {
         let id = self.keyless_id(&name);
         self.tenant(name, id)
+    }
+
+    /// The cache that a key had before a folder of release 92908b1b brought its drawn id.
+    pub fn interim_keyless(&self, name: &str) -> Option<Tenant> {
+        let book = self.book();
+        (book.has_served_plain_ids && book.keyless_id.is_some() && name != Tenant::OPEN)
+            .then(|| self.tenant(name.into(), self.first_open_id(name, None)))
+    }
+
+    /// Whether [`note_plain_ids`](Self::note_plain_ids) is due if a key is served without a file.
+    pub fn lacks_plain_ids(&self) -> bool {
+        !self.book().has_served_plain_ids && self.book().keyless_id.is_none()
+    }
+
+    pub fn note_plain_ids(&mut self) {
+        self.book_mut().has_served_plain_ids = true;
     }
 
     /// Whether its cache has been ended, by a purge or a removal.

@@ -92,8 +92,9 @@ impl Draft {
         // A command that was killed may have left the inode there, and this one then finishes its work.
         let original = self.old.beside("original");
         let is_kept = fs::hard_link(path, &original).is_ok() || is_like(&original, &self.file);
+        let old = self.old.file.metadata()?;
         ensure!(
-            is_kept || self.old.file.metadata()?.nlink() == 1,
+            old.nlink() == 1 || fs::metadata(&original).is_ok_and(|it| it.ino() == old.ino()),
             "{shown} has hard links that cannot be updated; give routers its folder, and delete them"
         );
         let sync_folder = || File::open(path.parent().unwrap_or(path))?.sync_all();
