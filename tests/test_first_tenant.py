@@ -2,8 +2,10 @@
 
 import contextlib
 import hashlib
+import random
 import shutil
 import signal
+import threading
 import zlib
 
 import pytest
@@ -216,7 +218,7 @@ def test_an_engine_goes_to_no_other_tenant_when_every_ledger_is_lost(nodes):
 
 def test_a_reserved_engine_goes_to_no_other_when_every_ledger_and_the_flag_are_lost(nodes):
     router, engine = nodes.router(), nodes.engine(owner="llamacpp")
-    bridge = nodes.bridge(engine, "--tenant", name("ann"))
+    bridge = nodes.bridge(engine).restart("--tenant", name("ann"))
     await_service(router, "ann")
     router.kill(), bridge.kill(), shutil.rmtree(nodes.folder / router.name)
     router.start(), bridge.start(), nodes.ready()
@@ -250,3 +252,29 @@ def test_a_bridge_that_can_keep_no_record_says_what_it_needs(nodes):
     assert refused.status == 503 and "--data" in refused.body and not engine.seen
     bridge.restart("--tenant", name("ann"))
     await_service(router, "ann")
+
+
+def test_the_first_tenant_holds_under_load_while_nodes_die_and_lose_their_folders(nodes, pool):
+    def insist(router, tenant):
+        while not is_over.wait(0.02):
+            status(router, tenant)
+
+    routers, engines, bridges = serve(nodes, 2, routers=2)
+    is_over, chance = threading.Event(), random.Random(1)
+    for number in range(6):
+        pool.submit(insist, routers[number % 2], f"t{number % 3}")
+    try:
+        eventually(lambda: all(it.seen for it in engines), "each engine's first prompt")
+        [first] = served(*engines)
+        for losers in (routers, bridges) * 2:
+            for node in chance.sample(nodes.nodes, 4):
+                node.kill()
+            for node in losers:
+                shutil.rmtree(nodes.folder / node.name)
+            before = [(it, len(it.seen)) for it in engines]
+            for node in chance.sample(nodes.nodes, 4):
+                node.start()
+            eventually(lambda was=before: all(len(it.seen) > n + 6 for it, n in was), "answers")
+    finally:
+        is_over.set()
+    assert served(*engines) == {first}
