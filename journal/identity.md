@@ -75,7 +75,7 @@ A store that is killed can forget the seeds of the last moments, and a restarted
 **Counting what a deleted entry leaves.** Reports from stores would cost in proportion to their tenants all the time. Stores are asked when an operator asks.
 
 **A cluster with no tenants file.** The plan was a flag for the id that 92908b1b had drawn. It is one more fact that is imported from the old ledger, so no step is needed.
-If the first old folder joined late, that id took the place of the one in use, and what had been cached meanwhile went cold. Letting the id in use win would only move the loss to the old store. So the ledger notes, once, that a key was served without a drawn id. Where it has both facts, a router prepares each request under both ids and takes the warmer. Such a cluster reads a prompt three times, the last from the memo, for as long as it keeps its ledger. We did not time that. It serves only loopback, and other clusters look at one flag. `/explain` shows only the drawn id's cache.
+If the first old folder joined late, that id took the place of the one in use, and what had been cached meanwhile went cold. Letting the id in use win would only move the loss to the old store. So the ledger notes that a router has started without a drawn id. Noting the first request instead would be more exact, but a test holds that requests never change the ledger. Where it has both facts, a router prepares each request under both ids and takes the warmer. Such a cluster reads a prompt three times, the last from the memo, for as long as it keeps its ledger. We did not time that. It serves only loopback, and other clusters look at one flag. `/explain` shows only the drawn id's cache.
 
 ## The histories
 

@@ -113,6 +113,9 @@ impl Tenants {
 
     /// Has it go by the cluster's purges and removals.
     pub fn in_cluster(self, ledger: SharedLedger) -> Self {
+        if self.file.is_none() {
+            ledger.change(Ledger::serve_without_file);
+        }
         Self { ledger, ..self }
     }
 
@@ -164,15 +167,7 @@ impl Tenants {
 
     /// A second cache of the same key.
     pub fn other_cache(&self, tenant: &Tenant) -> Option<Tenant> {
-        if self.file.is_some() || tenant.as_str() == KEYLESS {
-            return None;
-        }
-        let ledger = self.ledger.get();
-        if ledger.lacks_plain_ids() {
-            // Once in a cluster's life: this request's cache may become the second one.
-            self.ledger.change(Ledger::note_plain_ids);
-        }
-        ledger.interim_keyless(tenant.as_str())
+        self.file.is_none().then(|| self.ledger.get().interim_keyless(tenant.as_str()))?
     }
 
     /// The tenant that has `name` now.

@@ -26,7 +26,7 @@ pub(super) struct Book {
     pub keyless_id: Option<u64>,
     #[serde(default)]
     pub claims: Table<Claim>,
-    /// A router without a tenants file has served a key while it knew of no `keyless_id`.
+    /// A router without a tenants file has started while it knew of no `keyless_id`.
     #[serde(default)]
     pub has_served_plain_ids: bool,
 }

@@ -71,13 +71,10 @@ impl Ledger {
             .then(|| self.tenant(name.into(), self.first_open_id(name, None)))
     }
 
-    /// Whether [`note_plain_ids`](Self::note_plain_ids) is due if a key is served without a file.
-    pub fn lacks_plain_ids(&self) -> bool {
-        !self.book().has_served_plain_ids && self.book().keyless_id.is_none()
-    }
-
-    pub fn note_plain_ids(&mut self) {
-        self.book_mut().has_served_plain_ids = true;
+    /// A router without a tenants file calls it once it has read its folder.
+    pub fn serve_without_file(&mut self) {
+        let book = self.book_mut();
+        book.has_served_plain_ids |= book.keyless_id.is_none();
     }
 
     /// Whether its cache has been ended, by a purge or a removal.
