@@ -5,13 +5,14 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use futures_util::future::{self, Fuse, FusedFuture, FutureExt};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::Stream;
+use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
 use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
+use pin_project_lite::pin_project;
 
 use quillpath_node::http::{BUFFER_BYTES, Claimed};
 
@@ -29,20 +30,12 @@ pub fn long_json(
     body: impl Into<Bytes>,
     ending: impl Future<Output = ()> + Send + 'static,
 ) -> Response<Reply> {
-    let body = Sliced {
-        rest: body.into(),
-        more: None::<stream::Empty<_>>,
-        ending: Box::pin(ending).fuse(),
-    };
+    let body = Whole { rest: body.into(), ending: Box::pin(ending).fuse() };
     claimed(body.boxed_unsync(), JSON)
 }
 
 pub fn event_stream(events: impl Stream<Item = Bytes> + Send + 'static) -> Response<Reply> {
-    let body = Sliced {
-        rest: Bytes::new(),
-        more: Some(Box::pin(events)),
-        ending: future::pending().fuse(),
-    };
+    let body = Events { rest: Bytes::new(), events };
     let mut response = claimed(body.boxed_unsync(), EVENT_STREAM);
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
@@ -64,57 +57,62 @@ fn typed(body: Reply, content_type: &'static str) -> Response<Reply> {
 }
 
 /// The server asks for the next slice only when its buffer has room, so the request's memory stays
-/// counted for as long as it is in use.
-struct Sliced<S, T> {
+/// counted for as long as it is in use. A mere slice would keep the whole alive after that.
+fn copy_slice(rest: &mut Bytes) -> Frame<Bytes> {
+    let slice = Bytes::copy_from_slice(&rest[..rest.len().min(BUFFER_BYTES)]);
+    *rest = rest.slice(slice.len()..);
+    Frame::data(slice)
+}
+
+type Polled = Poll<Option<Result<Frame<Bytes>, Infallible>>>;
+
+struct Whole<T> {
     rest: Bytes,
-    more: Option<S>,
-    /// Runs before the last slice, if there is no `more`.
     ending: Fuse<T>,
 }
 
-impl<S: Stream<Item = Bytes> + Unpin, T: Future<Output = ()> + Unpin> Body for Sliced<S, T> {
+impl<T: Future<Output = ()> + Unpin> Body for Whole<T> {
     type Data = Bytes;
     type Error = Infallible;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        if self.more.is_none() && self.rest.len() <= BUFFER_BYTES && !self.ending.is_terminated() {
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled {
+        if self.rest.len() <= BUFFER_BYTES && !self.ending.is_terminated() {
             ready!(self.ending.poll_unpin(cx));
         }
-        let slice = if self.rest.is_empty() {
-            let Some(more) = &mut self.more else { return Poll::Ready(None) };
-            let Some(next) = ready!(more.poll_next_unpin(cx)) else { return Poll::Ready(None) };
-            self.rest = next;
-            if self.rest.len() <= BUFFER_BYTES {
-                std::mem::take(&mut self.rest)
-            } else {
-                self.copy()
-            }
-        } else {
-            self.copy()
-        };
-        Poll::Ready(Some(Ok(Frame::data(slice))))
+        Poll::Ready((!self.rest.is_empty()).then(|| Ok(copy_slice(&mut self.rest))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.more.is_none() && self.rest.is_empty()
+        self.rest.is_empty()
     }
 
     fn size_hint(&self) -> SizeHint {
-        match self.more {
-            Some(_) => SizeHint::new(),
-            None => SizeHint::with_exact(self.rest.len() as u64),
-        }
+        SizeHint::with_exact(self.rest.len() as u64)
     }
 }
 
-impl<S, T> Sliced<S, T> {
-    /// A mere slice would keep the whole alive after it has ceased to be counted.
-    fn copy(&mut self) -> Bytes {
-        let slice = Bytes::copy_from_slice(&self.rest[..self.rest.len().min(BUFFER_BYTES)]);
-        self.rest = self.rest.slice(slice.len()..);
-        slice
+pin_project! {
+    /// All of a stream's state is in this one allocation, since each would cost every batch of tokens
+    /// a miss in the processor's caches.
+    struct Events<S> {
+        rest: Bytes,
+        #[pin]
+        events: S,
+    }
+}
+
+impl<S: Stream<Item = Bytes>> Body for Events<S> {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled {
+        let this = self.project();
+        if this.rest.is_empty() {
+            match ready!(this.events.poll_next(cx)) {
+                Some(next) if next.len() > BUFFER_BYTES => *this.rest = next,
+                next => return Poll::Ready(next.map(|it| Ok(Frame::data(it)))),
+            }
+        }
+        Poll::Ready(Some(Ok(copy_slice(this.rest))))
     }
 }

@@ -146,7 +146,7 @@ impl<B: Backend> Service<B> {
                 let mut writer = writer(sink);
                 let mut source = StandIn::new(answer, *output, earlier, usage, &mut writer);
                 match source.begin(&mut writer, &mut tally).await {
-                    Ok(()) => reply::respond(source, writer, tally, &batching.count_only()).await,
+                    Ok(()) => reply::respond(source, writer, tally, batching).await,
                     Err(error) => tally.refuse(error).await,
                 }
             }
@@ -284,7 +284,7 @@ impl<B: Backend> Service<B> {
             output,
             max_tokens: asked.max_tokens,
             is_streamed: asked.is_streamed,
-            batch: self.api.batching.interval().unwrap_or_default(),
+            batch: self.api.batching.interval(),
             arrived: *arrived,
             in_socket: *in_socket,
             path: shape.at_engine().path(),

@@ -95,6 +95,12 @@ impl Wordings {
         self.0.iter().map(|(_, it)| it)
     }
 
+    /// Drops those for other kinds of engine.
+    pub fn keep_for(&mut self, manner: Option<Manner>) {
+        let suits = |all: &Vec<Manner>| manner.is_some_and(|it| all.contains(&it));
+        self.0.retain(|(all, _)| all.as_ref().is_none_or(suits));
+    }
+
     pub fn held_bytes(&self) -> usize {
         let stops = |it: &Wording| it.cut_at.iter().map(String::len).sum::<usize>();
         self.iter().map(|it| it.body.len() + it.repeated.len() + stops(it)).sum()

@@ -49,6 +49,12 @@ impl Prompt {
         Self { is_unchecked, ..self }
     }
 
+    /// One with the same keys and count, whose tokens must not be asked for.
+    pub fn without_tokens(&self) -> Self {
+        let tail = self.tail.as_chunks::<BLOCK_TOKENS>().1.to_vec();
+        Self { keys: self.keys.clone(), tail, head: None, ..*self }
+    }
+
     /// The day for which it was rendered, if its template prints the date.
     pub fn day(&self) -> Option<Day> {
         self.day

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use async_stream::stream;
 use bytes::Bytes;
-use futures_util::stream;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 
@@ -46,7 +46,9 @@ pub async fn next_relayed(
 
 /// The data of those that come before any error.
 fn events(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let lines = bytes.split(|&byte| byte == b'\n').take_while(|&line| line != ERROR_EVENT);
+    let ends = memchr::memchr_iter(b'\n', bytes).chain([bytes.len()]);
+    let lines = ends.scan(0, |start, end| Some(&bytes[std::mem::replace(start, end + 1)..end]));
+    let lines = lines.take_while(|&line| line != ERROR_EVENT);
     lines.filter_map(|line| line.strip_prefix(b"data: ")).filter(|data| data.starts_with(b"{"))
 }
 
@@ -95,36 +97,46 @@ pub async fn respond(
     response
 }
 
-fn streamed(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<Reply> {
-    let body = stream::unfold(Some((answer, tally, true, false)), |state| async {
-        // Nothing may follow the last piece, not even news that its tenant has been removed.
-        let (mut answer, mut tally, between_events, _) =
-            state.filter(|(.., has_ended)| !has_ended)?;
-        match next_relayed(&mut answer, &mut tally).await {
-            Ok(Some(bytes)) => {
-                if bytes.starts_with(ERROR_EVENT) {
-                    tally.record_failure("engine_error").await;
-                    return Some((bytes, None));
+fn streamed(answer: impl Answer, mut tally: Tally, batching: &Batching) -> Response<Reply> {
+    let (mut answer, counted, mut is_between_events) = (Some(answer), batching.clone(), true);
+    event_stream(stream! {
+        let _counted = counted;
+        while let Some(open) = &mut answer {
+            match next_relayed(open, &mut tally).await {
+                Ok(Some(bytes)) if !open.is_finished() && !bytes.starts_with(ERROR_EVENT) => {
+                    is_between_events = bytes.ends_with(b"\n\n");
+                    yield bytes;
                 }
-                let has_ended = answer.is_finished();
-                if has_ended {
-                    tally.record(Outcome::Answered).await;
+                // Nothing may follow the last piece, not even news that its tenant has been removed.
+                last => {
+                    answer = None;
+                    yield Box::pin(end(last, is_between_events, &mut tally)).await;
                 }
-                let between_events = bytes.ends_with(b"\n\n");
-                Some((bytes, Some((answer, tally, between_events, has_ended))))
-            }
-            Ok(None) => {
-                tally.record(Outcome::Answered).await;
-                None
-            }
-            Err(error) => {
-                drop(answer);
-                tally.record_failure(error.cause()).await;
-                // The error must not be read as the rest of a half-sent event.
-                let separator = if between_events { "" } else { "\n\n" };
-                Some(((separator.to_owned() + &error.event(Dialect::OpenAi)).into(), None))
             }
         }
-    });
-    event_stream(batching.apply(body))
+    })
+}
+
+/// Records how a stream has ended, and gives its last bytes.
+async fn end(
+    last: Result<Option<Bytes>, ApiError>,
+    is_between_events: bool,
+    tally: &mut Tally,
+) -> Bytes {
+    match last.map(Option::unwrap_or_default) {
+        Ok(bytes) if bytes.starts_with(ERROR_EVENT) => {
+            tally.record_failure("engine_error").await;
+            bytes
+        }
+        Ok(bytes) => {
+            tally.record(Outcome::Answered).await;
+            bytes
+        }
+        Err(error) => {
+            tally.record_failure(error.cause()).await;
+            // The error must not be read as the rest of a half-sent event.
+            let separator = if is_between_events { "" } else { "\n\n" };
+            (separator.to_owned() + &error.event(Dialect::OpenAi)).into()
+        }
+    }
 }

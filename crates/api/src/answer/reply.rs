@@ -3,8 +3,11 @@
 //! Clients take a stream that ends cleanly for a whole answer, so every stream that cannot be
 //! finished ends with an error event.
 
+use std::pin::pin;
+
+use async_stream::stream;
 use bytes::Bytes;
-use futures_util::{Stream, stream};
+use futures_util::Stream;
 use hyper::Response;
 
 use super::batch::Batching;
@@ -76,7 +79,8 @@ pub async fn next_piece(
     answer: &mut impl Answer,
     tally: &Tally,
 ) -> Result<Option<Piece>, ApiError> {
-    Ok(tally.unless_removed(answer.next()).await??)
+    // Pinned here, or each layer would have a copy.
+    Ok(tally.unless_removed(pin!(answer.next())).await??)
 }
 
 pub async fn respond(
@@ -86,7 +90,7 @@ pub async fn respond(
     batching: &Batching,
 ) -> Response<Reply> {
     if writer.is_streamed() {
-        return event_stream(batching.apply(events(source, writer, tally)));
+        return event_stream(events(source, writer, tally, batching.clone()));
     }
     let ending = loop {
         match source.step(&mut writer, &mut tally).await {
@@ -99,23 +103,35 @@ pub async fn respond(
     tally.answer(Outcome::Answered, body).await
 }
 
-fn events(source: impl Source, writer: Writer, tally: Tally) -> impl Stream<Item = Bytes> {
-    let state = Box::new((Some(source), writer, tally));
-    stream::unfold(state, |mut state| async {
-        let (source, writer, tally) = &mut *state;
-        match source.as_mut()?.step(writer, tally).await {
-            Ok(None) => {}
-            Ok(Some(ending)) => {
-                writer.format.close(&mut writer.out, &ending);
-                *source = None;
-                tally.record(Outcome::Answered).await;
+fn events(
+    source: impl Source,
+    mut writer: Writer,
+    mut tally: Tally,
+    counted: Batching,
+) -> impl Stream<Item = Bytes> {
+    let mut source = Some(source);
+    stream! {
+        let _counted = counted;
+        while let Some(open) = &mut source {
+            if let Some(ending) = open.step(&mut writer, &mut tally).await.transpose() {
+                source = None;
+                // Boxed, so that an open stream carries no room for it.
+                Box::pin(end(ending, &mut writer, &mut tally)).await;
             }
-            Err(error) => {
-                writer.format.fail(&mut writer.out, &error);
-                *source = None;
-                tally.record_failure(error.cause()).await;
-            }
+            yield writer.out.take();
         }
-        Some((writer.out.take(), state))
-    })
+    }
+}
+
+async fn end(ending: Result<Ending, ApiError>, writer: &mut Writer, tally: &mut Tally) {
+    match ending {
+        Ok(ending) => {
+            writer.format.close(&mut writer.out, &ending);
+            tally.record(Outcome::Answered).await;
+        }
+        Err(error) => {
+            writer.format.fail(&mut writer.out, &error);
+            tally.record_failure(error.cause()).await;
+        }
+    }
 }

@@ -139,6 +139,10 @@ impl<A: Answer> Source for StandIn<A> {
             writer.out.tokens = count;
             writer.delta(ascii(text));
         });
+        if self.taken == self.tokens.len() {
+            // It is cheaper to free now than once it has left the processor's caches.
+            (self.tokens, self.taken) = Default::default();
+        }
         if writer.is_streamed() && self.output.settled() > settled.max(self.output.resumed_at()) {
             self.answer.delivered();
         }

@@ -4,9 +4,9 @@
 //! decoding, and when the engine's server falls behind. So the events' text is counted too.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use memchr::memmem;
+use memchr::memmem::Finder;
 use quillpath_prompt::Tokenizer;
 use serde::Deserialize;
 
@@ -126,15 +126,15 @@ fn unescaped(escape: &str) -> Option<char> {
 /// Whether an event has a token. One that only gives the role, the ending or the usage has none,
 /// while one with an empty text has a part of a character.
 pub fn has_token(json: &[u8]) -> bool {
-    let has_text_for = |name: &[u8]| {
-        let value = memmem::find(json, name).map(|at| json[at + name.len()..].trim_ascii_start());
+    static NAMES: LazyLock<[Finder; 3]> =
+        LazyLock::new(|| [r#""role":"#, r#""finish_reason":"#, r#""choices":"#].map(Finder::new));
+    let has_text_for = |name: &Finder| {
+        let value = name.find(json).map(|at| json[at + name.needle().len()..].trim_ascii_start());
         value.is_some_and(|it| {
             it.starts_with(b"\"") && !it.starts_with(br#""""#) || it.starts_with(b"[]")
         })
     };
-    let may_be_empty = [r#""role":"#, r#""finish_reason":"#, r#""choices":"#]
-        .into_iter()
-        .any(|it| has_text_for(it.as_bytes()));
+    let may_be_empty = NAMES.iter().any(has_text_for);
     let says_something = |choice| {
         let mut answer = Answer::default();
         answer.add(choice, false);

@@ -10,12 +10,16 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
+use pin_project_lite::pin_project;
 use quillpath_core::Tenant;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Connection;
 use super::departure::Exchange;
@@ -77,22 +81,35 @@ impl StreamTasks {
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamTasks {
     fn execute(&self, stream: F) {
         let write_time = self.write_time;
-        let stalled = async move {
-            let since = || WAITING.with(Cell::get).unwrap_or_else(Instant::now);
-            while since().elapsed() < write_time {
-                wait_out(since(), write_time).await;
-            }
-        };
-        crate::cores::spawn_nearby(self.running.track_future(WAITING.scope(
-            Cell::new(None),
-            async {
-                tokio::select! {
-                    biased;
-                    () = stream => {}
-                    () = stalled => {}
-                }
-            },
-        )));
+        let stream = Timed { stream, write_time, stall: None, _running: self.running.token() };
+        crate::cores::spawn_nearby(WAITING.scope(Cell::new(None), stream));
+    }
+}
+
+pin_project! {
+    struct Timed<F> {
+        #[pin]
+        stream: F,
+        write_time: Duration,
+        // The start of the wait for the client, and a timer for its end.
+        stall: Option<(Instant, BoxFuture<'static, ()>)>,
+        _running: TaskTrackerToken,
+    }
+}
+
+impl<F: Future<Output = ()>> Future for Timed<F> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let this = self.project();
+        if this.stream.poll(cx).is_ready() {
+            return Poll::Ready(());
+        }
+        let since = WAITING.with(Cell::get);
+        this.stall.take_if(|(timed_from, _)| Some(*timed_from) != since);
+        let Some(since) = since else { return Poll::Pending };
+        let timer = || (since, wait_out(since, *this.write_time).boxed());
+        this.stall.get_or_insert_with(timer).1.poll_unpin(cx)
     }
 }
 

@@ -1,31 +1,40 @@
 //! A timer for a time that nearly every update puts off.
 
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker};
 
 use quillpath_core::Time;
 use quillpath_node::clock;
+use tokio::task::unconstrained;
 use tokio::time::{Sleep, sleep};
 
 /// It is set again only once it has rung too early, so an update need not touch the runtime's timers.
 #[derive(Default)]
-pub struct Alarm(Option<(Time, Pin<Box<Sleep>>)>);
+pub struct Alarm(Option<Setting>);
+
+struct Setting {
+    rings_at: Time,
+    waker: Waker,
+    timer: Pin<Box<Sleep>>,
+}
 
 impl Alarm {
     pub fn poll_at(&mut self, due: Time, task: &mut Context<'_>) -> Poll<()> {
-        loop {
-            self.0.take_if(|(set_for, _)| {
-                *set_for > due || quillpath_node::is_without!("alarm") && *set_for != due
-            });
-            let (set_for, timer) =
-                self.0.get_or_insert_with(|| (due, Box::pin(sleep(due - clock::now()))));
-            ready!(timer.as_mut().poll(task));
-            let is_due = *set_for == due || clock::now() >= due;
-            self.0 = None;
-            if is_due {
-                return Poll::Ready(());
-            }
+        let now = clock::now();
+        let is_outdated = |it: &mut Setting| it.rings_at > due || (it.rings_at..due).contains(&now);
+        self.0.take_if(|it| is_outdated(it) || !it.waker.will_wake(task.waker()));
+        if self.0.as_ref().is_some_and(|it| now < it.rings_at) {
+            return Poll::Pending;
         }
+        let mut setting = self.0.take().unwrap_or_else(|| Setting {
+            rings_at: due,
+            waker: task.waker().clone(),
+            timer: Box::pin(sleep(due - now)),
+        });
+        // A task that had used up its turn would otherwise leave the timer unstarted.
+        let rung = pin!(unconstrained(setting.timer.as_mut())).poll(task);
+        self.0 = rung.is_pending().then_some(setting);
+        rung
     }
 }
 

@@ -8,21 +8,27 @@ use std::task::{self, Poll};
 use std::time::{Duration, SystemTime};
 
 use quillpath_core::PROMISED_WAIT;
+use quillpath_core::offer::Manner;
 use quillpath_core::wire::{
     EarlierTries, EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources,
 };
-use quillpath_core::{BLOCK_TOKENS, Time};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
+use quillpath_prompt::Prompt;
 use quillpath_routing::{
     self as routing, AttemptId, Command, Demands, Head, Input, Obstacle, Output, Pool, Query,
     Route, Surroundings,
 };
+use smallvec::SmallVec;
+use tokio::task::coop::cooperative;
 
 use super::Shared;
 use super::alarm::Alarm;
 use super::inbox::News;
 use super::models::{InUse, Model};
 use super::workers::OpenJob;
-use quillpath_api::{Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Wording};
+use quillpath_api::{
+    Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Wording, Wordings,
+};
 use quillpath_directory::Directory;
 use quillpath_node::clock;
 
@@ -32,7 +38,7 @@ pub struct Driver {
     alarm: Alarm,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
-    exchange: Option<Exchange>,
+    exchange: Option<Box<Exchange>>,
     credit: Credit,
     earlier: EarlierTries,
     first: Option<Piece>,
@@ -49,9 +55,12 @@ struct Context {
     /// For how long the router had stood still in all, at the request's last step.
     stalled: Duration,
     /// One for each open attempt, oldest first.
-    jobs: Vec<(AttemptId, OpenJob)>,
+    jobs: SmallVec<[(AttemptId, OpenJob); 1]>,
     /// Of the attempts that have ended.
     ended: EarlierTries,
+    /// That of the engine which gives the answer.
+    manner: Option<Manner>,
+    has_tokens: bool,
 }
 
 impl Surroundings for Context {
@@ -115,8 +124,10 @@ impl Driver {
             model: InUse::new(model),
             request,
             stalled,
-            jobs: Vec::with_capacity(1),
+            jobs: SmallVec::new(),
             ended: EarlierTries::default(),
+            manner: None,
+            has_tokens: true,
         };
         let mut driver = Self {
             state,
@@ -140,22 +151,30 @@ impl Driver {
         while !self.state.is_finished() {
             let input = match unsent.take() {
                 Some(id) => Input::LinkLost(id),
-                None => poll_fn(|task| self.poll_input(task)).await,
+                // A long backlog must not keep other tasks waiting.
+                None => cooperative(poll_fn(|task| self.poll_input(task))).await,
             };
             if self.state.may_route(&input) {
-                self.look_around().await;
+                // Boxed, as the next is, so that an open stream carries no room for it.
+                Box::pin(self.look_around()).await;
             }
             let output = self.state.step(input, &mut self.context);
             self.context.stalled = self.context.shared.stalls.total();
             while let Some(command) = self.state.next_command() {
-                unsent = self.obey(command).await.err().or(unsent);
+                unsent = Box::pin(self.obey(command)).await.err().or(unsent);
             }
             let piece = match output {
                 None => continue,
                 Some(Output::Refuse(cause)) => return Err(refusal(cause)),
                 Some(Output::Begin) => None,
                 Some(Output::Tokens(tokens)) => Some(Piece::Tokens(tokens)),
-                Some(Output::Relayed(bytes)) => Some(Piece::Relayed(bytes)),
+                Some(Output::Relayed(bytes)) => {
+                    // A keep-alive may come before it is known whether the stream can move.
+                    if self.context.has_tokens && !bytes.starts_with(b":") {
+                        self.context.lighten(self.state.is_movable());
+                    }
+                    Some(Piece::Relayed(bytes))
+                }
             };
             self.lookup_time = Directory::PATIENCE;
             return Ok(piece);
@@ -220,6 +239,10 @@ impl Driver {
                 let job = context.begin(route, &self.state).await;
                 context.jobs.push((id, job.ok_or(id)?));
             }
+            // A bridge that takes a stream over goes on without them.
+            Command::SendPrompt(id, _, ping) if !context.has_tokens => {
+                _ = context.job(id).map(|it| it.ping(ping))
+            }
             Command::SendPrompt(id, from, ping) => {
                 context.shared.prompts_resent.inc();
                 let order = Order::Tokens(context.tokens_from(from).await);
@@ -239,6 +262,7 @@ impl Driver {
                 if let Some(job) = context.job(id) {
                     self.worker.get_or_insert_with(|| job.worker.name.clone());
                     self.exchange = job.exchange.take();
+                    context.manner = job.manner;
                 }
             }
             Command::Cancel(id) => drop(context.take_job(id)),
@@ -277,8 +301,21 @@ impl Context {
         self.jobs.iter_mut().find_map(|(its, job)| (*its == id).then_some(job))
     }
 
+    /// Keeps only as much of its request as an engine's stream needs, once that has begun.
+    fn lighten(&mut self, can_move: bool) {
+        let Request { prompt, wordings, .. } = &mut self.request;
+        if can_move {
+            *prompt = prompt.without_tokens().into();
+            wordings.keep_for(self.manner);
+        } else {
+            *prompt = Prompt::from_tokens(BlockKey([0; 16]), Vec::new()).into();
+            *wordings = Wordings::default();
+        }
+        self.has_tokens = false;
+    }
+
     fn take_job(&mut self, id: AttemptId) -> Option<OpenJob> {
-        let (_, job) = self.jobs.extract_if(.., |it| it.0 == id).next()?;
+        let (_, job) = self.jobs.remove(self.jobs.iter().position(|it| it.0 == id)?);
         self.ended.computed = self.ended.computed.saturating_add(job.updates.computed());
         Some(job)
     }
@@ -292,11 +329,14 @@ impl Context {
     async fn begin(&self, route: Route, state: &routing::Request) -> Option<OpenJob> {
         let (Self { shared, model, request, .. }, slot, ping) = (self, route.slot, route.ping);
         let offer = model.spec.is_engine().then(|| model.pool.offer(slot)).flatten();
-        let wording = request.wordings.for_engine(offer.as_ref().map(|it| it.manner()));
+        let manner = offer.as_ref().map(|it| it.manner());
+        let wording = request.wordings.for_engine(manner);
         let order = self.order(route, state, wording).await?;
         let mut job = shared.workers.begin(slot, model, order, request)?;
         let window = offer.and_then(|it| it.window);
-        job.exchange = wording.cloned().map(|wording| Exchange { wording, window });
+        let bodiless = wording.map(|it| Wording { body: Default::default(), ..it.clone() });
+        job.exchange = bodiless.map(|wording| Exchange { wording, window }.into());
+        job.manner = manner;
         job.ping(ping);
         Some(job)
     }
@@ -389,7 +429,7 @@ impl Answer for Driver {
     }
 
     fn exchange(&self) -> Option<&Exchange> {
-        self.exchange.as_ref()
+        self.exchange.as_deref()
     }
 
     fn engine_usage(&self) -> Option<EngineUsage> {

@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{Order, Slot, UNREPORTED_TOKENS, Update};
-use tokio::task::coop;
+use smallvec::SmallVec;
 
 use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
 use quillpath_node::cores::{self, Rounds};
@@ -17,6 +18,7 @@ use quillpath_node::lateness;
 const FIRST_PIECES: usize = 2;
 /// No more room than this is kept once a slow client has caught up.
 const FEW_UPDATES: usize = 8;
+const FEW_TOKENS: usize = 12;
 
 pub enum News {
     Update(Update),
@@ -43,6 +45,9 @@ pub struct Updates(Arc<Mutex<Queue>>);
 
 #[derive(Default)]
 struct Queue {
+    /// Tokens that come before all of `news`. Usually nothing else waits, and so no allocation passes
+    /// from the link's thread to the client's.
+    tokens: SmallVec<[OutputToken; FEW_TOKENS]>,
     news: VecDeque<News>,
     reader: Option<Reader>,
     /// An engine's stream cannot begin again, so only its tenant's memory bounds what it leaves unread.
@@ -55,8 +60,6 @@ struct Queue {
 struct Reader {
     waker: Waker,
     rounds: Option<&'static Rounds>,
-    /// A round is going to wake it.
-    is_booked: bool,
 }
 
 pub fn open(request: &Request, order: &Order) -> (Inbox, Updates) {
@@ -125,10 +128,28 @@ impl Inbox {
         if !has_room {
             return false;
         }
-        queue.news.push_back(news);
-        if let Some(reader) = queue.reader.take_if(|it| !(may_wait && it.book(self.batch))) {
-            drop(queue);
-            reader.waker.wake();
+        match news {
+            News::Update(Update::Tokens(tokens))
+                if may_wait
+                    && queue.news.is_empty()
+                    && (1..=FEW_TOKENS - queue.tokens.len()).contains(&tokens.len()) =>
+            {
+                queue.tokens.extend_from_slice(&tokens)
+            }
+            news => queue.news.push_back(news),
+        }
+        let reader = queue.reader.take();
+        drop(queue);
+        match reader {
+            Some(Reader { waker, rounds: Some(rounds) }) if may_wait => {
+                match rounds.lateness() > lateness::BUSY && !quillpath_node::is_without!("stretch")
+                {
+                    true => rounds.wake_after(self.batch, waker),
+                    false => rounds.wake_in_next(waker),
+                }
+            }
+            Some(reader) => reader.waker.wake(),
+            None => {}
         }
         true
     }
@@ -145,20 +166,6 @@ impl Drop for Inbox {
     }
 }
 
-impl Reader {
-    /// Says whether a round will wake it. On a busy thread, that is after the next `batch` has come.
-    fn book(&mut self, batch: Duration) -> bool {
-        let Some(rounds) = self.rounds else { return false };
-        if !std::mem::replace(&mut self.is_booked, true) {
-            match rounds.lateness() > lateness::BUSY && !quillpath_node::is_without!("stretch") {
-                true => rounds.wake_after(batch, self.waker.clone()),
-                false => rounds.wake_in_next(self.waker.clone()),
-            }
-        }
-        true
-    }
-}
-
 impl Updates {
     /// The prompt tokens that may have been computed for the job so far.
     pub fn computed(&self) -> u32 {
@@ -166,18 +173,19 @@ impl Updates {
     }
 
     pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<News>> {
-        // A long backlog must not keep other tasks waiting.
-        let turn = ready!(coop::poll_proceed(task));
         let queue = &mut *self.0.lock();
+        if !queue.tokens.is_empty() {
+            let tokens = std::mem::take(&mut queue.tokens).into_vec();
+            return Poll::Ready(Some(News::Update(Update::Tokens(tokens))));
+        }
         let news = queue.news.pop_front();
         if news.is_none() && !queue.is_closed {
             queue.news.shrink_to(FEW_UPDATES);
             let known = queue.reader.take().filter(|it| it.waker.will_wake(task.waker()));
             let waker = known.map_or_else(|| task.waker().clone(), |it| it.waker);
-            queue.reader = Some(Reader { waker, rounds: cores::rounds(), is_booked: false });
+            queue.reader = Some(Reader { waker, rounds: cores::rounds() });
             return Poll::Pending;
         }
-        turn.made_progress();
         if let Some((memory, news)) = queue.memory.as_mut().zip(news.as_ref()) {
             memory.remove(bytes_of(news));
         }

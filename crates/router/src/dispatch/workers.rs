@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Report;
+use quillpath_core::offer::Manner;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Incarnation, JobId, Load, Member, Order, Update};
 use quillpath_core::{TenantTag, Time};
@@ -95,10 +96,15 @@ impl Worker {
     }
 }
 
+/// Every update looks its worker up, so threads must not all write to one lock.
+#[derive(Default)]
+#[repr(align(128))]
+struct Shard(RwLock<HashMap<Slot, Arc<Worker>>>);
+
 pub struct Workers {
     pub models: Models,
     pub naming: Naming,
-    by_slot: RwLock<HashMap<Slot, Arc<Worker>>>,
+    by_slot: [Shard; 32],
     /// Bridges that have jobs and no link, by name.
     absent: Mutex<HashMap<Arc<str>, Arc<Worker>>>,
     jobs_begun: AtomicU64,
@@ -134,7 +140,16 @@ impl Workers {
         };
         let tenant = request.namespace.tenant.tag();
         let in_line = Vec::from_iter(link.send_in_turn(tenant, id, order));
-        Some(OpenJob { worker, id, tenant, updates, in_line, is_over: false, exchange: None })
+        Some(OpenJob {
+            worker,
+            id,
+            tenant,
+            updates,
+            in_line,
+            is_over: false,
+            exchange: None,
+            manner: None,
+        })
     }
 
     /// Ends the jobs of bridges that have not linked again in time. Call at every tick.
@@ -153,8 +168,12 @@ impl Workers {
         }
     }
 
+    fn shard(&self, slot: Slot) -> &RwLock<HashMap<Slot, Arc<Worker>>> {
+        &self.by_slot[slot.0 as usize % self.by_slot.len()].0
+    }
+
     fn get(&self, slot: Slot) -> Option<Arc<Worker>> {
-        self.by_slot.read().get(&slot).cloned()
+        self.shard(slot).read().get(&slot).cloned()
     }
 }
 
@@ -180,7 +199,7 @@ impl Watcher for Workers {
         former.inspect(|it| it.give_up());
         *worker.report.lock() = Report::default();
         worker.take_link(slot, link);
-        self.by_slot.write().insert(slot, worker);
+        self.shard(slot).write().insert(slot, worker);
         Ok(())
     }
 
@@ -256,7 +275,7 @@ impl Watcher for Workers {
             // First, so that a request which finds the worker gone is not routed to it again.
             worker.model.pool.leave(slot);
             self.naming.change(|census| census.leave(slot));
-            self.by_slot.write().remove(&slot);
+            self.shard(slot).write().remove(&slot);
             match worker.drop_link() {
                 true => _ = self.absent.lock().insert(worker.name.clone(), worker),
                 false => worker.give_up(),
@@ -276,7 +295,8 @@ pub struct OpenJob {
     in_line: Vec<InLine>,
     /// The worker has already forgotten the job.
     is_over: bool,
-    pub exchange: Option<Exchange>,
+    pub exchange: Option<Box<Exchange>>,
+    pub manner: Option<Manner>,
 }
 
 impl OpenJob {
