@@ -58,7 +58,7 @@ class Stage(ExitStack):
         sources = sorted(Path(sysconfig.get_path("stdlib")).glob("*.py"))
         self.corpus.write_text("".join(it.read_text(errors="ignore") for it in sources))
 
-    def spawn(self, role: str, *argv: object, output: int = 2) -> Any:
+    def spawn(self, role: str, *argv: object, output: int = subprocess.DEVNULL) -> Any:
         cores = ",".join(map(str, self.own if role == "router" else self.others))
         # Earlier releases have no such flag, and pass over the variable.
         variables = {**os.environ, "HOME": str(self.folder), "QUILLPATH_FOUNDER": "true"}

@@ -13,7 +13,7 @@ import peers
 from cluster import binary
 from stage import CORES, Stage
 
-TOKENS, ANSWER_SECONDS = 200, 4
+ANSWER_SECONDS = 4
 
 
 @dataclass(frozen=True)
@@ -22,6 +22,8 @@ class Case:
     workers: int = 24
     http2: bool = True
     tls: bool = False
+    prompt_bytes: int = 130_000
+    tokens: int = 200
     # The client sends as many chats as the router takes.
     is_full: bool = False
 
@@ -31,6 +33,8 @@ CASES = {
     "http1": Case(http2=False),
     "http2-tls": Case(tls=True),
     "http1-tls": Case(http2=False, tls=True),
+    "no-answer": Case(tokens=1),
+    "no-prompt": Case(prompt_bytes=600),
     "links": Case(workers=2400),
     # Real ones, for a release that the benchmark's own cannot link to.
     "stand-ins-http2": Case("stand-ins"),
@@ -70,6 +74,7 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
         if case.behind == "workers":
             stage.start_workers(case.workers)
         client = ["--http2=250"] * case.http2 + [f"--certificate={stage.certificate}"] * case.tls
+        client.append(f"--bytes={case.prompt_bytes}")
         if case.behind == "stand-ins":
             stage.start_stand_ins(program, case.workers)
             client.append("--count-only")
@@ -81,8 +86,8 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
             threads = min(cores, len(stage.others) * 2 // 3)
             load = [f"--rate={args.full_rate * cores}", f"--most-waiting={64 * cores}"]
             settle, load = 2 * ANSWER_SECONDS, [*load, f"--threads={threads}"]
-        seen = stage.measure(settle, args.seconds, *client, *load)
-    chats, used, endings = seen["tokens"] / TOKENS, seen["seconds"], seen["endings"]
+        seen = stage.measure(settle, args.seconds, *client, *load, f"--tokens={case.tokens}")
+    chats, used, endings = seen["tokens"] / case.tokens, seen["seconds"], seen["endings"]
     wall = used.pop("wall")
     return {
         "chats_per_s": chats / wall,
