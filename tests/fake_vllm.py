@@ -19,7 +19,7 @@ import threading
 import time
 import types
 import zlib
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace as Fields
@@ -27,28 +27,88 @@ from types import SimpleNamespace as Fields
 BLOCK_TOKENS, BLOCK_BYTES, TOKENS_PER_S = 128, 128 << 10, 10_000
 
 
-class Rows:
+class Rows(list):
     """As much of a tensor of blocks as the plug-in uses."""
 
-    def __init__(self, memory):
-        self.memory, self.shape = memoryview(memory), (len(memory) // BLOCK_BYTES, 1, BLOCK_BYTES)
+    device = Fields(type="cpu")
 
-    def reshape(self, *_):
+    @classmethod
+    def of(cls, memory, width=BLOCK_BYTES):
+        return cls(memoryview(memory)[at : at + width] for at in range(0, len(memory), width))
+
+    @property
+    def shape(self):
+        return len(self), 1, BLOCK_BYTES
+
+    def narrow(self, _, start, length):
+        return Rows(row[start : start + length] for row in self)
+
+    def numpy(self, *_):
         return self
 
-    def __len__(self):
-        return self.shape[0]
+    unflatten = numpy
 
-    def __getitem__(self, row):
-        return self.memory[row * BLOCK_BYTES : (row + 1) * BLOCK_BYTES]
+    def __getitem__(self, at):
+        found = super().__getitem__(at)
+        return Rows(found) if isinstance(at, slice) else found
 
     def __setitem__(self, row, value):
-        self[row][:] = value
+        if self[row]:
+            time.sleep(args.copy_ms / 1000)
+            self[row][:] = value
+
+
+class Pool:
+    """vLLM's pool of blocks."""
+
+    enable_caching, hash_block_size, null_block = True, BLOCK_TOKENS, None
+
+    def __init__(self, count):
+        # The next to be evicted comes first.
+        self.free = OrderedDict((n, Fields(block_id=n, ref_cnt=0, name=None)) for n in range(count))
+        self.cached = defaultdict(dict)
+
+    def get_num_free_blocks(self):
+        return len(self.free)
+
+    def get_cached_block(self, block_hash, kv_cache_group_ids):
+        return list(self.cached[block_hash, *kv_cache_group_ids].values())[:1]
+
+    def get_new_blocks(self, num_blocks):
+        blocks = [self.free.popitem(last=False)[1] for _ in range(num_blocks)]
+        for block in blocks:
+            self.cached[block.name].pop(block.block_id, None)
+            block.name, block.ref_cnt = None, 1
+        return blocks
+
+    def cache_full_blocks(
+        self, request, blocks, num_cached_blocks, num_full_blocks, block_size, kv_cache_group_id
+    ):
+        new = slice(num_cached_blocks, num_full_blocks)
+        for name, block in zip(request.block_hashes[new], blocks[new], strict=True):
+            block.name = name, kv_cache_group_id
+            self.cached[block.name][block.block_id] = block
+
+    def touch(self, blocks):
+        for block in blocks:
+            self.free.pop(block.block_id, None)
+            block.ref_cnt += 1
+
+    def free_blocks(self, ordered_blocks):
+        for block in ordered_blocks:
+            block.ref_cnt -= 1
+            assert block.ref_cnt >= 0
+            if not block.ref_cnt:
+                self.free[block.block_id] = block
+                self.free.move_to_end(block.block_id, last=block.name is not None)
 
 
 class Connector:
     def __init__(self, *_):
         self.metadata = None
+
+    def bind_connector_metadata(self, metadata):
+        self.metadata = metadata
 
     def _get_connector_metadata(self):
         return self.metadata
@@ -65,12 +125,17 @@ class Group:
         return cls.sent
 
 
+def from_buffer(memory, dtype):
+    return Fields(view=lambda _, width: Rows.of(memory, width))
+
+
 def import_plugin(is_in_development):
     base = {name: type(name, (), {}) for name in ["KVConnectorMetadata", "SupportsHMA"]}
     base |= {"KVConnectorWorkerMetadata": object, "KVConnectorBase_V1": Connector}
+    envs = Fields(VLLM_SERVER_DEV_MODE=is_in_development, VLLM_SSM_CONV_STATE_LAYOUT=None)
     for name, fields in {
-        "torch": {"uint8": None, "frombuffer": lambda memory, dtype: Rows(memory)},
-        "vllm": {"__version__": "0.32.0", "envs": Fields(VLLM_SERVER_DEV_MODE=is_in_development)},
+        "torch": {"uint8": None, "frombuffer": from_buffer},
+        "vllm": {"__version__": "0.32.0", "envs": envs},
         "vllm.distributed": {"get_tp_group": Group},
         "vllm.distributed.kv_transfer.kv_connector.v1.base": base,
     }.items():
@@ -82,7 +147,7 @@ def import_plugin(is_in_development):
     sys.path.append(str(Path(__file__).resolve().parent.parent / "plugins/vllm"))
     import quillpath_vllm
 
-    quillpath_vllm.layout.view_blocks = lambda layers, *_: layers[0].rows
+    quillpath_vllm.layout.view_pages = lambda _, layers, __: ([layers["layer"].rows], ["layer"])
     return quillpath_vllm.QuillpathConnector
 
 
@@ -100,7 +165,11 @@ class FullAttentionSpec(Fields):
     pass
 
 
-def configuration(args):
+class SlidingWindowSpec(Fields):
+    pass
+
+
+def configuration(args, index):
     ranks = dict.fromkeys(["data", "prefill_context", "decode_context"], 1)
     ranks |= {"tensor": args.ranks, "pipeline": args.stages}
     ranks = {f"{kind}_parallel_size": size for kind, size in ranks.items()}
@@ -109,11 +178,19 @@ def configuration(args):
     vars(model).update(dict.fromkeys(["runner_type", "convert_type", "quantization_config"]))
     model.max_model_len, model.trust_remote_code, model.model_class_overrides = 4096, False, {}
     worker = {"worker_cls": "vllm.v1.worker.cpu_worker.CPUWorker", "worker_extension_cls": ""}
-    attention = Fields(attn_backend=Fields(get_name=str))
+    backend = Fields(get_name=str)
+    attention = Fields(attn_backend=backend, get_attn_backend=lambda: backend)
+    settings = {"socket": args.socket} | json.loads(args.settings or "{}")
     config = VllmConfig(
-        kv_transfer_config=Fields(kv_connector_extra_config={"socket": args.socket}, engine_id="e"),
+        kv_transfer_config=Fields(kv_connector_extra_config=settings, engine_id="e"),
         parallel_config=Fields(
-            **ranks, **worker, rank=0, nnodes=1, distributed_executor_backend="uni"
+            **ranks,
+            **worker,
+            rank=0,
+            data_parallel_index=index,
+            enable_expert_parallel=False,
+            nnodes=1,
+            distributed_executor_backend="uni",
         ),
         scheduler_config=Fields(policy="fcfs", scheduler_cls=None),
         additional_config={},
@@ -124,6 +201,7 @@ def configuration(args):
         ),
         compilation_config=Fields(static_forward_context={"layer": attention}),
         speculative_config=None,
+        mamba_config=None,
         lora_config=Fields(max_loras=1) if args.enable_lora else None,
         weight_transfer_config=None,
     )
@@ -132,8 +210,10 @@ def configuration(args):
         setattr(getattr(config, part), name, value)
     spec = FullAttentionSpec(block_size=BLOCK_TOKENS, page_size_bytes=BLOCK_BYTES)
     spec.sliding_window = spec.attention_chunk_size = spec.non_causal = None
+    window = SlidingWindowSpec(block_size=BLOCK_TOKENS, sliding_window=args.window * BLOCK_TOKENS)
+    specs = [spec, window] if args.window else [spec]
     cache = Fields(
-        kv_cache_groups=[Fields(kv_cache_spec=spec, layer_names=["layer"])],
+        kv_cache_groups=[Fields(kv_cache_spec=it, layer_names=["layer"]) for it in specs],
         num_blocks=args.tokens // BLOCK_TOKENS,
         hash_block_size=BLOCK_TOKENS,
         kv_cache_layout="plain",
@@ -149,7 +229,7 @@ def chained(seed, tokens):
 
 class Request:
     names = itertools.count()
-    prompt_embeds, num_preemptions, num_computed_tokens = None, 0, 0
+    prompt_embeds, num_preemptions, shared_prefix_boundary = None, 0, 0
     skip_reading_prefix_cache = False
 
     def __init__(self, body, weights, adapters):
@@ -165,7 +245,7 @@ class Request:
         seen = seen[: self.num_tokens]
         self.block_hashes = list(chained((body.get("cache_salt"), path), seen))
         self.contents = list(chained((weights, adapter), seen))
-        self.blocks, self.cached = [], 0
+        self.blocks, self.cached, self.num_prompt_tokens = {}, 0, self.num_tokens
 
 
 def weights_in(folder):
@@ -177,9 +257,10 @@ class Engine:
 
     def __init__(self, connector, config, cache):
         self.inbox, self.waiting, self.pinned = queue.Queue(), [], {}
-        self.shards = [Rows(bytearray(cache.num_blocks * BLOCK_BYTES)) for _ in range(args.ranks)]
-        # Blocks by hash, the least recently used first. At the start, numbers stand for hashes.
-        self.cached = OrderedDict((block, block) for block in range(cache.num_blocks))
+        self.shards = [
+            Rows.of(bytearray(cache.num_blocks * BLOCK_BYTES)) for _ in range(args.ranks)
+        ]
+        self.pool = Pool(cache.num_blocks)
         handshake, self.queries = {}, 0
         self.scheduler, *self.workers = (
             connector(config, None, cache) for _ in range(1 + args.ranks)
@@ -189,11 +270,8 @@ class Engine:
             layer = Fields(rows=rows, dtype=args.dtype, shape=(), device=Fields(type="cpu"))
             worker.register_kv_caches({"layer": layer})
             handshake[0, rank] = worker.get_handshake_metadata()
-        self.scheduler.bind_gpu_block_pool(self)
+        self.scheduler.bind_gpu_block_pool(self.pool)
         self.scheduler.set_xfer_handshake_metadata_pp_aware(handshake)
-
-    def get_cached_block(self, name, _):
-        return [Fields(block_id=self.cached[name])] if name in self.cached else None
 
     def run(self):
         while True:
@@ -204,58 +282,63 @@ class Engine:
             self.step()
             time.sleep(0.001)
 
+    def needs(self, end):
+        """The groups and places of the blocks that a hit of so many needs."""
+        window = range(max(0, end - args.window), end)
+        return [(0, at) for at in range(end)] + [(1, at) for at in window]
+
+    def longest_hit(self, request):
+        for end in range((request.num_tokens - 1) // BLOCK_TOKENS, -1, -1):
+            names = {it: (request.block_hashes[it[1]], [it[0]]) for it in self.needs(end)}
+            found = {it: self.pool.get_cached_block(*name) for it, name in names.items()}
+            if all(found.values()):
+                return end * BLOCK_TOKENS, {it: blocks[0] for it, blocks in found.items()}
+
     def schedule(self, request):
-        usable = request.block_hashes[: (request.num_tokens - 1) // BLOCK_TOKENS]
-        held = len(list(itertools.takewhile(self.cached.__contains__, usable))) * BLOCK_TOKENS
+        held, blocks = self.longest_hit(request)
         loaded, _ = self.scheduler.get_num_new_matched_tokens(request, held)
         self.queries += request.num_tokens - held
-        needed = set(request.block_hashes).union(*self.pinned.values())
-        if loaded is None or len(needed) > len(self.cached):
+        new = [it for it in self.needs(len(request.block_hashes)) if it not in blocks]
+        needed = len(new) + sum(not it.ref_cnt for it in blocks.values())
+        if loaded is None or needed > len(self.pool.free):
             return False
-        for name in request.block_hashes:
-            if name not in self.cached:
-                evicted = next(it for it in self.cached if it not in needed)
-                self.cached[name] = self.cached.pop(evicted)
-        for name in reversed(request.block_hashes):
-            self.cached.move_to_end(name)
-        request.blocks = [self.cached[name] for name in request.block_hashes]
-        blocks = Fields(get_block_ids=lambda: [request.blocks])
-        self.scheduler.update_state_after_alloc(request, blocks, loaded)
-        request.cached = request.num_computed_tokens = held + loaded
+        self.pool.touch(blocks.values())
+        for (group, at), block in zip(new, self.pool.get_new_blocks(len(new)), strict=True):
+            blocks[group, at] = block
+            self.pool.cache_full_blocks(request, [block] * (at + 1), at, at + 1, None, group)
+        self.scheduler.update_state_after_alloc(request, None, loaded)
+        request.blocks, request.cached = blocks, held
         return True
 
     def step(self):
         request = next(filter(self.schedule, self.waiting), None)
         tokens = {request.request_id: request.num_tokens - request.cached} if request else {}
         plan = Fields(num_scheduled_tokens=tokens)
-        metadata, copied = self.scheduler.build_connector_meta(plan), None
+        metadata = self.scheduler.build_connector_meta(plan)
         for worker in self.workers:
-            worker.metadata = metadata
-            worker.start_load_kv(None)
+            worker.bind_connector_metadata(metadata)
         text = request and self.forward(request)
-        for worker in self.workers:
-            worker.wait_for_save()
-            report = worker.build_connector_worker_meta()
-            copied = copied.aggregate(report) if copied else report
+        reports = list(filter(None, (it.build_connector_worker_meta() for it in self.workers)))
+        copied = reports and functools.reduce(lambda all, one: all.aggregate(one), reports)
         self.scheduler.update_connector_output(Fields(kv_connector_worker_meta=copied))
-        for name in self.workers[0].get_finished(set())[0] or []:
-            del self.pinned[name]
+        released = list(self.workers[0].get_finished(set())[0] or [])
         if request:
             self.waiting.remove(request)
             is_held, request.answer = self.scheduler.request_finished_all_groups(request, None)
-            if is_held:
-                self.pinned[request.request_id] = request.block_hashes
+            self.pinned[request.request_id] = request.blocks
+            released += [] if is_held else [request.request_id]
             request.replies.put(text)
+        for name in released:
+            self.pool.free_blocks(reversed(self.pinned.pop(name).values()))
 
     def forward(self, request):
         time.sleep((request.num_tokens - request.cached) / TOKENS_PER_S)
         checksum = zlib.crc32(repr(request.all_token_ids).encode())
-        for index, (block, content) in enumerate(
-            zip(request.blocks, request.contents, strict=True)
-        ):
-            for rank, rows in enumerate(self.shards):
-                if index * BLOCK_TOKENS >= request.cached:
-                    rows[block] = (bytes([rank]) + content[1:]) * (BLOCK_BYTES // len(content))
+        for group, at in self.needs(len(request.block_hashes)):
+            block, content = request.blocks[group, at].block_id, request.contents[at]
+            for mark, rows in enumerate(self.shards, 16 * group):
+                if at * BLOCK_TOKENS >= request.cached:
+                    rows[block][:] = (bytes([mark]) + content[1:]) * (BLOCK_BYTES // len(content))
                 checksum = zlib.crc32(rows[block], checksum)
         return f"{checksum:08x}"
 
@@ -268,15 +351,19 @@ class Handler(BaseHTTPRequestHandler):
         cards = [{"id": name, "owned_by": "vllm", "max_model_len": 4096} for name in names]
         listed = (name for name, (folder, _) in adapters.items() if Path(folder).exists())
         cards += [{"id": name, "parent": "small"} for name in listed]
-        sizes = f'num_gpu_blocks="{len(engine.shards[0])}",block_size="{BLOCK_TOKENS}"'
+        sizes = f'num_gpu_blocks="{len(ranks[0].shards[0])}",block_size="{BLOCK_TOKENS}"'
         metrics = f"vllm:cache_config_info{{{sizes}}} 1\n"
-        metrics += f"vllm:external_prefix_cache_queries_total {engine.queries}\n"
+        queries = sum(it.queries for it in ranks)
+        metrics += f"vllm:external_prefix_cache_queries_total {queries}\n"
+        metrics += f"used_blocks {sum(len(it.shards[0]) - len(it.pool.free) for it in ranks)}\n"
+        for index, kind in itertools.product(range(len(ranks)), ["running", "waiting"]):
+            metrics += f'vllm:num_requests_{kind}{{engine="{index}"}} 0\n' if ranks[1:] else ""
         self.reply(metrics if self.path == "/metrics" else json.dumps({"data": cards}))
 
     def do_POST(self):
         body = json.loads(self.rfile.read(int(self.headers["content-length"])))
         request, *others = (Request(body, weights, adapters) for _ in range(body.get("n", 1)))
-        engine.inbox.put([request, *others])
+        ranks[int(self.headers.get("x-data-parallel-rank", 0))].inbox.put([request, *others])
         (text,) = {it.replies.get() for it in [request, *others]}
         choice = {
             "text": text,
@@ -323,17 +410,19 @@ def speak_as_later_releases(ahead):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    for flag in ["name", "socket", "weights", "after-loading", "adapter", "dtype"]:
+    for flag in ["name", "socket", "weights", "after-loading", "adapter", "dtype", "settings"]:
         parser.add_argument(f"--{flag}")
-    for flag in ["port", "tokens", "ranks", "stages"]:
+    for flag in ["port", "tokens", "ranks", "stages", "data-ranks"]:
         parser.add_argument(f"--{flag}", type=int, default=1)
+    for flag in ["window", "copy-ms"]:
+        parser.add_argument(f"--{flag}", type=int, default=0)
     for flag in ["development", "second-connector", "old-plugin", "enable-lora"]:
         parser.add_argument(f"--{flag}", action="store_true")
     parser.add_argument("--releases-ahead", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
     args = parser.parse_args()
-    config, cache = configuration(args)
-    connector = config.connector(args.development)
+    configurations = [configuration(args, index) for index in range(args.data_ranks)]
+    connector = configurations[0][0].connector(args.development)
     if args.old_plugin:
         sys.modules["quillpath_vllm.scheduler"].PROTOCOL = 1
         connector.request_finished_all_groups = lambda *_: (False, None)
@@ -346,7 +435,8 @@ if __name__ == "__main__":
     if args.after_loading:
         time.sleep(0.1)
         subprocess.run(args.after_loading, shell=True, check=True)
-    engine = Engine(connector, config, cache)
+    ranks = [Engine(connector, *it) for it in configurations]
     server = ThreadingHTTPServer(("127.0.0.1", args.port), Handler)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    engine.run()
+    for run in server.serve_forever, *(it.run for it in ranks[1:]):
+        threading.Thread(target=run, daemon=True).start()
+    ranks[0].run()

@@ -153,6 +153,8 @@ class Answer:
     odds: list[dict[str, float]] = field(default_factory=list)
     first_s: float = 0
     longest_wait_s: float = 0
+    # The longest after the first token.
+    longest_pause_s: float = 0
     # Whether its engine is known to have had no other request meanwhile.
     was_alone: bool = False
 
@@ -181,7 +183,8 @@ def ask(url: str, model: str, prompt: list[int], tenant: str = "acme", **fields:
                 note(answer, json.loads(line[6:]))
     times.append(time.monotonic())
     answer.first_s = times[1] - times[0]
-    answer.longest_wait_s = max(b - a for a, b in zip(times, times[1:], strict=False))
+    waits = [b - a for a, b in zip(times, times[1:], strict=False)]
+    answer.longest_wait_s, answer.longest_pause_s = max(waits), max(waits[1:], default=0)
     return answer
 
 

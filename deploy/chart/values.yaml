@@ -81,7 +81,7 @@ plugin:
   image: vllm/vllm-openai:v0.32.0
   quillpathTag: "" # Set this, and a new image.tag restarts no engine
   seats: 256
-  stagingGiB: 8 # Memory that the plug-in and its bridge share
+  stagingGiB: 4 # Memory that the plug-in and its bridge share
   args: [] # More flags for vLLM, such as its tool parser
   env: []
   volumes: []

@@ -4,46 +4,45 @@
 //! the tokens that the engine really has, and the keys follow from those and the permit's
 //! namespace. So nothing here depends on a router having rendered the prompt as the engine does.
 
+mod export;
+mod hybrid;
+mod load;
 mod metrics;
-mod moves;
 mod plugin;
 mod protocol;
+mod record;
 mod session;
+mod socket;
 mod staging;
 pub mod transfer;
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::path::Path;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quillpath_core::chain::Chain;
 use quillpath_core::wire::{Member, Plan, Relay, TokenSources};
 use quillpath_core::{BlockKey, Tenant};
 use quillpath_engine::Ticket;
 use serde_json::{Value, json};
-use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
+use self::export::Save;
 pub use self::metrics::BlockMetrics;
 use self::plugin::Plugin;
-use self::protocol::EngineHash;
+use self::record::Record;
+pub use self::socket::{Socket, listen};
 use self::transfer::Transfer;
 use quillpath_node::link::Network;
-use quillpath_node::secret::Secret;
 
+const SLICE_MARK: &str = " slice";
 const SAVERS: usize = 4;
-/// The saves that wait for each saver. More are dropped.
-const WAITING_SAVES: usize = 64;
+/// A store says what it holds from memory, so one that takes longer than this is frozen.
+const LOOKUP_TIME: Duration = Duration::from_millis(500);
 /// Bytes a second, until blocks have moved: a link of 10 Gbit/s.
 const GUESSED_SPEED: f64 = 1e9;
-
-/// The blocks of one of the engine's requests.
-type Save = (Weak<Plugin>, String, Chain, Vec<EngineHash>);
 
 /// The bridge of the engine whose blocks are moved.
 pub trait Host: Sync {
@@ -65,18 +64,19 @@ pub trait Host: Sync {
     fn take_step(&self) -> impl Future<Output = ()> + Send;
 }
 
-/// What is set up before the engine has loaded, so that a wrong flag shows at once.
-pub struct Socket {
-    listener: UnixListener,
-    secret: Secret,
-}
-
 pub struct Mover {
-    listener: UnixListener,
+    socket: Socket,
+    /// Its data-parallel rank, and that one's name as a worker.
+    rank: u16,
+    name: String,
     pub transfer: Arc<Transfer>,
     stores: watch::Receiver<Vec<Member>>,
     plugin: Mutex<Option<Arc<Plugin>>>,
     permits: Mutex<HashMap<u64, Weak<Permit>>>,
+    /// Those that are running.
+    loads: AtomicUsize,
+    peers_record: Record,
+    stores_record: Record,
     savers: [flume::Sender<Save>; SAVERS],
     metrics: BlockMetrics,
 }
@@ -104,7 +104,17 @@ pub struct Found {
 impl Permit {
     /// The request's `kv_transfer_params`.
     pub fn params(&self) -> Value {
-        json!({"quillpath": {"permit": self.id.to_string(), "fewest_tokens": self.fewest_tokens}})
+        self.params_with("")
+    }
+
+    /// Those for a slice of its prompt. What that computes is saved only after the first token.
+    pub fn slice_params(&self) -> Value {
+        self.params_with(SLICE_MARK)
+    }
+
+    fn params_with(&self, mark: &str) -> Value {
+        let permit = format!("{}{mark}", self.id);
+        json!({"quillpath": {"permit": permit, "fewest_tokens": self.fewest_tokens}})
     }
 
     pub fn found(&self) -> Found {
@@ -112,54 +122,33 @@ impl Permit {
     }
 }
 
-pub async fn listen(path: &Path) -> std::io::Result<UnixListener> {
-    let is_socket = fs::metadata(path).is_ok_and(|it| it.file_type().is_socket());
-    if is_socket && UnixStream::connect(path).await.is_err() {
-        // An earlier bridge left it. If it cannot be removed, binding says so.
-        _ = fs::remove_file(path);
-    }
-    UnixListener::bind(path)
-}
-
-impl Socket {
-    pub async fn bind(path: &Path, secret_file: &Path) -> Result<Self> {
-        let secret = Secret::read("--block-secret-file", secret_file)?;
-        let context = || format!("cannot listen at --engine-socket {}", path.display());
-        let listener = listen(path).await.with_context(context)?;
-        fs::set_permissions(path, Permissions::from_mode(0o600)).with_context(context)?;
-        Ok(Self { listener, secret })
-    }
-}
-
 impl Mover {
     pub fn start(
-        Socket { listener, secret }: Socket,
+        socket: &Socket,
+        (rank, name): (u16, &str),
         network: &Network,
         stores: watch::Receiver<Vec<Member>>,
         metrics: BlockMetrics,
     ) -> Arc<Self> {
+        let secret = &socket.secret;
         let transfer =
             Transfer::new(network, stores.clone(), secret.unmarked().unwrap_or(secret.as_saved()));
-        Arc::new_cyclic(|this: &Weak<Self>| {
-            let savers = std::array::from_fn(|_| {
-                let ((sender, saves), this) = (flume::bounded::<Save>(WAITING_SAVES), this.clone());
-                std::thread::spawn(move || {
-                    for (plugin, request, chain, hashes) in saves {
-                        let Some(this) = this.upgrade() else { return };
-                        if let Some(plugin) = plugin.upgrade() {
-                            this.save(&plugin, &chain, &hashes);
-                            // The engine has kept them in use until now.
-                            plugin.remember(&chain, &hashes);
-                            plugin.saved(request);
-                        }
-                        this.metrics.open_saves.dec();
-                    }
-                });
-                sender
-            });
-            let (plugin, permits) = Default::default();
-            Self { listener, transfer, stores, plugin, permits, savers, metrics }
-        })
+        let mover = Arc::new_cyclic(|this| Self {
+            socket: socket.clone(),
+            rank,
+            name: name.into(),
+            transfer,
+            stores,
+            plugin: Mutex::default(),
+            permits: Mutex::default(),
+            loads: AtomicUsize::default(),
+            peers_record: Record::default(),
+            stores_record: Record::default(),
+            savers: std::array::from_fn(|_| export::start_saver(this.clone())),
+            metrics,
+        });
+        socket.ranks.add(&mover);
+        mover
     }
 
     fn plugin(&self) -> Option<Arc<Plugin>> {
@@ -183,16 +172,26 @@ impl Mover {
     pub fn speeds(&self) -> Option<[f32; 2]> {
         let plugin = self.plugin()?;
         let token_bytes = plugin.hello.block_bytes as f64 / plugin.hello.block_tokens as f64;
-        let speed = |path| self.transfer.speed(path).unwrap_or(GUESSED_SPEED) / token_bytes;
-        let [peer, store] = [transfer::Path::PeerRead, transfer::Path::StoreRead].map(speed);
-        self.metrics.slots_in_use.set(plugin.staging.in_use() as i64);
-        Some([peer as f32, if self.has_stores() { store as f32 } else { 0.0 }])
+        let (now, copy) = (Instant::now(), plugin.copy_speed().unwrap_or(f64::INFINITY));
+        let speed = |path, record: &Record, is_there: bool| {
+            let read = self.transfer.speed(path).unwrap_or(GUESSED_SPEED);
+            let is_used = is_there && !record.is_losing(now);
+            if is_used { (read.min(copy) / token_bytes) as f32 } else { 0.0 }
+        };
+        let plugins = self.socket.ranks.all().into_iter().filter_map(|it| it.plugin());
+        self.metrics.slots_in_use.set(plugins.map(|it| it.staging.in_use() as i64).sum());
+        Some([
+            speed(transfer::Path::PeerRead, &self.peers_record, plugin.hello.reaches.is_empty()),
+            speed(transfer::Path::StoreRead, &self.stores_record, self.has_stores()),
+        ])
     }
 
-    /// Serves the plug-in and the peers.
+    /// Serves the plug-in. The first rank's mover also serves the peers of them all.
     pub async fn serve(self: &Arc<Self>, host: &impl Host) -> Result<()> {
+        let ranks = &self.socket.ranks;
+        let is_first = ranks.all().first().is_some_and(|first| Arc::ptr_eq(first, self));
         tokio::select! {
-            result = self.transfer.serve(self.clone()) => result,
+            result = self.transfer.serve(ranks.clone()), if is_first => result,
             result = self.serve_plugins(host) => result,
         }
     }

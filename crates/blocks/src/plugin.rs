@@ -12,7 +12,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::protocol::{EngineHash, Hello, ToEngine};
 use super::staging::{Slot, Staging};
-use crate::transfer::halfway_to;
+use crate::transfer::{Speed, halfway_to};
 
 /// How often an engine that owes an export is woken.
 const WAKE_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,6 +28,7 @@ pub struct Plugin {
     /// Each message answers one of the engine's or holds slots, which bounds their number.
     outbox: mpsc::UnboundedSender<ToEngine>,
     last_lease: AtomicU64,
+    copies: Speed,
     /// `None` once the link has ended.
     leases: Mutex<Option<HashMap<u64, Lease>>>,
     /// The engine's hashes of the blocks that it used lately, and of the ones before those.
@@ -51,7 +52,7 @@ impl Plugin {
         // Another number here would put every stored block out of reach.
         let identity = serde_json::json!([2, identity, weights, version]).to_string();
         let layout = Layout::new(identity.as_bytes(), *block_tokens, *block_bytes)?;
-        let (requests, needs_step, last_lease, hashes) = Default::default();
+        let (requests, needs_step, last_lease, copies, hashes) = Default::default();
         let leases = Mutex::new(Some(HashMap::default()));
         Ok(Self {
             hello,
@@ -61,6 +62,7 @@ impl Plugin {
             needs_step,
             outbox,
             last_lease,
+            copies,
             leases,
             hashes,
         })
@@ -85,13 +87,28 @@ impl Plugin {
         keys.iter().map_while(hash).collect()
     }
 
+    /// Ends a load.
     pub fn offer(&self, request: String, first: usize, slots: Vec<Slot>) {
-        self.lease(Lease { slots, exported: None }, |lease, slots| ToEngine::Offer {
-            request,
-            lease,
-            first,
-            slots,
-        });
+        let (group, more) = (0, false);
+        let offer = |lease, slots| ToEngine::Offer { request, lease, group, first, slots, more };
+        self.lease(Lease { slots, exported: None }, offer);
+    }
+
+    pub fn offer_piece(&self, request: String, (group, first): (usize, usize), slots: Vec<Slot>) {
+        let offer =
+            |lease, slots| ToEngine::Offer { request, lease, group, first, slots, more: true };
+        self.lease(Lease { slots, exported: None }, offer);
+    }
+
+    /// The bytes a second at which the engine has lately copied blocks in.
+    pub fn copy_speed(&self) -> Option<f64> {
+        self.copies.get()
+    }
+
+    pub fn time_to_copy(&self, blocks: usize) -> Duration {
+        let bytes = (blocks * self.hello.block_bytes) as f64;
+        let seconds = self.copy_speed().map_or(0.0, |speed| bytes / speed);
+        Duration::try_from_secs_f64(seconds).unwrap_or_default()
     }
 
     pub fn saved(&self, request: String) {
@@ -102,7 +119,7 @@ impl Plugin {
     /// engine is woken at `wake_at`.
     pub fn export(
         &self,
-        hashes: &[EngineHash],
+        (hashes, group): (&[EngineHash], usize),
         mut wake_at: Instant,
         deadline: Instant,
     ) -> Vec<Slot> {
@@ -113,7 +130,7 @@ impl Plugin {
         let hashes = hashes[..slots.len()].to_vec();
         let (sender, exported) = flume::bounded(1);
         let lease = Lease { slots, exported: Some(sender) };
-        self.lease(lease, |lease, slots| ToEngine::Export { lease, hashes, slots });
+        self.lease(lease, |lease, slots| ToEngine::Export { lease, group, hashes, slots });
         while wake_at < deadline {
             match exported.recv_deadline(wake_at) {
                 Err(flume::RecvTimeoutError::Timeout) => self.needs_step.notify_one(),
@@ -133,11 +150,13 @@ impl Plugin {
         }
     }
 
-    pub fn end_lease(&self, id: u64, filled: usize) {
+    pub fn end_lease(&self, id: u64, copied: usize, took: Option<Duration>) {
         let lease = self.leases.lock().as_mut().and_then(|leases| leases.remove(&id));
         if let Some(Lease { mut slots, exported: Some(exported) }) = lease {
-            slots.truncate(filled);
+            slots.truncate(copied);
             _ = exported.send(slots);
+        } else if let Some((lease, took)) = lease.zip(took) {
+            self.copies.note(lease.slots.len() * self.hello.block_bytes, took);
         }
     }
 
@@ -183,11 +202,11 @@ mod tests {
     #[test]
     fn a_slot_is_not_used_again_while_a_late_engine_may_yet_write_to_it() {
         let ((plugin, mut sent), now) = (plugin(2), Instant::now());
-        assert!(plugin.export(&one_hash(), now, now).is_empty());
+        assert!(plugin.export((&one_hash(), 0), now, now).is_empty());
         let Ok(ToEngine::Export { lease, slots, .. }) = sent.try_recv() else { panic!() };
         let others = plugin.staging.take(2, now);
         assert!(matches!(&others[..], [other] if [other.index] != slots[..]));
-        plugin.end_lease(lease, 1);
+        plugin.end_lease(lease, 1, None);
         assert_eq!(plugin.staging.take(2, now).len(), 1);
     }
 

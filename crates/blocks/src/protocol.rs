@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// The oldest that this bridge works with. The first sealed blocks that its identity did not cover.
 const REQUIRED: u32 = 2;
 
@@ -38,29 +38,37 @@ pub enum FromEngine {
         tokens: Vec<u32>,
         hashes: Vec<EngineHash>,
     },
-    /// The engine lacks these blocks, and waits for an offer.
+    /// The engine lacks these blocks, and waits for offers. A hybrid model's `hit` may be short of
+    /// `first`, for want of a window or a state.
     Ask {
         request: String,
         first: usize,
         end: usize,
+        hit: Option<usize>,
     },
-    /// The engine had `held` blocks itself, and loads `loaded` more from an offer.
+    /// The engine had `held` blocks itself, and `loaded` more from offers. Other requests may have
+    /// brought yet more, up to `hit`.
     Began {
         request: String,
         held: usize,
         loaded: usize,
+        hit: Option<usize>,
     },
     /// The request has new blocks to save. Each of these gets one `Saved`.
     Computed {
         request: String,
+        /// Where the engine has all that a hit needs. Without any, that is after the last block.
+        #[serde(default)]
+        ends: Vec<usize>,
     },
     Close {
         request: String,
     },
-    /// Ends a lease. If it was for an export, so many leading slots are filled.
+    /// Ends a lease. So many leading slots were copied, in so many seconds.
     Done {
         lease: u64,
         blocks: usize,
+        seconds: Option<f64>,
     },
 }
 
@@ -79,9 +87,16 @@ pub struct Hello {
     pub slots: usize,
     /// The size of the engine's own cache.
     pub engine_blocks: usize,
+    /// For each of a hybrid model's groups after the first, the blocks before its end that a hit needs.
+    #[serde(default)]
+    pub reaches: Vec<usize>,
 }
 
 impl Hello {
+    pub fn takes_pieces(&self) -> bool {
+        self.protocol >= 3
+    }
+
     pub fn suits_this_bridge(&self) -> bool {
         self.protocol >= REQUIRED && self.requires.unwrap_or(self.protocol) <= VERSION
     }
@@ -96,10 +111,44 @@ pub struct EngineHash(Box<str>);
 pub enum ToEngine {
     /// The first message, to a plug-in that gave its release.
     Welcome { protocol: u32 },
-    /// These slots hold the request's verified blocks from `first` on. There may be none.
-    Offer { request: String, lease: u64, first: usize, slots: Vec<usize> },
+    /// These slots hold the request's verified blocks from `first` on. There may be none. Each
+    /// `Ask` gets one offer without `more`, which is its last.
+    Offer {
+        request: String,
+        lease: u64,
+        #[serde(skip_serializing_if = "is_default")]
+        group: usize,
+        first: usize,
+        slots: Vec<usize>,
+        #[serde(skip_serializing_if = "is_default")]
+        more: bool,
+    },
     /// Fill these slots with these blocks, up to the first that is not cached.
-    Export { lease: u64, hashes: Vec<EngineHash>, slots: Vec<usize> },
+    Export {
+        lease: u64,
+        #[serde(skip_serializing_if = "is_default")]
+        group: usize,
+        hashes: Vec<EngineHash>,
+        slots: Vec<usize>,
+    },
     /// A save has ended, well or not, and no longer needs the request's blocks.
     Saved { request: String },
+}
+
+/// The plug-in of 0.1.0 raises an exception, and so ends its engine, at an offer with other fields.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_offer_has_only_the_fields_that_the_first_release_knows() {
+        let (request, slots) = ("a".into(), vec![4]);
+        let offer = ToEngine::Offer { request, lease: 1, group: 0, first: 2, slots, more: false };
+        let expected = r#"{"offer":{"request":"a","lease":1,"first":2,"slots":[4]}}"#;
+        assert_eq!(serde_json::to_string(&offer).unwrap(), expected);
+    }
 }

@@ -3,37 +3,37 @@
 use std::fs::File;
 use std::io::IoSliceMut;
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use foldhash::HashMap;
 use futures_util::StreamExt;
+use parking_lot::Mutex;
 use quillpath_core::chain::Chain;
 use quillpath_core::wire::Label;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tokio::io::{AsyncWriteExt, Interest};
-use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
+use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{FramedRead, LinesCodec};
 
+use super::export::Save;
+use super::load::Load;
 use super::plugin::Plugin;
 use super::protocol::{self, EngineHash, FromEngine, Hello, ToEngine, VERSION};
 use super::staging::Staging;
-use super::{Host, Mover, Permit, SAVERS};
+use super::{Host, Mover, Permit, SAVERS, SLICE_MARK};
 
 const TICK: Duration = Duration::from_millis(100);
 const GREETING_TIME: Duration = Duration::from_secs(5);
 /// Enough for a prompt of four million tokens.
 const MAX_LINE_BYTES: usize = 64 << 20;
-/// A load gets the time that computing its blocks would take, within these bounds. The upper one
-/// leaves time to compute them after all, and is below the plug-in's own patience.
-const LOAD_TIME: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(6)];
-
 /// A plug-in reads the model's files before it connects.
 const USUAL_START: Duration = Duration::from_secs(120);
 
@@ -57,19 +57,20 @@ struct Request {
     chain: Chain,
     /// The engine's name for each block of the chain.
     hashes: Vec<EngineHash>,
-    /// Where the peer's blocks end in the latest offer.
-    copied_to: Arc<AtomicUsize>,
+    is_slice: bool,
+    /// See [`Load::from_peer`].
+    from_peer: Arc<Mutex<Vec<bool>>>,
 }
 
 impl Mover {
     /// One at a time, since a plug-in that connects again brings the same memory. The latest is
     /// served, because an engine that is killed may leave its scheduler running.
     pub(super) async fn serve_plugins(self: &Arc<Self>, host: &impl Host) -> Result<()> {
-        let mut newcomer = None;
+        let (listener, mut newcomer) = (self.socket.of_rank(self.rank).await?, None);
         loop {
             let (mut stream, memory) = match newcomer.take() {
                 Some(newcomer) => newcomer,
-                None => match timeout(USUAL_START, next_plugin(self)).await {
+                None => match timeout(USUAL_START, next_plugin(&listener)).await {
                     Ok(newcomer) => newcomer,
                     Err(_) => {
                         tracing::warn!(
@@ -81,7 +82,7 @@ impl Mover {
             };
             let error = tokio::select! {
                 Err(error) = self.serve_plugin(host, &mut stream, memory) => error,
-                next = next_plugin(self) => {
+                next = next_plugin(&listener) => {
                     newcomer = Some(next);
                     anyhow!("another has connected")
                 }
@@ -100,7 +101,7 @@ impl Mover {
                     async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await };
                 tokio::select! {
                     _ = tokio::spawn(kept) => {}
-                    next = next_plugin(self) => newcomer = Some(next),
+                    next = next_plugin(&listener) => newcomer = Some(next),
                 }
                 self.metrics.declined.set(0);
             } else if plugin.is_some() {
@@ -172,10 +173,10 @@ impl Mover {
 }
 
 /// The next connection that brings its memory.
-async fn next_plugin(mover: &Mover) -> (UnixStream, File) {
+async fn next_plugin(listener: &UnixListener) -> (UnixStream, File) {
     loop {
         let accept = async {
-            let (stream, _) = mover.listener.accept().await?;
+            let (stream, _) = listener.accept().await?;
             let is_ours = stream.peer_cred()?.uid() == rustix::process::geteuid().as_raw();
             ensure!(is_ours, "the engine must run as the same user as its bridge");
             let memory = timeout(GREETING_TIME, receive_file(&stream)).await??;
@@ -235,11 +236,18 @@ impl<H: Host> Session<'_, H> {
                 FromEngine::Blocks { request, tokens, hashes } => {
                     self.extend(&request, &tokens, hashes)?;
                 }
-                FromEngine::Ask { request, first, end } => self.load(request, first, end),
-                FromEngine::Began { request, held, loaded } => self.count(&request, held, loaded),
-                FromEngine::Computed { request } => self.save(request),
+                FromEngine::Ask { request, first, end, hit } => {
+                    self.load(request, hit.unwrap_or(first), first..end)
+                }
+                FromEngine::Began { request, held, loaded, hit } => {
+                    self.count(&request, (held, loaded), hit.unwrap_or(held + loaded))
+                }
+                FromEngine::Computed { request, ends } => self.save(request, ends),
                 FromEngine::Close { request } => self.close(&request),
-                FromEngine::Done { lease, blocks } => self.plugin.end_lease(lease, blocks),
+                FromEngine::Done { lease, blocks, seconds } => {
+                    let took = seconds.and_then(|it| Duration::try_from_secs_f64(it).ok());
+                    self.plugin.end_lease(lease, blocks, took);
+                }
                 FromEngine::Hello(_) | FromEngine::Declined { .. } => bail!("it greeted twice"),
             }
             self.plugin.requests.store(self.requests.len(), Relaxed);
@@ -248,12 +256,13 @@ impl<H: Host> Session<'_, H> {
 
     /// A request whose job has ended, or that no job sent, gets no blocks and gives none.
     fn open(&mut self, name: String, permit: &str) -> Option<()> {
-        let permit = self.mover.permits.lock().get(&permit.parse().ok()?)?.upgrade()?;
+        let (id, is_slice) = (permit.trim_end_matches(SLICE_MARK), permit.ends_with(SLICE_MARK));
+        let permit = self.mover.permits.lock().get(&id.parse().ok()?)?.upgrade()?;
         let label = Label { owner: Some(permit.tenant.owner()), reused: false };
         let (seed, seal) = (permit.tenant.seed(), permit.tenant.seal());
         let chain = Chain { layout: self.plugin.layout, label, seed, seal, keys: Vec::new() };
-        let (hashes, copied_to) = Default::default();
-        self.requests.insert(name, Request { permit, chain, hashes, copied_to }).map(drop)
+        let (hashes, from_peer) = Default::default();
+        self.requests.insert(name, Request { permit, chain, hashes, is_slice, from_peer }).map(drop)
     }
 
     fn extend(&mut self, name: &str, tokens: &[u32], more: Vec<EngineHash>) -> Result<()> {
@@ -277,31 +286,31 @@ impl<H: Host> Session<'_, H> {
         }
     }
 
-    fn load(&self, name: String, first: usize, end: usize) {
-        let Some(request) = self.requests.get(&name) else {
-            return self.plugin.offer(name, first, Vec::new());
+    fn load(&self, name: String, hit: usize, Range { start, end }: Range<usize>) {
+        let Some(Request { permit, chain, from_peer, .. }) = self.requests.get(&name) else {
+            return self.plugin.offer(name, start, Vec::new());
         };
-        let wanted = first..end.min(request.chain.keys.len()).max(first);
-        let computing =
-            self.host.asked_for((wanted.len() * request.chain.layout.block_tokens()) as u32);
-        let deadline = Instant::now() + computing.clamp(LOAD_TIME[0], LOAD_TIME[1]);
-        let (mover, plugin, chain) =
-            (self.mover.clone(), self.plugin.clone(), request.chain.clone());
-        let (permit, copied_to) = (request.permit.clone(), request.copied_to.clone());
-        // Each of the queue's jobs has one load at a time, which bounds these threads.
-        std::thread::spawn(move || {
-            let (slots, copied) = mover.load(&plugin, (&chain, wanted), &permit.plan, deadline);
-            copied_to.store(first + copied, Relaxed);
-            plugin.offer(name, first, slots);
-        });
+        let (chain, end) = (chain.clone(), end.min(chain.keys.len()));
+        from_peer.lock().resize(chain.keys.len(), false);
+        let load = Load {
+            mover: self.mover.clone(),
+            plugin: self.plugin.clone(),
+            permit: permit.clone(),
+            request: name,
+            block_time: self.host.asked_for(chain.layout.block_tokens() as u32),
+            from_peer: from_peer.clone(),
+        };
+        // Each of the engine's requests has one load at a time, which bounds these threads.
+        std::thread::spawn(move || load.run(&chain, hit, start.min(end)..end));
     }
 
-    fn count(&self, name: &str, held: usize, loaded: usize) {
+    fn count(&self, name: &str, (held, loaded): (usize, usize), hit: usize) {
         let Some(request) = self.requests.get(name) else { return };
         self.plugin.remember(&request.chain, &request.hashes);
         let tokens = |blocks: usize| (blocks * request.chain.layout.block_tokens()) as u32;
-        let copied = request.copied_to.load(Relaxed).saturating_sub(held).min(loaded);
-        let cached = tokens(held + loaded);
+        let copied =
+            request.from_peer.lock().iter().skip(held).take(loaded).filter(|it| **it).count();
+        let cached = tokens(hit);
         self.host.began(request.permit.ticket, cached);
         let mut found = request.permit.found.lock();
         found.loaded.peer += tokens(copied);
@@ -310,13 +319,19 @@ impl<H: Host> Session<'_, H> {
         self.mover.metrics.loaded(copied, loaded - copied);
     }
 
-    fn save(&self, name: String) {
-        let Some(Request { permit, chain, hashes, .. }) = self.requests.get(&name) else {
+    fn save(&self, name: String, mut ends: Vec<usize>) {
+        let Some(Request { permit, chain, hashes, is_slice: false, .. }) = self.requests.get(&name)
+        else {
             return self.plugin.saved(name);
         };
+        ends.retain(|&end| end <= chain.keys.len());
+        if ends.is_empty() {
+            ends.push(chain.keys.len());
+        }
         // One job's saves go in order, so that none exports what an earlier one is writing.
         let saver = &self.mover.savers[permit.id as usize % SAVERS];
-        let save = (Arc::downgrade(self.plugin), name.clone(), chain.clone(), hashes.clone());
+        let (plugin, request) = (Arc::downgrade(self.plugin), name.clone());
+        let save = Save { plugin, request, chain: chain.clone(), hashes: hashes.clone(), ends };
         self.mover.metrics.open_saves.inc();
         if saver.try_send(save).is_err() {
             self.mover.metrics.open_saves.dec();

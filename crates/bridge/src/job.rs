@@ -360,7 +360,12 @@ impl RelayJob {
             self.note_computed(sliced + to.saturating_sub(cached));
             let reply = bridge
                 .engine
-                .prefill(&bridge.name_at_engine(), salt, prefix, self.transfer_params())
+                .prefill(
+                    &bridge.name_at_engine(),
+                    salt,
+                    prefix,
+                    self.permit.as_deref().map(Permit::slice_params),
+                )
                 .await;
             bridge.metrics.slices.inc();
             bridge.change(|state| match reply {

@@ -194,7 +194,7 @@ impl Post {
         &self,
         Found { name, kind, task, numbers }: Found,
         network: &Network,
-        mut socket: Option<Socket>,
+        socket: Option<Socket>,
     ) -> anyhow::Result<()> {
         let model = network.keyed(ModelSpec::engine(&name));
         // Routers take workers with one address for the ranks of one engine.
@@ -213,9 +213,10 @@ impl Post {
             let member = Member { name: args.holder.name(), address: address.clone() };
             let (routers, role) = (args.holder.routers.clone(), Role::Worker(model.clone()));
             let uplink = Uplink::new(network.clone(), routers, member, role);
-            // The plug-in declines an engine of several ranks, and the first one's bridge hears that.
             let moves = self.metrics.moves.clone();
-            let mover = socket.take().map(|it| Mover::start(it, network, uplink.stores(), moves));
+            let mover = socket.as_ref().map(|it| {
+                Mover::start(it, (rank, &args.holder.name()), network, uplink.stores(), moves)
+            });
             if let Some(mover) = &mover {
                 uplink.declare_block_secret(mover.transfer.secret_id());
                 tokio::spawn(uplink.clone().report_unreached_stores());

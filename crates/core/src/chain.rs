@@ -46,6 +46,11 @@ impl Layout {
         Ok(Self { id, block_tokens: tokens as u32, block_bytes: bytes as u32 })
     }
 
+    /// The layout in which each of these blocks is a chunk, and so is stored without any other.
+    pub fn in_whole_chunks(self) -> Self {
+        Self { block_tokens: CHUNK_TOKENS as u32, ..self }
+    }
+
     pub fn block_tokens(self) -> usize {
         self.block_tokens as usize
     }

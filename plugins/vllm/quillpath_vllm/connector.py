@@ -1,7 +1,7 @@
 """vLLM's side: one connector in the scheduler's process, and one in each worker's."""
 
 import logging
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,29 +14,34 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 from . import layout
+from .cache import objection_to
 from .callers import callers
+from .copier import Copier, Job
 from .link import Link
-from .scheduler import Copies, Scheduler
+from .scheduler import Scheduler
 from .staging import Description, Staging, allocate, joined
+from .untested import Untested
 from .weights import read_weights
 
 # vLLM prints only the loggers below its own.
 log = logging.getLogger("vllm.quillpath")
 
-# About as much as a fast link brings in the time that a load is given.
-DEFAULT_STAGING_GIB = 8
+# About as much as a fast link brings during a few long steps.
+DEFAULT_STAGING_GIB = 4
 
 
 @dataclass
 class Step(KVConnectorMetadata):  # type: ignore[misc]
-    copies: Copies
+    jobs: list[Job]
+    # The finished requests whose blocks the engine may now free.
+    released: list[str]
 
 
 @dataclass
 class Copied(KVConnectorWorkerMetadata):  # type: ignore[misc]
-    """Every rank reports each lease."""
+    """Every rank reports each lease, with the seconds that its copies took."""
 
-    leases: list[int]
+    leases: list[tuple[int, float]]
 
     def aggregate(self, other: "Copied") -> "Copied":
         return Copied(self.leases + other.leases)
@@ -48,7 +53,7 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         super().__init__(vllm_config, role, kv_cache_config)
         self.config, self.cache_config = vllm_config, kv_cache_config
         self.settings = vllm_config.kv_transfer_config.kv_connector_extra_config
-        self.staging: Staging | None = None
+        self.copier: Copier | None = None
         # Beside another connector it would seal blocks that have passed no check.
         makers = (it for it in callers() if it is not self)
         self.is_alone = not any(isinstance(it, KVConnectorBase_V1) for it in makers)
@@ -64,40 +69,46 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     # The worker.
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
-        group, blocks, memory = get_tp_group(), None, None
+        group, found, memory = get_tp_group(), None, None
         try:
             if not self.is_alone:
-                raise layout.Untested("a second KV connector")
-            blocks, tokens, identity = layout.describe(self.config, self.cache_config, kv_caches)
-        except layout.Untested as untested:
+                raise Untested("a second KV connector")
+            found = layout.describe(self.config, self.cache_config, kv_caches)
+        except Untested as untested:
             self.description = str(untested)
-        if blocks is not None and group.rank_in_group == 0:
+        if found and group.rank_in_group == 0:
             gib = float(self.settings.get("staging_gib", DEFAULT_STAGING_GIB))
-            memory = allocate(blocks, group.world_size, int(gib * 2**30))
+            memory = allocate(found, group.world_size, int(gib * 2**30))
         # A rank that has declined takes part too, or the others would wait for it.
         memory = group.broadcast_object(memory)
-        if blocks is not None and memory:
-            self.staging = Staging(blocks, memory, group.rank_in_group, group.world_size)
-            self.description = self.staging.describe(tokens, identity)
+        if found and memory:
+            staging = Staging(found, memory, group.rank_in_group, group.world_size)
+            # On CUDA this takes copies out of the steps, and pins their memory. It is off because
+            # no GPU has checked its ordering. See journal/loading-in-pieces.md before using it.
+            beside = self.settings.get("copy_beside_steps", staging.device.type == "cpu")
+            self.copier, self.description = Copier(staging, beside is True), staging.describe()
 
     def get_handshake_metadata(self) -> Description | str:
         return self.description
 
-    def start_load_kv(self, forward_context: Any, **_: Any) -> None:
-        if self.staging:
-            self.staging.load(self._get_connector_metadata().copies.loads)
-
-    def wait_for_save(self) -> None:
-        # This follows the step's forward pass, which may be the one that computes these blocks.
-        if self.staging:
-            self.staging.export(self._get_connector_metadata().copies.exports)
+    def bind_connector_metadata(self, step: Step) -> None:
+        # vLLM would call `start_load_kv` only after the forward pass, and so a step later.
+        super().bind_connector_metadata(step)
+        if self.copier:
+            self.copier.begin_step(step.jobs)
 
     def get_finished(self, finished_req_ids: set[str]) -> tuple[set[str] | None, None]:
-        return set(self._get_connector_metadata().copies.released) or None, None
+        return set(self._get_connector_metadata().released) or None, None
 
     def build_connector_worker_meta(self) -> Copied | None:
-        leases = self._get_connector_metadata().copies.leases
+        leases = self.copier and self.copier.end_step()
         return Copied(leases) if leases else None
+
+    def start_load_kv(self, *_: Any, **__: Any) -> None:
+        pass
+
+    def wait_for_save(self) -> None:
+        pass
 
     def wait_for_layer_load(self, layer_name: str) -> None:
         pass
@@ -112,28 +123,31 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[Any, Description | str]) -> None:
         description = joined([metadata[rank] for rank in sorted(metadata)])
+        description = objection_to(self.pool) or description
         if isinstance(description, str):
             log.warning("No blocks will be moved, since this is untested: %s", description)
         weights = None if isinstance(description, str) else read_weights(self.config)
-        self.scheduler = Scheduler(Link(self.settings["socket"]), self.pool, description, weights)
-        self.ranks, self.reports = len(metadata), Counter[int]()
+        rank = self.config.parallel_config.data_parallel_index
+        link = Link(self.settings["socket"] + (f".{rank}" if rank else ""))
+        self.scheduler = Scheduler(link, self.pool, description, weights)
+        self.ranks, self.reports = len(metadata), defaultdict[int, list[float]](list)
 
     def get_num_new_matched_tokens(self, request: Any, cached: int) -> tuple[int | None, bool]:
-        return self.scheduler.match(request, cached), False
+        return 0 if self.scheduler.match(request, cached) else None, False
 
     def update_state_after_alloc(self, request: Any, blocks: Any, loaded: int) -> None:
-        self.scheduler.begin(request, blocks, loaded)
+        self.scheduler.begin(request)
 
     def build_connector_meta(self, scheduler_output: Any) -> Step:
-        return Step(self.scheduler.step(scheduler_output.num_scheduled_tokens))
+        return Step(*self.scheduler.step(bool(scheduler_output.num_scheduled_tokens)))
 
     def update_connector_output(self, connector_output: Any) -> None:
-        if copied := connector_output.kv_connector_worker_meta:
-            self.reports.update(copied.leases)
-            ended = [lease for lease, count in self.reports.items() if count == self.ranks]
-            for lease in ended:
-                del self.reports[lease]
-            self.scheduler.copied(ended)
+        copied = connector_output.kv_connector_worker_meta
+        for lease, seconds in copied.leases if copied else []:
+            self.reports[lease].append(seconds)
+            if len(self.reports[lease]) == self.ranks:
+                self.scheduler.copied(lease, max(self.reports.pop(lease)))
+        self.scheduler.between_steps()
 
     def request_finished_all_groups(self, request: Any, block_ids: Any) -> tuple[bool, Any]:
         # A bridge asks this before it lets tenants share an engine that has a connector.

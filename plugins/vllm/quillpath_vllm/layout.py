@@ -1,7 +1,7 @@
-"""Which caches can be moved, where their blocks lie, and what decides their bytes."""
+"""Which engines' blocks can be moved, and what decides their bytes."""
 
 import json
-import re
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -9,34 +9,43 @@ import torch
 import vllm
 from vllm import envs
 
+from .groups import Group, any_set, groups_of, view_pages
+from .untested import Untested, decline_any
+
 UNQUANTISED = ("auto", "bfloat16", "float16")
+FP8 = ("fp8", "fp8_e4m3", "fp8_e5m2", "fp8_ds_mla")
+SCALES = ("_q_scale", "_k_scale", "_v_scale")
 # Other loaders make weights up, or get them from somewhere else.
 FILE_LOADERS = ("auto", "hf", "safetensors", "fastsafetensors", "pt", "mistral")
 
 
-class Untested(Exception):
-    """Names a set-up whose blocks are left alone."""
+@dataclass
+class Layout:
+    groups: list[Group]
+    # For each group, its bytes by block and layer.
+    views: list[list[Any]]
+    block_tokens: int
+    identity: str
 
 
-def describe(config: Any, cache: Any, layers: dict[str, Any]) -> tuple[Any, int, str]:
-    """The cache as bytes by block and layer, a block's tokens, and the layout's identity."""
+def describe(config: Any, cache: Any, layers: dict[str, Any]) -> Layout:
     try:
         _check(config, cache, layers)
-        group = cache.kv_cache_groups[0]
-        spec, tensors = group.kv_cache_spec, [layers[name] for name in group.layer_names]
-        blocks = view_blocks(tensors, cache.num_blocks, spec.page_size_bytes)
-        return blocks, spec.block_size, _identity(config, cache, tensors[0])
+        groups = groups_of(cache)
+        pages = [view_pages(group, layers, cache.num_blocks) for group in groups]
+        views, facts = [it[0] for it in pages], _first_facts(config, cache, groups[0], layers)
+        if not _is_plain(config, groups, views):
+            facts |= _further_facts(config, groups, [it[1] for it in pages])
+        return Layout(groups, views, cache.hash_block_size, json.dumps(facts, default=str))
     except AttributeError as error:
         raise Untested(f"vLLM {vllm.__version__} ({error})") from error
 
 
 def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
     parallel, model = config.parallel_config, config.model_config
-    specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
+    caching, is_on_cpu = config.cache_config, any(it.device.type == "cpu" for it in layers.values())
     contexts = parallel.prefill_context_parallel_size, parallel.decode_context_parallel_size
     is_local = parallel.distributed_executor_backend in ("uni", "mp") and parallel.nnodes == 1
-    # Each rank of a dense model is told that it is the only one.
-    is_a_rank = re.search(r"_dp\d+$", config.kv_transfer_config.engine_id) is not None
     scheduler, load_format = config.scheduler_config, config.load_config.load_format
     is_stock_worker = parallel.worker_cls.startswith("vllm.") and not parallel.worker_extension_cls
     untested = {
@@ -51,63 +60,41 @@ def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
         f"the load format {load_format}": load_format not in FILE_LOADERS,
         "weights that lie apart from their model": model.model_weights,
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
-        "data parallelism": parallel.data_parallel_size > 1 or is_a_rank,
+        "elastic expert parallelism": any_set(parallel, "enable_elastic_ep"),
         "context parallelism": max(contexts) > 1,
         "a worker on another host": not is_local,
-        "a hybrid model": len(specs) > 1,
-        "a model without a KV cache": not specs,
-        "multi-head latent attention": model.use_mla,
-        "a quantised KV cache": config.cache_config.cache_dtype not in UNQUANTISED,
+        "a model without a KV cache": not cache.kv_cache_groups,
+        f"a KV cache in {caching.cache_dtype}": caching.cache_dtype not in UNQUANTISED + FP8,
+        "windows in another encoding": any_set(caching, "sliding_window_cache_dtype"),
+        "states that are replayed": any_set(caching, "use_replayssm"),
         "speculative decoding": config.speculative_config is not None,
         "weights that are updated in place": config.weight_transfer_config is not None,
-        "an engine without prefix caching": not config.cache_config.enable_prefix_caching,
+        "an engine without prefix caching": not caching.enable_prefix_caching,
+        # Its kernels apply the last adapter to a base request that shares a step with one.
+        "adapters on a CPU (--enable-lora)": config.lora_config is not None and is_on_cpu,
     }
-    if names := [name for name, applies in untested.items() if applies]:
-        raise Untested(", ".join(names))
-    spec = specs[0]
-    if type(spec).__name__ != "FullAttentionSpec":
-        raise Untested(f"a cache of the kind {type(spec).__name__}")
-    if spec.sliding_window or spec.attention_chunk_size or spec.non_causal:
-        raise Untested("attention that is windowed or not causal")
-    if cache.hash_block_size != spec.block_size:
-        raise Untested("blocks that are hashed in parts")
-    # vLLM's kernels for CPUs apply the last adapter to a base request that shares a step with one.
-    if config.lora_config is not None and any(it.device.type == "cpu" for it in layers.values()):
-        raise Untested("adapters on a CPU (--enable-lora)")
+    decline_any(untested)
 
 
-def view_blocks(layers: list[Any], count: int, page_bytes: int) -> Any:
-    """One tensor of bytes, by block and layer. Backends pack pages in their own ways, so only whole
-    pages can be copied."""
-    first, item = layers[0], layers[0].element_size()
-    starts = sorted({layer.storage_offset() * item for layer in layers})
-    layer_stride = starts[1] - starts[0] if len(starts) > 1 else page_bytes
-    # A backend may split each block into several of its own.
-    pages = first.unflatten(0, (count, -1))
-    extent = 1 + sum(
-        (n - 1) * by for n, by in zip(pages.shape[1:], pages.stride()[1:], strict=True)
-    )
-    if first.device.type not in ("cpu", "cuda"):
-        raise Untested(f"the device {first.device.type}")
-    if (
-        extent * item != page_bytes
-        or starts != list(range(starts[0], starts[-1] + 1, layer_stride))
-        or len({(it.untyped_storage().data_ptr(), it.shape, it.stride()) for it in layers}) > 1
-    ):
-        raise Untested("a cache whose pages are split or unevenly spaced")
-    return torch.empty(0, dtype=torch.uint8, device=first.device).set_(
-        first.untyped_storage(),
-        starts[0],
-        (count, len(starts), page_bytes),
-        (first.stride(0) * pages.shape[1] * item, layer_stride, 1),
+def _is_plain(config: Any, groups: list[Group], views: list[list[Any]]) -> bool:
+    """Whether the first facts say all. Stored blocks of such caches are named by those alone."""
+    spec, *others = (spec for group in groups for spec in group.specs.values())
+    return (
+        type(spec).__name__ == "FullAttentionSpec"
+        and all(other == spec for other in others)
+        and len(views[0]) == 1
+        and config.cache_config.cache_dtype in UNQUANTISED
+        and config.parallel_config.data_parallel_size == 1
     )
 
 
-def _identity(config: Any, cache: Any, layer: Any) -> str:
-    """All that decides a block's bytes, apart from its tokens and the files of weights."""
-    model, group = config.model_config, cache.kv_cache_groups[0]
-    attention = config.compilation_config.static_forward_context[group.layer_names[0]]
-    facts = {
+def _first_facts(config: Any, cache: Any, group: Group, layers: dict[str, Any]) -> dict[str, Any]:
+    """What decides a block's bytes, apart from its tokens and the files of weights. Any change here
+    puts stored blocks out of reach."""
+    name, spec = next(iter(group.specs.items()))
+    model, layer = config.model_config, layers[name]
+    attention = config.compilation_config.static_forward_context[name]
+    return {
         "vllm": vllm.__version__,
         "model": {**model.hf_config.to_dict(), "_name_or_path": None},
         "implementation": [model.model_impl, model.runner_type, model.convert_type],
@@ -119,10 +106,30 @@ def _identity(config: Any, cache: Any, layer: Any) -> str:
         "dtype": [model.dtype, model.quantization, model.quantization_config, layer.dtype],
         "backend": attention.attn_backend.get_name(),
         "hardware": _hardware(layer.device),
-        "page": [group.kv_cache_spec, cache.kv_cache_layout, layer.shape[1:]],
+        "page": [spec, cache.kv_cache_layout, layer.shape[1:]],
         "rank": config.parallel_config.rank,
     }
-    return json.dumps(facts, default=str)
+
+
+def _further_facts(config: Any, groups: list[Group], orders: list[list[str]]) -> dict[str, Any]:
+    modules, parallel = config.compilation_config.static_forward_context, config.parallel_config
+
+    def of_layer(name: str, spec: Any) -> list[Any]:
+        scales = (getattr(modules[name], it, None) for it in SCALES)
+        backend = modules[name].get_attn_backend().get_name()
+        return [name, spec, backend, [it.tolist() for it in scales if it is not None]]
+
+    return {
+        # Both kinds of FP8 are bytes to PyTorch.
+        "encoding": config.cache_config.cache_dtype,
+        "groups": [
+            [group.reach, [of_layer(name, group.specs[name]) for name in order]]
+            for group, order in zip(groups, orders, strict=True)
+        ],
+        "states": [config.mamba_config, envs.VLLM_SSM_CONV_STATE_LAYOUT],
+        # Only ranks that share their experts are told of each other. Which one this is, is no part.
+        "experts": [parallel.data_parallel_size, parallel.enable_expert_parallel],
+    }
 
 
 def _hardware(device: Any) -> Any:

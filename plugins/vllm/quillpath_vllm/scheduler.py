@@ -1,49 +1,39 @@
-"""Decides which blocks the worker copies in each step.
+"""Decides which blocks the workers copy.
 
-The bridge owns the slots, and lends them in *leases*. It *offers* slots that hold blocks which it
-has verified, so vLLM hears of a hit only when the load can no longer fail. Or it asks for an
-*export* of cached blocks into them. Each lease is returned once the worker is done with it.
+The bridge owns the slots, and lends them in *leases*. It *offers* a load's blocks in pieces, as it
+verifies them. Or it asks for an *export* of cached blocks. Each lease is returned once the workers
+are done with it.
 """
 
 import time
-from collections.abc import Mapping
+from collections.abc import Callable
 from concurrent.futures import Future
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass
+from functools import partial
 from typing import Any
 
+from .cache import Cache, Load
+from .copier import Job
 from .link import Link
 from .staging import Description
 
 # The newest protocol that this speaks, and the oldest. The bridge's protocol.rs has the rules.
-PROTOCOL, REQUIRES = 2, 2
+PROTOCOL, REQUIRES, HYBRIDS_REQUIRE = 3, 2, 3
 RELEASE = "0.2.0"
-# A bridge answers within 6 s. One that has not by now is frozen, and the prompt is computed.
+# A bridge offers each piece within 6 s. One that has not is frozen, and the rest is computed.
 PATIENCE_S = 6.5
-# The engine may evict the start of a prompt while its rest is fetched, and then asks again.
+# The engine may evict what was loaded before the request gets its turn, and then asks again.
 MAX_ASKS = 2
 # A full engine would evict a finished request's blocks unsaved, so they stay until both of these
 # have passed. A save needs several steps, which may be long prefills.
 HOLD_S, HOLD_STEPS = 1.0, 32
 # An idle engine takes no steps, so it is kept stepping for a while after it was last of use.
 LINGER_S = 0.05
-
-
-@dataclass
-class Copies:
-    """One step's pairs of a slot and a block, and the leases that end with them."""
-
-    loads: list[tuple[int, int]] = field(default_factory=list)
-    exports: list[tuple[int, int]] = field(default_factory=list)
-    leases: list[int] = field(default_factory=list)
-    # The finished requests whose blocks the engine may now free.
-    released: list[str] = field(default_factory=list)
-
-
-@dataclass
-class Offer:
-    lease: int
-    first: int
-    slots: list[int]
+# And while a save is open, unless the bridge has been silent for longer than a write may take.
+SAVE_PATIENCE_S = 11.0
+# vLLM's releases rename these now and then, and an exception here would end the engine.
+REQUEST_FIELDS = ["num_tokens", "num_prompt_tokens", "num_preemptions", "shared_prefix_boundary"]
+REQUEST_FIELDS += ["all_token_ids", "block_hashes", "mm_features", "prompt_embeds", "lora_request"]
 
 
 @dataclass
@@ -53,119 +43,106 @@ class Open:
     request: Any
     permit: str
     fewest_tokens: int
-    # Each answer to one prompt is a request. Only the first loads it, and the others then hit.
-    first: "Open | None"
-    # Blocks that the bridge has been told of, that it has been asked to save, and that were cached.
+    # Blocks that the bridge has been told of, that it has been asked to save, and that hit.
     told: int = 0
     to_save: int = 0
-    held: int = 0
+    hit: int = 0
+    # The shortest hit from which a load set out, and the furthest that one got.
+    own: int = 0
+    reached: int = 0
     open_saves: int = 0
     asks: int = 0
-    asked_at: float | None = None
-    offer: Offer | None = None
     has_begun: bool = False
-
-    def is_loading(self) -> bool:
-        return self.asked_at is not None and time.monotonic() - self.asked_at < PATIENCE_S
 
 
 class Scheduler:
     def __init__(
         self, link: Link, pool: Any, found: Description | str, weights: Future[str] | None
     ) -> None:
-        self.link, self.pool, self.found, self.weights = link, pool, found, weights
-        self.block_tokens = 1 if isinstance(found, str) else found.block_tokens
+        self.link, self.found, self.weights = link, found, weights
+        if isinstance(found, Description):
+            self.cache, self.block_tokens = Cache(pool, found), found.block_tokens
         self.open: dict[str, Open] = {}
+        self.loads: dict[str, Load] = {}
+        # Offers may yet come under these names, and must not be taken for another load's.
+        self.unanswered: set[str] = set()
         self.prefilling: dict[str, Open] = {}
         # Finished requests that wait for their saves, and until what time and step.
         self.holding: dict[str, tuple[Open, float, int]] = {}
-        self.steps = 0
-        self.exports: list[dict[str, Any]] = []
-        self.next = Copies()
-        # The leases that the worker has yet to finish, with the blocks exported under each.
-        self.copying: dict[int, int] = {}
-        self.awake_until = 0.0
-        # What the bridge understands.
-        self.bridges_protocol = REQUIRES
+        self.steps = self.open_saves = 0
+        # The next step's jobs, and exports of blocks that it may have yet to compute.
+        self.next: list[Job] = []
+        self.later: list[Job] = []
+        # The leases that the workers have yet to finish: their blocks, and what then happens.
+        self.copying: dict[int, tuple[int, Callable[[], None]]] = {}
+        self.awake_until = self.saving_until = 0.0
+        self.is_bridge_silent = False
 
     def decline(self, reason: str) -> None:
-        self.found, self.open, self.prefilling = reason, {}, {}
+        self.found = reason
+        self._forget()
         self.link.send("declined", protocol=PROTOCOL, reason=reason)
 
-    def match(self, request: Any, cached: int) -> int | None:
-        """The tokens after `cached` that are ready to load, or None while the bridge looks."""
+    def match(self, request: Any, cached: int) -> bool:
+        """Whether the request may begin, with so many tokens cached. Otherwise it has a load."""
         self._poll()
-        it = self.open.get(request.request_id) or self._open(request)
+        it = self.open.get(name := request.request_id) or self._open(request)
         if not it or it.has_begun:
-            return 0
-        it.held = cached // self.block_tokens
-        if it.first:
-            return None if it.first.is_loading() else 0
-        if it.offer and it.offer.first > it.held:
-            self._return_offer(it)
-        if it.offer:
-            return max(0, it.offer.first + len(it.offer.slots) - it.held) * self.block_tokens
-        if it.asked_at is None:
-            # The last token is always computed.
-            end = min(it.told, (request.num_tokens - 1) // self.block_tokens)
-            is_worthwhile = (end - it.held) * self.block_tokens > it.fewest_tokens
-            if not is_worthwhile or it.asks == MAX_ASKS or request.skip_reading_prefix_cache:
-                return 0
-            it.asks, it.asked_at = it.asks + 1, time.monotonic()
-            self.link.send("ask", request=request.request_id, first=it.held, end=end)
-        return None if it.is_loading() else 0
+            return True
+        it.hit = cached // self.block_tokens
+        if name in self.loads:
+            return False
+        end = min(it.told, _longest_hit(request) // self.block_tokens)
+        is_worthwhile = (end - it.hit) * self.block_tokens > it.fewest_tokens
+        is_due = not it.asks or (it.asks < MAX_ASKS and it.hit < it.reached)
+        is_barred = self.is_bridge_silent or name in self.unanswered
+        return not (is_worthwhile and is_due and not is_barred and self._load(it, end))
 
-    def begin(self, request: Any, blocks: Any, loaded: int) -> None:
-        """The request has its memory, and `loaded` tokens are to be copied there in this step."""
-        it = self.open.get(request.request_id)
+    def begin(self, request: Any) -> None:
+        it = self.open.get(name := request.request_id)
         if not it or it.has_begun:
             return
-        it.has_begun, count = True, loaded // self.block_tokens
-        if count:
-            assert it.offer
-            slots = it.offer.slots[it.held - it.offer.first :]
-            targets = blocks.get_block_ids()[0][it.held : it.held + count]
-            self.next.loads += zip(slots[:count], targets, strict=True)
-            self._end_with_step(it.offer.lease, 0)
-            it.offer = None
-        self._return_offer(it)
-        self.link.send("began", request=request.request_id, held=it.held, loaded=count)
-        self.prefilling[request.request_id] = it
+        it.has_begun, self.prefilling[name] = True, it
+        held = min(it.own, it.hit) if it.reached else it.hit
+        loaded = max(0, min(it.reached, it.hit) - held)
+        self.link.send("began", request=name, held=held, loaded=loaded, hit=it.hit)
 
-    def step(self, scheduled: Mapping[str, int]) -> Copies:
-        """Comes after the step's allocations, so a block that is cached now is whole at its end."""
+    def step(self, computes: bool) -> tuple[list[Job], list[str]]:
+        """The jobs that start with this step, and the finished requests that it releases. vLLM
+        already counts the blocks that the step `computes` as cached."""
         for name, it in list(self.prefilling.items()):
-            if it.request.num_computed_tokens + scheduled.get(name, 0) >= it.request.num_tokens:
+            if it.request.num_tokens > it.request.num_prompt_tokens:
                 self._save(self.prefilling.pop(name))
         self._poll()
-        for export in self.exports:
-            before = len(self.next.exports)
-            for slot, name in zip(export["slots"], export["hashes"], strict=True):
-                cached = self.pool.get_cached_block(bytes.fromhex(name), [0])
-                if not cached or isinstance(self.found, str):
-                    break
-                self.next.exports.append((slot, cached[0].block_id))
-            self._end_with_step(export["lease"], len(self.next.exports) - before)
         self.steps += 1
-        for name, (it, until, last_step) in list(self.holding.items()):
-            if not it.open_saves or (time.monotonic() > until and self.steps > last_step):
-                self.next.released.append(name)
-                del self.holding[name]
-        copies, self.next, self.exports = self.next, Copies(), []
-        return copies
+        released = [
+            name
+            for name, (it, until, last_step) in self.holding.items()
+            if not it.open_saves or (time.monotonic() > until and self.steps > last_step)
+        ]
+        for name in released:
+            del self.holding[name]
+        jobs, self.next = (self.next, self.later) if computes else (self.next + self.later, [])
+        self.later = []
+        return jobs, released
 
-    def copied(self, leases: list[int]) -> None:
-        for lease in leases:
-            self.link.send("done", lease=lease, blocks=self.copying.pop(lease))
+    def between_steps(self) -> None:
+        self._poll()
+        self.next, self.later = self.next + self.later, []
+
+    def copied(self, lease: int, seconds: float) -> None:
+        blocks, then = self.copying.pop(lease)
+        then()
+        self.link.send("done", lease=lease, blocks=blocks, seconds=seconds)
         self._linger()
 
     def finish(self, request: Any) -> bool:
         """Returns whether the request's blocks must stay until a step releases it."""
         name = request.request_id
         self.prefilling.pop(name, None)
+        self._end_load(name)
         if not (it := self.open.pop(name, None)):
             return False
-        self._return_offer(it)
         if it.has_begun:
             self._tell(it)
             self._save(it)
@@ -175,10 +152,11 @@ class Scheduler:
         return name in self.holding
 
     def holds_blocks(self) -> bool:
-        return bool(self.holding)
+        return bool(self.holding or self.loads or self.copying)
 
     def wants_steps(self) -> bool:
-        return bool(self.copying or self.holding) or time.monotonic() < self.awake_until
+        until = max(self.awake_until, self.saving_until if self.open_saves else 0)
+        return self.holds_blocks() or time.monotonic() < until
 
     def _open(self, request: Any) -> Open | None:
         match (request.kv_transfer_params or {}).get("quillpath"):
@@ -186,6 +164,9 @@ class Scheduler:
                 pass
             case _:
                 return None
+        if lacking := [field for field in REQUEST_FIELDS if not hasattr(request, field)]:
+            self.decline(f"a vLLM whose requests have no {lacking[0]}")
+            return None
         # vLLM reads an adapter's files again whenever it has evicted it, and swaps its weights
         # under running requests. So nothing says which weights its blocks were computed with.
         is_plain = request.prompt_embeds is None and request.lora_request is None
@@ -193,9 +174,7 @@ class Scheduler:
         if request.num_preemptions or not (is_plain and is_usable):
             return None
         self.link.send("open", request=request.request_id, permit=permit)
-        waiting = (it for it in self.open.values() if not it.has_begun)
-        first = next((it for it in waiting if it.permit == permit), None)
-        it = self.open[request.request_id] = Open(request, permit, max(0, fewest), first)
+        it = self.open[request.request_id] = Open(request, permit, max(0, fewest))
         self._tell(it)
         return it
 
@@ -211,47 +190,94 @@ class Scheduler:
             self.link.send("blocks", request=request.request_id, tokens=tokens, hashes=hashes)
             it.told = end
 
+    def _load(self, it: Open, end: int) -> bool:
+        """Returns whether blocks are on their way. Without memory for them, vLLM has none for the
+        request either, and asks again."""
+        name, hashes = it.request.request_id, it.request.block_hashes
+        # A hybrid model's may reach beyond the hit, for want of a window or a state.
+        held = self.cache.leading(hashes[:end])
+        first = len(held)
+        if any(load.covers(hashes, first) for load in self.loads.values() if first < end):
+            return True
+        if load := self.cache.reserve(it.request, it.hit, held, end):
+            self.loads[name] = load
+            self.unanswered.add(name)
+            it.own, it.asks = min(it.own, it.hit) if it.asks else it.hit, it.asks + 1
+            self.link.send("ask", request=name, first=first, end=end, hit=it.hit)
+        return load is not None
+
+    def _offered(self, offer: dict[str, Any]) -> None:
+        lease, slots, group = offer["lease"], offer["slots"], offer.get("group", 0)
+        if not offer.get("more"):
+            self.unanswered.discard(offer["request"])
+        if load := self.loads.get(offer["request"]):
+            load.expects_more, load.heard_at = offer.get("more", False), time.monotonic()
+        if not load or not 0 < len(slots) <= len(load.blank):
+            return self.link.send("done", lease=lease, blocks=0)
+        blocks = load.take(len(slots))
+        self.next.append(Job(lease, group, True, _pairs(slots, blocks)))
+        self.copying[lease] = len(blocks), partial(load.fill, group, offer["first"], blocks)
+
+    def _export(self, export: dict[str, Any]) -> None:
+        lease, group = export["lease"], export.get("group", 0)
+        hashes = [] if isinstance(self.found, str) else export["hashes"]
+        if not (blocks := self.cache.leading(map(bytes.fromhex, hashes), group)):
+            return self.link.send("done", lease=lease, blocks=0)
+        self.cache.pool.touch(blocks)
+        self.later.append(Job(lease, group, False, _pairs(export["slots"], blocks)))
+        self.copying[lease] = len(blocks), partial(self.cache.release, blocks)
+
     def _save(self, it: Open) -> None:
-        if it.told > it.to_save:
-            it.to_save, it.open_saves = it.told, it.open_saves + 1
-            self.link.send("computed", request=it.request.request_id)
+        request = it.request
+        ends = partial(filter, partial(self.cache.may_end_at, request.block_hashes))
+        if not (last := next(ends(range(it.told, it.to_save, -1)), None)):
+            return
+        # vLLM keeps a hybrid model's state at a prompt's end, and where it parts from another.
+        fork = request.shared_prefix_boundary // self.block_tokens
+        forks = ends([fork] if it.to_save < fork < last else [])
+        self.link.send("computed", request=request.request_id, ends=[*forks, last])
+        it.to_save, it.open_saves, self.open_saves = last, it.open_saves + 1, self.open_saves + 1
+        self.saving_until = time.monotonic() + SAVE_PATIENCE_S
 
     def _linger(self) -> None:
         self.awake_until = time.monotonic() + LINGER_S
 
-    def _end_with_step(self, lease: int, blocks: int) -> None:
-        self.next.leases.append(lease)
-        self.copying[lease] = blocks
+    def _end_load(self, name: str) -> None:
+        if load := self.loads.pop(name, None):
+            load.end()
+            self.open[name].reached = max(self.open[name].reached, load.reached)
 
-    def _return_offer(self, it: Open) -> None:
-        if it.offer:
-            self.link.send("done", lease=it.offer.lease, blocks=0)
-        it.offer, it.asked_at = None, None
+    def _forget(self) -> None:
+        for name in list(self.loads):
+            self._end_load(name)
+        self.open, self.prefilling, self.unanswered = {}, {}, set()
+        self.open_saves, self.is_bridge_silent = 0, False
 
     def _poll(self) -> None:
-        # A new bridge takes every slot for its own, so the worker must first be done with them.
+        # A new bridge takes every slot for its own, so the workers must first be done with them.
         if not self.link.socket and not self.copying:
             self._connect()
         if self.link.flush():
             self._linger()
-        messages = self.link.receive()
+        messages, now = self.link.receive(), time.monotonic()
         if messages is None:
-            self.open, self.prefilling, self.exports = {}, {}, []
-            self.bridges_protocol = REQUIRES
+            self._forget()
         for message in messages or []:
+            self.is_bridge_silent, self.saving_until = False, now + SAVE_PATIENCE_S
             match message:
-                case {"welcome": {"protocol": protocol}}:
-                    self.bridges_protocol = protocol
                 case {"export": export}:
-                    self.exports.append(export)
+                    self._export(export)
+                case {"offer": offer}:
+                    self._offered(offer)
                 case {"saved": {"request": name}}:
+                    self.open_saves -= 1
                     if it := self.holding[name][0] if name in self.holding else self.open.get(name):
                         it.open_saves -= 1
-                case {"offer": {"request": name, "lease": lease, "first": first, "slots": slots}}:
-                    if (it := self.open.get(name)) and not it.has_begun:
-                        it.offer = Offer(lease, first, slots)
-                    else:
-                        self.link.send("done", lease=lease, blocks=0)
+        for name, load in list(self.loads.items()):
+            if load.expects_more and now - load.heard_at > PATIENCE_S:
+                self.is_bridge_silent, load.expects_more = True, False
+            if not load.expects_more and not load.pieces:
+                self._end_load(name)
 
     def _connect(self) -> None:
         if isinstance(self.found, str):
@@ -261,5 +287,17 @@ class Scheduler:
             if error := self.weights.exception():
                 self.decline(str(error))
             elif self.link.connect(self.found.memory):
-                own = {"protocol": PROTOCOL, "requires": REQUIRES, "release": RELEASE}
+                requires = HYBRIDS_REQUIRE if self.found.reaches else REQUIRES
+                own = {"protocol": PROTOCOL, "requires": requires, "release": RELEASE}
                 self.link.send("hello", weights=self.weights.result(), **own, **asdict(self.found))
+
+
+def _longest_hit(request: Any) -> int:
+    """The last token is always computed, and so are any whose log-probabilities are asked for."""
+    if hasattr(request, "get_max_cache_hit_length"):
+        return int(request.get_max_cache_hit_length())
+    return 0 if getattr(request, "skip_reading_prefix_cache", False) else request.num_tokens - 1
+
+
+def _pairs(slots: list[int], blocks: list[Any]) -> list[tuple[int, int]]:
+    return [(slot, block.block_id) for slot, block in zip(slots, blocks, strict=False)]

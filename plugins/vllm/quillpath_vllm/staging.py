@@ -8,10 +8,13 @@ import ctypes
 import fcntl
 import mmap
 import os
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import Any
 
 import torch
+
+from .layout import Layout
 
 # Linux's values. A Python that was built for an old C library, as conda's is, has none of these
 # names, and no `os.memfd_create`.
@@ -28,6 +31,9 @@ class Description:
     block_bytes: int
     slots: int
     engine_blocks: int
+    # vLLM's numbers of the groups, and the reach of each but the first.
+    groups: list[int]
+    reaches: list[int]
 
 
 def joined(ranks: list[Description | str]) -> Description | str:
@@ -40,10 +46,9 @@ def joined(ranks: list[Description | str]) -> Description | str:
     return replace(described[0], identity="\n".join(it.identity for it in described))
 
 
-def allocate(blocks: Any, ranks: int, most_bytes: int) -> str:
+def allocate(layout: Layout, ranks: int, most_bytes: int) -> str:
     """Returns a path that only this user can open. The memory goes away with its last process."""
-    count, layers, page_bytes = blocks.shape
-    block_bytes = ranks * layers * page_bytes
+    count, block_bytes = len(layout.views[0][0]), ranks * part_bytes(layout)
     libc = ctypes.CDLL(None, use_errno=True)
     if (fd := libc.memfd_create(b"quillpath", MFD_CLOEXEC | MFD_ALLOW_SEALING)) < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
@@ -53,25 +58,51 @@ def allocate(blocks: Any, ranks: int, most_bytes: int) -> str:
     return f"/proc/{os.getpid()}/fd/{fd}"
 
 
+def part_bytes(layout: Layout) -> int:
+    """A rank's part of a slot has room for a block of any group."""
+    return max(sum(map(_block_bytes, views)) for views in layout.views)
+
+
+def _block_bytes(view: Any) -> int:
+    return int(view.shape[1] * view.shape[2])
+
+
 class Staging:
-    """One rank's view. Its copies are synchronous, so on a GPU too they are ordered with the
-    model's kernels."""
+    """One rank's view."""
 
-    def __init__(self, blocks: Any, memory: str, rank: int, ranks: int) -> None:
-        self.blocks, self.memory, self.rank, self.ranks = blocks, memory, rank, ranks
-        with open(memory, "r+b") as file:
+    def __init__(self, layout: Layout, path: str, rank: int, ranks: int) -> None:
+        self.layout, self.path, self.ranks = layout, path, ranks
+        self.part_bytes, self.device = part_bytes(layout), layout.views[0][0].device
+        with open(path, "r+b") as file:
             mapped = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)
-        self.parts = torch.frombuffer(mapped, dtype=torch.uint8).reshape(-1, *blocks.shape[1:])
+        self.memory = torch.frombuffer(mapped, dtype=torch.uint8)
+        self.parts = self.memory.view(-1, self.part_bytes)[rank::ranks]
 
-    def describe(self, block_tokens: int, identity: str) -> Description:
-        count, layers, page_bytes = self.blocks.shape
-        block_bytes, slots = self.ranks * layers * page_bytes, len(self.parts) // self.ranks
-        return Description(self.memory, identity, block_tokens, block_bytes, slots, count)
+    def describe(self) -> Description:
+        layout = self.layout
+        return Description(
+            memory=self.path,
+            identity=layout.identity,
+            block_tokens=layout.block_tokens,
+            block_bytes=self.ranks * self.part_bytes,
+            slots=len(self.parts),
+            engine_blocks=len(layout.views[0][0]),
+            groups=[group.number for group in layout.groups],
+            reaches=[group.reach for group in layout.groups if group.reach],
+        )
 
-    def load(self, copies: list[tuple[int, int]]) -> None:
-        for slot, block in copies:
-            self.blocks[block] = self.parts[slot * self.ranks + self.rank]
+    def beside(self, parts: Any) -> list[list[tuple[Any, Any]]]:
+        """For each group, its views of the cache, each with the same layers' place in `parts`."""
 
-    def export(self, copies: list[tuple[int, int]]) -> None:
-        for slot, block in copies:
-            self.parts[slot * self.ranks + self.rank] = self.blocks[block]
+        def pair(views: list[Any]) -> Iterator[tuple[Any, Any]]:
+            start = 0
+            for view in views:
+                yield view, parts.narrow(1, start, _block_bytes(view)).unflatten(1, view.shape[1:])
+                start += _block_bytes(view)
+
+        return [list(pair(views)) for views in self.layout.views]
+
+    def paddings(self, parts: Any) -> list[Any]:
+        """For each group, what it leaves unused of `parts`."""
+        sizes = (sum(map(_block_bytes, views)) for views in self.layout.views)
+        return [parts.narrow(1, used, self.part_bytes - used) for used in sizes]

@@ -14,7 +14,7 @@ from typing import Any
 
 from . import paths
 from .callers import callers
-from .layout import Untested
+from .untested import Untested
 
 # The weights, and the files that say which of them are loaded and how.
 SUFFIXES = (".safetensors", ".bin", ".pt", ".gguf", "index.json", "config.json", "params.json")

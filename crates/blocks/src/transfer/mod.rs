@@ -28,8 +28,7 @@ use self::pace::{Direction, Pacer};
 pub use self::seal::DIGEST_BYTES;
 use self::seal::Sealer;
 pub use self::serve::{Ask, Loan, Source};
-pub use self::speed::Path;
-use self::speed::Speeds;
+pub use self::speed::{Path, Speed};
 use quillpath_node::link::{BulkPool, Network};
 
 /// The links that one call uses side by side, unless it needs more to reach every store.
@@ -83,7 +82,7 @@ pub struct Transfer {
     links: BulkPool,
     stores: watch::Receiver<Vec<Member>>,
     sealer: Sealer,
-    speeds: Speeds,
+    speeds: [Speed; 3],
     pacer: Pacer,
     reads: AtomicUsize,
 }
@@ -116,7 +115,7 @@ impl Transfer {
 
     /// In bytes a second, once something has moved that way.
     pub fn speed(&self, path: Path) -> Option<f64> {
-        self.speeds.of(path)
+        self.speeds[path as usize].get()
     }
 
     /// How many consecutive blocks the stores hold, from block `from` on. A router credits them
@@ -131,6 +130,17 @@ impl Transfer {
     pub fn kept(&self, chain: &Chain, from: usize, deadline: Instant) -> usize {
         let found = self.locate(chain, (from..usize::MAX, 0), (Purpose::Write, &[]), deadline);
         leading(&found).iter().map(|it| it.held().len()).sum()
+    }
+
+    /// For each chunk of these blocks, whether its home holds them all. It is empty without stores.
+    pub fn whole_chunks(
+        &self,
+        chain: &Chain,
+        blocks: Range<usize>,
+        deadline: Instant,
+    ) -> Vec<bool> {
+        let found = self.locate(chain, (blocks, 0), (Purpose::Write, &[]), deadline);
+        found.iter().map(|it| it.held() == it.wanted).collect()
     }
 
     /// Gives the stores those of `blocks` that they lack. The first is block `from` of the chain.
@@ -178,7 +188,7 @@ impl Transfer {
         }
         let after = count(&locate(deadline));
         let added = after.saturating_sub(before) * block_bytes;
-        self.speeds.note(Path::StoreWrite, added, began.elapsed());
+        self.speeds[Path::StoreWrite as usize].note(added, began.elapsed());
         after
     }
 
@@ -204,7 +214,7 @@ impl Transfer {
             }
         }
         let path = if let Holder::Stores = holder { Path::StoreRead } else { Path::PeerRead };
-        self.speeds.note(path, read.blocks * block_bytes, began.elapsed());
+        self.speeds[path as usize].note(read.blocks * block_bytes, began.elapsed());
         read
     }
 

@@ -25,13 +25,13 @@ struct Sums {
 }
 
 #[derive(Default)]
-pub struct Speeds(Mutex<[Option<Sums>; 3]>);
+pub struct Speed(Mutex<Option<Sums>>);
 
-impl Speeds {
+impl Speed {
     /// A call that moved nothing shows a miss or a failure, and not a speed.
-    pub fn note(&self, path: Path, moved: usize, took: Duration) {
+    pub fn note(&self, moved: usize, took: Duration) {
         if moved > 0 {
-            let (sums, last) = (&mut self.0.lock()[path as usize], Instant::now());
+            let (sums, last) = (&mut *self.0.lock(), Instant::now());
             let (bytes, seconds) = recent(*sums).map_or((0.0, 0.0), |it| (it.bytes, it.seconds));
             let (bytes, seconds) =
                 (bytes * DECAY + moved as f64, seconds * DECAY + took.as_secs_f64());
@@ -39,8 +39,9 @@ impl Speeds {
         }
     }
 
-    pub fn of(&self, path: Path) -> Option<f64> {
-        recent(self.0.lock()[path as usize]).map(|it| it.bytes / it.seconds)
+    /// In bytes a second.
+    pub fn get(&self) -> Option<f64> {
+        recent(*self.0.lock()).map(|it| it.bytes / it.seconds)
     }
 }
 
@@ -54,13 +55,13 @@ mod tests {
 
     #[test]
     fn a_slow_call_is_forgotten_even_if_no_other_follows() {
-        let speeds = Speeds::default();
-        speeds.note(Path::PeerRead, 10, Duration::from_secs(2));
-        assert_eq!(speeds.of(Path::PeerRead), Some(5.0));
+        let speed = Speed::default();
+        speed.note(10, Duration::from_secs(2));
+        assert_eq!(speed.get(), Some(5.0));
 
-        speeds.0.lock().iter_mut().flatten().for_each(|it| it.last -= MEMORY);
-        assert_eq!(speeds.of(Path::PeerRead), None);
-        speeds.note(Path::PeerRead, 1000, Duration::from_secs(1));
-        assert_eq!(speeds.of(Path::PeerRead), Some(1000.0));
+        speed.0.lock().iter_mut().for_each(|it| it.last -= MEMORY);
+        assert_eq!(speed.get(), None);
+        speed.note(1000, Duration::from_secs(1));
+        assert_eq!(speed.get(), Some(1000.0));
     }
 }
