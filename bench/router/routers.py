@@ -19,7 +19,7 @@ import cluster
 import peers
 
 ROOT = Path(__file__).resolve().parents[2]
-DRIVER = ROOT / "target/release/examples/router-bench"
+DRIVER = os.environ.get("BENCH_DRIVER", ROOT / "target/release/examples/router-bench")
 PUBLISHERS = Path(__file__).with_name("publishers.py")
 CORPUS = peers.FOLDER / "corpus.txt"
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
@@ -43,7 +43,7 @@ class Rig(ExitStack):
         super().__init__()
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="quillpath-")))
         self.log = self.enter_context((self.folder / "log").open("w"))
-        self.workers, self.router_pid = workers, 0
+        self.workers, self.router_pid, self.tokenizer = workers, 0, tokenizer()
         # The engines behind peers give every prompt the same answer.
         self.has_own_workers = False
         self.fleet = ["--count", workers, "--tokens-per-s", tokens_per_s]
@@ -86,6 +86,14 @@ class Rig(ExitStack):
         except Exception as error:
             raise RuntimeError(f"{error}: {self.log_ending()}") from None
 
+    def certify(self) -> tuple[Path, list[object]]:
+        """A certificate for clients to trust, and a router's flags to serve it."""
+        certificate, key = self.folder / "cert.pem", self.folder / "key.pem"
+        request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=localhost"
+        uses = "-addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
+        self.spawn(*f"{request} {uses}".split(), "-out", certificate, "-keyout", key).wait()
+        return certificate, ["--tls-cert", certificate, "--tls-key", key]
+
     def log_ending(self) -> str:
         return Path(self.log.name).read_text(errors="replace")[-1500:]
 
@@ -102,7 +110,7 @@ class Rig(ExitStack):
         return self.report(self.start_client(*flags, port=port))
 
     def start_client(self, *flags: object, port: int = PORT) -> Any:
-        inputs = ["--corpus", CORPUS, "--tokenizer", tokenizer(), "--port", port]
+        inputs = ["--corpus", CORPUS, "--tokenizer", self.tokenizer, "--port", port]
         pids = [f"--pids={pid}" for pid in self.router_pids()] if self.router_pid else []
         pipes: Any = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         check = ["--check"] if self.has_own_workers and port == PORT else []
@@ -118,7 +126,7 @@ class Rig(ExitStack):
 def quillpath(rig: Rig, *flags: object) -> None:
     ports = {"--http": PORT, "--admin": ADMIN_PORT, "--listen": LINK_PORT}
     addresses = [f"{flag}=127.0.0.1:{port}" for flag, port in ports.items()]
-    model = ["--founder", "--tokenizer", tokenizer()]
+    model = ["--founder", "--tokenizer", rig.tokenizer]
     rig.start_router(cluster.binary(), "router", "--name=router", *addresses, *model, *flags)
     rig.start_workers([DRIVER, "workers", f"--router=127.0.0.1:{LINK_PORT}", *rig.fleet])
     rig.has_own_workers = True

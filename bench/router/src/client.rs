@@ -35,6 +35,9 @@ pub struct Args {
     /// Use TLS, and trust this certificate for localhost
     #[arg(long)]
     certificate: Option<PathBuf>,
+    /// The tenant's key
+    #[arg(long)]
+    key: Option<String>,
     /// The router's processes
     #[arg(long, value_delimiter = ',')]
     pids: Vec<u32>,
@@ -81,6 +84,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Box::leak(Box::new(Run { args, prompts, sample, body_bytes, refusals, open, most_open }));
     run.warm_up().await?;
     run.body_bytes.store(0, Relaxed);
+    run.refusals.store(0, Relaxed);
     run.sample.take();
     let (start, cpu_before) = (Instant::now(), run.router_cpu_ms()?);
     let end = start + Duration::from_secs_f64(run.args.seconds);
@@ -115,7 +119,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "most_open": run.most_open.load(Relaxed),
     });
     if run.args.check {
-        report["checked"] = run.sample.check(&run.args.prompts.tokenizer)?.into();
+        report["checked"] =
+            run.sample.check(&run.args.prompts.tokenizer, run.args.prompts.form)?.into();
     }
     println!("{report}");
     Ok(())
@@ -200,7 +205,9 @@ impl Run {
         end: Instant,
     ) -> anyhow::Result<Vec<Duration>> {
         let (mut connection, mut latencies) = (self.connect().await?, Vec::new());
-        while let Some(due) = Some(claim_arrival(&next_arrival, rate)).filter(|&due| due <= end) {
+        while let Some(due) =
+            Some(claim_arrival(&next_arrival, rate)).filter(|&due| due.max(Instant::now()) <= end)
+        {
             tokio::time::sleep_until(due.into()).await;
             let body = self.prompts.body(self.prompts.draw_repository());
             self.exchange(&mut connection, body).await?;
@@ -236,14 +243,18 @@ impl Run {
         let length: usize = body.iter().map(Bytes::len).sum();
         self.body_bytes.fetch_add(length, Relaxed);
         let frames = stream::iter(body.clone().into_iter().map(|piece| Ok(Frame::data(piece))));
-        let request = Request::post(self.prompts.path())
+        let mut request = Request::post(self.prompts.path());
+        if let Some(key) = &self.args.key {
+            request = request.header("authorization", format!("Bearer {key}"));
+        }
+        let request = request
             .header("host", "localhost")
             .header("content-type", "application/json")
             .header("content-length", length)
             .body(StreamBody::new(frames).boxed())?;
         connection.ready().await?;
         let response = connection.send_request(request).await?;
-        let status = response.status();
+        let (status, closes) = (response.status(), response.headers().contains_key("connection"));
         self.most_open.fetch_max(self.open.fetch_add(1, Relaxed) + 1, Relaxed);
         let (mut frames, mut answer) = (response.into_body(), Vec::new());
         while let Some(frame) = frames.frame().await {
@@ -252,7 +263,9 @@ impl Run {
         self.open.fetch_sub(1, Relaxed);
         if self.args.count_refusals && status == StatusCode::TOO_MANY_REQUESTS {
             self.refusals.fetch_add(1, Relaxed);
-            *connection = self.connect().await?;
+            if closes {
+                *connection = self.connect().await?;
+            }
             return Ok(());
         }
         let is_whole = self.args.prompts.form != Form::Stream

@@ -5,6 +5,7 @@ mod client;
 mod decoder;
 mod engines;
 mod prompts;
+mod sessions;
 mod workers;
 
 use std::time::Duration;

@@ -9,6 +9,7 @@ use quillpath_prompt::Tokenizer;
 use serde_json::json;
 
 use crate::MODEL;
+use crate::sessions::Sessions;
 
 pub const STREAM_TOKENS: u32 = 200;
 pub const STREAM_OPENING: &str = "stream-this";
@@ -26,6 +27,12 @@ pub enum Form {
     Ids,
     /// Chat with 20 tools, and the repository spread over 300 messages
     Agent,
+    /// An agent's next turn, with one more call than its last, as a chat
+    TurnChat,
+    /// The same as Messages
+    TurnMessages,
+    /// The same as Responses
+    TurnResponses,
     /// A chat sent to /tokenize
     Tokenize,
     /// A short chat whose answer is streamed
@@ -47,6 +54,9 @@ pub struct Args {
     /// With Zipf popularity. With none, no two prompts share even their first block
     #[arg(long, default_value_t = 300)]
     pub repositories: usize,
+    /// Give each repository from half to one and a half times its usual length
+    #[arg(long)]
+    vary: bool,
 }
 
 pub struct Prompts {
@@ -59,6 +69,8 @@ pub struct Prompts {
     /// Cumulative, by repository.
     popularity: Vec<f64>,
     tools: Bytes,
+    varies: bool,
+    sessions: Option<Sessions>,
 }
 
 impl Prompts {
@@ -100,6 +112,8 @@ impl Prompts {
             units,
             popularity: shares.collect(),
             tools,
+            varies: args.vary,
+            sessions: Sessions::new(args.form, args.repositories),
         })
     }
 
@@ -107,6 +121,8 @@ impl Prompts {
         match self.form {
             Form::Ids => "/v1/completions",
             Form::Tokenize => "/tokenize",
+            Form::TurnMessages => "/v1/messages",
+            Form::TurnResponses => "/v1/responses",
             _ => "/v1/chat/completions",
         }
     }
@@ -119,10 +135,17 @@ impl Prompts {
 
     /// The pieces of a body. The long ones are not copied.
     pub fn body(&self, repository: u64) -> Vec<Bytes> {
+        if let Some(sessions) = &self.sessions {
+            let text = |tokens| self.passage(fastrand::u64(..), tokens).concat();
+            return sessions.next_turn(repository as usize, text);
+        }
         let system = if self.popularity.is_empty() { repository } else { u64::MAX };
         let system = self.passage(system, self.tokens / 6);
         let question = self.passage(fastrand::u64(..), QUESTION_TOKENS.min(self.tokens));
-        let files = self.tokens - self.tokens / 6;
+        let mut files = self.tokens - self.tokens / 6;
+        if self.varies {
+            files = files / 2 + fastrand::Rng::with_seed(repository).usize(..=files);
+        }
         let next = |role| vec![Bytes::from(format!(r#""}},{{"role":"{role}","content":""#))];
         let text = |text: &str| vec![Bytes::from(text.to_owned())];
         let opening = |fields: &str| text(&format!(r#"{{"model":"{MODEL}",{fields}"#));

@@ -1,0 +1,122 @@
+"""What requests and refusals cost at a fixed rate, and what a router answers in an overload."""
+
+import argparse
+import ctypes
+import os
+import re
+import time
+from collections import defaultdict
+from statistics import median
+
+import cluster
+import routers
+from routers import ADMIN_PORT, LINK_PORT, PORT, ROOT, Rig
+
+SEEN = ["--form=own-message", "--vary", "--repositories=20", "--warm-up=60"]
+TURN = ["--repositories=16", "--warm-up=64"]
+LOADS = {
+    "seen chat": [*SEEN, "--rate=1000"],
+    "turn, Messages": ["--form=turn-messages", *TURN, "--rate=200"],
+    "turn, chat": ["--form=turn-chat", *TURN, "--rate=200"],
+    "turn, Responses": ["--form=turn-responses", *TURN, "--rate=200"],
+    "refusal": [*SEEN, "--rate=1500"],
+}
+SET_UPS = {
+    "embedded": list(LOADS),
+    "model": ["seen chat", "turn, Messages", "turn, chat"],
+    "TLS": ["seen chat", "turn, Messages", "refusal"],
+    "bridged": ["seen chat", "turn, Messages"],
+}
+TENANTS = """
+[tenants.free]
+keys = ["free"]
+[tenants.over]
+keys = ["over"]
+requests_per_minute = 1
+"""
+
+
+def cpu_seconds(pid: int) -> float:
+    clock = ctypes.c_int()
+    ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock))
+    return time.clock_gettime(clock.value)
+
+
+def start(rig: Rig, binary: str, set_up: str) -> tuple[list[int], list[object]]:
+    """The build's own workers or bridges, so that any release can be timed. Gives their processes,
+    and the client's flags."""
+    rig.environment |= {"QUILLPATH_FOUNDER": "true"}
+    (tenants := rig.folder / "tenants.toml").write_text(TENANTS)
+    (secret := rig.folder / "secret").write_text(os.urandom(32).hex())
+    ports = {"--http": PORT, "--admin": ADMIN_PORT, "--listen": LINK_PORT}
+    own: list[object] = [f"{flag}=127.0.0.1:{port}" for flag, port in ports.items()]
+    client: list[object] = []
+    if set_up != "model":
+        rig.tokenizer = ROOT / "crates/prompt/vocabulary"
+    if set_up == "TLS":
+        certificate, flags = rig.certify()
+        own, client = own + flags, ["--certificate", certificate]
+    roles: list[list[object]]
+    if set_up == "bridged":
+        rig.start_engines()
+        roles = [["bridge", f"--engine={url}", "--tenant=default"] for url in rig.urls]
+    else:
+        own += ["--tenants", tenants]
+        worker = ["worker", "--profile=light", "--speed=1000", "--block-secret-file", secret]
+        roles = [worker] * rig.workers
+    rig.start_router(binary, "router", "--name=router", "--tokenizer", rig.tokenizer, *own)
+    node = [f"--routers=127.0.0.1:{LINK_PORT}", "--listen=127.0.0.1:0"]
+    pids = []
+    for port, role in enumerate(roles, 7000):
+        pids.append(
+            rig.spawn(binary, *role, *node, f"--name=w{port}", f"--admin=127.0.0.1:{port}").pid
+        )
+    for port in [*range(7000, 7000 + rig.workers), ADMIN_PORT]:
+        rig.await_router("/ready", bool, port)
+    return pids, client
+
+
+def request_costs(args: argparse.Namespace) -> dict[str, float]:
+    """CPU-µs a request."""
+    builds = [str(cluster.binary()), *args.against]
+    runs: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for set_up, names in SET_UPS.items():
+        names = [it for it in names if re.search(args.rows, f"{set_up}: {it}")]
+        for build in builds * args.repeats if names else []:
+            with Rig(2) as rig:
+                pids, client = start(rig, build, set_up)
+                for name in names:
+                    key = ["--key", "over" if name == "refusal" else "free"] * (set_up != "bridged")
+                    flags = [*client, *key, *LOADS[name], "--count-refusals", "--connections=64"]
+                    before = sum(map(cpu_seconds, pids))
+                    report = rig.send(*flags, f"--seconds={args.seconds}")
+                    assert report["refusals"] == report["requests"] * (name == "refusal"), report
+                    runs[f"{set_up}: {name}"][build].append(1000 * report["cpu_ms"])
+                    if set_up == "bridged":
+                        # This includes the warm-up.
+                        cost = (sum(map(cpu_seconds, pids)) - before) / (report["requests"] + 60)
+                        runs[f"bridge: {name}"][build].append(1e6 * cost)
+    for row, costs in runs.items():
+        cells = (f"{median(it):7.0f} ({min(it):.0f}-{max(it):.0f})" for it in costs.values())
+        print(f"{row:28}", *(f"{it:22}" for it in cells), flush=True)
+    return {row: median(costs[builds[0]]) for row, costs in runs.items()}
+
+
+def overload(args: argparse.Namespace) -> dict[str, float]:
+    """Checked answers a second from one thread, at its most and when it is offered twice that."""
+    results = {}
+    for name in ("seen chat", "turn, Messages"):
+        with Rig(16) as rig:
+            rig.environment["TOKIO_WORKER_THREADS"] = "1"
+            routers.quillpath(rig)
+            del rig.environment["TOKIO_WORKER_THREADS"]
+            load = LOADS[name][:-1]
+            most = rig.send(*load, "--connections=32", f"--seconds={args.seconds}")["rate"]
+            flood = [f"--rate={2 * most}", "--connections=12000", "--count-refusals"]
+            report = rig.send(*load, *flood, f"--seconds={5 * args.seconds}")
+        answered = report["rate"] * (1 - report["refusals"] / report["requests"])
+        figures = {"most": most, "offered": report["rate"], "answered": answered}
+        results |= {
+            f"{name}: {key}": it for key, it in (figures | {"p99_ms": report["p99_ms"]}).items()
+        }
+    return results
