@@ -37,7 +37,7 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use quillpath_core::Tenant;
 use quillpath_core::ledger::Retired;
-use quillpath_prompt::{Encoder, Tokenizer};
+use quillpath_prompt::{Encoder, Histories, Tokenizer};
 use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
@@ -117,7 +117,7 @@ pub struct ApiArgs {
     pub request_log: Option<PathBuf>,
 
     /// Memory for remembering what prompts' openings tokenised to [default: an eighth of the
-    /// host's or cgroup's memory, up to 1280]
+    /// host's or cgroup's memory, up to 1600]
     #[arg(long, value_name = "MIB")]
     pub memo_mib: Option<u32>,
 
@@ -179,7 +179,7 @@ impl Sizes {
         let affordable = (memory / 8 / http::BUFFER_BYTES).min(100_000);
         let connections = args.max_connections.map_or(affordable, |count| count as usize);
         Self {
-            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1280 << 20)),
+            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1600 << 20)),
             // The most holds 50,000 streams with prompts of 140 KB.
             request_bytes: bytes(args.request_mib, (memory / 3).min(24 << 30)),
             // Fewer could not be divided between tenants.
@@ -206,6 +206,7 @@ pub struct Api {
     origins: Vec<Origin>,
     max_wait: Duration,
     batching: Batching,
+    histories: Arc<Histories>,
     default_encoder: Encoder,
     model_encoders: Vec<(String, Encoder)>,
     aliases: Vec<Alias>,
@@ -224,7 +225,8 @@ impl Api {
         let tls = tls.map(|(certificate, key)| http::tls_acceptor(certificate, key)).transpose()?;
         let sizes = Sizes::new(args, host::memory_bytes(), OpenFiles::of_process().clients);
         tracing::info!(?sizes, "sized the client port");
-        let memo_bytes = sizes.memo_bytes / (1 + args.model_tokenizer.len());
+        let history_bytes = sizes.memo_bytes / 5;
+        let memo_bytes = (sizes.memo_bytes - history_bytes) / (1 + args.model_tokenizer.len());
         let encoder =
             |folder| anyhow::Ok(Encoder::new(Arc::new(Tokenizer::load(folder)?), memo_bytes));
         let default_encoder = encoder(args.tokenizer.as_deref())?;
@@ -254,6 +256,7 @@ impl Api {
             origins: args.clients.allow_origin.clone(),
             max_wait: Duration::from_secs_f32(args.clients.max_wait_s),
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
+            histories: Histories::new(history_bytes),
             default_encoder,
             model_encoders,
             aliases: args.model_alias.clone(),
@@ -280,11 +283,12 @@ impl Api {
     }
 
     pub fn memo_bytes(&self) -> usize {
-        self.encoders().map(Encoder::memo_bytes).sum()
+        self.encoders().map(Encoder::memo_bytes).sum::<usize>() + self.histories.bytes()
     }
 
     /// Drops these tenants from the memos. It may take a while.
     pub fn retire(&self, retired: &Retired) {
+        self.histories.retire(retired);
         self.encoders().for_each(|encoder| encoder.retire(retired));
     }
 

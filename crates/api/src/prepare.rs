@@ -124,14 +124,23 @@ impl<B: Backend> Service<B> {
         }
         let (account, id, is_codex) = (room.account.clone(), head.answer_id, head.is_codex);
         let day = head.last_event_id.as_deref().and_then(day_of);
-        let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
-            Some(body) => self.begin(tenant, id, day, is_codex, body)?,
+        let (kind, histories) = (shape.kind(), &self.api.histories);
+        let recalled = histories.recall(kind, &tenant, &bytes);
+        let begun = recalled.and_then(|it| self.begin(tenant.clone(), id, day, is_codex, it).ok());
+        let (mut asked, mut pending) = match begun {
+            Some(begun) => begun,
+            None if let Some(body) = Body::parse_if_light(kind, &bytes)? => {
+                let body = histories.watch(kind, &tenant, body);
+                self.begin(tenant, id, day, is_codex, body)?
+            }
             None => {
                 room.hold(bytes.len() + rendering_bytes(&bytes))?;
                 let (service, bytes) = (self.clone(), bytes.clone());
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
                 let work = move || {
-                    service.begin(tenant, id, day, is_codex, Body::parse(shape.kind(), bytes)?)
+                    let body =
+                        service.api.histories.watch(kind, &tenant, Body::parse(kind, bytes)?);
+                    service.begin(tenant, id, day, is_codex, body)
                 };
                 account.turns.on_thread(Line::Parse, patience, work).await?
             }

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minijinja::Value;
 use quillpath_core::MAX_OUTPUT_TOKENS;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::chat::{Chat, Part};
+use crate::chat::Chat;
 use crate::cost::{self, Effort};
 use crate::error::Fault;
 use crate::formats::{Translation, anthropic, openai, responses};
+use crate::history::{Items, Trail, list_name};
 use crate::ids::UnreadIds;
 use crate::json::read::{self, Read, flag, integer, string};
-use crate::json::{self, ParseError, Parser, Record, Spellings};
+use crate::json::{self, Outline, ParseError, Parser, Record, Spellings};
 use crate::text::{Text, utf8};
 use crate::{BadRequest, Dialect, ToolAlias, chat_format};
 
@@ -95,6 +96,9 @@ pub(crate) struct Content {
     pub spellings: Option<Spellings>,
     pub body_bytes: usize,
     pub structure_bytes: usize,
+    /// Only for what may be an agent's turn.
+    pub items: Option<Items>,
+    pub trail: Option<Trail>,
 }
 
 pub(crate) enum Input {
@@ -127,15 +131,11 @@ impl Body {
     /// A hash of what every request of a conversation has in common: the client's name for the
     /// session, or else a chat's first message from the user.
     pub fn conversation(&self) -> Option<u64> {
-        let texts = match (&self.session, &self.content.input) {
-            (Some(session), _) => return Some(xxh3_64(session.as_bytes())),
-            (None, Input::Chat(chat)) => &chat.messages.iter().find(|it| it.is("user"))?.content,
-            _ => return None,
-        };
-        Some(texts.parts.iter().fold(0, |hash, part| match part {
-            Part::Text(text) => xxh3_64_with_seed(text.as_bytes(), hash),
-            _ => hash,
-        }))
+        match (&self.session, &self.content.input) {
+            (Some(session), _) => Some(xxh3_64(session.as_bytes())),
+            (None, Input::Chat(chat)) => chat.first_question(),
+            _ => None,
+        }
     }
 
     /// It is none if the body takes more than `effort`.
@@ -148,6 +148,7 @@ impl Body {
         parser.spellings = is_translated.then(|| Spellings::new(bytes.clone()));
         // `/tokenize` takes no shortcut, so that the others can be checked against it.
         let cut = (kind == Kind::Completion).then(|| UnreadIds::cut_from(&bytes)).flatten();
+        parser.outline = list_name(kind).map(|list| Outline { list, ..Outline::default() });
         let parsed = parser.parse(cut.as_ref().map_or(&bytes[..], |(_, rest)| rest));
         let value = match parsed {
             Ok(value) => value,
@@ -189,6 +190,7 @@ pub(crate) fn is_true_to_engines(value: &Value) -> bool {
 impl Reader<'_> {
     fn body(mut self, bytes: Bytes, ids: Option<UnreadIds>, effort: Effort) -> Read<Body> {
         let (kind, fields) = (self.kind, self.fields);
+        let items = self.parser.outline.take().and_then(|it| Items::of(kind, fields, it));
         let (mut aliases, mut echo, mut prompts) = (Vec::new(), String::new(), 1);
         let (mut loss, mut routine_loss) = (None, None);
         // Only Codex sends this field, which OpenAI's API does not document.
@@ -274,6 +276,8 @@ impl Reader<'_> {
                 spellings: self.parser.spellings.take(),
                 body_bytes: bytes.len(),
                 structure_bytes: self.parser.used_bytes(),
+                items,
+                trail: None,
             }),
             bytes,
             dialect: Dialect::default(),

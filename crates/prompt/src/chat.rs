@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use minijinja::Value;
 use quillpath_core::offer::Reasoning;
 use smallvec::{SmallVec, smallvec};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use crate::body::{Body, Input};
 use crate::json::{self, Record};
@@ -29,6 +29,8 @@ pub(crate) struct Chat {
     pub variables: Record,
     /// Whether it came in another format, and so may be rearranged to suit the template.
     pub is_converted: bool,
+    /// Whether it was converted with a result that answers none of the calls just before it.
+    pub has_stray_results: bool,
     /// Where the engine that it is written for leaves reasoning.
     pub reasoning: Reasoning,
     /// The function that stands for a format, if the model may also call tools.
@@ -106,6 +108,15 @@ impl Body {
 impl Chat {
     pub fn new(messages: Vec<Message>) -> Self {
         Self { messages, add_generation_prompt: true, ..Self::default() }
+    }
+
+    /// A hash of the user's first message.
+    pub fn first_question(&self) -> Option<u64> {
+        let parts = &self.messages.iter().find(|it| it.is("user"))?.content.parts;
+        Some(parts.iter().fold(0, |hash, part| match part {
+            Part::Text(text) => xxh3_64_with_seed(text.as_bytes(), hash),
+            _ => hash,
+        }))
     }
 
     pub fn may_call(&self) -> bool {

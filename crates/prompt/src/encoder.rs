@@ -103,8 +103,13 @@ impl Request {
         let day = tokenizer.is_dated(content).then(|| day.unwrap_or_else(Day::today));
         let is_unchecked = tokenizer.cannot_check(content, *reader);
         let can_hit = !content.is_scored || *reader == Reader::StandIn;
-        let Some((rendering, is_rendered)) =
-            tokenizer.render(content, *reader, self.dialect, (effort, day.unwrap_or_default()))?
+        let Some((rendering, is_rendered)) = tokenizer.render(
+            content,
+            *reader,
+            self.dialect,
+            (effort, day.unwrap_or_default()),
+            Some(self.root),
+        )?
         else {
             return Ok(Pending {
                 reader: *reader,

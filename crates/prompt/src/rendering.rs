@@ -7,14 +7,15 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use quillpath_core::MAX_PROMPT_TOKENS;
 use quillpath_core::model::ModelSpec;
+use quillpath_core::{BlockKey, MAX_PROMPT_TOKENS};
 
 use crate::body::{Content, Input};
 use crate::chat::Chat;
 use crate::cost::{self, Effort, MAX_KEYED_BYTES, WORD_WINDOW_BYTES};
 use crate::fit::Abilities;
 use crate::formats::openai;
+use crate::history::{Circumstances, Sight, Trail};
 use crate::ids::UnreadIds;
 use crate::template::{Bounds, Template};
 use crate::text::utf8;
@@ -57,6 +58,7 @@ impl Tokenizer {
         reader: Reader,
         dialect: Dialect,
         (effort, day): (Effort, Day),
+        root: Option<BlockKey>,
     ) -> Result<Option<(Rendering, bool)>, BadRequest> {
         let is_strict = reader == Reader::StandIn;
         let loss = content.loss.as_ref().or(content.routine_loss.as_ref());
@@ -78,30 +80,31 @@ impl Tokenizer {
                 ));
             }
             Input::Text(text) => Bytes::from_owner(text.clone()),
-            // Always rendered afresh: a template may let any message change the text of any other.
             Input::Chat(chat) => {
-                dialect.check_chat(chat)?;
-                let chat = self.arranged(chat, reader, dialect);
-                // A template adds about as much as JSON does, and some instructions of its own.
-                let expected_bytes = content.body_bytes + 2048;
-                let bounds =
-                    Bounds { effort, day, expected_bytes, max_bytes: content.max_rendered_bytes() };
-                match self
-                    .template(&chat)
-                    .and_then(|template| template.render(&chat, dialect, bounds))
-                {
-                    Ok(Some(text)) => {
-                        if let Some(template) = self.known_template(&chat, reader)
-                            && chat.is_converted
-                            && template.check_whole(&chat, dialect, bounds)?.is_none()
-                        {
-                            return Ok(None);
-                        }
-                        text.into()
+                let locality = self.template(chat).ok().and_then(|it| it.locality.as_ref());
+                let (trail, manner) = (content.trail.as_ref(), (dialect, chat.reasoning));
+                let learns = trail.and(locality).filter(|it| Trail::middle(content, it).is_some());
+                let mut sight =
+                    Sight { leavings: learns.map(|_| String::new()), ..Sight::default() };
+                let rendered =
+                    self.render_chat(content, chat, (reader, dialect, effort, day), &mut sight)?;
+                let doubt = || BadRequest::new("the conversation has to be read whole");
+                match (rendered, trail.zip(root)) {
+                    (Some(Ok(text)), Some((trail, root))) => {
+                        let circumstances = Circumstances { root, reader, manner, day };
+                        let text = trail
+                            .complete_text(content, circumstances, &sight, text)
+                            .ok_or_else(doubt)?;
+                        learns.and_then(|it| {
+                            trail.learn(self, content, it, circumstances, &sight, &text)
+                        });
+                        text
                     }
-                    Ok(None) => return Ok(None),
-                    Err(error) if is_strict => return Err(error),
-                    Err(_) => {
+                    _ if trail.is_some_and(Trail::is_shortened) => return Err(doubt()),
+                    (Some(Ok(text)), None) => text,
+                    (None, _) => return Ok(None),
+                    (Some(Err(error)), _) if is_strict => return Err(error),
+                    (Some(Err(_)), _) => {
                         is_rendered = false;
                         chat.outline().into()
                     }
@@ -119,24 +122,52 @@ impl Tokenizer {
         Ok(Some((Rendering::Text(text.slice(..end)), is_rendered)))
     }
 
+    /// The inner error is the template's own, which an engine's may not share.
+    pub(crate) fn render_chat(
+        &self,
+        content: &Content,
+        chat: &Chat,
+        (reader, dialect, effort, day): (Reader, Dialect, Effort, Day),
+        sight: &mut Sight,
+    ) -> Result<Option<Result<Bytes, BadRequest>>, BadRequest> {
+        dialect.check_chat(chat)?;
+        let chat = self.arranged(chat, reader, dialect);
+        // A template adds about as much as JSON does, and some instructions of its own.
+        let expected_bytes = content.body_bytes + 2048;
+        let bounds =
+            Bounds { effort, day, expected_bytes, max_bytes: content.max_rendered_bytes() };
+        let rendered = self.template(&chat).and_then(|it| it.render(&chat, dialect, bounds, sight));
+        if let (Ok(Some(_)), Some(template)) = (&rendered, self.known_template(&chat, reader))
+            && chat.is_converted
+            && template.check_whole(&chat, dialect, bounds, sight)?.is_none()
+        {
+            return Ok(None);
+        }
+        Ok(rendered.map(|it| it.map(Bytes::from)).transpose())
+    }
+
     /// The body to send an engine: a completion or a chat completion that renders as `body` does.
     pub(crate) fn engine_json(&self, body: &Body, reader: Reader) -> Bytes {
-        let Input::Chat(chat) = &body.content.input else { return body.bytes.clone() };
+        let Content { input, given, settings, spellings, trail, body_bytes, .. } = &*body.content;
+        let Input::Chat(chat) = input else { return body.bytes.clone() };
         // Calls are spelt a little longer in a chat.
-        let expected_bytes = body.bytes.len() * 9 / 8 + 2048;
-        if let Some(given) = body.content.given.as_ref().filter(|_| reader == Reader::Engine) {
-            let chat = self.arranged(chat, reader, body.dialect);
-            let write = |out: &mut json::Writer| chat_format::write(out, given, &chat);
-            return json::compact_with(expected_bytes, None, write).into();
+        let expected_bytes = body_bytes * 9 / 8 + 2048;
+        let arranged = || self.arranged(chat, reader, body.dialect);
+        let json = match (given.as_ref().filter(|_| reader == Reader::Engine), settings) {
+            (Some(given), _) => json::compact_with(expected_bytes, None, |out| {
+                chat_format::write(out, given, &arranged())
+            }),
+            (None, Some(settings)) => {
+                json::compact_with(expected_bytes, spellings.as_ref(), |out| {
+                    openai::write_chat(out, &arranged(), &body.engine_settings(settings))
+                })
+            }
+            (None, None) => return body.bytes.clone(),
+        };
+        match trail {
+            Some(trail) => trail.complete_json((body.dialect, chat.reasoning), json.into()),
+            None => json.into(),
         }
-        let Some(settings) = &body.content.settings else { return body.bytes.clone() };
-        let chat = self.arranged(chat, reader, body.dialect);
-        let (settings, spellings) =
-            (body.engine_settings(settings), body.content.spellings.as_ref());
-        json::compact_with(expected_bytes, spellings, |out| {
-            openai::write_chat(out, &chat, &settings)
-        })
-        .into()
     }
 
     fn arranged<'a>(&self, chat: &'a Chat, reader: Reader, dialect: Dialect) -> Cow<'a, Chat> {

@@ -3,6 +3,7 @@
 use std::io;
 
 use anyhow::Context;
+use minijinja::machinery::parse;
 use minijinja::syntax::SyntaxConfig;
 use minijinja::{Environment, Error, ErrorKind, Value};
 use minijinja_contrib::pycompat;
@@ -12,6 +13,7 @@ use crate::chat::{Chat, Message};
 use crate::cost::Effort;
 use crate::date::{self, Day};
 use crate::fit::Abilities;
+use crate::history::{Locality, Sight};
 use crate::json::{Record, list, read};
 use crate::needs::Needs;
 use crate::prefill::Prefill;
@@ -27,6 +29,7 @@ pub(crate) struct Template {
     needs: Needs,
     pub abilities: Abilities,
     pub is_dated: bool,
+    pub locality: Option<Locality>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +72,7 @@ impl Template {
         // Jinja reads every kind of line break in a template as a line feed.
         let source = source.replace("\r\n", "\n");
         let needs = Needs::of(&source);
+        let locality = parse(&source, NAME, syntax.clone()).ok().and_then(|it| Locality::of(&it));
         lists::made_eager(&source, syntax)
             .and_then(|eager| Ok(environment.add_template_owned(NAME, eager)?))
             .context("the chat template is not valid")?;
@@ -78,14 +82,21 @@ impl Template {
             environment
         });
         let is_dated = source.contains(date::FUNCTION);
-        let mut template = Self { light, full, needs, abilities: Abilities::default(), is_dated };
+        let mut template =
+            Self { light, full, needs, abilities: Abilities::default(), is_dated, locality };
         let (effort, day) = (Effort::Full, Day::default());
         let bounds = Bounds { effort, day, expected_bytes: 0, max_bytes: usize::MAX };
         template.abilities = Abilities::probe(&source, |chat| {
-            String::from_utf8(template.render(chat, Dialect::Vllm, bounds).ok()??).ok()
+            String::from_utf8(
+                template.render(chat, Dialect::Vllm, bounds, &mut Sight::default()).ok()??,
+            )
+            .ok()
         });
         let question = Chat::new(vec![Message::new("user", Text::from("<probed>"))]);
-        let text = template.render(&question, Dialect::Sglang, bounds).ok().flatten();
+        let text = template
+            .render(&question, Dialect::Sglang, bounds, &mut Sight::default())
+            .ok()
+            .flatten();
         template.abilities.needs_lists = text.is_none_or(|it| !utf8(&it).contains("<probed>"));
         Ok(template)
     }
@@ -96,8 +107,10 @@ impl Template {
         chat: &Chat,
         dialect: Dialect,
         bounds: Bounds,
+        sight: &mut Sight,
     ) -> Result<Option<Vec<u8>>, BadRequest> {
-        let mut variables = (dialect.variables(chat, &self.needs))
+        sight.variables = dialect.variables(chat, &self.needs);
+        let mut variables = (sight.variables.clone())
             .with(python::MAX_BYTES, bounds.max_bytes)
             .with(date::VARIABLE, bounds.day.0);
         // SGLang adds the last message's text to the rendering of the others.
@@ -105,15 +118,15 @@ impl Template {
             chat.continue_final_message && matches!(dialect, Dialect::Vllm | Dialect::LlamaCpp);
         let prefill = is_cut.then(|| Prefill::tag(&mut variables)).transpose()?;
         let outcome = match dialect {
-            Dialect::Vllm | Dialect::LlamaCpp => self.run(variables, bounds),
+            Dialect::Vllm | Dialect::LlamaCpp => self.run(variables, bounds, sight),
             // SGLang tries again with tools as bare functions, which some templates expect.
             Dialect::Sglang | Dialect::OldSglang => {
-                self.run(variables.clone(), bounds).or_else(|error| {
+                self.run(variables.clone(), bounds, sight).or_else(|error| {
                     let tools = variables.get("tools").and_then(|tools| read::items(tools).ok());
                     let tools =
                         tools.filter(|_| error.kind() != ErrorKind::OutOfFuel).ok_or(error)?;
                     let bare = list(tools.iter().flat_map(|tool| tool.get_attr("function")));
-                    self.run(variables.clone().with("tools", bare), bounds)
+                    self.run(variables.clone().with("tools", bare), bounds, sight)
                 })
             }
         };
@@ -151,14 +164,17 @@ impl Template {
         chat: &Chat,
         dialect: Dialect,
         bounds: Bounds,
+        sight: &mut Sight,
     ) -> Result<Option<()>, BadRequest> {
         let check = &self.abilities.check;
         let bounds = Bounds { expected_bytes: 0, ..bounds };
-        let marked = self.render(&check.marked(chat), dialect, bounds)?;
+        let given = std::mem::take(&mut sight.variables);
+        let marked = self.render(&check.marked(chat), dialect, bounds, sight)?;
+        sight.variables = given;
         marked.map(|marked| check.verify(chat, &marked)).transpose()
     }
 
-    fn run(&self, variables: Record, bounds: Bounds) -> Result<Vec<u8>, Error> {
+    fn run(&self, variables: Record, bounds: Bounds, sight: &mut Sight) -> Result<Vec<u8>, Error> {
         let environment = match bounds.effort {
             Effort::Light => &self.light,
             Effort::Full => &self.full,
@@ -167,7 +183,13 @@ impl Template {
             bytes: Vec::with_capacity(bounds.expected_bytes),
             max_bytes: bounds.max_bytes,
         };
-        environment.get_template(NAME)?.render_captured_to(Value::from(variables), &mut text)?;
+        let messages = variables.get("messages").and_then(Value::len).unwrap_or(0);
+        let ended = environment
+            .get_template(NAME)?
+            .render_captured_to(Value::from(variables), &mut text)?;
+        if let Some((leavings, locality)) = sight.leavings.as_mut().zip(self.locality.as_ref()) {
+            *leavings += &locality.leavings(ended.state(), messages);
+        }
         Ok(text.bytes)
     }
 }

@@ -167,7 +167,7 @@ impl Tokenizer {
         reader: Reader,
     ) -> Result<(Rendering, Tokens), BadRequest> {
         let rendered =
-            self.render(&body.content, reader, body.dialect, (Effort::Full, Day::today()))?;
+            self.render(&body.content, reader, body.dialect, (Effort::Full, Day::today()), None)?;
         let (rendering, is_rendered) = rendered.expect("full effort is always enough");
         let knows_vocabulary =
             reader == Reader::StandIn || self.origin == Origin::Model || !body.needs_tokenizer();

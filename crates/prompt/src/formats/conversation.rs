@@ -70,7 +70,7 @@ impl Conversation {
     /// `separator` goes between the opening instructions.
     pub fn finish(mut self, separator: &str, is_continued: bool) -> Chat {
         self.show_images();
-        pair_results(&mut self.messages);
+        let has_stray_results = pair_results(&mut self.messages);
         for Message { calls, tool_call_id, .. } in &mut self.messages {
             calls.iter_mut().map(|it| &mut it.id).chain(tool_call_id).for_each(restore_call_id);
         }
@@ -88,6 +88,7 @@ impl Conversation {
             continue_final_message: is_continued,
             add_generation_prompt: !is_continued,
             is_converted: true,
+            has_stray_results,
             ..Chat::new(self.messages)
         }
     }

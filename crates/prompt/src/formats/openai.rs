@@ -66,6 +66,7 @@ pub(crate) fn chat(body: &Record, parser: &mut Parser, fault: &mut Option<Fault>
         continue_final_message: body.read("continue_final_message", flag)?.unwrap_or(false),
         variables: body.read("chat_template_kwargs", object)?.cloned().unwrap_or_default(),
         is_converted: false,
+        has_stray_results: false,
         reasoning: Default::default(),
         final_answer: None,
     };

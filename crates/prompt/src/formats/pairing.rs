@@ -6,9 +6,9 @@ use crate::chat::{Call, Message, Part};
 use crate::json;
 use crate::text::{Text, utf8};
 
-/// Puts each run of results in the order of the calls just before it.
-pub(super) fn pair_results(messages: &mut [Message]) {
-    let mut unanswered = HashMap::new();
+/// Puts each run of results in the order of the calls just before it. Says whether any answers none.
+pub(super) fn pair_results(messages: &mut [Message]) -> bool {
+    let (mut unanswered, mut has_strays) = (HashMap::new(), false);
     let is_same_turn = |one: &Message, next: &Message| {
         next.is("tool") || one.is("assistant") && next.is("assistant")
     };
@@ -18,7 +18,8 @@ pub(super) fn pair_results(messages: &mut [Message]) {
         if calls().map(|it| Some(&*it.id)).eq(results.iter().map(|it| it.tool_call_id.as_deref())) {
             continue;
         }
-        let mut is_answered = sort_results(calls(), results, &mut unanswered).into_iter();
+        let mut is_answered =
+            sort_results(calls(), results, &mut unanswered, &mut has_strays).into_iter();
         for answer in answers {
             let calls = std::mem::take(&mut answer.calls).into_iter();
             let (first, last): (_, Vec<_>) = calls.partition(|_| is_answered.next() == Some(true));
@@ -28,6 +29,7 @@ pub(super) fn pair_results(messages: &mut [Message]) {
             answer.calls.extend(last);
         }
     }
+    has_strays
 }
 
 /// Says which of the calls have a result. Results of `earlier` calls go last, and name their call.
@@ -35,6 +37,7 @@ fn sort_results<'a>(
     calls: impl Iterator<Item = &'a Call>,
     results: &mut [Message],
     earlier: &mut HashMap<String, Call>,
+    has_strays: &mut bool,
 ) -> Vec<bool> {
     let (mut places, mut is_answered) = (HashMap::<_, VecDeque<_>>::new(), Vec::new());
     for call in calls {
@@ -49,6 +52,7 @@ fn sort_results<'a>(
             1 => all.front().copied(),
             _ => all.pop_front(),
         });
+        *has_strays |= place.is_none();
         match place {
             Some(place) => is_answered[place] = true,
             None => earlier.remove(&*id).iter().for_each(|call| name_call(&mut result, call)),

@@ -1,5 +1,7 @@
 //! Parses JSON within a limit on the memory that its lists and objects take.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use fearless_simd::{Level, dispatch};
 use jiter::{Jiter, JiterError, Peek};
@@ -14,6 +16,7 @@ use crate::text::{Text, utf8};
 
 /// Parsing, printing and dropping a value all recurse.
 const MAX_DEPTH: usize = 128;
+const MAX_OUTLINED_FIELDS: usize = 64;
 
 #[derive(Debug)]
 pub(crate) enum ParseError {
@@ -62,6 +65,17 @@ pub(crate) struct Parser {
     scratch: Vec<u8>,
     /// Filled in, if it is set.
     pub spellings: Option<Spellings>,
+    pub outline: Option<Outline>,
+}
+
+/// Where the items of one of an object's lists begin, and where its other fields' values lie.
+#[derive(Default)]
+pub(crate) struct Outline {
+    pub list: &'static str,
+    pub items: Vec<usize>,
+    pub fields: Vec<(Text, Range<usize>)>,
+    /// The list is being read.
+    pub is_within: bool,
 }
 
 /// A place in a JSON text.
@@ -72,6 +86,12 @@ struct Cursor<'a> {
     jiter: Jiter<'a>,
 }
 
+impl Cursor<'_> {
+    fn position(&self) -> usize {
+        self.offset + self.jiter.current_index()
+    }
+}
+
 impl Parser {
     pub fn new(effort: Effort) -> Self {
         Self {
@@ -80,6 +100,7 @@ impl Parser {
             simd: Level::new(),
             scratch: Vec::new(),
             spellings: None,
+            outline: None,
         }
     }
 
@@ -113,7 +134,7 @@ impl Parser {
     /// Most of a body is strings, which [`unescape`] reads several times faster than jiter does.
     /// Jiter keeps no state but its position, so a new one goes on from the string's end.
     fn string(&mut self, cursor: &mut Cursor) -> Result<Value, ParseError> {
-        let start = cursor.offset + cursor.jiter.current_index() + 1;
+        let start = cursor.position() + 1;
         self.scratch.clear();
         let read =
             dispatch!(self.simd, simd => unescape(simd, &cursor.json[start..], &mut self.scratch));
@@ -140,6 +161,21 @@ impl Parser {
         if self.is_over_limit() { Err(ParseError::TooLarge) } else { Ok(()) }
     }
 
+    fn outer_field(
+        &mut self,
+        name: &Text,
+        cursor: &mut Cursor,
+        peek: Peek,
+    ) -> Result<Value, ParseError> {
+        self.outline.take_if(|it| it.fields.len() == MAX_OUTLINED_FIELDS);
+        self.outline.iter_mut().for_each(|it| it.is_within = it.list == &**name);
+        let (start, value) = (cursor.position(), self.value(cursor, peek, 1)?);
+        if let Some(outline) = self.outline.as_mut().filter(|it| !it.is_within) {
+            outline.fields.push((name.clone(), start..cursor.position()));
+        }
+        Ok(value)
+    }
+
     fn value(
         &mut self,
         cursor: &mut Cursor,
@@ -156,6 +192,11 @@ impl Parser {
                 self.count(CONTAINER_BYTES)?;
                 let (mut items, mut next) = (Vec::new(), cursor.jiter.known_array()?);
                 while let Some(peek) = next {
+                    if depth == 1
+                        && let Some(outline) = self.outline.as_mut().filter(|it| it.is_within)
+                    {
+                        outline.items.push(cursor.position());
+                    }
                     items.push(self.value(cursor, peek, depth + 1)?);
                     next = cursor.jiter.array_step()?;
                 }
@@ -168,7 +209,11 @@ impl Parser {
                 while let Some(name) = next {
                     self.count(VALUE_BYTES)?;
                     let peek = cursor.jiter.peek()?;
-                    record.set(name, self.value(cursor, peek, depth + 1)?);
+                    let value = match depth {
+                        0 => self.outer_field(&name, cursor, peek)?,
+                        _ => self.value(cursor, peek, depth + 1)?,
+                    };
+                    record.set(name, value);
                     next = cursor.jiter.next_key()?.map(Text::from);
                 }
                 record.into()

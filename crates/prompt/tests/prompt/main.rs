@@ -3,6 +3,7 @@ mod calls;
 mod converted;
 mod engines;
 mod formats;
+mod histories;
 mod meanings;
 mod memo;
 mod real;
