@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::Bridge;
 use super::blocks::Permit;
 use super::body::{Changes, Outgoing, with_effort_for_switches};
+use super::bulk::Bulk;
 use super::engine::read_whole;
 use super::health::TICK;
 use super::relay::{Forecast, JSON, is_event_stream, refer};
@@ -246,7 +247,8 @@ impl RelayJob {
         let traced_on = Some(kind).filter(|_| {
             self.relay.wants_trail && self.relay.client_streams && Task::at(path).is_none()
         });
-        let rewriting = work_on(body.clone(), move |body| {
+        let (bulk, rest) = Bulk::take(body);
+        let rewriting = work_on(rest, move |body| {
             let (salt, model) = (own_salt.as_deref(), Some(&*model));
             Outgoing::new(
                 &body,
@@ -268,6 +270,7 @@ impl RelayJob {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
+        request.body = bulk.put_back(request.body);
         if let Some(refusal) = self.check_template(&mut request.body).await? {
             return Ok(refusal);
         } else if only_counts {

@@ -7,6 +7,7 @@
 mod admin;
 mod blocks;
 mod body;
+mod bulk;
 mod claiming;
 mod crew;
 mod deeds;

@@ -6,6 +6,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result, bail};
+use memchr::memmem;
 use serde::Deserialize;
 use serde::de::{MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -130,6 +131,13 @@ enum Place {
     Media,
     /// The client's own data, which engines only render.
     Other,
+}
+
+/// Whether the name of an id is in this JSON, or an escape that could spell a part of one.
+pub fn may_have_media_ids(json: &[u8]) -> bool {
+    let spells_letter = |at| matches!(json.get(at + 4), Some(b'5'..=b'7'));
+    MEDIA_IDS.iter().any(|name| memmem::find(json, format!(r#""{name}""#).as_bytes()).is_some())
+        || memmem::find_iter(json, br"\u00").any(spells_letter)
 }
 
 /// The messages without their media's ids, and otherwise as they were written.

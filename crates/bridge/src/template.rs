@@ -165,11 +165,10 @@ fn fields(body: &[u8]) -> Option<BTreeMap<String, &RawValue>> {
     serde_json::from_slice(body).ok()
 }
 
+const CONTINUES: &str = "continue_final_message";
+
 fn is_continued(body: Bytes) -> bool {
-    const NAME: &str = "continue_final_message";
-    // Most bodies need no parsing.
-    memmem::find(&body, NAME.as_bytes()).is_some()
-        && fields(&body).is_some_and(|it| it.get(NAME).is_some_and(|it| it.get() == "true"))
+    fields(&body).is_some_and(|it| it.get(CONTINUES).is_some_and(|it| it.get() == "true"))
 }
 
 fn with_whole_schemas(body: Bytes) -> Option<Bytes> {
@@ -201,6 +200,7 @@ impl RelayJob {
         let (kind, engine) = (self.bridge.state.lock().listing.kind, &self.bridge.engine);
         if kind == EngineKind::Vllm
             && self.relay.is_converted
+            && memmem::find(body, CONTINUES.as_bytes()).is_some()
             && work_on(body.clone(), is_continued).await?
             && engine.uses_harmony(&self.bridge.name_at_engine()).await?
         {
@@ -208,7 +208,9 @@ impl RelayJob {
                 another: end with a message from the user or a tool";
             return Ok(Some(message.into()));
         }
-        if !self.relay.is_unchecked {
+        if !self.relay.is_unchecked
+            || self.bridge.args.trust_template && !engine.renders(kind).await?
+        {
             return Ok(None);
         }
         let model = self.bridge.name_at_engine();

@@ -18,7 +18,7 @@ use crate::json::{Record, list, read};
 use crate::needs::Needs;
 use crate::prefill::Prefill;
 use crate::text::{Text, utf8};
-use crate::{BadRequest, Dialect, lists, python};
+use crate::{BadRequest, Dialect, lists, python, sums};
 
 const NAME: &str = "chat";
 
@@ -53,9 +53,13 @@ impl Template {
             _ => pycompat::unknown_method_callback(state, value, method, arguments),
         });
         environment.add_filter("tojson", python::tojson);
+        environment.add_filter(sums::FILTER, sums::terms);
         environment.add_filter("string", python::string);
         environment.set_formatter(|out, _, value| match value.as_str() {
             Some(text) => Ok(out.write_str(text)?),
+            None if let Some(sums::Terms(terms)) = value.downcast_object_ref() => {
+                Ok(terms.iter().flat_map(Value::as_str).try_for_each(|it| out.write_str(it))?)
+            }
             None => Ok(write!(out, "{}", python::str(value)?)?),
         });
         // Unlike Python, minijinja can iterate over none, which templates ask of absent tools.
@@ -73,7 +77,8 @@ impl Template {
         let source = source.replace("\r\n", "\n");
         let needs = Needs::of(&source);
         let locality = parse(&source, NAME, syntax.clone()).ok().and_then(|it| Locality::of(&it));
-        lists::made_eager(&source, syntax)
+        lists::made_eager(&source, syntax.clone())
+            .and_then(|eager| sums::split(&eager, syntax))
             .and_then(|eager| Ok(environment.add_template_owned(NAME, eager)?))
             .context("the chat template is not valid")?;
         let [light, full] = [Effort::Light, Effort::Full].map(|effort| {

@@ -82,16 +82,20 @@ impl Engine {
         }
     }
 
+    pub async fn renders(&self, kind: EngineKind) -> anyhow::Result<bool> {
+        let renders = self.renders.load(Relaxed) || self.offers_rendering(kind).await?;
+        Ok(self.renders.fetch_or(renders, Relaxed) || renders)
+    }
+
     async fn try_rendering(
         &self,
         kind: EngineKind,
         model: &str,
         chat: Bytes,
     ) -> anyhow::Result<Option<String>> {
-        if !self.renders.load(Relaxed) && !self.offers_rendering(kind).await? {
+        if !self.renders(kind).await? {
             return Ok(None);
         }
-        self.renders.store(true, Relaxed);
         if kind == EngineKind::LlamaCpp {
             let reply = self.ask_json("/apply-template", chat).await?;
             return Ok(reply["prompt"].as_str().map(str::to_owned));

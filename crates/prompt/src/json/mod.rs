@@ -1,5 +1,6 @@
 //! A request's JSON, held as the values that a template takes.
 
+pub(crate) mod members;
 mod parse;
 pub(crate) mod read;
 mod spellings;

@@ -6,7 +6,7 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{mask8x64, u8x64};
 
-const WINDOW: usize = 64;
+pub(super) const WINDOW: usize = 64;
 
 /// Appends a string's text to `out`, reading from after its opening quote. Returns the bytes read,
 /// the closing quote included, or none if the string is not valid. UTF-8 is not checked.
@@ -58,7 +58,7 @@ pub(crate) fn unescape<S: Simd>(simd: S, json: &[u8], out: &mut Vec<u8>) -> Opti
 /// In a run of backslashes every other one opens an escape. The subtraction borrows through a run
 /// or not, by whether it starts on an even bit.
 #[inline(always)]
-fn escapes(backslashes: u64, carry: u64) -> (u64, u64) {
+pub(super) fn escapes(backslashes: u64, carry: u64) -> (u64, u64) {
     const ODD_BITS: u64 = 0xaaaa_aaaa_aaaa_aaaa;
     let backslashes = backslashes & !carry;
     let openers =

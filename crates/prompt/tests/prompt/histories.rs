@@ -187,7 +187,8 @@ fn recalled(tokenizer: Tokenizer, sessions: u64) -> f64 {
         let (random, fields) = (Rng::with_seed(seed), json!({"tools": [tool], limit: 9}));
         let mut session = Session { kind, random, items: Vec::new(), fields };
         session.say("user");
-        let model = if seed % 2 == 0 { ModelSpec::engine("coder") } else { ModelSpec::light("stand-in") };
+        let model =
+            if seed % 2 == 0 { ModelSpec::engine("coder") } else { ModelSpec::light("stand-in") };
         for turn in 0..TURNS {
             let bytes = session.next_turn();
             let outcome = |mut body: Body| {
