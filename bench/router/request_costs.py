@@ -15,10 +15,10 @@ from routers import ADMIN_PORT, LINK_PORT, PORT, ROOT, Rig
 SEEN = ["--form=own-message", "--vary", "--repositories=20", "--warm-up=60"]
 TURN = ["--repositories=16", "--warm-up=64"]
 LOADS = {
-    "seen chat": [*SEEN, "--rate=1000"],
-    "turn, Messages": ["--form=turn-messages", *TURN, "--rate=200"],
-    "turn, chat": ["--form=turn-chat", *TURN, "--rate=200"],
-    "turn, Responses": ["--form=turn-responses", *TURN, "--rate=200"],
+    "seen chat": [*SEEN, "--rate=800"],
+    "turn, Messages": ["--form=turn-messages", *TURN, "--rate=100"],
+    "turn, chat": ["--form=turn-chat", *TURN, "--rate=100"],
+    "turn, Responses": ["--form=turn-responses", *TURN, "--rate=100"],
     "refusal": [*SEEN, "--rate=1500"],
 }
 SET_UPS = {
@@ -45,7 +45,7 @@ def cpu_seconds(pid: int) -> float:
 def start(rig: Rig, binary: str, set_up: str) -> tuple[list[int], list[object]]:
     """The build's own workers or bridges, so that any release can be timed. Gives their processes,
     and the client's flags."""
-    rig.environment |= {"QUILLPATH_FOUNDER": "true"}
+    rig.environment |= {"QUILLPATH_FOUNDER": "true", "QUILLPATH_TRUST_TEMPLATE": "true"}
     (tenants := rig.folder / "tenants.toml").write_text(TENANTS)
     (secret := rig.folder / "secret").write_text(os.urandom(32).hex())
     ports = {"--http": PORT, "--admin": ADMIN_PORT, "--listen": LINK_PORT}

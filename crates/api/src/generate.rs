@@ -232,7 +232,7 @@ impl<B: Backend> Service<B> {
         tally: &mut Tally,
     ) -> Result<(bool, Tenant, Received), ApiError> {
         let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
-        let received = self.receive(head.tenant()?, body, room).await?;
+        let received = self.receive(head, body, room).await?;
         // Until a worker has joined, this router may not have heard of the tenant's purges.
         let has_workers = self.backend.names().are_keyed;
         // Again, since the key may have been revoked, or the tenant purged, while the body came.
@@ -347,11 +347,7 @@ impl<B: Backend> Service<B> {
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
         (verdict, tally.permit) =
             self.api.quotas.ask(tenant, limits, estimate).await.ok_or_else(unknown)?;
-        let headers = limits::headers(limits, verdict, head.dialect);
-        match verdict.refusal {
-            Some(refusal) => Err(limits::refusal(limits, refusal).with_headers(headers)),
-            None => Ok(headers),
-        }
+        limits::standing(limits, verdict, head.dialect)
     }
 
     /// Starts the plan's second job, if it has one. Both are accepted before the response begins.

@@ -20,6 +20,7 @@ use super::answer::resume::day_of;
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
+use super::metering::limits;
 use super::naming::check_tenant;
 use super::service::Service;
 use super::tasks::check_task;
@@ -84,17 +85,32 @@ pub struct Received {
 }
 
 impl<B: Backend> Service<B> {
+    /// Refuses a request that its head is enough to refuse, or else waits for its turn to be read.
+    async fn enter(
+        &self,
+        head: &Head,
+        body: &Upload,
+        room: &Reservation,
+        patience: Patience,
+    ) -> Result<(), ApiError> {
+        let tenant = head.tenant()?;
+        if let Some(limits) = self.api.tenants.limits(tenant)
+            && let Some(verdict) = self.api.quotas.refuses_all(tenant, limits).await
+        {
+            limits::standing(limits, verdict, head.dialect)?;
+        }
+        if body.is_within(TINY_BYTES) { Ok(()) } else { room.account.turns.enter(patience).await }
+    }
+
     pub async fn receive(
         &self,
-        tenant: &Tenant,
+        head: &Head,
         body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<Received, ApiError> {
-        let extra = self.api.max_wait(tenant).saturating_sub(PROMISED_WAIT);
+        let extra = self.api.max_wait(head.tenant()?).saturating_sub(PROMISED_WAIT);
         let patience = Patience { since: Instant::now(), extra };
-        if !body.is_within(TINY_BYTES)
-            && let Err(refusal) = room.account.turns.enter(patience).await
-        {
+        if let Err(refusal) = self.enter(head, body, room, patience).await {
             body.discard(room, self.api.body_time).await;
             return Err(refusal);
         }

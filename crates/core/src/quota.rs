@@ -308,7 +308,7 @@ impl Arbiter {
         });
     }
 
-    fn judge(&mut self, now: Time, tenant: &str, limits: Limits, estimate: Amounts) -> Verdict {
+    pub fn judge(&mut self, now: Time, tenant: &str, limits: Limits, estimate: Amounts) -> Verdict {
         let mut used = [0; 4];
         for router in self.routers.values_mut() {
             let clock = router.clock(now);

@@ -12,11 +12,20 @@ use crate::{Refusal, RefusalKind};
 /// A request that has just been counted counts for this long.
 const MINUTE: Duration = Duration::from_secs(60);
 
-pub fn headers(
+/// The headers that say what is left, or the refusal that carries them.
+pub fn standing(
     limits: Limits,
     verdict: Verdict,
     dialect: Dialect,
-) -> Vec<(HeaderName, HeaderValue)> {
+) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
+    let headers = headers(limits, verdict, dialect);
+    match verdict.refusal {
+        Some(cause) => Err(refusal(limits, cause).with_headers(headers)),
+        None => Ok(headers),
+    }
+}
+
+fn headers(limits: Limits, verdict: Verdict, dialect: Dialect) -> Vec<(HeaderName, HeaderValue)> {
     let mut headers = Vec::new();
     for measure in Measure::ALL {
         let Some(limit) = limits.0[measure as usize] else { continue };
@@ -54,7 +63,7 @@ fn noun(measure: Measure, dialect: Dialect) -> &'static str {
     }
 }
 
-pub fn refusal(limits: Limits, (measure, retry_after): (Measure, Duration)) -> ApiError {
+fn refusal(limits: Limits, (measure, retry_after): (Measure, Duration)) -> ApiError {
     let limit = limits.0[measure as usize].unwrap_or(u32::MAX);
     let message = format!("this tenant has reached its limit: {} = {limit}", measure.setting());
     ApiError::from(Refusal { kind: RefusalKind::TenantLimit, retry_after }).saying(message)

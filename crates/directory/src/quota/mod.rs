@@ -188,6 +188,17 @@ impl Quotas {
         }
     }
 
+    /// A refusal that holds for any request of the tenant, however small. The arbiter is asked only
+    /// if this router's own copy of the counts has no room.
+    pub async fn refuses_all(self: &Arc<Self>, tenant: &Tenant, limits: Limits) -> Option<Verdict> {
+        const LEAST: Amounts = [1, 0, 0];
+        self.state.lock().arbiter.judge(clock::now(), &tenant.account(), limits, LEAST).refusal?;
+        // Boxed, so that other requests carry no room for it.
+        let (verdict, permit) = Box::pin(self.ask(tenant, limits, LEAST)).await?;
+        permit.into_iter().for_each(|mut unwanted| unwanted.refund());
+        verdict.refusal.and(Some(verdict))
+    }
+
     async fn be_informed(&self, woke_at: Time, deadline: Time) -> Option<()> {
         let (wanted, mut informed_to) = {
             let mut state = self.state.lock();
