@@ -26,8 +26,6 @@ struct Place {
     /// Engine blocks that hold this one. Long ones can share a start and then differ.
     holders: u32,
     children: u32,
-    /// When it was last served. It counts only while there is no holder.
-    stamp: Stamp,
 }
 
 struct Extent {
@@ -35,6 +33,21 @@ struct Extent {
     start: u32,
     short_hashes: Vec<ShortHash>,
     children: Vec<ExtentId>,
+    /// When its blocks up to each of these positions were served. That counts only for those with no holder.
+    servings: Vec<(u32, Stamp)>,
+}
+
+impl Extent {
+    fn served_at(&self, position: u32) -> Stamp {
+        self.servings.iter().filter(|it| it.0 >= position).map(|it| it.1).max().unwrap_or_default()
+    }
+
+    fn serve_to(&mut self, position: u32, stamp: Stamp) {
+        if self.served_at(position) < stamp {
+            self.servings.retain(|it| it.0 > position || it.1 > stamp);
+            self.servings.push((position, stamp));
+        }
+    }
 }
 
 impl Tree {
@@ -53,7 +66,8 @@ impl Tree {
     }
 
     pub fn served_at(&self, short_hash: ShortHash) -> Option<Stamp> {
-        self.places.get(&short_hash).filter(|place| place.holders == 0).map(|place| place.stamp)
+        let place = self.places.get(&short_hash).filter(|place| place.holders == 0)?;
+        Some(self.extents[place.extent.0 as usize].served_at(place.position))
     }
 
     /// Counts one more holder of a block, unless its parent is not held.
@@ -66,12 +80,16 @@ impl Tree {
     }
 
     pub fn serve(&mut self, short_hashes: &[ShortHash], stamp: Stamp) {
-        for position in short_hashes.partition_point(|&short_hash| self.contains(short_hash))
-            ..short_hashes.len()
-        {
-            let place =
-                self.place(short_hashes[..position].last().copied(), short_hashes[position]);
-            place.stamp = place.stamp.max(stamp);
+        let known = short_hashes.partition_point(|it| self.places.contains_key(it));
+        for position in known..short_hashes.len() {
+            self.place(short_hashes[..position].last().copied(), short_hashes[position]);
+        }
+        let mut next =
+            short_hashes.last().map(|it| self.places[it]).map(|it| (it.extent, it.position));
+        while let Some((id, position)) = next {
+            let extent = &mut self.extents[id.0 as usize];
+            extent.serve_to(position, stamp);
+            next = extent.parent.map(|parent| (parent, extent.start - 1));
         }
     }
 
@@ -119,10 +137,7 @@ impl Tree {
         };
         let id = above.filter(ends_here).unwrap_or_else(|| self.open(above, position));
         self.extents[id.0 as usize].short_hashes.push(short_hash);
-        self.places.insert(
-            short_hash,
-            Place { extent: id, position, holders: 0, children: 0, stamp: Stamp::default() },
-        );
+        self.places.insert(short_hash, Place { extent: id, position, holders: 0, children: 0 });
         self.served += 1;
         match self.events.last_mut() {
             Some(Event::Stored { extent, short_hashes, .. }) if *extent == id => {
@@ -138,7 +153,13 @@ impl Tree {
     }
 
     fn open(&mut self, parent: Option<ExtentId>, start: u32) -> ExtentId {
-        let extent = Extent { parent, start, short_hashes: Vec::new(), children: Vec::new() };
+        let extent = Extent {
+            parent,
+            start,
+            short_hashes: Vec::new(),
+            children: Vec::new(),
+            servings: Vec::new(),
+        };
         let id = ExtentId(self.extents.insert(extent) as u32);
         if let Some(parent) = parent {
             self.extents[parent.0 as usize].children.push(id);
@@ -179,6 +200,7 @@ impl Tree {
             let place = self.places.remove(&short_hash);
             self.served -= usize::from(place.is_some_and(|place| place.holders == 0));
         }
+        extent.servings.iter_mut().for_each(|it| it.0 = it.0.min(position.saturating_sub(1)));
         if extent.short_hashes.is_empty()
             && let Some(parent) = self.extents.remove(id.0 as usize).parent
         {
