@@ -183,9 +183,9 @@ impl<B: Backend> Service<B> {
     /// The router's count of a request's prompt, with the means to ask an engine for the true one.
     pub fn guess(&self, request: &Request) -> Guess {
         let (service, mut question) = (self.clone(), request.clone());
+        let is_unchecked = question.prompt.is_unchecked();
+        question.prompt = no_prompt(&question.namespace, &question.model, is_unchecked);
         let ask = move || {
-            let is_unchecked = question.prompt.is_unchecked();
-            question.prompt = no_prompt(&question.namespace, &question.model, is_unchecked);
             (question.path, question.output, question.is_streamed) =
                 (Relay::COUNT_PATH, 0..1, false);
             (question.arrived, question.in_socket, question.meter) = (clock::now(), None, None);

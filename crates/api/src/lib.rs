@@ -50,7 +50,7 @@ pub use browsers::Origin;
 pub use format::Finish;
 pub use generate::UNREAD_UPDATES;
 pub use metering::meter::{JobMeter, Meter};
-pub use metering::observer::{Dispatched, NodeTag, Observer, Outcome, Served, Start};
+pub use metering::observer::{Dispatched, NodeTag, Observer, Outcome, Served, Start, Summary};
 pub use prepare::suit_engines;
 pub use quillpath_node::share::{Backlog, Unread};
 pub use wording::{Wording, Wordings};

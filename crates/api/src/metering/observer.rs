@@ -6,7 +6,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::TokenSources;
-use quillpath_core::{Tenant, Time};
+use quillpath_core::{BlockKey, ShortHash, Tenant, Time};
 use quillpath_prompt::Prompt;
 
 use crate::{Answer, Credit, RefusalKind, Request};
@@ -47,7 +47,7 @@ impl Observer for () {}
 pub struct Dispatched {
     pub tenant: Tenant,
     pub model: Arc<ModelSpec>,
-    pub prompt: Arc<Prompt>,
+    pub prompt: Summary,
     /// When its last byte was read.
     pub arrived: Time,
     /// Its tenant's limit on the wait for a token.
@@ -60,6 +60,20 @@ pub struct Dispatched {
     pub left_after: Option<Duration>,
 }
 
+/// What metrics need of a prompt, which a long answer must not keep in memory.
+pub struct Summary {
+    pub tokens: usize,
+    pub is_rendered: bool,
+    pub chunk_hashes: Vec<ShortHash>,
+}
+
+impl Summary {
+    pub fn of(prompt: &Prompt) -> Self {
+        let chunk_hashes = BlockKey::chunk_hashes(prompt.keys()).collect();
+        Self { tokens: prompt.token_count(), is_rendered: prompt.is_rendered(), chunk_hashes }
+    }
+}
+
 impl Dispatched {
     pub(crate) fn of(request: &Request, likely_tokens: u32) -> Self {
         let Request { namespace, model, prompt, output, is_streamed, arrived, .. } = request;
@@ -67,7 +81,7 @@ impl Dispatched {
         Self {
             tenant: namespace.tenant.clone(),
             model: model.clone(),
-            prompt: prompt.clone(),
+            prompt: Summary::of(prompt),
             arrived: *arrived,
             max_wait: request.max_wait,
             left_after: None,

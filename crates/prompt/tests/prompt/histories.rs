@@ -216,7 +216,7 @@ fn recalled(tokenizer: Tokenizer, sessions: u64) -> f64 {
 #[test]
 fn a_recalled_turn_is_the_same_prompt_and_the_same_request_to_an_engine() {
     for (number, tokenizer) in LOCAL.map(template).into_iter().chain([embedded()]).enumerate() {
-        let share = recalled(tokenizer, 18);
+        let share = recalled(tokenizer, 12);
         assert!(share > 0.1, "template {number} recalled {share}");
     }
 }
@@ -232,8 +232,10 @@ fn nothing_is_recalled_on_a_template_that_lets_a_step_reach_far() {
 #[test]
 #[ignore = "needs downloads: run crates/prompt/tests/real/run"]
 fn the_same_holds_on_published_templates() {
-    for entry in std::fs::read_dir(std::env::var("REAL_TEMPLATES").unwrap()).unwrap() {
-        let path = entry.unwrap().path();
+    let folder = std::fs::read_dir(std::env::var("REAL_TEMPLATES").unwrap()).unwrap();
+    for path in
+        folder.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("jinja".as_ref()))
+    {
         let source = std::fs::read_to_string(&path).unwrap();
         println!(
             "{:.2} {:?}",

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Tenant, Time};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Tenant, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -64,9 +64,9 @@ pub(super) struct Trace {
 
 impl Trace {
     pub fn new(served: &Served<'_>, mask: u32) -> Self {
-        let (sources, end) = (served.sources, served.job.prompt.token_count() as u32);
+        let (sources, end) = (served.sources, served.job.prompt.tokens as u32);
         let tokens = sources.cached() + sources.computed;
-        let chunk_hashes = BlockKey::chunk_hashes(served.job.prompt.keys()).zip(0..);
+        let chunk_hashes = served.job.prompt.chunk_hashes.iter().zip(0..);
         let followed = chunk_hashes.filter(|(chunk_hash, _)| chunk_hash.0 as u32 & mask == 0);
         let (expected, hit) = (served.start.credit.at_worker, sources.cached());
         // An engine's own eviction may also take a little by surprise.
@@ -83,7 +83,7 @@ impl Trace {
             computed: sources.computed,
             break_at: sources.cached(),
             misjudged: if missed { expected } else { 0 },
-            is_misrendered: tokens != end && served.job.prompt.is_rendered(),
+            is_misrendered: tokens != end && served.job.prompt.is_rendered,
             chunks: followed
                 .map(|(chunk_hash, chunk)| (chunk, (chunk_hash.0 >> 32) as u32))
                 .collect(),

@@ -188,8 +188,7 @@ impl Metrics {
 fn has_timed_out(job: &Dispatched, fleets: &HashMap<String, Capacity>) -> bool {
     let Some((waited, unseen)) = job.left_after.zip(job.unseen_tokens) else { return false };
     let fleet = fleets.get(&job.model.name).copied().unwrap_or_default();
-    let own_s =
-        fleet.compute_seconds(job.prompt.token_count()) + unseen as f32 / UNSEEN_TOKENS_PER_S;
+    let own_s = fleet.compute_seconds(job.prompt.tokens) + unseen as f32 / UNSEEN_TOKENS_PER_S;
     let allowed = job.max_wait.saturating_sub(PROMISED_WAIT);
     waited.saturating_sub(allowed).as_secs_f32() >= own_s + LONG_WAIT_S
 }
@@ -203,7 +202,7 @@ impl Observer for Metrics {
         let mut live = self.live.lock();
         let used = live.tenants.of(job.tenant.as_str()).of(&job.model);
         used.open_requests += 1;
-        used.open_tokens += job.prompt.token_count() as u64;
+        used.open_tokens += job.prompt.tokens as u64;
     }
 
     fn began(&self, job: &Dispatched, start: &Start) {
@@ -213,8 +212,7 @@ impl Observer for Metrics {
         if job.shows_first_token {
             let wait = start.at - job.arrived;
             counts.first_token.count(wait.as_secs_f64());
-            counts.late +=
-                u64::from(job.prompt.token_count() <= SMALL_PROMPT && wait > job.max_wait);
+            counts.late += u64::from(job.prompt.tokens <= SMALL_PROMPT && wait > job.max_wait);
             let slowest = &mut tenant.totals.slowest_first_token_seconds;
             *slowest = slowest.max(wait.as_secs_f32());
         }
@@ -255,7 +253,7 @@ impl Observer for Metrics {
             model.timed_out += u64::from(has_timed_out(job, fleets));
             let used = tenant.of(&job.model);
             used.open_requests -= 1;
-            used.open_tokens -= job.prompt.token_count() as u64;
+            used.open_tokens -= job.prompt.tokens as u64;
         }
     }
 }

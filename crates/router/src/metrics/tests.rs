@@ -44,7 +44,10 @@ impl Router {
     /// A prompt of so many tokens, all the same.
     fn job(&self, tenant: &str, token: u32, tokens: usize) -> Dispatched {
         let (model, namespace) = (Arc::new(ModelSpec::light(MODEL)), Namespace::new(tenant, ""));
-        let prompt = Prompt::from_tokens(namespace.root(&model), vec![token; tokens]).into();
+        let prompt = quillpath_api::Summary::of(&Prompt::from_tokens(
+            namespace.root(&model),
+            vec![token; tokens],
+        ));
         Dispatched {
             tenant: namespace.tenant,
             model,
