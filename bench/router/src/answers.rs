@@ -11,7 +11,6 @@ use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use quillpath_prompt::{Body, Kind, Tokenizer};
 
 use crate::MODEL;
-use crate::prompts::Form;
 
 /// Checking an answer costs more than the router spent on it, so a run checks only this many.
 const SAMPLE: usize = 200;
@@ -53,13 +52,8 @@ impl Sample {
     }
 
     /// Tokenises each prompt whole, with no memo and no shortcut. Returns how many were checked.
-    pub fn check(&self, tokenizer: &Path, form: Form) -> anyhow::Result<usize> {
+    pub fn check(&self, tokenizer: &Path, kind: Kind) -> anyhow::Result<usize> {
         let (tokenizer, exchanges) = (Tokenizer::load(Some(tokenizer))?, self.take());
-        let kind = match form {
-            Form::TurnMessages => Kind::Messages,
-            Form::TurnResponses => Kind::Responses,
-            _ => Kind::Tokenize,
-        };
         for Exchange { body, response } in &exchanges {
             let body = Body::parse(kind, body.concat().into())?;
             let tokens = tokenizer.encode(&body)?;

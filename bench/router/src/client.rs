@@ -120,7 +120,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     });
     if run.args.check {
         report["checked"] =
-            run.sample.check(&run.args.prompts.tokenizer, run.args.prompts.form)?.into();
+            run.sample.check(&run.args.prompts.tokenizer, run.prompts.kind())?.into();
     }
     println!("{report}");
     Ok(())

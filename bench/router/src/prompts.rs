@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use bytes::Bytes;
-use quillpath_prompt::Tokenizer;
+use quillpath_prompt::{Kind, Tokenizer};
 use serde_json::json;
 
 use crate::MODEL;
@@ -115,6 +115,14 @@ impl Prompts {
             varies: args.vary,
             sessions: Sessions::new(args.form, args.repositories),
         })
+    }
+
+    pub fn kind(&self) -> Kind {
+        match self.form {
+            Form::TurnMessages => Kind::Messages,
+            Form::TurnResponses => Kind::Responses,
+            _ => Kind::Tokenize,
+        }
     }
 
     pub fn path(&self) -> &'static str {

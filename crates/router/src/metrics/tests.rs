@@ -95,7 +95,7 @@ impl Router {
 }
 
 fn start(job: &Dispatched, worker: &str, cached: u32) -> Start {
-    let computed = job.prompt.token_count() as u32 - cached;
+    let computed = job.prompt.tokens as u32 - cached;
     Start {
         at: job.arrived + Duration::from_millis(15),
         worker: NodeTag::of(worker),
