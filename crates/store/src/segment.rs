@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, IoSliceMut, Read};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,11 +24,13 @@ use rustix::io::{ReadWriteFlags, preadv2};
 use super::folder::Folder;
 use super::heads::{CHECKSUM_BYTES, Entry, Heads, extent, with_tags};
 use super::shard::Gone;
-use super::tag::{Survey, TAG_BYTES, Tag};
+use super::tag::{Survey, Tag};
 
 /// Places in the pairs that describe a segment's two files.
 const RECORDS: usize = 0;
 const HEADS: usize = 1;
+/// Records go to the kernel so many bytes at a time, while they are still in the processor's cache.
+const WRITE_BYTES: usize = 128 << 10;
 
 /// Covers the id too, so that another run's records count as damaged.
 pub fn checksum(id: RunId, records: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -236,27 +239,37 @@ impl Segment {
     }
 
     pub fn append(&mut self, runs: Vec<(Head, Bytes)>) -> io::Result<Vec<Place>> {
-        let size = runs.iter().map(|it| TAG_BYTES as usize + it.1.len() + CHECKSUM_BYTES).sum();
-        let (mut sealed, mut entries) = (Vec::with_capacity(size), Vec::new());
-        let mut places = Vec::with_capacity(runs.len());
-        for (head, records) in runs {
-            if let Some(owner) = head.label.owner {
-                let tag = Tag { owner, bytes: (records.len() + CHECKSUM_BYTES) as u32 };
-                sealed.extend(tag.encode(self.records_bytes + sealed.len() as u64));
+        let (end, mut entries) = (self.records_bytes, Vec::new());
+        let (mut places, mut at) = (Vec::with_capacity(runs.len()), end);
+        self.owners.extend(runs.iter().map(|(head, _)| head.label.owner));
+        let written = self.change(RECORDS, |it| {
+            let (mut sealed, count) = (Vec::with_capacity(2 * WRITE_BYTES), runs.len());
+            for (head, records) in runs {
+                if let Some(owner) = head.label.owner {
+                    let tag = Tag { owner, bytes: (records.len() + CHECKSUM_BYTES) as u32 };
+                    sealed.extend(tag.encode(at + sealed.len() as u64));
+                }
+                let offset = (at + sealed.len() as u64) as u32;
+                sealed.extend_from_slice(&records);
+                sealed.extend(checksum(head.id, &records));
+                Entry::Stored(offset, head).encode(&mut entries);
+                places.push(it.place(offset));
+                if sealed.len() >= WRITE_BYTES || places.len() == count {
+                    let from = at;
+                    at += sealed.len() as u64;
+                    it.records.0.write_all_at(&sealed, from)?;
+                    sealed.clear();
+                }
             }
-            let offset = (self.records_bytes + sealed.len() as u64) as u32;
-            sealed.extend_from_slice(&records);
-            sealed.extend(checksum(head.id, &records));
-            self.owners.insert(head.label.owner);
-            Entry::Stored(offset, head).encode(&mut entries);
-            places.push(self.place(offset));
-        }
-        let end = self.records_bytes;
-        let written = self.change(RECORDS, |it| it.records.0.write_all_at(&sealed, end));
+            if at - end >= WRITE_BYTES as u64 {
+                begin_sync(&it.records.0, end..at);
+            }
+            Ok(())
+        });
         let written = written.and_then(|()| self.append_entries(&entries));
         // The records of a failed write are cut off, or else left for a purge to find.
         if written.is_ok() || self.change(RECORDS, |it| it.records.0.set_len(end)).is_err() {
-            self.records_bytes += sealed.len() as u64;
+            self.records_bytes = at;
             self.has_strays |= written.is_err();
         }
         written.map(|()| places)
@@ -422,6 +435,17 @@ impl Segment {
         unless_deleted(self.heads().and_then(|heads| heads.set_len(0)))?;
         self.paths.iter().try_for_each(|path| unless_deleted(fs::remove_file(path)))
     }
+}
+
+/// Starts the disk on the whole pages of `bytes`, so that it works while the next batch is prepared.
+/// The next sync reports any failure.
+#[expect(unsafe_code, reason = "sync_file_range has no safe interface")]
+fn begin_sync(file: &File, bytes: Range<u64>) {
+    let [from, to] = [bytes.start, bytes.end].map(|at| (at - at % 4096) as i64);
+    // SAFETY: the call takes only integers, and the file is open.
+    unsafe {
+        libc::sync_file_range(file.as_raw_fd(), from, to - from, libc::SYNC_FILE_RANGE_WRITE)
+    };
 }
 
 /// Makes a file durable, of which only `bytes` may not be yet.
