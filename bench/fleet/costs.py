@@ -5,6 +5,7 @@ import json
 import random
 import shlex
 import subprocess
+import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -14,6 +15,8 @@ import cluster
 
 # An answer lasts 4 s, so as many streams are open after this as ever will be.
 SETTLING_S = 6
+# One would pass the usual limit on open files.
+CLIENTS = 2
 Roles = dict[str, list[int]]
 
 
@@ -43,16 +46,24 @@ class Meter:
 
 def timed_step(load: list[str], roles: Roles, args: argparse.Namespace) -> dict[str, Any]:
     start = int(time.time()) + 5
-    with subprocess.Popen([*load, f"--start-at={start}"], stdout=subprocess.PIPE) as client:
+    with tempfile.TemporaryDirectory() as folder:
+        records = [f"{folder}/{number}" for number in range(CLIENTS)]
+        own = ([f"--shard={n}/{CLIENTS}", f"--records={file}"] for n, file in enumerate(records))
+        argvs = ([*load, f"--start-at={start}", *flags] for flags in own)
+        clients = [subprocess.Popen(argv, stdout=subprocess.DEVNULL) for argv in argvs]
         time.sleep(start + SETTLING_S - time.time())
-        meter = Meter(roles | {"client": [client.pid]})
+        meter = Meter(roles | {"client": [client.pid for client in clients]})
         time.sleep(args.duration - SETTLING_S - 2)
-        figures, report = meter.read(), json.loads(client.communicate()[0])
+        figures = meter.read()
+        for client in clients:
+            client.wait()
+        merge = [cluster.binary(), "load", "--json", "--merge", *records]
+        report = json.loads(subprocess.run(merge, stdout=subprocess.PIPE, check=False).stdout)
     step = report["steps"][0]
     waits, sources = step["answered_waits"]["extra_wait"], step["tokens"]
     return figures | {
         "refused": step["refused"],
-        "failed": step["failed"],
+        "failures": report["failures"],
         "wrong": report["wrong"],
         "extra_wait_ms": [round(1000 * waits[rank]) for rank in ("p50", "p90", "p99")],
         "age_p99": step.get("token_age", {}).get("p99"),
