@@ -2,7 +2,6 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use quillpath_core::Time;
@@ -12,23 +11,12 @@ use rustix::time::{
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 /// Reads a monotonic clock that keeps running through a suspend, so that a lease taken before one
 /// has expired after it.
 pub fn now() -> Time {
     let reading = clock_gettime(ClockId::Boottime);
     Time::ZERO + Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32)
-}
-
-/// Ticks for a chore, the first after a whole `period` or more. All of a process's ticks fall on
-/// multiples of their periods, so that its chores share their wake-ups.
-pub fn ticks(period: Duration) -> Interval {
-    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let first = (EPOCH.elapsed() + period).as_nanos().next_multiple_of(period.as_nanos());
-    let mut ticks = interval_at(*EPOCH + Duration::from_nanos_u128(first), period);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    ticks
 }
 
 /// A timer that wakes its thread once. Tokio's also wakes it on the way, at the last multiple of
@@ -83,15 +71,5 @@ mod tests {
             tokio::time::timeout(ms(30_000), alarm.at(due)).await.unwrap();
             assert!(now() >= due);
         }
-    }
-
-    #[tokio::test]
-    async fn chores_that_begin_apart_tick_together() {
-        let period = Duration::from_millis(20);
-        let first = ticks(period).tick().await;
-        let began = Instant::now();
-        let second = ticks(2 * period).tick().await;
-        assert!(second - began >= 2 * period);
-        assert_eq!((second - first).as_nanos() % period.as_nanos(), 0);
     }
 }

@@ -162,6 +162,13 @@ impl Decoder {
         self.ticks.first().map(|&(tick, _)| tick)
     }
 
+    /// When the first batch from that time on would leave, if the answers last.
+    pub fn next_batch(&self, from: Time) -> Option<Time> {
+        let (_, Answer { timing, .. }) = self.answers.values().next()?;
+        let epoch = self.epoch.filter(|_| !timing.gap.is_zero() && timing.gap < timing.batch)?;
+        Some(round_up(round_up(from, timing.batch, epoch), TICK, epoch))
+    }
+
     pub fn cancel(&mut self, tickets: RangeInclusive<Ticket>, cache: &mut Cache) {
         for (ticket, (tick, answer)) in self.answers.extract_if(tickets, |_, _| true) {
             self.ticks.remove(&(tick, ticket));

@@ -225,6 +225,11 @@ impl<K: Kernel> Worker<K> {
             .min()
     }
 
+    /// When it next expects to send a batch of tokens, not before `from`.
+    pub fn next_batch(&self, from: Time) -> Option<Time> {
+        self.decoder.next_batch(from)
+    }
+
     fn make_room(&mut self, now: Time) {
         let staged: usize = self.jobs.iter().map(|job| job.staging.blocks()).sum();
         self.cache.set_in_transit(staged + self.outbound.relay.blocks());

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use quillpath_core::Time;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{Event, JobId, Load, Order, Role};
 use quillpath_stand_in::{Caller, Config, News, StandIn, Tactics, Worker};
@@ -119,6 +120,10 @@ impl Holder for Host {
 
     fn load(&self) -> Option<Load> {
         Some(self.inspect(|worker, now| worker.load(now)))
+    }
+
+    fn next_tick(&self, from: Time) -> Option<Time> {
+        self.inspect(|worker, _| worker.next_batch(from))
     }
 
     fn order(&self, router: &RouterLink, id: JobId, order: Order) {

@@ -8,6 +8,7 @@ use quillpath_core::Time;
 
 /// The least time between two routine reports.
 const GAP: Duration = Duration::from_millis(5);
+const MOST_SLACK: Duration = Duration::from_millis(100);
 const URGENT_BURST: u32 = 8;
 
 /// Two token buckets, each kept as the time at which its latest report would have left had all
@@ -23,6 +24,11 @@ pub struct Cadence {
 impl Cadence {
     pub fn next_report(&self) -> Time {
         self.next_report
+    }
+
+    /// How much later a routine report may leave, to share a wake-up. The next is not put off.
+    pub fn slack(&self) -> Duration {
+        (self.size.interval(false) - FleetSize::default().interval(false)).min(MOST_SLACK)
     }
 
     /// Whether urgent news may be reported now. If not, it leaves with the next routine report.

@@ -24,7 +24,7 @@ use tracing::{info, warn};
 use super::reporter::Reporter;
 use super::ties::Whereabouts;
 use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared, Way};
-use crate::clock;
+use crate::clock::{self, Alarm};
 use crate::ledger::in_parts;
 use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, is_hang_up, resending_time};
 
@@ -38,6 +38,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
 /// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The first counts for two. The next probe comes before it, so a sound link wakes nobody.
+const FIRST_CHECK: Duration = Duration::from_millis(850);
 /// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
 /// still end, and after it a stream has just the time to go on over another link.
 const DEAD_AFTER: Duration = Duration::from_millis(7500);
@@ -354,7 +356,7 @@ impl Dialler {
         [sender, jobs]: [&Sender<ToRouter>; 2],
         mut receiver: Receiver<FromRouter>,
     ) -> Result<Infallible> {
-        let mut checks = clock::ticks(CHECK_INTERVAL);
+        let (mut alarm, mut next_check) = (Alarm::new()?, clock::now() + FIRST_CHECK);
         let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
         // Since both links were last known to pass. With jobs at stake, the job link must show that.
         let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
@@ -364,7 +366,11 @@ impl Dialler {
             let message = tokio::select! {
                 biased;
                 message = receiver.recv() => message.context("it closed the link")?,
-                _ = checks.tick() => {
+                () = alarm.at(next_check) => {
+                    next_check = clock::now() + CHECK_INTERVAL;
+                    if doubt.is_zero() {
+                        (silence, doubt) = (CHECK_INTERVAL, CHECK_INTERVAL);
+                    }
                     anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
                     let has_jobs = self.shared.ties.has_jobs(incarnation);
                     if has_jobs && silence == DOUBT_AFTER && receipt.is_terminated() {
@@ -388,7 +394,7 @@ impl Dialler {
             };
             silence = Duration::ZERO;
             if receipt.is_terminated() {
-                doubt = Duration::ZERO;
+                (doubt, next_check) = (Duration::ZERO, clock::now() + FIRST_CHECK);
                 new_path.set(Fuse::terminated());
             }
             match message {

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quillpath_core::Time;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
     Event, FleetSize, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock,
@@ -37,6 +38,11 @@ pub trait Holder: Send + Sync + 'static {
     fn snapshot(&self) -> (Vec<Event>, Vec<Event>);
 
     fn load(&self) -> Option<Load> {
+        None
+    }
+
+    /// A time, not before `from`, at which the node expects to be awake anyway.
+    fn next_tick(&self, _from: Time) -> Option<Time> {
         None
     }
 

@@ -9,7 +9,7 @@ use quillpath_core::wire::{FetchId, FleetSize, FromStore, Member, ToRouter, ToSt
 use tokio::time::timeout;
 
 use super::Uplink;
-use crate::clock;
+use crate::clock::{self, Alarm};
 use crate::link::Network;
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -34,10 +34,10 @@ impl Uplink {
         let network = &self.0.network.clone().for_stores();
         let (mut failed, mut told) = (HashSet::default(), false);
         let mut known = HashSet::default();
+        let mut alarm = Alarm::new().expect("a node that starts has files to spare");
         // Nodes that start together check different stores, at different times.
         for turn in usize::from(fastrand::u16(..)).. {
-            // A whole pause as a rule, and half of one at least after slow dials.
-            clock::ticks(PAUSE / 2).tick().await;
+            alarm.at(clock::now() + PAUSE).await;
             let [own, small] =
                 [*self.0.fleet_size.lock(), FleetSize::default()].map(|it| it.interval(true));
             let pauses = PAUSES_PER_CHECK * own.div_duration_f32(small).round() as usize;

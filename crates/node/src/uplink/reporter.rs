@@ -3,17 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures_util::FutureExt;
 use parking_lot::Mutex;
 use quillpath_core::Time;
 use quillpath_core::wire::FleetSize;
 use quillpath_core::wire::Partitions;
 use quillpath_core::wire::{Repair, ToRouter};
 use quillpath_index::stream::{self, SNAPSHOT_WINDOW_BYTES};
-use tokio::time::timeout;
 
 use super::{Holder, RouterId, Shared};
-use crate::clock;
+use crate::clock::{self, Alarm};
 use crate::link::Sender;
 
 impl stream::Link for Sender<ToRouter> {
@@ -41,12 +39,18 @@ impl Reporter {
 
     pub async fn run(self: Arc<Self>) {
         let shared = &self.shared;
+        let mut alarm = Alarm::new().expect("a node that starts has files to spare");
         loop {
             shared.report_due.notified().await;
-            let pause = self.state.lock().cadence.next_report() - clock::now();
-            let mut hurried = std::pin::pin!(self.hurried());
-            if hurried.as_mut().now_or_never().is_none() && !pause.is_zero() {
-                let _ = timeout(pause, hurried).await;
+            let (due, slack) = {
+                let cadence = &self.state.lock().cadence;
+                (cadence.next_report(), cadence.slack())
+            };
+            let tick = (due > clock::now()).then(|| self.holder.next_tick(due)).flatten();
+            tokio::select! {
+                biased;
+                () = self.hurried() => {}
+                () = alarm.at(tick.filter(|&tick| tick <= due + slack).unwrap_or(due)) => {}
             }
             let state = &mut *self.state.lock();
             let has_changed = shared.changed.swap(false, Ordering::AcqRel);
