@@ -1,16 +1,14 @@
-"""Known bugs that end engines' answers after a pause."""
+"""Engines' answers when nodes wake from a pause in turn."""
 
 import signal
 import time
 
 from cluster import eventually
 from fleet import ask, promise
-from test_open_waits import unsteady
 from test_places import frozen
 from test_stalls import bridged, has_answered, ids
 
 
-@unsteady("answer_begun_just_before_pause")
 def test_an_unstreamed_answer_that_has_just_begun_outlives_a_pause_of_all_nodes(nodes, pool):
     """The router stops before the bridge's first report, and the engine wakes last."""
     router, [engine] = bridged(nodes, 1, token_time=0.1)

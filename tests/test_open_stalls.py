@@ -6,7 +6,7 @@ import time
 import pytest
 from cluster import eventually
 from engine import Engine, Rank
-from fleet import Fleet, ask, credit, in_background, known_bug, own_host, pair, promise
+from fleet import Fleet, ask, credit, known_bug, own_host, pair, promise
 from test_stalls import (
     bridged,
     cached_tokens,
@@ -16,27 +16,6 @@ from test_stalls import (
     stall,
     without_signs,
 )
-
-
-@known_bug("long_answers_refuse_quiet")
-def test_a_quiet_tenant_gets_a_seat_when_long_answers_first_fill_a_vllm(nodes):
-    seats = threading.Semaphore(8)
-
-    def take_a_seat(handler, body):
-        handler.rank.waiting.add(threading.get_ident())
-        with seats:
-            return handler.answer(body)
-
-    nodes.list_tenants("quiet", "busy")
-    router, [engine] = bridged(nodes, 1, on_request=take_a_seat)
-    assert ask(router, ids(0, 300), "quiet", stream=True).is_whole
-    for seed in range(1, 11):
-        in_background(
-            lambda it=seed: ask(router, ids(it, 300), "busy", stream=True, max_tokens=999)
-        )
-    eventually(lambda: len(engine.seen) > 7, "the seats to fill")
-    time.sleep(2)
-    promise(ask(router, ids(11, 300), "quiet", stream=True).is_whole)
 
 
 def test_credit_on_an_engine_without_events_ends_when_a_later_prompt_misses(nodes):
@@ -140,9 +119,8 @@ def test_a_small_prompt_at_an_engine_that_is_starved_alone_is_answered_once_it_i
     assert has_answered(answer, 4) and answer.ended < 12 + 10, answer.status
 
 
-@known_bug("one_seat_engine_loses_long_answers")
 def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds(nodes):
-    router, [engine] = without_signs(nodes, 8)
+    router, [engine] = without_signs(nodes, 8, "--engine-seats=8")
     engine.on_request = lambda handler, _: handler.rank.awake.clear()
     promise(ask(router, ids(1, 300), timeout=11).status == 429)
 

@@ -23,7 +23,6 @@ def unsteady(name):
     return pytest.mark.xfail(reason=name, raises=Broken, strict=False)
 
 
-@unsteady("answer_seated_late_is_refused")
 def test_an_unstreamed_answer_that_is_seated_just_in_time_is_not_refused(nodes):
     router, [engine] = bridged(nodes, 1, kind=Stepping)
     leave = threading.Event()

@@ -1,16 +1,15 @@
-"""How a bridge tells the requests that its engine runs from those that wait."""
+"""Requests wait in their bridge until the engine has a seat, and are kept once they have one."""
 
 import contextlib
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
 from fleet import Fleet, ask, credit, in_background, metric, promise
 from stepping import Stepping
-from test_stalls import bridged, has_answered, ids, passed_over, stall
+from test_stalls import bridged, has_answered, ids, stall
 
 
 def one_seat():
@@ -146,16 +145,10 @@ def test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ende
 
 
 def test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds(nodes):
-    def fetch_a_picture_and_wait_for_a_seat(handler, _):
-        time.sleep(3.5)
-        handler.rank.waiting.add(threading.get_ident())
-        time.sleep(30)
-
-    router, [engine] = bridged(nodes, 1)
+    router, [engine] = bridged(nodes, 1, kind=SlowToJoin, seats=1)
     begin_stream(router)
-    engine.on_request = fetch_a_picture_and_wait_for_a_seat
-    answer = ask(router, ids(1, 300), timeout=20)
-    promise(answer.status == 429 and answer.ended < 11, answer.ended)
+    answer = ask(router, ids(1, 300), user="has a picture", timeout=20)
+    assert answer.status == 429 and answer.ended < 10 and len(engine.seen) == 1
 
 
 def engines_stalled_by_one_request(nodes):
@@ -200,10 +193,17 @@ def test_a_request_that_each_of_four_engines_turns_down_once_is_answered(nodes):
     promise(has_answered(answer, 4), answer.body)
 
 
-def test_an_unstreamed_request_that_an_unstreamed_answer_has_passed_waits_ten_seconds(nodes, pool):
-    router, waits = passed_over(nodes, pool, tenant="acme")
-    pool.submit(ask, router, ids(1, 300), "acme", max_tokens=600)
-    promise(waits.result().status == 429 and waits.result().ended < 11)
+def test_an_unstreamed_request_that_is_sent_to_a_free_seat_is_kept_though_it_is_passed(nodes, pool):
+    def compile_grammar(handler, body):
+        if "user" in body:
+            handler.rank.waiting.add(threading.get_ident())
+            time.sleep(11)
+
+    router, [engine] = bridged(nodes, 1, "--engine-seats=2", on_request=compile_grammar)
+    passed = pool.submit(ask, router, ids(0, 300), user="has a grammar")
+    eventually(lambda: engine.seen, "the first to reach the engine")
+    assert has_answered(ask(router, ids(1, 300), max_tokens=600), 600)
+    assert has_answered(passed.result(), 4) and len(engine.seen) == 2
 
 
 def test_an_unstreamed_answer_is_kept_while_a_later_stream_is_preempted(nodes, pool):
@@ -283,21 +283,28 @@ def one_seat_in_order(over):
 
 
 @pytest.mark.parametrize("owner", ["vllm", "other"], ids=["other clients", "no gauges"])
-def test_an_unstreamed_request_behind_a_probe_that_has_no_seat_waits_ten_seconds(nodes, owner):
+def test_an_unstreamed_request_for_a_full_engine_waits_ten_seconds_in_its_bridge(nodes, owner):
+    """An engine without gauges cannot report a queue, so its bridge has to be told its seats."""
     settings = one_seat_in_order(over := threading.Event())
-    router, [engine] = bridged(nodes, 1, owner=owner, **settings)
+    flags = ["--engine-seats=1"] * (owner == "other")
+    router, [engine] = bridged(nodes, 1, *flags, owner=owner, **settings)
     direct = SimpleNamespace(url=f"http://{engine.address}")
     begin_stream(direct if owner == "vllm" else router)
     in_background(ask, direct, ids(2, 300))
     await_readings(engine, 5)
     seen = len(engine.seen)
-    with ThreadPoolExecutor(1) as pool:
-        answer = pool.submit(ask, router, ids(1, 300), timeout=13)
-        eventually(lambda: len(engine.seen) > seen, "the request to reach the engine")
-        await_readings(engine, 2)
-        in_background(ask, direct, ids(3, 300))
+    answer = ask(router, ids(1, 300), timeout=13)
     over.set()
-    promise(answer.result().status == 429 and answer.result().ended < 11)
+    assert answer.status == 429 and answer.ended < 10 and len(engine.seen) == seen
+
+
+def test_other_clients_of_an_engine_take_its_seats_too(nodes):
+    router, [engine] = bridged(nodes, 1, kind=Stepping, seats=2)
+    for _ in range(2):
+        begin_stream(SimpleNamespace(url=f"http://{engine.address}"))
+    await_readings(engine, 4)
+    answer = ask(router, ids(1, 300), timeout=13)
+    assert answer.status == 429 and answer.ended < 10 and not engine.seen
 
 
 def test_requests_that_wait_for_their_grammars_beside_an_answer_hold_up_no_others(nodes, pool):
@@ -445,18 +452,38 @@ def test_answers_that_waited_long_outlive_a_pause_from_which_their_engine_wakes_
 class SlowToJoin(Stepping):
     def on_request(self, handler, body):
         if "user" in body:
-            eventually(lambda: self.clients, "another request to pass it")
-            time.sleep(0.1)
+            time.sleep(0.6)
         return super().on_request(handler, body)
 
 
-def test_an_answer_that_has_passed_a_request_on_its_way_to_the_last_seat_is_kept(nodes, pool):
-    """The earlier one's picture is fetched meanwhile. Only the events show which of them runs."""
-    router, [engine] = bridged(nodes, 1, kind=SlowToJoin, seats=1, pace=100_000)
-    pool.submit(ask, router, ids(1, 300), user="has a picture")
+class Uncountable(SlowToJoin):
+    """It shows its seats only when clients' requests fill them."""
+
+    def on_probe(self, handler, body):
+        return handler.reply({}, 400) if "n" in body else super().on_probe(handler, body)
+
+
+@pytest.mark.parametrize("has_events", [True, False], ids=["events", "no events"])
+@pytest.mark.parametrize("kind", [SlowToJoin, Uncountable])
+def test_an_answer_that_could_pass_a_request_on_its_way_to_the_last_seat_is_kept(
+    nodes, pool, kind, has_events
+):
+    """The earlier one's picture is fetched meanwhile."""
+    router, [engine] = bridged(nodes, 1, kind=kind, seats=1, pace=100_000, has_events=has_events)
+    first = pool.submit(ask, router, ids(1, 300), user="has a picture")
     eventually(lambda: engine.seen, "the first to reach the engine")
     answer = ask(router, ids(2, 300), max_tokens=600)
-    assert has_answered(answer, 600), answer.body
+    assert has_answered(answer, 600) and has_answered(first.result(), 4), answer.body
+
+
+@pytest.mark.parametrize("kind", [Stepping, Uncountable])
+def test_of_a_burst_of_long_unstreamed_answers_those_without_seats_wait_ten_seconds(
+    nodes, pool, kind
+):
+    router, _ = bridged(nodes, 1, kind=kind, seats=4, has_events=False)
+    answers = list(pool.map(lambda it: ask(router, ids(it, 30), max_tokens=650), range(10)))
+    assert sum(has_answered(it, 650) for it in answers) == 4
+    assert sum(it.status == 429 and it.ended < 11 for it in answers) == 6
 
 
 def test_the_blocks_of_an_answer_do_not_hide_that_its_twin_waits(nodes, pool):
@@ -467,33 +494,21 @@ def test_the_blocks_of_an_answer_do_not_hide_that_its_twin_waits(nodes, pool):
 
 def test_unstreamed_requests_in_a_full_engine_wait_ten_seconds_beside_a_retrial(nodes, pool):
     """The pause has the engine's salts tried again, and that trial waits for a seat too."""
-    router, engine, bridge = stepping(nodes, 4)
+    router, _, bridge = stepping(nodes, 4)
     for _ in range(4):
         begin_stream(router)
     answers = [pool.submit(ask, router, ids(it, 30), timeout=16) for it in (1, 2)]
-    eventually(lambda: engine.clients == 6, "them to wait in the engine")
+    eventually(lambda: metric(bridge, "bridge_requests_open") == 6, "them to wait")
     with bridge.paused(), router.paused():
         time.sleep(2.2)
     eventually(lambda: "tried again" in bridge.log(), "the retrial")
     assert all(it.result().status in (429, 503) and it.result().ended < 13 for it in answers)
 
 
-def test_the_blocks_of_a_cancelled_request_do_not_hide_that_its_retry_waits(nodes, pool):
-    def publish_late_or_wait(handler, body):
-        rank = handler.rank
-        if len(engine.seen) == 2:
-            rank.running.add(threading.get_ident())
-            eventually(lambda: len(engine.seen) == 3, "the retry")
-            return rank.publish(rank.stored(body["prompt"], body.get("cache_salt"))) or True
-        rank.waiting.add(threading.get_ident())
-        return over.wait(30)
-
-    over = threading.Event()
-    router, [engine] = bridged(nodes, 1)
+def test_the_blocks_of_a_cancelled_request_do_not_hide_that_its_retry_waits(nodes):
+    router, [engine] = bridged(nodes, 1, kind=Stepping, seats=1)
+    ask(router, ids(1, 300), max_tokens=999, timeout=0.5)
+    eventually(lambda: metric(nodes["bridge-0"], "bridge_requests_open") == 0, "the cancel")
     begin_stream(router)
-    engine.on_request = publish_late_or_wait
-    ask(router, ids(1, 300), timeout=0.5)
-    eventually(lambda: metric(nodes["bridge-0"], "bridge_requests_open") == 1, "the cancel")
     retry = ask(router, ids(1, 300), timeout=13)
-    over.set()
-    assert retry.status == 429 and retry.ended < 11
+    assert retry.status == 429 and retry.ended < 10 and len(engine.seen) == 2

@@ -337,7 +337,7 @@ def test_an_unstreamed_answer_that_has_passed_a_waiting_request_is_kept(nodes, p
     assert has_answered(ask(router, ids(1, 300), "acme", max_tokens=600), 600)
 
 
-def without_signs(nodes, seats):
+def without_signs(nodes, seats, *flags):
     """An engine with no gauges and no events, in which a probe needs a seat too."""
     free = threading.Semaphore(seats)
 
@@ -346,7 +346,7 @@ def without_signs(nodes, seats):
             return handler.answer(body)
 
     hooks = {"on_request": seated, "on_probe": seated}
-    return bridged(nodes, 1, owner="other", has_events=False, token_time=0.1, **hooks)
+    return bridged(nodes, 1, *flags, owner="other", has_events=False, token_time=0.1, **hooks)
 
 
 def test_an_unstreamed_answer_in_the_only_seat_of_an_engine_without_signs_is_kept(nodes):

@@ -1,6 +1,6 @@
 //! Whether an engine has really finished an answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use quillpath_splice::{Choice, Chunk};
 use serde_json::Value;
@@ -21,8 +21,6 @@ pub enum Aborted {
 #[derive(Default)]
 pub struct Choices {
     has_finished: BTreeMap<i64, bool>,
-    /// Of several, those that have shown a token. vLLM gives all their roles as the first begins.
-    begun: BTreeSet<i64>,
     gives_reasons: bool,
 }
 
@@ -38,7 +36,6 @@ impl Choices {
         if json == b"[DONE]" && self.gives_reasons && !self.have_finished() {
             return Err(Aborted::Otherwise);
         }
-        let is_alone = choices.len() == 1;
         for Choice { index, finish_reason, matched_stop, .. } in choices {
             self.gives_reasons |= finish_reason.is_some();
             let reason = finish_reason.as_deref().unwrap_or_default();
@@ -52,17 +49,8 @@ impl Choices {
             }
             let index = index.unwrap_or(0);
             *self.has_finished.entry(index).or_default() |= !reason.is_empty();
-            let is_doubted = self.has_finished.len() > 1 && !self.begun.contains(&index);
-            if !reason.is_empty() || is_doubted && is_alone && !says_nothing(json) {
-                self.begun.insert(index);
-            }
         }
         Ok(())
-    }
-
-    /// At least so many have had a seat, once any message has come.
-    pub fn seated(&self) -> u32 {
-        self.begun.len().max(1) as u32
     }
 
     pub fn have_finished(&self) -> bool {
@@ -105,17 +93,6 @@ mod tests {
         assert_eq!(outcome(&[going, done, r#"{"index":1,"finish_reason":"length"}"#, ""]), Ok(()));
         assert_eq!(outcome(&[r#"{"finish_reason":"abort"}"#]), Err(Aborted::OnPurpose));
         assert_eq!(outcome(&[r#"{"text":"an engine that gives no reasons"}"#]), Ok(()));
-    }
-
-    #[test]
-    fn a_choice_has_had_a_seat_once_it_says_more_than_its_role() {
-        let mut choices = Choices::default();
-        let mut seated = |index: u8, field: &str| {
-            let json = format!(r#"{{"choices":[{{"index":{index},"delta":{{"{field}":"a"}}}}]}}"#);
-            choices.read(json.as_bytes()).map(|()| choices.seated()).unwrap()
-        };
-        assert_eq!([0, 1, 2].map(|index| seated(index, "role")), [1, 1, 1]);
-        assert_eq!([0, 1, 1, 2].map(|index| seated(index, "content")), [1, 2, 2, 3]);
     }
 
     #[test]

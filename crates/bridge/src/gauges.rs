@@ -25,10 +25,11 @@ pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
     let gauges = |rank: &Rank| Gauges {
         running: rank.num_running_reqs,
         waiting: rank.num_waiting_reqs,
-        excused: 0,
+        deferred: 0,
         max_running: rank.max_running_requests,
         memory_tokens: rank.max_total_num_tokens,
         memory_share: rank.token_usage,
+        block_tokens: None,
         progress: None,
     };
     ranks.iter().map(|rank| (rank.dp_rank.unwrap_or(0), gauges(rank))).collect()
@@ -52,6 +53,9 @@ pub fn from_metrics(text: &[u8]) -> BTreeMap<u16, Gauges> {
             "vllm:num_requests_waiting" | "llamacpp:requests_deferred" => {
                 &|it| it.waiting = value as u32
             }
+            "vllm:num_requests_waiting_by_reason" if labels.contains(r#"reason="deferred""#) => {
+                &|it| it.deferred = value as u32
+            }
             "vllm:kv_cache_usage_perc" | "vllm:gpu_cache_usage_perc" => {
                 &|it| it.memory_share = value as f32
             }
@@ -59,6 +63,7 @@ pub fn from_metrics(text: &[u8]) -> BTreeMap<u16, Gauges> {
                 &|it| it.progress = Some(value as u64)
             }
             "vllm:cache_config_info" => &|it| {
+                it.block_tokens = label("block_size").and_then(|it| it.try_into().ok());
                 let sizes = label("num_gpu_blocks").zip(label("block_size"));
                 it.memory_tokens = sizes.map(|(blocks, tokens)| blocks.saturating_mul(tokens));
             },
@@ -79,17 +84,19 @@ mod tests {
 vllm:num_requests_running{engine="0",model_name="a b"} 1.0
 vllm:num_requests_running{engine="1",model_name="a b"} 8.0
 vllm:num_requests_waiting{engine="1",model_name="a b"} 3.0
-vllm:num_requests_waiting_by_reason{engine="1",model_name="a b",reason="capacity"} 99.0
+vllm:num_requests_waiting_by_reason{engine="1",model_name="a b",reason="capacity"} 1.0
+vllm:num_requests_waiting_by_reason{engine="1",model_name="a b",reason="deferred"} 2.0
 vllm:kv_cache_usage_perc{engine="1",model_name="a b"} 0.5
 vllm:generation_tokens_total{engine="1",model_name="a b"} 1.2e+06
 vllm:cache_config_info{hash_block_size="None",block_size="128",engine="1",num_gpu_blocks="364"} 1.0"#;
         let second = Gauges {
             running: 8,
             waiting: 3,
-            excused: 0,
+            deferred: 2,
             max_running: None,
             memory_tokens: Some(46_592),
             memory_share: 0.5,
+            block_tokens: Some(128),
             progress: Some(1_200_000),
         };
         let first = Gauges { running: 1, ..Gauges::default() };

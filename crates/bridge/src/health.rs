@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use hyper::Method;
-use quillpath_core::Time;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::offer::Reasoning;
 use quillpath_engine::Gauges;
@@ -40,11 +37,6 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 struct OtherModel(String, String);
 
 impl State {
-    /// Whether anything could be waiting in the engine.
-    fn has_work(&self) -> bool {
-        !self.jobs.is_empty() || self.queue.gauges().is_some_and(|it| it.waiting > 0)
-    }
-
     /// What an idle engine is asked for, if nothing else would show that its credit is still good.
     fn keepsake_to_ask(&self) -> Option<Planted> {
         let is_unwatched = !self.mirror.has_events() && self.mirror.credited_blocks() > 0;
@@ -179,9 +171,9 @@ impl Bridge {
                 self.change(|state| {
                     let mut gauges = state.with_slots(gauges);
                     if let Some(gauges) = &mut gauges {
-                        gauges.max_running = gauges.max_running.or(self.args.engine_seats);
-                        gauges.excused = gauges.waiting.min(loading + state.queue.probes());
-                        gauges.waiting -= gauges.excused;
+                        gauges.waiting =
+                            gauges.waiting.saturating_sub(loading + state.own_requests);
+                        gauges.deferred = gauges.deferred.saturating_sub(loading);
                     }
                     // Only the scheduler moves these. SGLang's health check may be answered for
                     // another rank's, or for none.
@@ -217,9 +209,6 @@ impl Bridge {
             if !self.state.lock().turns.is_empty() {
                 self.change(|_| {});
             }
-            if self.state.lock().has_work() {
-                self.signals.has_work.notify_one();
-            }
             self.refresh();
         }
     }
@@ -235,24 +224,6 @@ impl Bridge {
             }
             if !matches!(timeout(STIR_TIMEOUT, self.cause_step()).await, Ok(Ok(()))) {
                 sleep(INTERVAL).await;
-            }
-        }
-    }
-
-    /// Sends the probes that show who waits in a busy engine.
-    pub(super) async fn sound(&self) {
-        let mut probes = FuturesUnordered::new();
-        loop {
-            let has_work = self.state.lock().has_work();
-            tokio::select! {
-                Some(_) = probes.next() => continue,
-                () = sleep(TICK), if has_work => {}
-                () = self.signals.has_work.notified(), if !has_work => {}
-            }
-            let state = self.state.lock();
-            let is_left_alone = self.args.let_engine_idle && state.jobs.is_empty();
-            if state.mirror.shares_blocks() && !is_left_alone && state.queue.wants_probe(now()) {
-                probes.push(timeout(STIR_TIMEOUT, self.own_prefill(None, PROBE)));
             }
         }
     }
@@ -309,11 +280,10 @@ impl Bridge {
         Ok(hit)
     }
 
-    /// Has the engine's counts of waiting requests allow for one of the bridge's own.
-    pub(super) fn count_own(&self, tokens: usize) -> Probe<'_> {
-        let probe = Probe { bridge: self, sent: now() };
-        self.state.lock().queue.begin_probe(probe.sent, tokens);
-        probe
+    /// Has the engine's count of waiting requests allow for so many of the bridge's own.
+    pub(super) fn count_own(&self, requests: u32) -> OwnRequests<'_> {
+        self.state.lock().own_requests += requests;
+        OwnRequests { bridge: self, requests }
     }
 
     pub(super) async fn own_prefill(
@@ -321,25 +291,25 @@ impl Bridge {
         salt: Option<&str>,
         prompt: &[u32],
     ) -> anyhow::Result<Option<u32>> {
-        let probe = self.count_own(prompt.len());
+        let (sent, _counted) = (now(), self.count_own(1));
         let (model, kind) = (self.name_at_engine(), self.state.lock().listing.kind);
         let hit = self.engine.probe(kind, &model, salt, prompt).await?;
         self.change(|state| {
             state.pulse.stepped(now());
-            state.queue.probed(probe.sent);
+            state.queue.served_own(now(), sent, prompt.len());
         });
         Ok(hit)
     }
 }
 
-/// One of the bridge's own requests, while it is in the engine.
-pub(super) struct Probe<'a> {
+/// Requests of the bridge's own, while they are in the engine.
+pub(super) struct OwnRequests<'a> {
     bridge: &'a Bridge,
-    sent: Time,
+    requests: u32,
 }
 
-impl Drop for Probe<'_> {
+impl Drop for OwnRequests<'_> {
     fn drop(&mut self) {
-        self.bridge.state.lock().queue.end_probe(now(), self.sent);
+        self.bridge.state.lock().own_requests -= self.requests;
     }
 }

@@ -35,6 +35,8 @@ use quillpath_node::uplink::RouterLink;
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
 /// How long a stream waits for an engine that shows no life. No other engine can finish it.
 const STREAM_PATIENCE: Duration = Duration::from_secs(9);
+/// An engine that stood still with its bridge may wake so much later, however young its answers are.
+const WAKING_PATIENCE: Duration = Duration::from_secs(3);
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 /// Work on more bytes than this would hold up the bridge's one thread, and every answer with it.
 const LIGHT_BYTES: usize = 32 << 10;
@@ -173,8 +175,14 @@ impl RelayJob {
             }
             let (mut state, now) = (self.bridge.state.lock(), now());
             let is_streaming = state.streaming.contains(&self.ticket);
-            let patience = if is_streaming { STREAM_PATIENCE } else { own.min(WHOLE_PATIENCE) };
             state.pulse.tick(now, true);
+            let patience = match is_streaming {
+                true => STREAM_PATIENCE,
+                false if !self.relay.client_streams && self.came < state.pulse.woke_at() => {
+                    own.clamp(WAKING_PATIENCE, WHOLE_PATIENCE)
+                }
+                false => own.min(WHOLE_PATIENCE),
+            };
             ensure!(!state.pulse.is_lost(now, patience), "the engine stopped answering");
             if is_streaming || state.pulse.is_answering(now) {
                 // The last review may be from before a pause of the bridge.
@@ -188,8 +196,7 @@ impl RelayJob {
             }
             // Its router may have put the second ask off, and the next step may be slow too.
             let is_held_up = was_advised && state.queue.is_quiet()
-                || state.queue.is_starved(self.ticket)
-                    && state.awaits_witness((self.router.id(), self.id), &self.relay);
+                || state.queue.is_starved(self.ticket) && state.lacks_prompt(&self.relay);
             let advice = state.queue.advice(now, self.ticket, &state.pulse);
             let advice = advice.or(is_held_up.then_some(Advice::AskAnother));
             was_advised |= advice == Some(Advice::AskAnother);
@@ -357,6 +364,11 @@ impl RelayJob {
             let Turn::Slice { to, .. } = turn else {
                 bridge.state.lock().turns.remove(&self.ticket);
                 self.note_computed(sliced + self.relay.prompt_tokens.saturating_sub(cached));
+                if !is_streamed {
+                    // Its answer has begun, however near its deadline is.
+                    let own = bridge.state.lock().queue.own_time(now(), self.ticket);
+                    self.router.send(self.id, Update::Progress(own));
+                }
                 return Ok(Forecast { cached, sliced, at_first_try, is_truncated });
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];

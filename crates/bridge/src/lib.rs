@@ -24,6 +24,7 @@ mod post;
 mod relay;
 mod salt_check;
 mod scrub;
+mod seats;
 mod sources;
 mod state;
 mod template;
@@ -113,8 +114,8 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u8).range(..=100))]
     pub session_percent: Option<u8>,
 
-    /// How many answers the engine decodes at once: vLLM's --max-num-seqs. The bridge otherwise
-    /// learns it when the seats first fill, and keeps none free for quiet tenants until then
+    /// The most answers that the engine is given at once [default: as many as vLLM, SGLang or
+    /// llama.cpp decodes together]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub engine_seats: Option<u32>,
 

@@ -120,6 +120,7 @@ fn read(post: &Post) -> Vec<(&'static str, &'static str, Reading)> {
         ("engine_up", "Whether the engine is serving", Level((is_answering && !any(&|it| it.queue.is_stalled())).into())),
         ("credited_blocks", "Blocks of 16 tokens that are proven cached", Level(sum(&|it| it.mirror.credited_blocks() as i64))),
         ("requests_open", "Requests waiting or being answered", Level(sum(&|it| it.jobs.len() as i64))),
+        ("engine_seats", "Answers that the engine decodes at once, or 0 if unknown", Level(sum(&|it| it.queue.known_seats().unwrap_or(0).into()))),
         ("engine_running", "Requests that the engine says it is running", Level(sum(&|it| gauges(it).running.into()))),
         ("engine_waiting", "Requests that wait within the engine", Level(sum(&|it| gauges(it).waiting.into()))),
         ("requests", "Requests, by how they ended", counts("outcome", &requests)),

@@ -266,7 +266,6 @@ impl Bridge {
             self.check_salts().boxed(),
             self.keep_time().boxed(),
             self.stir().boxed(),
-            self.sound().boxed(),
             self.follow_ledger().boxed(),
             self.keep_deed().boxed(),
         ];

@@ -1,6 +1,6 @@
 //! What a bridge's tasks share, and the face that it shows to routers.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::task::{Task, Tasks};
 use quillpath_core::wire::{Bridged, Event, JobId, Load, Order, Plan, Relay, Remains, Update};
-use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
 use quillpath_core::{Seeds, TenantId, Time};
 use quillpath_engine::{
     Agreement, Alarm, Entry, Evidence, Isolation, Mirror, Pulse, Queue, SaltCheck, Stamp, Ticket,
@@ -30,8 +30,6 @@ use quillpath_node::clock::now;
 use quillpath_node::link::Network;
 use quillpath_node::uplink::{Holder, RouterId, RouterLink, Uplink};
 
-/// So many prompts of unfinished jobs are remembered, which is more than one step has.
-const MOST_WITHDRAWN: usize = 64;
 /// An engine does not say whose blocks it has, so `/explain` knows so many of the latest tenants.
 const LATEST_SEEDS: usize = 8192;
 
@@ -68,8 +66,6 @@ pub struct Signals {
     pub replaced: Notify,
     /// The queue wants to be woken at another time.
     pub rescheduled: Notify,
-    /// Comes at each tick unless the engine is idle, which spares an idle one a timer.
-    pub has_work: Notify,
 }
 
 pub struct State {
@@ -97,8 +93,10 @@ pub struct State {
     /// The tasks that this run of the engine has turned down.
     pub unserved: Tasks,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
-    /// The blocks of the latest jobs that left unfinished. A step that had begun still publishes them.
-    withdrawn: VecDeque<Vec<ShortHash>>,
+    /// The bridge's own requests that are in the engine.
+    pub own_requests: u32,
+    /// This run of the engine has had its seats counted, or has shown that they cannot be.
+    pub has_counted_seats: bool,
     pub tries: Tries,
     /// The jobs that have yet to go to the engine, and those whose streams have begun.
     pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
@@ -123,10 +121,6 @@ pub struct Handle {
     tokens: Option<oneshot::Sender<Vec<u32>>>,
     /// The uncached prompt tokens that the engine has been sent.
     pub computed: u32,
-    ticket: Ticket,
-    blocks: Vec<ShortHash>,
-    /// The one of those whose event will show that an unstreamed request has had a seat.
-    witness: Option<usize>,
 }
 
 impl State {
@@ -159,7 +153,8 @@ impl State {
             listing: Listing::default(),
             unserved: Tasks::default(),
             jobs: HashMap::new(),
-            withdrawn: VecDeque::new(),
+            own_requests: 0,
+            has_counted_seats: false,
             tries: Tries::default(),
             turns: HashMap::new(),
             streaming: HashSet::new(),
@@ -190,43 +185,18 @@ impl State {
         relay.is_rendered && self.agreements.get(&relay.path).is_some_and(|it| it.is_trusted())
     }
 
-    /// Finds the last block that the engine will publish for a new request, which holds so many of
-    /// them. A block that two requests may bring is the witness of neither.
-    fn choose_witness(&mut self, relay: &Relay, held: usize) -> Option<usize> {
-        let shares = |blocks: &[ShortHash], at: usize| blocks.get(at) == relay.short_hashes.get(at);
-        for job in self.jobs.values_mut() {
-            job.witness = job.witness.filter(|&at| !shares(&job.blocks, at));
-        }
-        let is_wanted = relay.is_rendered && !relay.client_streams && self.mirror.has_events();
-        let size = self.mirror.block_tokens().filter(|_| is_wanted)?;
-        let end = (relay.prompt_tokens.saturating_sub(1) / size * size) as usize / BLOCK_TOKENS;
-        let last = (held..end.min(relay.short_hashes.len())).last()?;
-        let mut others = self.jobs.values().map(|job| &job.blocks).chain(&self.withdrawn);
-        others.all(|blocks| !shares(blocks, last)).then_some(last)
-    }
-
     /// Forgets a job, which cancels it. Returns the tokens that were computed for it.
     pub fn end_job(&mut self, job: (RouterId, JobId)) -> u32 {
-        let Some(Handle { computed, blocks, .. }) = self.jobs.remove(&job) else { return 0 };
-        if computed > 0 && blocks.last().is_some_and(|&last| !self.mirror.holds(last)) {
-            self.withdrawn.truncate(MOST_WITHDRAWN - 1);
-            self.withdrawn.push_front(blocks);
-        }
-        computed
+        self.jobs.remove(&job).map_or(0, |job| job.computed)
     }
 
-    /// Whether the engine's events show that it has yet to finish an unstreamed job's prompt. They
-    /// may only be late, so this can steer a request and must not fail it.
-    pub fn awaits_witness(&self, job: (RouterId, JobId), relay: &Relay) -> bool {
-        self.agrees_on(relay) && self.jobs.get(&job).is_some_and(|job| job.witness.is_some())
-    }
-
-    fn hear_witnesses(&mut self) {
-        for job in self.jobs.values_mut() {
-            if job.witness.take_if(|at| self.mirror.holds(job.blocks[*at])).is_some() {
-                self.queue.published(job.ticket);
-            }
-        }
+    /// Whether the engine's events show that it has yet to finish a prompt. They may only be late,
+    /// so this can steer a request and must not fail it.
+    pub fn lacks_prompt(&self, relay: &Relay) -> bool {
+        let size = self.mirror.block_tokens().filter(|_| self.mirror.has_events());
+        let blocks = size.map_or(0, |size| relay.prompt_tokens.saturating_sub(1) / size * size);
+        let last = relay.short_hashes.iter().take(blocks as usize / BLOCK_TOKENS).next_back();
+        self.agrees_on(relay) && last.is_some_and(|&block| !self.mirror.holds(block))
     }
 
     /// The hits of a request by the engine's account. Older engines leave out a count of zero.
@@ -299,11 +269,10 @@ impl Bridge {
         let moved_blocks = state.queue.moves_blocks();
         state.queue.set_load_speeds(load_speeds);
         let was = (state.is_vouched, state.queue.is_stalled());
-        state.hear_witnesses();
         let State { queue, pulse, jobs, .. } = &mut *state;
         pulse.tick(now, !jobs.is_empty());
+        pulse.expect(now, queue);
         queue.review(now, pulse);
-        pulse.set_may_decode_unseen(queue.may_decode_unseen());
         let is_up = state.has_probed && state.pulse.is_answering(now);
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         state.is_vouched = is_vouched;
@@ -363,6 +332,7 @@ impl Bridge {
         state.isolation.record(SaltCheck::Pending);
         state.is_retried = jobs_wait;
         state.refused_tokens = None;
+        state.doubt_seats(jobs_wait);
         state.unserved = Tasks::default();
         drop(state);
         self.signals.replaced.notify_waiters();
@@ -472,19 +442,8 @@ impl Bridge {
         state.admitted += 1;
         state.keepsake_age.1 += u64::from(relay.prompt_tokens);
         state.turns.insert(ticket, give_turn);
-        let witness = state.choose_witness(&relay, held).filter(|_| relay.can_hit);
-        let (tokens_to_give, blocks) = (Some(give_tokens), relay.short_hashes.clone());
-        state.jobs.insert(
-            (router.id(), id),
-            Handle {
-                _wanted: wanted,
-                tokens: tokens_to_give,
-                computed: 0,
-                ticket,
-                blocks,
-                witness,
-            },
-        );
+        let handle = Handle { _wanted: wanted, tokens: Some(give_tokens), computed: 0 };
+        state.jobs.insert((router.id(), id), handle);
         let stamp = state.mirror.admit(&relay.short_hashes);
         if relied_on.is_some() && !state.mirror.shares_blocks() {
             self.uplink.changed_urgently();

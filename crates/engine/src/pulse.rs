@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use crate::Queue;
 use quillpath_core::PROOF_LIFE;
 use quillpath_core::Time;
 
 /// An engine whose scheduler has not run for this long is sent a request that makes it.
 const IDLE: Duration = Duration::from_secs(1);
-/// A scheduler that is silent for this long has stalled, whatever work it was given.
+/// So each step begins at most so long after the last.
+const STIRRED: Duration = Duration::from_millis(1500);
+/// A scheduler that is silent for this long has stalled, unless its work explains that.
 const STALLED: Duration = Duration::from_secs(3);
 /// After so long its bridge takes no more requests, even if no other engine would.
 const DOWN: Duration = Duration::from_secs(30);
@@ -31,8 +34,8 @@ const DYING: Duration = Duration::from_secs(1);
 /// But only the scheduler publishes, after a *step*, so a reset of the cache stays unpublished until
 /// the next one. Any token, new batch of events or change in the engine's counters shows a step.
 ///
-/// Nothing here rests on how long a step should take. A lack of steps ends credit and steers
-/// requests away, while only a lack of answers, or [`LONGEST_STALL`], fails any.
+/// Any lack of steps ends credit, and one that its work does not explain steers requests away. Only a
+/// lack of answers, or [`LONGEST_STALL`], fails any.
 #[derive(Default)]
 pub struct Pulse {
     /// Without requests to an idle engine, a lack of steps says nothing.
@@ -49,6 +52,9 @@ pub struct Pulse {
     failed: Option<Time>,
     was_away: bool,
     may_decode_unseen: bool,
+    /// When its last step showed, and how long the next may take.
+    step_seen: Time,
+    longest_step: Duration,
     /// When the bridge last ran, and last woke from a pause of its own.
     ticked: Time,
     woke: Time,
@@ -65,12 +71,21 @@ impl Pulse {
             self.woke = now;
         }
         if !self.is_stirred && !has_requests && self.stalled_for(now).is_none() {
-            self.stepped = now;
+            (self.stepped, self.step_seen, self.longest_step) = (now, now, Duration::ZERO);
         }
     }
 
-    pub fn set_may_decode_unseen(&mut self, may: bool) {
-        self.may_decode_unseen = may;
+    /// Takes what the engine has been given, by which its silence is judged.
+    pub fn expect(&mut self, now: Time, queue: &Queue) {
+        self.may_decode_unseen = queue.may_decode_unseen();
+        // No cancel ends a step, and whatever is sent once it has begun has no part in it.
+        if now - self.step_seen <= STIRRED {
+            self.longest_step = self.longest_step.max(queue.longest_step()).min(DOWN);
+        }
+    }
+
+    pub(super) fn longest_step(&self) -> Duration {
+        self.longest_step
     }
 
     pub fn checked(&mut self, now: Time, is_healthy: bool) {
@@ -111,7 +126,9 @@ impl Pulse {
     /// Notes a step that is known only to have come after `then`.
     pub fn stepped_since(&mut self, then: Time, now: Time) {
         self.heard(now);
-        self.stepped = self.stepped.max(then);
+        if then > self.stepped {
+            (self.stepped, self.step_seen, self.longest_step) = (then, now, Duration::ZERO);
+        }
     }
 
     /// The same for a step that has published events.
@@ -122,6 +139,11 @@ impl Pulse {
 
     pub(super) fn stepped_at(&self) -> Time {
         self.stepped
+    }
+
+    /// When the bridge last woke from a pause of its own.
+    pub fn woke_at(&self) -> Time {
+        self.woke
     }
 
     pub(super) fn published_at(&self) -> Time {
@@ -138,10 +160,9 @@ impl Pulse {
         (then - step).saturating_sub(grace)
     }
 
-    /// Whether its last step was so long before `then` that it had already stopped. An idle engine
-    /// is made to take one about every second.
+    /// Whether its last step was so long before `then` that it had already stopped.
     pub fn had_hung_by(&self, then: Time) -> bool {
-        self.silence(then) > IDLE + IDLE / 2
+        self.silence(then) > STIRRED
     }
 
     /// Notes that a request has failed. Returns whether an earlier one had just failed when it
@@ -163,12 +184,20 @@ impl Pulse {
 
     /// For how long its scheduler has been silent while the bridge was awake, if that is a stall.
     pub fn stalled_for(&self, now: Time) -> Option<Duration> {
-        Some(self.silence(now).min(now - self.woke)).filter(|&time| time > STALLED)
+        Some(self.waking_silence(now)).filter(|&time| time > self.healthy_silence())
     }
 
-    /// Whether its scheduler has been silent for longer than any step that only decodes.
+    fn waking_silence(&self, now: Time) -> Duration {
+        self.silence(now).min(now - self.woke)
+    }
+
+    fn healthy_silence(&self) -> Duration {
+        STALLED.max(IDLE + self.longest_step)
+    }
+
+    /// Whether its scheduler has been silent for longer than decoding or its prompts explain.
     pub fn has_missed_steps(&self, now: Time) -> bool {
-        now - self.stepped.max(self.woke) > PROOF_LIFE
+        now - self.stepped.max(self.woke) > PROOF_LIFE.max(self.longest_step)
     }
 
     /// Whether it answers at all, as a dead or frozen engine does not.
@@ -283,7 +312,7 @@ mod tests {
     fn an_engine_that_may_be_decoding_unseen_has_five_minutes() {
         let mut pulse = Pulse::new(second(0), true);
         pulse.checked(second(0), true);
-        pulse.set_may_decode_unseen(true);
+        pulse.may_decode_unseen = true;
         for at in 1..310 {
             pulse.tick(second(at), true);
             pulse.responded(second(at));

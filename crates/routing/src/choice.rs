@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::claim::PRICE_S;
 use super::endpoints::{Endpoint, Unacknowledged};
-use super::score::{JOINING_S, reading_s};
+use super::score::{JOINING_S, level_engines, reading_s};
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
 use crate::admission::{Network, Ticket};
@@ -229,6 +229,7 @@ impl Choice<'_> {
             return Err(Obstacle::Stranded);
         }
         if pool.catalog().is_some() {
+            level_engines(&mut candidates, &mut self.rng);
             pool.popularity.lock().reprice(query, &self.survey, &mut candidates, search.is_first);
         } else if !search.is_placed
             && !candidates.iter().any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))

@@ -30,6 +30,10 @@ const MOVING: f32 = 2.4;
 pub(super) const JOINING_S: f32 = 3.0;
 /// A prompt with no more than this to compute runs beside a long one for only a few of an engine's steps.
 const SLIGHT_TOKENS: u32 = 8192;
+/// By chance, equal engines' measured rates differ by up to this factor, and their latencies by so
+/// many seconds.
+const ALIKE: f32 = 2.0;
+const LOT_S: f32 = 0.1;
 
 /// The price of a copy between engines, beyond its time. It holds up the lender's batch, and idle
 /// engines' latencies differ by less than the fixed part, so chance moves nothing. It also evicts as
@@ -47,6 +51,21 @@ pub(super) fn reading_s(load: &Load, tokens: usize, network: &Network) -> f32 {
             + network.copy_penalty_s(tokens as u32))
 }
 
+/// Keeps errors of measurement from choosing between equal engines. One that seemed slower would
+/// get no work, and so would never be measured again.
+pub(super) fn level_engines(candidates: &mut [Candidate], rng: &mut fastrand::Rng) {
+    let sound = candidates.iter().filter(|it| !it.is_suspect);
+    let fastest = sound.map(|it| it.priced_pace).fold(0.0, f32::max);
+    for it in candidates.iter_mut().filter(|it| (1.0..=ALIKE).contains(&(fastest / it.priced_pace)))
+    {
+        let price = |pace| COMPUTE_WEIGHT * it.tokens.computed as f32 / pace;
+        // Idle ones draw lots, for too little to take a session from its blocks.
+        let lot = if it.is_idle { rng.f32() * LOT_S.min(price(fastest) / 2.0) } else { 0.0 };
+        it.score += price(fastest) - price(it.priced_pace) - lot;
+        it.priced_pace = fastest;
+    }
+}
+
 /// One worker that a request could go to.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
@@ -61,6 +80,8 @@ pub struct Candidate {
     pub priced_pace: f32,
     /// It has lately failed this request or others, and is used only if no other worker has room.
     pub is_suspect: bool,
+    /// It is an engine that has no request.
+    pub is_idle: bool,
     /// It has room even if none of the blocks that it holds is pinned yet.
     pub can_pin_all: bool,
     /// Its memory is being kept for an older request.
@@ -111,6 +132,7 @@ impl Candidate {
             pace,
             priced_pace: load.priced_pace(),
             is_suspect,
+            is_idle: load.offer.is_some() && load.crowding == 0.0 && load.queue.used == 0,
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             is_claimed: false,
             share: load.shortage.map_or(1.0, |it| it.share),

@@ -131,7 +131,7 @@ impl Caller<'_> {
                     return Ok(Trial::Error(named_error(data).0));
                 }
             };
-            outbox.step(now(), 1);
+            outbox.step(now());
             if std::mem::take(&mut is_first) {
                 let list = prompt_ids(&data);
                 if !splice.expects(list.clone().map(|it| Prompt::of_json(&data[it]))) {

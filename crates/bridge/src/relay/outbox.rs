@@ -40,7 +40,6 @@ pub(super) struct Outbox<'a> {
     /// When the latest event that said something came.
     last_said: Option<Time>,
     stepped: Option<Time>,
-    seated: u32,
     /// The job's own time at the last keep-alive.
     own: Duration,
 }
@@ -60,7 +59,6 @@ impl<'a> Outbox<'a> {
             can_move,
             last_said,
             stepped,
-            seated: 1,
             own,
         }
     }
@@ -154,10 +152,10 @@ impl<'a> Outbox<'a> {
     }
 
     /// Notes a message, which shows that the prompt is computed.
-    pub fn step(&mut self, now: Time, seated: u32) {
-        let (job, is_same) = (self.job, std::mem::replace(&mut self.seated, seated) == seated);
+    pub fn step(&mut self, now: Time) {
+        let job = self.job;
         match self.stepped {
-            Some(last) if is_same && now - last < STEP_INTERVAL => return,
+            Some(last) if now - last < STEP_INTERVAL => return,
             Some(_) => {}
             None => job.bridge.change(|state| {
                 // Requests that share the prompt need not wait for the end of this answer.
@@ -171,7 +169,7 @@ impl<'a> Outbox<'a> {
         self.stepped = Some(now);
         let mut state = job.bridge.state.lock();
         state.pulse.stepped(now);
-        state.queue.heard(now, job.ticket, self.seated);
+        state.queue.heard(now, job.ticket);
         let is_leaving = state.is_stopping || state.is_resting;
         drop(state);
         if is_leaving && self.can_move && self.moves_quickly() {

@@ -195,7 +195,7 @@ impl<'a> Stream<'a> {
         self.take_prompt(&mut data);
         let chunk = Chunk::read(&data);
         self.choices.take(&chunk, &data)?;
-        self.outbox.step(now, self.choices.seated());
+        self.outbox.step(now);
         let has_usage = chunk.usage.is_some();
         self.outbox.trail.iter_mut().for_each(|it| it.add(&chunk));
         let Outgoing { wants_usage, tracing, truncation, calls, running, .. } = &mut self.request;

@@ -114,7 +114,7 @@ impl RelayJob {
                 }
                 Event::KeepAlive(_) => continue,
             };
-            outbox.step(now(), 1);
+            outbox.step(now());
             let work = Work::of(&data);
             if work.stop {
                 let end = outbox.end(&data);

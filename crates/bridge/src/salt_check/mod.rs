@@ -28,6 +28,8 @@ use super::health::TICK;
 const ATTEMPTS: usize = 3;
 /// Trials are repeated after pauses that double between these.
 const PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
+/// A pause is at least so many times a trial's compute, which a slow engine's clients would miss.
+const REST: u32 = 30;
 /// A trial waits its turn in a full engine.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -76,7 +78,9 @@ impl Bridge {
         self.record(finding);
         let mut pause = PAUSES[0];
         loop {
-            self.await_next_trial(Instant::now() + pause).await;
+            let cost = self.state.lock().queue.time_for(3 * PROMPT_TOKENS[0]);
+            let rest = pause.max(REST * cost).min(PAUSES[1]);
+            self.await_next_trial(Instant::now() + rest).await;
             let has_changed = self.record(self.examine().await?);
             pause = if has_changed { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
         }
@@ -84,6 +88,7 @@ impl Bridge {
 
     async fn examine(&self) -> anyhow::Result<SaltCheck> {
         let (kind, check) = self.change(|state| (state.listing.kind, state.isolation.check()));
+        self.find_seats().await;
         if self.engine.task != Task::Generate
             && let Some(verdict) = self.examine_scorer(kind).await?
         {
@@ -92,8 +97,7 @@ impl Bridge {
         // This also times the engine.
         let planted = self.plant().await?;
         if check == SaltCheck::Pending {
-            // Neither of its two prompts marks a place in the engine's queue.
-            let _both = [(); 2].map(|()| self.count_own(PROMPT_TOKENS[0] as usize));
+            let _both = self.count_own(2);
             self.try_passing(&new_salt()).await;
         }
         // It reads no salt, and a stranger misses there whenever it is given another slot.
@@ -132,11 +136,13 @@ impl Bridge {
     /// A trial also times the engine, so one comes early if that is in doubt.
     async fn await_next_trial(&self, due: Instant) {
         loop {
-            sleep(PAUSES[0]).await;
+            // Engines that share a host would seem slow if they were timed together.
+            sleep(PAUSES[0].mul_f32(1.0 + fastrand::f32() / 4.0)).await;
             let state = self.state.lock();
             let check = state.isolation.check();
-            // Nothing can undo this verdict, and each trial displaces a prompt in llama.cpp.
-            let is_final = check == SaltCheck::Ignored;
+            // Nothing can undo this verdict, and each trial displaces a prompt in llama.cpp. But an
+            // engine that was timed badly may get no traffic to correct that.
+            let is_final = check == SaltCheck::Ignored && state.admitted > 0;
             let is_due = Instant::now() >= due && !is_final;
             let is_wanted = match state.jobs.is_empty() {
                 true if self.args.let_engine_idle => false,

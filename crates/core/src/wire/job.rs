@@ -72,8 +72,7 @@ pub enum Update {
     /// job needs were really computed, or in which an engine that shows life was answering it. A
     /// small prompt's first token is due regardless, so until then it carries zero.
     ///
-    /// A bridge's value falls when an unstreamed request proves to have been waiting. That takes the
-    /// difference back from the deadline, unless the request has a head or another attempt open.
+    /// A bridge sends one above zero as soon as it gives an unstreamed request to its engine.
     Progress(Duration),
     /// The worker is short of CPU, and expects the job to lose this much more time if it stays.
     Lagging(Duration),

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use super::last_seat::Hold;
-use super::places::Sighting;
 use quillpath_core::scheduler::{Answers, Priority};
 use quillpath_core::wire::Terms;
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash, TenantTag, Time};
@@ -104,7 +102,12 @@ pub struct Running {
     /// It waits while the engine runs nothing or lets others pass, as for its grammar or its
     /// pictures, and so is in nobody's way.
     pub is_aside: bool,
-    pub sighting: Sighting,
+    /// The engine's events or counts show that it is being computed.
+    pub runs: bool,
+    /// How much it should add to the longest of the engine's steps.
+    pub step: Duration,
+    /// The job's [allowance](QueuedJob::allowance) when it was sent.
+    pub own_before: Duration,
 }
 
 impl Running {
@@ -124,10 +127,13 @@ impl QueuedJob {
         self.fetch_to.saturating_sub(self.entry.cached)
     }
 
-    /// A batch job takes no reserved seat, however brief its tenant's answers are.
+    /// A batch job takes no reserved seat, however brief its tenant's answers are. A stream that has
+    /// been moved takes any.
     pub fn answers(&self) -> Answers {
         let standing = self.entry.terms.standing;
-        if standing.keeps_seats() {
+        if standing.priority == Priority::Accepted {
+            Answers::Brief
+        } else if standing.keeps_seats() {
             Answers::Lasting
         } else {
             standing.answers.min(Answers::Unknown)
@@ -148,11 +154,6 @@ impl QueuedJob {
         self.turn.is_some_and(|turn| turn.to == self.entry.prompt_tokens)
     }
 
-    /// Whether its new blocks can come only from computing the request itself.
-    pub fn brings_all(&self) -> bool {
-        !self.had_slice && self.to_read() == 0
-    }
-
     /// The turn, if it is one whose end will not be seen.
     pub fn hidden_turn(&self) -> Option<Running> {
         self.turn.filter(|_| self.is_in_engine() && self.form.is_some_and(|it| !it.is_streamed))
@@ -161,8 +162,6 @@ impl QueuedJob {
 
 /// A request whose first token has come, or should have.
 pub struct Answer {
-    pub tenant: TenantTag,
-    pub sent: Time,
     pub began: Time,
     /// When a stream last had a token.
     pub heard: Time,
@@ -170,34 +169,33 @@ pub struct Answer {
     pub own: Duration,
     pub tokens: u32,
     pub seats: u32,
-    /// Those of a stream's other choices that may yet be waiting.
-    pub unseated: u32,
-    /// It may not keep the [last seat](super::last_seat).
-    pub hold: Option<Hold>,
     pub timing: Option<Timing>,
     pub hidden: Option<Hidden>,
 }
 
-/// What is known of an unstreamed answer, which may not have begun at all.
+/// What is known of an unstreamed answer, which shows nothing until it ends.
 #[derive(Clone, Copy)]
 pub struct Hidden {
     pub sent: Time,
     /// As for its prompt.
     pub most_allowed: Duration,
     pub patience: Duration,
-    pub brings_all: bool,
+    pub step: Duration,
     /// The time since it was sent in which the bridge could not run.
     pub starved: Duration,
     /// Its prompt has blocks that the engine must publish after this time, before any token.
     pub publishes_after: Option<Time>,
-    /// When it was due, or was last counted as waiting.
+    /// When it was due, or when the engine last ran nothing.
     pub since: Time,
     /// The time in which the engine may have been at work on it, and up to when that is reckoned.
     pub served: Duration,
     pub reckoned: Time,
-    /// The engine has been seen to take steps with it, so a stall is no wait for its first token.
-    pub has_begun: bool,
-    pub sighting: Sighting,
+    /// The engine has taken steps since then, so a stall is no wait for its first token.
+    pub has_run: bool,
+    /// It has also reported no queue, so the answer is never handed back.
+    pub is_seated: bool,
+    /// As for a [turn](Running::is_aside).
+    pub is_aside: bool,
 }
 
 /// A turn that can be learnt from once the engine says how much of it hit.

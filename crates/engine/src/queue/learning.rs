@@ -3,8 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::job::{Answer, CHUNK_TOKENS, OVERDUE, Running, Timing};
-use super::places::Sighting;
+use super::job::{CHUNK_TOKENS, OVERDUE, Running, Timing};
 use super::slicing::ALIGNMENT;
 use super::speed::{SharedTier, Votes};
 use super::{Entry, Gauges, Queue, Ticket, seconds};
@@ -21,60 +20,23 @@ impl Queue {
     pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
         self.accrue(now);
         let before = std::mem::replace(&mut self.seats.gauges, gauges);
-        self.find_places(now, before);
-        self.note_decoding(now, before);
-        // A full engine decodes. In one that does not, requests wait for a slow step.
-        let [before, after] = [before, gauges].map(|it| it?.progress);
-        let is_still = after.is_some() && before == after;
-        let (answers, turns) = (self.decoding(), self.beginning(|_| true));
-        let hidden = self.answers.values().filter(|it| {
-            it.hidden.is_some_and(|it| it.sighting.has_waited && !it.sighting.is_ahead())
-        });
-        let seated = answers - hidden.map(|it| it.seats).sum::<u32>();
-        let aside = self.set_aside(now);
-        let lacking = gauges.map_or(0, |it| it.waiting.saturating_sub(aside.0 + aside.1));
-        let is_stuck = self.turns().any(|turn| turn.is_overdue(now) && !turn.is_aside);
-        let seems_full = match gauges {
-            // A request also waits while the engine computes the prompt before it.
-            Some(it) => {
-                lacking > turns - aside.0
-                    || is_stuck && it.running <= seated && lacking > 0
-                    || it.running <= seated && self.lacks_next_seat(now)
-            }
-            None => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
-        };
-        let seemed_full = std::mem::replace(&mut self.seats.seemed_full, seems_full);
-        let is_at_limit = |it: Gauges| lacking > 0 && self.seats.limit() == Some(it.running);
-        let is_full = seems_full && seemed_full && !is_still || gauges.is_some_and(is_at_limit);
-        self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
+        self.find_running();
+        self.find_queue(now, before);
         // A stall steers requests by itself, and says nothing of the rate at which the engine goes on.
-        if !seems_full && !is_full && !self.is_stalled {
+        if !self.seats.seemed_full && !self.seats.is_full() && !self.is_stalled {
             self.bound_rate(now);
         }
         let has_none_waiting = gauges.is_some_and(|it| it.waiting == 0);
-        let is_held = self.jobs.len() > turns as usize;
+        let is_held = self.jobs.values().any(|job| job.turn.is_none());
         for job in self.jobs.values_mut() {
             // With no first token to correct it, a rate that is too low would starve the engine.
             let is_early =
                 has_none_waiting && is_held && !self.is_stalled && job.hidden_turn().is_some();
             if let Some(turn) = &mut job.turn {
-                turn.is_timed &= !self.seats.is_full && !turn.is_aside;
+                turn.is_timed &= !self.seats.is_full() && !turn.is_aside;
                 turn.due = if is_early && now - turn.sent > OVERDUE { now } else { turn.due };
             }
         }
-    }
-
-    /// Finds the requests that wait for something other than a seat, as for their grammars. Returns
-    /// the seats of those that have turns, and of unstreamed ones that are past theirs.
-    fn set_aside(&mut self, now: Time) -> (u32, u32) {
-        let runs_none = self.seats.gauges.is_some_and(|it| it.running == 0 && it.waiting > 0);
-        for turn in self.jobs.values_mut().filter_map(|job| job.turn.as_mut()) {
-            let is_passed = turn.sighting.waits(now) && turn.sent < self.latest_served;
-            turn.is_aside |= (runs_none || is_passed) && turn.is_overdue(now);
-        }
-        let is_passed = |it: &&Answer| it.hidden.is_some_and(|it| it.sighting.is_passed());
-        let hidden = self.answers.values().filter(is_passed).map(|it| it.seats).sum();
-        (self.beginning(|job| job.turn.is_some_and(|turn| turn.is_aside)), hidden)
     }
 
     /// Follows the blocks that the engine caches as it computes them. Predictions fall far short
@@ -93,7 +55,7 @@ impl Queue {
                 continue;
             };
             turn.reached = reached;
-            turn.sighting.seat();
+            turn.runs = true;
             let (since, from) = *turn.first_seen.get_or_insert((now, reached));
             // A few chunks may be announced together, however long each took.
             if turn.is_long && reached - from >= SHORT_TOKENS {
@@ -105,16 +67,6 @@ impl Queue {
                 self.speed.bound_rate(now, 2 * (reached - from + others), now - since);
             }
         }
-    }
-
-    /// The engine has published the end of a request's prompt, which no other request has. So it has
-    /// had a seat, whichever requests it has passed on the way.
-    pub fn published(&mut self, ticket: Ticket) {
-        let job = self.jobs.get_mut(&ticket).filter(|it| it.is_in_engine() && it.brings_all());
-        let hidden = self.answers.get_mut(&ticket).and_then(|it| it.hidden.as_mut());
-        let turn = job.and_then(|job| job.turn.as_mut()).map(|turn| &mut turn.sighting);
-        let sighting = turn.or(hidden.filter(|it| it.brings_all).map(|it| &mut it.sighting));
-        sighting.into_iter().for_each(Sighting::seat);
     }
 
     /// An engine that has slowed down may end no turn for a long time. But it cannot have computed
@@ -131,16 +83,28 @@ impl Queue {
         self.speed.bound_rate(now, ended + given.sum::<u32>(), now - oldest.sent);
     }
 
+    /// One stall says nothing of the rate at which the engine goes on. Two in a row are its rate.
+    pub(super) fn note_stall(&mut self, now: Time) {
+        if self.stalled_at.replace(now).is_none() {
+            self.speed.undo_fall();
+            let turns = self.jobs.values_mut().filter_map(|job| job.turn.as_mut());
+            turns.for_each(|turn| turn.is_timed = false);
+            let unseen = self.answers.values_mut().filter(|answer| answer.hidden.is_some());
+            unseen.for_each(|answer| answer.timing = None);
+        }
+    }
+
     /// Notes that the engine is sent a trial's prompt. Turns beside it would make it seem slow.
     pub fn begin_trial(&mut self, now: Time, tokens: u32) {
         self.trial_until = self.free_at().max(now) + self.time_for(tokens);
+        self.trial_step = seconds(self.speed.step_seconds(tokens));
         let turns = self.jobs.values_mut().filter_map(|job| job.turn.as_mut());
         turns.for_each(|turn| turn.is_timed = false);
     }
 
     /// One that hits ends sooner than was predicted.
     pub fn end_trial(&mut self) {
-        self.trial_until = Time::ZERO;
+        (self.trial_until, self.trial_step) = Default::default();
     }
 
     /// Learns from a request of the bridge's own, which an idle engine had to itself.
@@ -172,8 +136,7 @@ impl Queue {
     pub fn finished(&mut self, now: Time, ticket: Ticket, usage: Counts, output_tokens: u32) {
         self.begin_answer(now, ticket, false);
         let Some(answer) = self.answers.get_mut(&ticket) else { return };
-        if let Some(hidden) = &mut answer.hidden {
-            hidden.sighting.seat();
+        if let Some(hidden) = answer.hidden {
             self.latest_served = self.latest_served.max(hidden.sent);
             self.latest_computed = self.latest_computed.max(hidden.sent);
         }
@@ -207,6 +170,7 @@ impl Queue {
         if was_seen {
             self.latest_served = self.latest_served.max(turn.sent);
             self.latest_computed = self.latest_computed.max(turn.sent);
+            self.stalled_at.take_if(|&mut at| turn.sent > at && turn.tokens >= ALIGNMENT);
         }
         let Entry { cached, cached_anywhere, is_evicted, .. } = job.entry;
         let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);

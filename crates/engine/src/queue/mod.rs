@@ -6,14 +6,12 @@
 //! [slice](slicing) of a cold prompt.
 
 mod job;
-mod last_seat;
 mod learning;
 mod load;
 #[cfg(test)]
 mod oracle;
-mod places;
-mod probes;
 mod progress;
+mod seating;
 mod seats;
 mod slicing;
 mod speed;
@@ -27,21 +25,22 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
 use self::job::{Answer, Form, Hidden, QueuedJob, Running};
-pub use self::last_seat::Seating;
-use self::places::{Census, Sighting};
-use self::probes::Probes;
 pub use self::progress::{Advice, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
 use self::slicing::{ALIGNMENT, BRIEF_TOKENS, Slicing};
 use self::speed::{Median, SharedTier, Speed};
-use quillpath_core::scheduler::{self, Answers, Demand, Meter, SHORT_TOKENS, Work};
+use quillpath_core::scheduler::{self, Demand, Meter, Priority, SHORT_TOKENS, Work};
 use quillpath_core::wire::TokenSources;
 use quillpath_core::{ShortHash, TenantTag, Time};
 
 /// The seconds of short jobs that the engine is given, beyond those that its latency keeps in
 /// flight. It bounds how long one tenant's flood holds up another's request.
 const WINDOW_S: f32 = 0.2;
+/// On a slow engine one short turn fills the window. But each step is planned while the last runs,
+/// so it is given up to so many, the last of them so many seconds early unless it is shared.
+const PIPELINE: usize = 3;
+const LEAD_S: f32 = 1.5;
 /// The most tokens of long turns that wait in the engine behind the longest. It limits the harm of
 /// a rate that is no longer true.
 const MOST_BEHIND: u32 = 16_384;
@@ -55,8 +54,6 @@ const MOST_TINY_TURNS: usize = 20;
 const SHARED_FOR: Duration = Duration::from_secs(3600);
 /// Two long prompts may run side by side for so long.
 const LASTING: Duration = Duration::from_millis(1200);
-/// More than any engine has, and few enough to add up.
-const MOST_SEATS: u32 = 1 << 16;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -101,19 +98,24 @@ pub struct Queue {
     /// When jobs' own times were last brought up to date.
     accrued: Time,
     reviewed: Time,
-    observed: Time,
     /// No two turns have the same time, so that their times give their order.
     last_sent: Time,
-    /// When the latest turn or probe that was seen to be served had been sent.
+    /// When the latest turn or trial that was seen to be served had been sent.
     latest_served: Time,
     /// The same for turns alone.
     latest_computed: Time,
-    census: Census,
-    probes: Probes,
+    /// Until then, new blocks may be those of a trial that has just ended.
+    own_blocks_until: Time,
     /// The engine takes no steps. Whatever it is not yet given can still move at no risk.
     is_stalled: bool,
     /// It may be about to stall, and any request in it may be the cause.
     is_quiet: bool,
+    /// It has been silent for longer than its work explains.
+    is_overdue: bool,
+    /// When it last stalled, unless it has since computed a prompt without doing so.
+    stalled_at: Option<Time>,
+    /// The longest step that a trial's prompt should take.
+    trial_step: Duration,
 }
 
 impl Queue {
@@ -136,7 +138,10 @@ impl Queue {
         let estimate =
             self.backlog(now).estimate(&Demand { tenant, standing: terms.standing, tokens });
         let bytes: usize = self.jobs.values().map(|job| job.entry.body_bytes).sum();
-        if !estimate.is_within(terms.max_wait.as_secs_f32()) || bytes >= MAX_WAITING_BYTES {
+        // A stream that has been moved here has nowhere better to wait.
+        let is_welcome = terms.standing.priority == Priority::Accepted
+            || estimate.is_within(terms.max_wait.as_secs_f32());
+        if !is_welcome || bytes >= MAX_WAITING_BYTES {
             return None;
         }
         self.accrue(now);
@@ -193,25 +198,9 @@ impl Queue {
         self.slicing.slice(now, job.remaining(), waiters, expects_hits, &self.speed)
     }
 
-    /// Notes that a request asks for so many answers, as with `n` or a batch of prompts.
-    pub fn set_seats(&mut self, ticket: Ticket, seats: u32) {
-        self.jobs.entry(ticket).and_modify(|job| job.seats = seats.clamp(1, MOST_SEATS));
-    }
-
     /// Notes that the engine's events show a request's prompt, in blocks of so many tokens.
     pub fn set_block_tokens(&mut self, ticket: Ticket, tokens: Option<u32>) {
         self.jobs.entry(ticket).and_modify(|job| job.block_tokens = tokens);
-    }
-
-    /// The seats that answers have or wait for in the engine.
-    fn decoding(&self) -> u32 {
-        self.answers.values().map(|answer| answer.seats).sum()
-    }
-
-    /// The same for some of the jobs whose turns are in it.
-    fn beginning(&self, is_counted: impl Fn(&QueuedJob) -> bool) -> u32 {
-        let jobs = self.jobs.values().filter(|job| job.turn.is_some() && is_counted(job));
-        jobs.map(|job| job.seats).sum()
     }
 
     /// Lets a job take turns, or take another after a slice that failed.
@@ -249,11 +238,11 @@ impl Queue {
         let is_timed = has_seat && now >= self.trial_until;
         let job = self.jobs.get_mut(&ticket)?;
         let (cached, remaining) = (job.entry.cached, job.remaining());
-        let (to, turn) = match slice.filter(|_| job.form.is_some_and(|form| form.is_sliceable)) {
-            Some(tokens) => {
-                let to = (job.start() + tokens) / ALIGNMENT * ALIGNMENT;
-                (to, Turn::Slice { cached, to })
-            }
+        let block_tokens = job.block_tokens.max(self.seats.gauges.and_then(|it| it.block_tokens));
+        let slice = slice.filter(|_| job.form.is_some_and(|form| form.is_sliceable));
+        let end = slice.map(|tokens| Slicing::end(job.start(), tokens, block_tokens));
+        let (to, turn) = match end.filter(|&to| to < job.entry.prompt_tokens) {
+            Some(to) => (to, Turn::Slice { cached, to }),
             None => (job.entry.prompt_tokens, Turn::Whole { cached }),
         };
         let tokens = to.saturating_sub(job.start());
@@ -277,7 +266,9 @@ impl Queue {
             may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
                 && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
             is_aside: false,
-            sighting: Sighting::default(),
+            runs: false,
+            step: seconds(self.speed.step_seconds(tokens)),
+            own_before: job.allowance(),
             is_timed,
         });
         Some((ticket, turn))
@@ -301,16 +292,20 @@ impl Queue {
     }
 
     fn choose(&self, now: Time) -> Option<Ticket> {
-        let in_engine = self.decoding() + self.beginning(|_| true);
-        if self.is_stalled || !self.seats.takes_more(in_engine) {
+        if self.is_stalled {
             return None;
         }
         let tokens = |is_long| {
             let turns = self.turns().filter(move |turn| turn.is_long == is_long && !turn.is_aside);
-            turns.map(|turn| turn.tokens)
+            // The seats bound those that wait in a full engine.
+            let waits = move |turn: &Running| self.seats.is_full() && turn.is_overdue(now);
+            turns.filter(move |turn| is_long || !waits(turn)).map(|turn| turn.tokens)
         };
         let window = WINDOW_S + 2.0 * self.speed.latency();
-        if self.speed.seconds(tokens(false).sum()) >= window {
+        let lead = if now < self.shared_until { 0.0 } else { LEAD_S };
+        let may_run_dry =
+            tokens(false).count() < PIPELINE && self.free_at() - now < seconds(window + lead);
+        if self.speed.seconds(tokens(false).sum()) >= window && !may_run_dry {
             return None;
         }
         // Of the jobs that need the same chunk next, only the earliest takes turns.
@@ -321,9 +316,8 @@ impl Queue {
             }
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
-        let open =
-            [Answers::Brief, Answers::Unknown, Answers::Lasting].map(|it| self.open_seats(now, it));
-        let waiting = waiting.filter(|(_, job)| job.seats <= open[job.answers() as usize]);
+        let has_seat = self.seatable(now);
+        let waiting = waiting.filter(|(_, job)| has_seat(job));
         let ready = waiting.filter_map(|(&ticket, job)| {
             let (first, waiters) = job.entry.ahead().first().map_or((ticket, 1), |it| crowds[it]);
             let work = Work { waiters, ..self.work(now, job, job.remaining()) };
@@ -349,27 +343,6 @@ impl Queue {
         // Short jobs may pass it while it waits for another long one, but not to keep it waiting.
         tokens(true).next()?;
         scheduler::next(ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
-    }
-
-    /// The seats that are left and are not kept for briefer answers than these. A request for more
-    /// than there ever are gets an empty engine.
-    fn open_seats(&self, now: Time, answers: Answers) -> u32 {
-        let taken = self.decoding() + self.beginning(|job| job.answers() != Answers::Brief);
-        let open =
-            self.seats.open_to(now, answers).filter(|_| now < self.shared_until && taken > 0);
-        open.map_or(u32::MAX, |open| open.saturating_sub(taken))
-    }
-
-    fn is_barred(&self, now: Time, job: &QueuedJob) -> bool {
-        job.seats > self.open_seats(now, job.answers())
-    }
-
-    /// Whether to take a request back from the engine, where it waits for a seat that a quiet
-    /// tenant should have. The bridge sends many before it learns that the engine is full.
-    pub fn is_in_the_way(&self, now: Time, ticket: Ticket) -> bool {
-        let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some_and(|it| !it.is_long));
-        let is_passed = |job: &QueuedJob| self.jobs.values().any(|it| it.claim() < job.claim());
-        self.seats.is_full && job.is_some_and(|job| self.is_barred(now, job) && is_passed(job))
     }
 
     fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {
@@ -402,12 +375,12 @@ impl Queue {
     /// Ends a slice, of which the engine says that `hit` tokens were cached.
     pub fn sliced(&mut self, now: Time, ticket: Ticket, hit: Option<u32>) {
         let timing = self.end_turn(now, ticket, true);
-        self.census.has_freed_seats = true;
         let Some(job) = self.jobs.get_mut(&ticket) else { return };
         let Some((turn, timing)) = timing else { return };
         let expected = std::mem::replace(&mut job.entry.cached, turn.to);
-        // An engine that has not kept the last slice would compute every prefix afresh.
-        if let Some(hit) = hit.filter(|&hit| job.had_slice && hit < expected / 2) {
+        // An engine that has not kept the last slice whole would compute its end, or all of it, again
+        // each time.
+        if let Some(hit) = hit.filter(|&hit| job.had_slice && hit + ALIGNMENT < expected) {
             job.entry.cached = hit;
             job.form.iter_mut().for_each(|form| form.is_sliceable = false);
         }
@@ -420,18 +393,16 @@ impl Queue {
         self.begin_answer(now, ticket, true);
     }
 
-    /// It has had another, and so many of its choices have shown that they had a seat.
-    pub fn heard(&mut self, now: Time, ticket: Ticket, seated: u32) {
-        if let Some(answer) = self.answers.get_mut(&ticket) {
-            answer.heard = now;
-            answer.unseated = answer.unseated.min(answer.seats.saturating_sub(seated));
-        }
+    /// It has had another.
+    pub fn heard(&mut self, now: Time, ticket: Ticket) {
+        self.answers.entry(ticket).and_modify(|answer| answer.heard = now);
     }
 
     fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {
+        let own = self.own_time(now, ticket);
         let Some((turn, timing)) = self.end_turn(now, ticket, was_seen) else { return };
         let Some(job) = self.jobs.remove(&ticket) else { return };
-        let (own, tokens) = (job.allowance(), job.entry.prompt_tokens);
+        let (tokens, seats) = (job.entry.prompt_tokens, job.seats);
         // What was published while it waited in the bridge may have made a hit of it.
         let looked_up = if job.had_slice { turn.sent } else { job.arrived };
         let has_new_block = job.block_tokens.is_some_and(|size| turn.tokens >= 2 * size);
@@ -439,48 +410,26 @@ impl Queue {
             sent: turn.sent,
             most_allowed: job.most_allowed(),
             patience: job.patience(),
-            brings_all: job.brings_all(),
+            step: turn.step,
             starved: job.starved,
             served: Duration::ZERO,
             publishes_after: has_new_block.then_some(looked_up),
             since: now,
             reckoned: now,
-            has_begun: false,
-            sighting: turn.sighting,
+            has_run: false,
+            is_seated: false,
+            is_aside: false,
         });
-        let seats = job.seats;
-        let unseated = if turn.sighting.is_seated() { 0 } else { seats - 1 };
-        let (sent, began, heard) = (turn.sent, now, now);
-        let hold = if was_seen { self.take_seat(now, &job) } else { None };
-        let answer = Answer {
-            tenant: job.entry.tenant,
-            sent,
-            began,
-            heard,
-            own,
-            tokens,
-            seats,
-            unseated,
-            hold,
-            timing,
-            hidden,
-        };
+        let answer = Answer { began: now, heard: now, own, tokens, seats, timing, hidden };
         self.answers.insert(ticket, answer);
     }
 
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
         self.accrue(now);
-        self.census.has_freed_seats = true;
         if let Some(answer) = self.answers.remove(&ticket) {
-            if answer.hidden.is_some_and(|it| !it.sighting.is_seated()) {
-                self.census.withdraw(now, answer.seats);
-            }
             self.answer_time.add(now, (now - answer.began).as_secs_f32(), 1.0);
         }
-        if let Some(job) = self.jobs.remove(&ticket) {
-            if job.turn.is_some() {
-                self.census.withdraw(now, job.seats);
-            }
+        if self.jobs.remove(&ticket).is_some() {
             self.busy_until = self.busy_until.min(now + self.given());
         }
     }
@@ -515,7 +464,7 @@ impl Queue {
 
     /// Whether the rate rests on one slow sample, which a pause may have caused.
     pub fn doubts_rate(&self) -> bool {
-        self.speed.is_in_doubt
+        self.speed.is_in_doubt()
     }
 
     pub fn gauges(&self) -> Option<Gauges> {

@@ -11,8 +11,10 @@ use quillpath_core::{DEADLINE, PROMISED_WAIT};
 
 /// Milliseconds, like every time here.
 const TICK: u64 = 20;
-/// An answer that begins just before its deadline, or before a stall, may not show in time.
+/// An answer that begins just before a stall, or in a seat that was not known, may not show in time.
 const SEEN_WITHIN: u64 = 2000;
+/// How long a router waits for an unstreamed answer's own time to grow.
+const SILENCE: u64 = 2000;
 const PROMPT: u32 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +30,8 @@ enum Signs {
 struct World {
     seats: usize,
     signs: Signs,
+    /// Its seats have been counted, or given by the operator.
+    is_declared: bool,
     has_events: bool,
     /// Some requests are slow to join the queue, or are passed in it.
     has_laggards: bool,
@@ -67,6 +71,8 @@ struct Request {
     steps: u64,
     began: Option<u64>,
     was_put_back: bool,
+    /// Its own time, and when that last grew.
+    own: (Duration, u64),
 }
 
 /// What went wrong, for the tests to judge.
@@ -74,8 +80,6 @@ struct Request {
 struct Record {
     /// Answers that were refused although the engine had been seen to decode them.
     cancelled: usize,
-    /// Those of them whose prompts had new blocks.
-    cancelled_cold: usize,
     longest_wait: u64,
     /// Requests that waited for longer than is promised.
     late: usize,
@@ -114,6 +118,7 @@ impl World {
             has_events: rng.bool(),
             has_laggards: rng.bool(),
             has_strangers: rng.bool(),
+            is_declared: true,
             shortage: None,
             slow_steps: None,
             stall: [0..0, 0..0, from..from + 12_000, from..u64::MAX][rng.usize(..4)].clone(),
@@ -132,6 +137,7 @@ impl Run {
         let mut run =
             Self { world, rng, now, queue, pulse, engine, tokens, step, shown, requests, record };
         run.pulse.checked(at(0), true);
+        run.queue.declare_seats(run.world.is_declared.then_some(run.world.seats as u32));
         while run.now < 40_000 || !run.requests.is_empty() {
             if (1000..40_000).contains(&run.now) && run.rng.u64(..gap) == 0 {
                 run.arrive();
@@ -166,6 +172,7 @@ impl Run {
                 steps,
                 began,
                 was_put_back,
+                own: Default::default(),
             });
         }
     }
@@ -231,8 +238,7 @@ impl Run {
             (it.steps, self.tokens) = (it.steps - 1, self.tokens + 1);
             if it.owner == Owner::Probe {
                 self.pulse.stepped(at(now));
-                self.queue.probed(at(it.sent));
-                self.queue.end_probe(at(now), at(it.sent));
+                self.queue.served_own(at(now), at(it.sent), 1);
             }
             let Some(index) =
                 self.requests.iter().position(|r| Owner::Bridge(r.ticket) == it.owner)
@@ -245,7 +251,6 @@ impl Run {
                 self.record.waited(now - request.came);
                 if self.world.has_events && !request.is_hit {
                     self.pulse.published(at(now), at(now));
-                    self.queue.published(request.ticket);
                 }
                 if request.is_streamed {
                     self.queue.began(at(now), request.ticket);
@@ -253,7 +258,7 @@ impl Run {
             }
             if request.is_streamed || it.steps == 0 {
                 self.pulse.stepped(at(now));
-                self.queue.heard(at(now), request.ticket, 1);
+                self.queue.heard(at(now), request.ticket);
             }
             if it.steps == 0 {
                 let usage = Counts { prompt: PROMPT, cached: None };
@@ -266,13 +271,16 @@ impl Run {
         self.engine.retain(|it| it.steps > 0);
     }
 
+    fn has_probe(&self) -> bool {
+        self.engine.iter().any(|it| it.owner == Owner::Probe)
+    }
+
     fn read_gauges(&mut self) {
         let (running, all) = self.world.slow_steps.map_or(self.counts(self.now), |_| self.shown);
-        let excused = all.min(self.queue.probes());
+        let excused = all.min(self.has_probe().into());
         let gauges = (self.world.signs != Signs::NoGauges).then(|| Gauges {
             running,
             waiting: all - excused,
-            excused,
             max_running: (self.world.signs == Signs::Seats).then_some(self.world.seats as u32),
             progress: (self.world.signs == Signs::Counter).then_some(self.tokens),
             // SGLang's memory in use changes with every step.
@@ -301,14 +309,19 @@ impl Run {
         self.pulse.tick(now, true);
         self.pulse.responded(now);
         self.queue.review(now, &self.pulse);
-        self.pulse.set_may_decode_unseen(self.queue.may_decode_unseen());
-        if self.queue.probes() == 0 && self.pulse.is_idle(now) || self.queue.wants_probe(now) {
-            self.queue.begin_probe(now, 1);
+        self.pulse.expect(now, &self.queue);
+        if !self.has_probe() && self.pulse.is_idle(now) {
             self.send(Owner::Probe, 1);
         }
         let is_lost = self.pulse.is_lost(now, Duration::ZERO);
+        for it in &mut self.requests {
+            let own = self.queue.own_time(now, it.ticket);
+            it.own = if own > it.own.0 { (own, self.now) } else { it.own };
+        }
         for it in self.requests.clone() {
-            if is_lost || now >= at(it.came) + DEADLINE + self.queue.own_time(now, it.ticket) {
+            let runs = !it.is_streamed && !it.own.0.is_zero() && self.now < it.own.1 + SILENCE;
+            let is_late = !runs && now >= at(it.came) + DEADLINE + it.own.0;
+            if is_lost || is_late || self.queue.is_in_the_way(now, it.ticket) {
                 self.refuse(it, is_lost);
             }
         }
@@ -324,7 +337,6 @@ impl Run {
                 let until = if stall.contains(&now) { stall.start } else { now };
                 let was_seen = until - began > SEEN_WITHIN;
                 self.record.cancelled += usize::from(was_seen);
-                self.record.cancelled_cold += usize::from(was_seen && !request.is_hit);
             }
         }
         self.record.refused += 1;
@@ -336,105 +348,73 @@ impl Run {
 
 const SEEDS: u64 = 150;
 
-#[test]
-fn an_engine_that_keeps_order_loses_no_answer_and_its_gauges_end_every_wait_in_time() {
+/// Checks every run of some kind of engine. They must be overloaded, and must still answer.
+fn check(change: impl Fn(&mut World), holds: impl Fn(&World, &Record) -> bool) {
     let (mut answered, mut refused) = (0, 0);
     for seed in 0..SEEDS {
-        let (world, record) =
-            Run::record(seed, |it| (it.has_laggards, it.has_strangers) = (false, false));
-        // One that gets its seat at the last moment is not refused for a further reading.
-        let is_in_time = record.longest_wait < 10_100 || world.signs == Signs::NoGauges;
-        assert!(record.cancelled == 0 && is_in_time, "seed {seed}: {world:?} {record:?}");
+        let (world, record) = Run::record(seed, &change);
+        assert!(holds(&world, &record), "seed {seed}: {world:?} {record:?}");
         (answered, refused) = (answered + record.answered, refused + record.refused);
     }
     assert!(answered > 1000 && refused > 1000, "{answered} {refused}");
 }
 
-/// Engines that keep the order, and whose counts move only as their slow steps end.
-fn slow_records() -> impl Iterator<Item = (u64, World, Record)> {
-    [(20, 300), (20, 1000), (160, 160), (160, 600)].into_iter().flat_map(|steps| {
-        (0..SEEDS).map(move |seed| {
-            let (world, record) = Run::record(seed, |it| {
-                (it.has_laggards, it.has_strangers, it.stall) = (false, false, 0..0);
-                it.signs = if seed % 2 == 0 { Signs::Counter } else { Signs::Seats };
-                it.slow_steps = Some(steps);
-            });
-            (seed, world, record)
-        })
-    })
+/// One that gets a seat at the last moment has begun, and a stall then takes a silence to show.
+fn is_in_time(world: &World, record: &Record) -> bool {
+    let longest = DEADLINE.as_millis() as u64 + SILENCE + 200;
+    record.late == 0 || !world.stall.is_empty() && record.longest_wait <= longest
 }
 
 #[test]
-fn slow_steps_lose_no_answer_and_hide_no_wait_for_good() {
-    for (seed, world, record) in slow_records() {
-        let has_ended = record.longest_wait < 16_000;
-        assert!(record.cancelled == 0 && has_ended, "seed {seed}: {world:?} {record:?}");
+fn no_engine_loses_an_answer_that_it_decodes() {
+    for is_declared in [true, false] {
+        check(|it| it.is_declared = is_declared, |_, record| record.cancelled == 0);
     }
 }
 
 #[test]
-#[should_panic(expected = "unstreamed_request_waits_unseen")]
-fn slow_steps_keep_no_request_waiting_past_ten_seconds() {
-    assert!(slow_records().all(|it| it.2.late == 0), "unstreamed_request_waits_unseen");
+fn no_request_waits_past_ten_seconds_for_a_seat_that_the_bridge_has_given_away() {
+    check(|it| (it.has_laggards, it.has_strangers) = (false, false), is_in_time);
+}
+
+#[test]
+fn nor_does_one_in_an_engine_that_shows_its_seats_only_by_its_queue() {
+    check(
+        |it| (it.has_laggards, it.has_strangers, it.is_declared) = (false, false, false),
+        |world, record| is_in_time(world, record) || world.signs == Signs::NoGauges,
+    );
+}
+
+/// Their counts move only as a step ends.
+#[test]
+fn slow_steps_lose_no_answer_and_keep_no_request_waiting_for_a_seat_past_ten_seconds() {
+    for steps in [(20, 300), (20, 1000), (160, 160), (160, 600)] {
+        let change = |it: &mut World| {
+            (it.has_laggards, it.has_strangers, it.stall) = (false, false, 0..0);
+            it.slow_steps = Some(steps);
+        };
+        // One that is sent at the last moment sits through the step that is under way, and its own.
+        let longest = DEADLINE.as_millis() as u64 + 2 * steps.1 + 100;
+        check(change, |_, record| record.cancelled == 0 && record.longest_wait <= longest);
+    }
 }
 
 #[test]
 fn an_engine_with_seats_to_spare_loses_no_answer_whatever_its_order_and_its_other_clients() {
     let mut answered = 0;
     for seed in 0..SEEDS {
-        let (world, record) = Run::record(seed, |it| (it.seats, it.stall) = (1000, 0..0));
+        let (world, record) =
+            Run::record(seed, |it| (it.seats, it.stall, it.is_declared) = (1000, 0..0, false));
         assert!(record.cancelled == 0, "seed {seed}: {world:?} {record:?}");
         answered += record.answered;
     }
     assert!(answered > 1000, "{answered}");
 }
 
-/// In a full engine, two requests can change places between two readings with no trace in the counts.
-#[test]
-fn a_full_engine_that_keeps_no_order_loses_under_one_answer_in_a_thousand_requests() {
-    let (cancelled, requests) = total(|_| {}, |it| it.cancelled);
-    assert!(1000 * cancelled < requests, "{cancelled} of {requests}");
-}
-
-/// The sum of some count over all seeds, and the number of requests.
-fn total(change: impl Fn(&mut World), count: impl Fn(&Record) -> usize) -> (usize, usize) {
-    let records = (0..SEEDS).map(|seed| Run::record(seed, &change).1);
-    records.fold((0, 0), |sum, it| (sum.0 + count(&it), sum.1 + it.answered + it.refused))
-}
-
 #[test]
 fn an_engine_that_puts_its_newest_requests_back_loses_no_other_answer() {
-    let change = |it: &mut World| {
-        (it.has_laggards, it.has_strangers, it.shortage) = (false, false, Some(3000));
-    };
-    assert_eq!(total(change, |it| it.cancelled).0, 0);
-}
-
-#[test]
-fn probes_end_most_waits_in_time_where_gauges_are_lacking_or_count_other_clients() {
-    for (signs, one_in) in [(Signs::NoGauges, 20), (Signs::Counter, 50)] {
-        let change = |it: &mut World| {
-            (it.signs, it.has_laggards, it.has_strangers) = (signs, false, true);
-        };
-        let (late, requests) = total(change, |it| it.late);
-        assert!(one_in * late < requests, "{signs:?}: {late} of {requests}");
-    }
-}
-
-#[test]
-fn an_engine_with_events_loses_no_answer_to_a_prompt_that_it_has_computed() {
-    let change = |it: &mut World| (it.has_events, it.has_laggards) = (true, true);
-    assert_eq!(total(change, |it| it.cancelled_cold).0, 0);
-}
-
-#[test]
-#[should_panic(expected = "answer_taken_for_the_request_it_passed")]
-fn no_engine_loses_an_answer_that_it_decodes() {
-    assert_eq!(total(|_| {}, |it| it.cancelled).0, 0, "answer_taken_for_the_request_it_passed");
-}
-
-#[test]
-#[should_panic(expected = "unstreamed_request_waits_unseen")]
-fn no_engine_keeps_a_request_waiting_past_ten_seconds() {
-    assert_eq!(total(|_| {}, |it| it.late).0, 0, "unstreamed_request_waits_unseen");
+    check(
+        |it| (it.has_laggards, it.has_strangers, it.shortage) = (false, false, Some(3000)),
+        |_, record| record.cancelled == 0,
+    );
 }

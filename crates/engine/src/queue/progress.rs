@@ -1,17 +1,14 @@
 //! Whether each request is being computed or is waiting, as far as the engine lets that be seen.
 //!
 //! Only the first kind of time is set aside from a request's deadline. A prediction alone earns a
-//! bounded share of it, and the engine's steps and counts earn the rest. An unstreamed request shows
-//! nothing, so it earns the time for which it *may* be running, and loses that if it
-//! [proves](super::places) to have waited.
+//! bounded share of it, and the engine's steps and counts earn the rest. An unstreamed request has
+//! [begun once it is sent](super::seating), and earns all the time in which its engine shows life.
 
 use std::time::Duration;
 
 use super::job::{Answer, Hidden, QueuedJob};
-use super::places::ARRIVAL;
-use super::probes::Probes;
-use super::{Gauges, Queue, Ticket, seconds};
-use crate::pulse::{LONGEST_STALL, LONGEST_UNSEEN, Pulse};
+use super::{Queue, Ticket, seconds};
+use crate::pulse::{LONGEST_STALL, Pulse};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::Time;
 use quillpath_core::scheduler::Priority;
@@ -31,8 +28,16 @@ const NEXT_STEP: Duration = Duration::from_millis(100);
 pub const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
 /// Two readings of the gauges fit in this, so an engine that decodes has shown a step.
 const QUIET: Duration = Duration::from_millis(900);
+/// A step may take so many times its prediction, as it does deep in a context.
+const STEP_MARGIN: f32 = 2.5;
 /// A small prompt that has lost this much time with its bridge can still be computed elsewhere.
 const MOST_STARVED: Duration = Duration::from_secs(2);
+/// A request may take so long to reach the engine's scheduler.
+const ARRIVAL: Duration = Duration::from_millis(300);
+/// A step that shows so long after a first token was due is not one from before it.
+const LATER_STEP: Duration = Duration::from_millis(500);
+/// An unstreamed request has this much time of its own as it is sent, which tells its router so.
+const BEGUN: Duration = Duration::from_micros(1);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a request is to do about a stall.
@@ -63,6 +68,13 @@ impl QueuedJob {
         self.own.min(self.most_allowed())
     }
 
+    fn own_time(&self, now: Time) -> Duration {
+        let begun = self
+            .hidden_turn()
+            .map(|turn| turn.own_before + BEGUN + (now.min(turn.due) - turn.sent));
+        self.allowance().max(begun.unwrap_or_default())
+    }
+
     /// The silence that its own prompt explains. A small one must leave time for another engine.
     pub(super) fn patience(&self) -> Duration {
         seconds(if self.is_large() { 3.0 + 4.0 * self.size.1 } else { 1.0 + 1.5 * self.size.1 })
@@ -82,40 +94,16 @@ impl Hidden {
     fn is_unpublished(&self, pulse: &Pulse) -> bool {
         self.publishes_after.is_some_and(|time| pulse.published_at() <= time)
     }
-
-    /// Whether the engine's counts, or a probe ahead of it, show that it has no seat.
-    fn waits(&self, now: Time, probes: &Probes, served: Time) -> bool {
-        self.sighting.waits(now)
-            || !self.sighting.is_seated() && probes.is_ahead_of(self.sent, served)
-    }
-
-    /// Sets the time until then aside, unless it is waiting.
-    fn reckon(&mut self, now: Time, until: Time, waits: bool) {
-        if waits {
-            // An older one may have run, and have been put back for want of memory.
-            if now - self.sent < PROMISED_WAIT {
-                self.served = Duration::ZERO;
-            }
-            (self.since, self.reckoned, self.has_begun) = (now, now, false);
-        }
-        let is_doubted = self.sighting.is_passed();
-        let until = if is_doubted { until.min(self.sent + LONGEST_UNSEEN) } else { until };
-        self.served += until - self.reckoned;
-        self.reckoned = self.reckoned.max(until);
-    }
 }
 
 impl Queue {
-    /// The time so far in which a request was not waiting, as [`Update::Progress`] reports it. That of
-    /// an unstreamed one can fall.
+    /// The time so far in which a request was not waiting, as [`Update::Progress`] reports it.
     ///
     /// [`Update::Progress`]: quillpath_core::wire::Update::Progress
     pub fn own_time(&mut self, now: Time, ticket: Ticket) -> Duration {
         self.accrue(now);
-        let answering = self.answers.get(&ticket).map(|answer| {
-            if self.is_held(now, answer) { answer.own } else { answer.own_time(now) }
-        });
-        answering.or(self.jobs.get(&ticket).map(QueuedJob::allowance)).unwrap_or_default()
+        let answering = self.answers.get(&ticket).map(|answer| answer.own_time(now));
+        answering.or(self.jobs.get(&ticket).map(|job| job.own_time(now))).unwrap_or_default()
     }
 
     /// Notes that the bridge has just woken so much later than it meant to. Time that is lost for
@@ -143,7 +131,11 @@ impl Queue {
 
     /// Sets the engine's signs of life against the requests that it has. Call it often.
     pub fn review(&mut self, now: Time, pulse: &Pulse) {
-        self.is_stalled = pulse.stalled_for(now).is_some();
+        let was_stalled = std::mem::replace(&mut self.is_stalled, pulse.stalled_for(now).is_some());
+        if self.is_stalled && !was_stalled {
+            self.note_stall(now);
+        }
+        self.is_overdue = now - pulse.stepped_at() > QUIET.max(pulse.longest_step());
         self.is_quiet = now - pulse.stepped_at() > QUIET;
         if now - self.reviewed < REVIEW_INTERVAL {
             return;
@@ -156,37 +148,36 @@ impl Queue {
             // work on anything else.
             let Some(turn) = job.turn else { continue };
             let is_first =
-                !has_answers && turn.sent >= self.latest_computed && !self.probes.may_publish(now);
-            let runs = if has_gauges { turn.sighting.runs() } else { is_first };
+                !has_answers && turn.sent >= self.latest_computed && now >= self.own_blocks_until;
+            let runs = if has_gauges { turn.runs } else { is_first };
             if runs && pulse.published_at() > last.max(turn.sent) {
                 job.proven = job.own;
             }
         }
         let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
-        let has_counter = self.seats.gauges.is_some_and(|it| it.progress.is_some());
+        let runs_none =
+            self.seats.gauges.is_some_and(|it| it.running == 0 && it.waiting > it.deferred);
         for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
-            // Any sign of a step may be a little late, and so from before it came.
-            let present_since =
-                hidden.sighting.present_since.or((!has_gauges).then_some(hidden.since));
-            hidden.has_begun |= !has_counter
-                && present_since.is_some_and(|since| stepped > since.max(hidden.since) + QUIET);
+            if runs_none {
+                (hidden.since, hidden.reckoned, hidden.has_run) = (now, now, false);
+            }
+            hidden.has_run |= stepped > hidden.since + LATER_STEP;
             let is_unseen = may_decode_unseen
                 && !hidden.is_unpublished(pulse)
                 && !pulse.had_hung_by(hidden.sent);
-            let waits = hidden.waits(now, &self.probes, self.latest_served);
-            hidden.reckon(now, if hidden.has_begun || is_unseen { now } else { stepped }, waits);
+            let explained = now.min(hidden.sent + pulse.longest_step());
+            let until = if hidden.has_run || is_unseen { now } else { stepped.max(explained) };
+            hidden.served += until - hidden.reckoned;
+            hidden.reckoned = hidden.reckoned.max(until);
         }
     }
 
-    /// An answer may have begun if the engine has decoded between two readings that may count it.
-    pub(super) fn note_decoding(&mut self, now: Time, before: Option<Gauges>) {
-        let last = std::mem::replace(&mut self.observed, now);
-        if before.zip(self.seats.gauges).is_some_and(|(before, it)| it.progress > before.progress) {
-            for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
-                let since = hidden.sighting.present_since.map(|it| it.max(hidden.since));
-                hidden.has_begun |= since.is_some_and(|since| since <= last);
-            }
-        }
+    /// How long a healthy step may take, with the prompts that the engine has been given.
+    pub fn longest_step(&self) -> Duration {
+        let unseen = self.answers.values().filter_map(|it| it.hidden).filter(|it| !it.has_run);
+        let steps = self.turns().map(|turn| turn.step).chain(unseen.map(|it| it.step));
+        let full = seconds(self.speed.step_seconds(u32::MAX));
+        (steps.sum::<Duration>() + self.trial_step).min(full).mul_f32(STEP_MARGIN)
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -196,9 +187,9 @@ impl Queue {
     /// Whether the engine may be too full to take a probe, and has no counter to show its steps.
     pub fn may_decode_unseen(&self) -> bool {
         let answers = self.decoding();
-        match self.seats.gauges {
-            Some(gauges) if gauges.progress.is_some() => false,
-            Some(gauges) if gauges.max_running.is_some() => gauges.max_running <= Some(answers),
+        match self.seats.known() {
+            _ if self.seats.gauges.is_some_and(|it| it.progress.is_some()) => false,
+            Some(seats) => seats <= answers,
             // A stream would show its steps.
             _ => answers > 0 && self.answers.values().all(|answer| answer.hidden.is_some()),
         }
@@ -209,7 +200,8 @@ impl Queue {
         let Some(silence) = pulse.stalled_for(now) else {
             // Its host may be short of CPU or its steps slow, and nothing says whether that will pass.
             let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some() && !job.is_large())?;
-            let is_late = self.is_quiet && now - job.arrived > HELD_UP.max(job.entry.time_left / 2);
+            let is_late =
+                self.is_overdue && now - job.arrived > HELD_UP.max(job.entry.time_left / 2);
             return (is_late || job.starved > MOST_STARVED).then_some(Advice::AskAnother);
         };
         if let Some(answer) = self.answers.get(&ticket) {
@@ -240,7 +232,7 @@ impl Queue {
         let streams = self.jobs.values().filter(|job| job.hidden_turn().is_none());
         let began = streams
             .filter_map(|job| job.turn)
-            .filter(|turn| !turn.sighting.has_waited && turn.sent + ARRIVAL > pulse.stepped_at())
+            .filter(|turn| !turn.is_aside && turn.sent + ARRIVAL > pulse.stepped_at())
             .map(|turn| turn.sent.max(pulse.stepped_at()))
             .min();
         // An engine that owes a stream its next token begins each step as the last one ends.
@@ -259,11 +251,7 @@ impl Queue {
             return None;
         }
         let held_up = self.jobs.get(&ticket).map(|job| self.held_up(now, job));
-        let hidden = self.answers.get(&ticket).and_then(|answer| answer.hidden);
-        let queued = hidden
-            .filter(|it| it.waits(now, &self.probes, self.latest_served))
-            .map(|it| now - it.sent);
-        let lag = held_up.or(queued).filter(|&time| time > HELD_UP);
+        let lag = held_up.filter(|&time| time > HELD_UP);
         self.seat_lag(now, ticket).or(self.last_chance(now, ticket)).or(lag)
     }
 
@@ -291,9 +279,9 @@ impl Queue {
     }
 
     fn seat_lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
-        let is_barred = |job: &QueuedJob| job.turn.is_none() && self.is_barred(now, job);
-        let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
-        if job.turn.is_some_and(|turn| turn.sighting.is_ahead()) {
+        let is_barred = |job: &QueuedJob| job.turn.is_none() && !self.seatable(now)(job);
+        let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full() || is_barred(job))?;
+        if job.turn.is_some_and(|turn| turn.runs) {
             return None;
         }
         let ahead = self.jobs.range(..ticket).filter(|(_, it)| it.claim() <= job.claim());
@@ -305,10 +293,10 @@ impl Queue {
     /// wait for its blocks. An engine that lets prompts pass computes all its turns.
     fn computing(&self) -> impl Fn(Ticket, &QueuedJob) -> bool + use<> {
         let turns = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?, ticket)));
-        let running = turns.filter(|(turn, _)| !self.seats.is_full || turn.sighting.is_seated());
+        let running = turns.filter(|(turn, _)| !self.seats.is_full() || turn.runs);
         let oldest = running.map(|(turn, ticket)| (turn.sent, ticket)).min().map(|it| it.1);
         let chunk_hashes = oldest.map_or(Vec::new(), |it| self.jobs[&it].entry.ahead().to_vec());
-        let passes = !self.seats.is_full && self.slicing.lets_hits_pass();
+        let passes = !self.seats.is_full() && self.slicing.lets_hits_pass();
         move |ticket, job| {
             Some(ticket) == oldest
                 || passes && job.turn.is_some()

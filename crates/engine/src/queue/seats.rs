@@ -1,4 +1,7 @@
-//! How many answers an engine decodes at once, which only SGLang tells.
+//! How many answers an engine decodes at once.
+//!
+//! Most engines tell, or are counted before they serve. Any other shows its limit by reporting a
+//! queue, and so does one whose memory runs out before its seats.
 
 use std::time::Duration;
 
@@ -13,12 +16,14 @@ const MEMORY: Duration = Duration::from_secs(60);
 pub struct Gauges {
     pub running: u32,
     pub waiting: u32,
-    /// The engine counts so many more as waiting, which may be the bridge's probes and loads.
-    pub excused: u32,
+    /// So many of those wait for something other than a seat, such as a grammar. Only vLLM says.
+    pub deferred: u32,
     pub max_running: Option<u32>,
     /// Its KV memory in tokens, and the share of it that running requests pin.
     pub memory_tokens: Option<u64>,
     pub memory_share: f32,
+    /// The tokens in each block of that memory.
+    pub block_tokens: Option<u32>,
     /// A count that rises with every step that decodes.
     pub progress: Option<u64>,
 }
@@ -31,21 +36,35 @@ struct Learnt {
     last: Time,
 }
 
+impl Learnt {
+    /// A limit that is too low would never show while it is kept. So it is trusted in proportion to
+    /// how long it has held, and then tried again with one request too many.
+    fn holds(&self, now: Time) -> bool {
+        now - self.last <= (8 * (self.last - self.first)).min(MEMORY / 2)
+    }
+}
+
 #[derive(Default)]
 pub struct Seats {
     pub gauges: Option<Gauges>,
+    /// The number, if it is known from anything but the gauges.
+    pub declared: Option<u32>,
     learnt: Option<Learnt>,
-    /// The most that have been seen in use at once, since the engine was last full.
-    pub proven: u32,
-    /// Requests are waiting in the engine for a seat or for memory.
-    pub is_full: bool,
+    /// The most that the engine has been seen to run at once.
+    pub most_running: u32,
+    /// Since when requests have been waiting in the engine for a seat or for memory.
+    pub full_since: Option<Time>,
     /// The last reading suggested so. One alone may be older than the turns that it is set against.
     pub seemed_full: bool,
+    /// The seats that the bridge's requests would then have taken, had none of them waited.
+    pub room: u32,
+    /// Those that other clients had in each of the last two readings.
+    pub strangers: [u32; 2],
 }
 
 /// How many of so many seats are kept from such answers. A newcomer may be a quiet tenant or the
 /// first of many busy ones, so it gets half of the reserve.
-pub fn reserve(limit: u32, answers: Answers) -> u32 {
+fn reserve(limit: u32, answers: Answers) -> u32 {
     let whole = (limit as f32 / RESERVE as f32).round() as u32;
     match answers {
         Answers::Brief => 0,
@@ -55,37 +74,64 @@ pub fn reserve(limit: u32, answers: Answers) -> u32 {
 }
 
 impl Seats {
+    pub fn known(&self) -> Option<u32> {
+        self.gauges.and_then(|it| it.max_running).into_iter().chain(self.declared).min()
+    }
+
+    /// As many as it is sure to have.
+    pub fn proven(&self) -> u32 {
+        self.known().unwrap_or(self.most_running).max(1)
+    }
+
+    /// As many as it runs at present, if that is known.
     pub fn limit(&self) -> Option<u32> {
-        self.learnt.map(|it| it.limit).or(self.gauges.and_then(|it| it.max_running))
+        self.learnt.map(|it| it.limit).into_iter().chain(self.known()).min()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.full_since.is_some()
     }
 
     /// Notes that the engine is decoding so many answers, and whether it has room for more.
     pub fn observe(&mut self, now: Time, decoding: u32, is_full: bool) {
-        self.is_full = is_full && decoding > 0;
+        self.full_since = self.full_since.or(Some(now)).filter(|_| is_full && decoding > 0);
+        self.most_running = self.most_running.max(self.gauges.map_or(0, |it| it.running));
         self.learnt.take_if(|it| now - it.last > MEMORY || decoding > it.limit);
-        if self.is_full {
-            self.proven = self.proven.min(decoding);
+        if self.is_full() {
             self.learnt.get_or_insert(Learnt { limit: decoding, first: now, last: now }).last = now;
         }
     }
 
+    /// What seemed to be a queue for seats has been passed.
+    pub fn unlearn(&mut self) {
+        self.learnt = None;
+    }
+
     /// The most answers at which one of this kind may begin.
-    ///
-    /// A limit that is too low would never show behind a reserve. So it is trusted in proportion to
-    /// how long it has held, and then tried again with one request too many.
     pub fn open_to(&self, now: Time, answers: Answers) -> Option<u32> {
         let limit = self.limit().filter(|_| answers != Answers::Brief)?;
-        let is_told = self.gauges.is_some_and(|it| it.max_running == Some(limit));
-        let holds = |it: Learnt| now - it.last <= (8 * (it.last - it.first)).min(MEMORY / 2);
-        Some(match is_told || self.is_full || self.learnt.is_some_and(holds) {
+        let holds = self.is_full() || self.learnt.is_some_and(|it| it.holds(now));
+        Some(match holds || self.known() == Some(limit) {
             true => limit - reserve(limit, answers),
             false => limit + 1,
         })
     }
 
-    /// Whether an engine with so many requests is to get another. A full one keeps a few waiting,
-    /// so that no seat stays empty, and the bridge chooses the order of the rest.
-    pub fn takes_more(&self, in_engine: u32) -> bool {
-        !self.is_full || self.limit().is_none_or(|limit| in_engine < limit + (limit / 8).max(2))
+    /// Whether an engine in which so many seats are taken has one for an unstreamed request.
+    pub fn has_free(&self, now: Time, taken: u32) -> bool {
+        let seats = self.learnt.filter(|it| it.limit >= self.proven());
+        let seats = self.known().or(seats.map(|it| it.limit + u32::from(!it.holds(now))));
+        let strangers = self.strangers[0].min(self.strangers[1]);
+        seats.is_none_or(|seats| taken + strangers < seats.max(1))
+            && (!self.is_full() || taken < self.room)
+    }
+
+    /// Whether it takes a stream, which shows when it begins. A few may wait in the engine, so that
+    /// memory is used as it comes free. So may a `scout`, the first since the engine became full,
+    /// which passes the others if they wait for something else.
+    pub fn takes_stream(&self, taken: u32, scout: bool) -> bool {
+        let is_short = |limit: u32| taken < limit + (limit / 8).max(2);
+        self.known().is_none_or(|seats| taken < seats.max(1))
+            && (!self.is_full() || scout || self.limit().is_none_or(is_short))
     }
 }

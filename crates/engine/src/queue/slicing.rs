@@ -30,7 +30,7 @@ const BUSY_SLICE_TOKENS: u32 = 4096;
 const EXPECTED_HITS_PER_S: f32 = 8.0;
 /// Where hits pass, a second long turn has no more tokens than this, and a slice two thirds of them.
 pub const BRIEF_TOKENS: u32 = 6144;
-/// Engines' usual block sizes divide this, so that no part of a slice is computed twice.
+/// Engines' usual block sizes divide this.
 pub const ALIGNMENT: u32 = 256;
 
 #[derive(Default)]
@@ -76,6 +76,13 @@ impl Slicing {
     /// The same for a prompt that is to run beside another, in an engine that lets hits pass.
     pub fn second_slice(remaining: u32) -> Option<u32> {
         (remaining > BRIEF_TOKENS).then_some(BRIEF_TOKENS / 3 * 2)
+    }
+
+    /// Where a slice of about so many tokens from `start` ends. An engine keeps only whole blocks,
+    /// and would compute the rest again.
+    pub fn end(start: u32, tokens: u32, block_tokens: Option<u32>) -> u32 {
+        let unit = ALIGNMENT.next_multiple_of(block_tokens.unwrap_or(1).max(1));
+        ((start + tokens) / unit).max(start / unit + 1).saturating_mul(unit)
     }
 
     fn hits_per_s(&self, now: Time, remaining: u32) -> f32 {

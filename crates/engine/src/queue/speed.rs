@@ -15,6 +15,8 @@ use quillpath_core::scheduler::SHORT_TOKENS;
 const GUESSED_RATE: f32 = 10_000.0;
 /// With fewer tokens than this, a turn's time is mostly latency.
 const FEWEST_TOKENS: u32 = 256;
+/// Engines compute a longer prompt in several steps.
+const STEP_TOKENS: u32 = 8192;
 const SAMPLES: usize = 15;
 /// A new sample displaces all that are older than this.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -26,7 +28,7 @@ const LONGEST_LATENCY: Duration = Duration::from_secs(2);
 
 /// A weighted median of recent samples. It follows a change within a few of them, while a mean
 /// would go on inviting work that the engine can no longer do.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Median {
     /// When, the value and the weight.
     samples: VecDeque<(Time, f32, f32)>,
@@ -64,8 +66,14 @@ pub struct Speed {
     latency: Median,
     /// The engine's tokens for each that routers count, who may only be guessing.
     pub scale: Median,
-    /// The rate has fallen abruptly, and no later sample has confirmed or undone that.
-    pub is_in_doubt: bool,
+    fall: Option<Fall>,
+}
+
+/// An abrupt fall of the rate, which a pause may have caused. The next turn confirms or undoes it.
+struct Fall {
+    before: Median,
+    /// The turn that showed it has ended.
+    is_sampled: bool,
 }
 
 impl Speed {
@@ -85,6 +93,21 @@ impl Speed {
 
     pub fn seconds(&self, tokens: u32) -> f32 {
         tokens as f32 / self.rate()
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.fall.is_some()
+    }
+
+    /// The longest step that so many tokens explain. A fall that is in doubt does not count, since a
+    /// hang would then explain itself.
+    pub fn step_seconds(&self, tokens: u32) -> f32 {
+        let rate = self.fall.as_ref().map_or(&self.rate, |it| &it.before).get();
+        (tokens as f32 * self.scale()).min(STEP_TOKENS as f32) / rate.unwrap_or(GUESSED_RATE)
+    }
+
+    pub fn undo_fall(&mut self) {
+        self.fall.take().into_iter().for_each(|fall| self.rate = fall.before);
     }
 
     pub fn shows_rate(&self, tokens: u32, took: Duration) -> bool {
@@ -107,22 +130,30 @@ impl Speed {
     }
 
     pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
-        self.is_in_doubt = false;
-        let took = took.as_secs_f32();
-        self.rate.add_rate(
-            now,
-            (tokens as f32 * self.scale()) as u32,
-            (took - self.latency()).max(took / 2.0),
-        );
+        let (tokens, took) = ((tokens as f32 * self.scale()) as u32, took.as_secs_f32());
+        let seconds = (took - self.latency()).max(took / 2.0);
+        let rate_of = |median: &Median| median.get().unwrap_or(0.0);
+        let midway = |fall: &Fall| (rate_of(&fall.before) * rate_of(&self.rate)).sqrt();
+        if self.fall.as_ref().is_some_and(|fall| tokens as f32 / seconds > midway(fall)) {
+            self.undo_fall();
+        }
+        let before = self.rate.clone();
+        self.rate.add_rate(now, tokens, seconds);
+        self.fall = match self.fall.take() {
+            Some(fall) => (!fall.is_sampled).then_some(fall.before),
+            None => (2.0 * rate_of(&self.rate) < rate_of(&before)).then_some(before),
+        }
+        .map(|before| Fall { before, is_sampled: true });
     }
 
     /// Takes a sample that is sure not to make the engine seem slower than it is. Until an abrupt
     /// fall is believed, the engine is given ever more work that it cannot do.
     pub fn bound_rate(&mut self, now: Time, at_most: u32, took: Duration) {
         if took.as_secs_f32() > 2.0 * (self.latency() + self.seconds(at_most)) + HEAVIEST_S {
-            self.rate = Median::default();
+            let last = std::mem::take(&mut self.rate);
+            let before = self.fall.take().map_or(last, |fall| fall.before);
             self.learn_rate(now, at_most, took);
-            self.is_in_doubt = true;
+            self.fall = Some(Fall { before, is_sampled: false });
         }
     }
 
@@ -136,7 +167,8 @@ impl Speed {
             self.latency = Median::default();
             return self.learn_latency(now, tokens, took);
         }
-        if self.is_in_doubt || self.seconds(tokens) > 2.0 * took.as_secs_f32() {
+        // Whatever else runs on its host can only make it seem slower.
+        if self.fall.take().is_some() || self.seconds(tokens) > 1.25 * took.as_secs_f32() {
             self.rate = Median::default();
         }
         self.learn_rate(now, tokens, took);

@@ -428,7 +428,7 @@ fn unstreamed_requests_make_way_when_their_first_token_is_due() {
     let mut pulse = Pulse::new(at(0), true);
     pulse.stepped(at(61_000));
     queue.review(at(61_000), &pulse);
-    assert_eq!(queue.own_time(at(61_000), first).as_secs(), 60);
+    assert_eq!(queue.own_time(at(61_000), first).as_secs(), 61);
 }
 
 #[test]
@@ -632,68 +632,13 @@ fn a_hung_scheduler_without_signs_earns_an_unstreamed_request_no_more() {
 }
 
 #[test]
-fn an_unstreamed_request_waits_for_as_long_as_the_engine_counts_it_as_waiting() {
+fn an_unstreamed_request_waits_for_as_long_as_its_engine_runs_nothing() {
     let times = own_times(1000, false, None, |pulse, now| {
         pulse.stepped(now);
         // Once it has its seat, the engine's other clients wait.
-        counts(8, u32::from(!(at(20_000)..at(25_000)).contains(&now)))
+        counts(u32::from(now >= at(20_000)), 1)
     });
     assert_eq!((times[19], times[60]), (0, 41));
-}
-
-#[test]
-fn a_trial_that_runs_is_not_taken_for_a_request_that_has_yet_to_join_the_queue() {
-    for trial_ends in [390, 410] {
-        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
-        let ticket = queue.admit(at(0), entry("acme", 100)).unwrap();
-        queue.ready(ticket, false, false);
-        for now in (0..6000).step_by(10) {
-            queue.next_turn(at(now), |_| false);
-            match now {
-                380 => queue.begin_probe(at(now), 600),
-                _ if now == trial_ends => queue.end_probe(at(now), at(380)),
-                _ if now % 400 == 0 => {
-                    queue.observe(at(now), counts((now == 400).into(), (now > 2000).into()));
-                }
-                _ => {}
-            }
-            pulse.stepped(at(now));
-            queue.review(at(now), &pulse);
-        }
-        assert_eq!(queue.own_time(at(6000), ticket), Duration::ZERO);
-    }
-}
-
-#[test]
-fn a_request_that_an_answer_has_passed_waits_whatever_one_reading_catches() {
-    // The answer before it shows, a probe that has just ended, and a trial beside the answer.
-    for (sent, probed, tried) in [(1190, 500, 0), (1300, 1500, 0), (1300, 500, 2400)] {
-        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
-        let mut tickets = Vec::new();
-        for now in (0..6000).step_by(10) {
-            if now == 0 || now == sent {
-                tickets.extend(queue.admit(at(now), entry("acme", 100)));
-                queue.ready(*tickets.last().unwrap(), false, false);
-            }
-            queue.next_turn(at(now), |_| false);
-            if now == 500 || now == probed {
-                queue.probed(at(now));
-                queue.end_probe(at(now), at(now));
-            }
-            if now > 0 && now % 400 == 0 {
-                let running = u32::from(now > 1300) + u32::from(now == tried);
-                queue.observe(at(now), counts(running, 1));
-            }
-            pulse.stepped(at(now));
-            queue.review(at(now), &pulse);
-        }
-        let has_time = |it| queue.own_time(at(6000), it) > Duration::from_secs(1);
-        assert_eq!(
-            Vec::from_iter(tickets.into_iter().map(has_time)),
-            [false, true],
-            "{sent} {probed} {tried}"
-        );
-    }
 }
 
 #[test]
@@ -718,9 +663,7 @@ fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too(
         queue.ready(ticket, false, true);
         queue.next_turn(at(0), |_| false).unwrap();
         for now in (1..=30).map(|second| at(1000 * second)) {
-            queue.begin_probe(now, if now <= at(1000 * trials) { 600 } else { 1 });
-            queue.probed(now);
-            queue.end_probe(now, now);
+            queue.served_own(now, now, if now <= at(1000 * trials) { 600 } else { 1 });
             pulse.published(now, now);
             queue.review(now, &pulse);
         }
@@ -732,7 +675,7 @@ fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too(
 #[test]
 fn requests_that_wait_in_an_idle_engine_for_their_grammars_hold_up_no_others() {
     let mut queue = Queue::default();
-    for _ in 0..4 {
+    for _ in 0..6 {
         let ticket = queue.admit(at(0), entry("acme", 1500)).unwrap();
         queue.ready(ticket, false, true);
     }
@@ -741,7 +684,7 @@ fn requests_that_wait_in_an_idle_engine_for_their_grammars_hold_up_no_others() {
         std::iter::from_fn(|| queue.next_turn(at(now), |_| false)).count()
     };
     let given = [turns(0, counts(0, 0)), turns(950, counts(1, 1)), turns(1000, counts(0, 2))];
-    assert_eq!(given, [2, 0, 2]);
+    assert_eq!(given, [3, 0, 2]);
 }
 
 /// A shared engine, and the seats that a busy tenant's requests are then given in it.
@@ -768,41 +711,17 @@ fn each_answer_of_a_request_counts_against_the_seats_that_are_kept_for_quiet_ten
 }
 
 #[test]
-fn a_tenants_first_stream_is_held_for_the_last_seat_only_if_it_has_others_by_then() {
-    for (last, expected) in [("busy", Seating::Hold), ("new", Seating::Stay)] {
-        let mut queue = Queue::default();
-        queue.observe(at(0), counts(0, 0));
-        let tickets = ["quiet"].into_iter().chain(["busy"; 6]).chain([last]).map(|tenant| {
-            let mut entry = entry(tenant, 10);
-            entry.terms.standing.answers = Answers::Unknown;
-            let ticket = queue.admit(at(0), entry).unwrap();
-            queue.ready(ticket, false, true);
-            queue.next_turn(at(0), |_| false).unwrap();
-            queue.began(at(0), ticket);
-            ticket
-        });
-        let ticket = Vec::from_iter(tickets)[7];
-        assert_eq!(queue.seating(at(0), ticket), expected);
-    }
-}
-
-#[test]
-fn a_hold_for_the_last_seat_ends_well_before_the_time_that_the_request_has_left() {
-    for (left, held) in [(9300, 2000), (3300, 1000), (1000, 0)] {
-        let mut queue = Queue::default();
-        queue.observe(at(0), counts(0, 0));
-        let tickets = ["quiet"].into_iter().chain(["busy"; 7]).map(|tenant| {
-            let entry = Entry { time_left: Duration::from_millis(left), ..lasting(tenant) };
-            let ticket = queue.admit(at(0), entry).unwrap();
-            queue.ready(ticket, false, true);
-            queue.next_turn(at(0), |_| false).unwrap();
-            queue.began(at(0), ticket);
-            ticket
-        });
-        let ticket = Vec::from_iter(tickets)[7];
-        let end = (0..3000).find(|&ms| queue.seating(at(ms), ticket) == Seating::Stay);
-        assert_eq!(end, Some(held));
-    }
+fn an_engine_gets_no_more_than_its_seats_and_a_moved_stream_gets_the_next() {
+    let mut rig = Rig { seats: 4, has_gauges: true, ..Rig::new() };
+    rig.queue.declare_seats(Some(4));
+    (0..7).for_each(|n| _ = rig.send(entry("acme", 100), 50 + 10 * n));
+    rig.run(1000);
+    assert_eq!((rig.running.len(), rig.waiting.len()), (4, 0));
+    let mut moved = entry("acme", 3000);
+    moved.terms.standing.priority = scheduler::Priority::Accepted;
+    rig.send(moved, 5);
+    rig.run(20_000);
+    assert_eq!(rig.waits.iter().position(|it| it.0 == 3000), Some(4));
 }
 
 #[test]
@@ -862,10 +781,6 @@ fn slow_grammars_beside_answers_are_not_taken_for_a_lack_of_seats() {
         let (progress, max_running) = (Some(now), Some(256));
         let gauges = Gauges { running: 1, waiting, progress, max_running, ..Gauges::default() };
         queue.observe(at(now), Some(gauges));
-        // The engine has seats to spare, so it answers any probe.
-        if queue.wants_probe(at(now + 100)) {
-            queue.probed(at(now + 100));
-        }
     }
     assert!(queue.next_turn(at(2000), |_| false).is_some());
 }

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{DEADLINE, PROMISED_WAIT};
 use crate::Route;
 use quillpath_core::Time;
-use quillpath_core::wire::{PROGRESS_INTERVAL, Plan, Slot};
+use quillpath_core::wire::{Plan, Slot};
 
 /// Names one attempt among those of one request. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +80,7 @@ pub(super) struct Attempt {
     pub own: Duration,
     /// It is an unstreamed one at an engine, which shows nothing until it ends.
     pub is_hidden: bool,
-    /// When its own time was last reported, if that showed such an answer to run.
+    /// When such an answer's own time last grew, as it does from its start while the engine shows life.
     pub seen_running: Option<Time>,
     /// The time to decode each token, once the first has come, and how much of the next one's has
     /// been set aside.
@@ -96,13 +95,13 @@ impl Attempt {
     pub fn report(&mut self, now: Time, own: Duration) -> Duration {
         let more = own.saturating_sub(self.own);
         self.own += more;
-        // With less time than that, its bridge may be about to find that it waits.
-        let runs = own > PROMISED_WAIT - DEADLINE && more >= PROGRESS_INTERVAL * 3 / 4;
-        self.seen_running = (self.is_hidden && runs).then_some(now);
+        if self.is_hidden && !more.is_zero() {
+            self.seen_running = Some(now);
+        }
         more
     }
 
-    /// An unstreamed answer that may have begun is as far along as a stream with its head.
+    /// An unstreamed answer that has begun is as far along as a stream with its head.
     pub fn may_run(&self) -> bool {
         self.is_hidden && !self.own.is_zero()
     }

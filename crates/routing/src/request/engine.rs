@@ -89,7 +89,7 @@ impl Request {
         let asked = Vec::from_iter(self.attempts.iter().map(|it| it.slot));
         let is_new = |it: &Candidate| !it.is_suspect && !asked.contains(&it.slot);
         // For one that has earned time of its own, its bridge has already waited accordingly.
-        if may_be_cause && own.is_zero() && self.spares_last_engine(router, is_new) {
+        if may_be_cause && own < LAST_CALL && self.spares_last_engine(router, is_new) {
             return;
         }
         self.displace();

@@ -409,7 +409,7 @@ impl Request {
     pub fn deadline(&self) -> Time {
         let due = self.due();
         let seen = self.attempts.iter().filter_map(|it| it.seen_running).max();
-        seen.map_or(due, |seen| due.max(seen.min(due) + SILENCE))
+        seen.map_or(due, |seen| due.max(seen + SILENCE))
     }
 
     /// Whether it is to be shed if it has to wait.
@@ -452,17 +452,12 @@ impl Request {
         let silence = now - std::mem::replace(&mut attempt.heard, now);
         let (id, slot, has_tokens, is_sheddable) =
             (attempt.id, attempt.slot, attempt.token_time.is_some(), attempt.is_sheddable);
+        if matches!(update, Update::Refused(_)) && attempt.is_hidden && is_alone {
+            // An unstreamed request that is handed back had no seat after all.
+            self.waiting_since = self.waiting_since - attempt.own;
+        }
         if let Update::Progress(own) | Update::Began { own, .. } = update {
             let more = attempt.report(now, own);
-            // A bridge has found that the job was waiting in time that it had set aside.
-            if own < attempt.own
-                && self.head.is_none()
-                && is_alone
-                && router.query(|pool, _| pool.catalog().is_some())
-            {
-                self.waiting_since = self.waiting_since - (attempt.own - own);
-                attempt.own = own;
-            }
             let decoded = silence.min(attempt.token_time.unwrap_or_default() - attempt.decoded);
             attempt.decoded += decoded;
             self.allow(now, more + decoded);

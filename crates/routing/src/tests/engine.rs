@@ -107,15 +107,15 @@ fn every_stalled_attempt_stays_open_up_to_a_bound_and_any_may_answer() {
 }
 
 #[test]
-fn time_that_a_bridge_takes_back_counts_as_waiting_again() {
+fn the_time_of_an_unstreamed_request_that_is_handed_back_counts_as_waiting() {
     let mut rig = Rig::new(1);
     rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
     rig.start(Cue::Timer);
     rig.router.now += SECOND;
-    for own in [SECOND, Duration::ZERO, SECOND / 2] {
-        rig.step(Cue::Update(Update::Progress(own)));
-        assert_eq!(rig.request.deadline(), Time::ZERO + own + DEADLINE);
-    }
+    rig.step(Cue::Update(Update::Progress(SECOND)));
+    assert_eq!(rig.request.deadline(), Time::ZERO + SECOND + DEADLINE);
+    rig.step(Cue::Update(Update::Refused(Box::default())));
+    assert_eq!(rig.request.deadline(), Time::ZERO + DEADLINE);
 }
 
 #[test]
@@ -129,8 +129,8 @@ fn an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_r
         rig.step(Cue::Update(Update::Progress(halves * SECOND / 2)));
         (rig.request.deadline() - rig.router.now).as_millis()
     };
-    // It may be about to prove to be waiting, then runs, and then earns no more.
-    assert_eq!([1, 2, 3, 3].map(&mut time_left), [300, 2000, 2000, 0]);
+    // It begins, runs, and then earns no more.
+    assert_eq!([1, 2, 3, 3, 3, 3, 3].map(&mut time_left), [2000, 2000, 2000, 1500, 1000, 500, 0]);
 }
 
 #[test]

@@ -1,0 +1,191 @@
+//! Who has the engine's [seats](super::seats).
+//!
+//! The engine gets no more requests than it has seats, so the rest wait here, where waiting is a
+//! fact. An unstreamed request shows nothing until it ends, and has begun once it is sent.
+//!
+//! An engine whose seats are not known may be sent too many before it reports a queue. Nothing says
+//! which of them wait, so the newest are handed back until all the rest have seats.
+
+use std::time::Duration;
+
+use foldhash::HashSet;
+
+use super::job::QueuedJob;
+use super::{Gauges, Queue, Ticket};
+use quillpath_core::Time;
+use quillpath_core::scheduler::{Answers, SHORT_TOKENS};
+
+/// More than any engine has, and few enough to add up.
+const MOST_SEATS: u32 = 1 << 16;
+/// An answer on which the engine may have spent so long is never handed back.
+const MOST_UNDONE: Duration = Duration::from_millis(2500);
+/// A prompt's blocks may show so long after it has been answered.
+const PUBLISHING: Duration = Duration::from_secs(1);
+
+impl Queue {
+    /// Sets how many answers the engine decodes at once, if that is known apart from its gauges.
+    pub fn declare_seats(&mut self, seats: Option<u32>) {
+        self.seats.declared = seats;
+    }
+
+    /// Another process may be the engine now.
+    pub fn doubt_seats(&mut self) {
+        self.seats.most_running = 0;
+    }
+
+    pub fn known_seats(&self) -> Option<u32> {
+        self.seats.known()
+    }
+
+    /// Notes that a request asks for so many answers, as with `n` or a batch of prompts.
+    pub fn set_seats(&mut self, ticket: Ticket, seats: u32) {
+        self.jobs.entry(ticket).and_modify(|job| job.seats = seats.clamp(1, MOST_SEATS));
+    }
+
+    /// The seats that answers have or wait for in the engine.
+    pub(super) fn decoding(&self) -> u32 {
+        self.answers.values().map(|answer| answer.seats).sum()
+    }
+
+    /// The same for some of the jobs whose turns are in it.
+    pub(super) fn beginning(&self, is_counted: impl Fn(&QueuedJob) -> bool) -> u32 {
+        let jobs = self.jobs.values().filter(|job| job.turn.is_some() && is_counted(job));
+        jobs.map(|job| job.seats).sum()
+    }
+
+    /// Tells the jobs for which there is a seat. One is enough for a request of several answers,
+    /// since the rest get the next that come free, unless those are kept for briefer answers.
+    pub(super) fn seatable(&self, now: Time) -> impl Fn(&QueuedJob) -> bool + Clone + use<> {
+        let decoding = self.decoding();
+        let taken = decoding + self.beginning(|_| true);
+        let scout = self.turns().all(|turn| Some(turn.sent) < self.seats.full_since);
+        // A prompt that takes longer than was predicted is a queue for whatever follows it.
+        let is_behind = !self.slicing.lets_hits_pass()
+            && self.turns().any(|turn| turn.runs && turn.is_overdue(now));
+        let has_seat =
+            [self.seats.has_free(now, taken) && !is_behind, self.seats.takes_stream(taken, scout)];
+        let lasting = decoding + self.beginning(|job| job.answers() != Answers::Brief);
+        // A request for more seats than are ever open to it gets an empty engine.
+        let keeps_reserve = now < self.shared_until && lasting > 0;
+        let open = [Answers::Brief, Answers::Unknown, Answers::Lasting].map(|answers| {
+            let open = self.seats.open_to(now, answers).filter(|_| keeps_reserve);
+            open.map_or(u32::MAX, |open| open.saturating_sub(lasting))
+        });
+        move |job| {
+            has_seat[usize::from(job.form.is_none_or(|it| it.is_streamed))]
+                && job.seats <= open[job.answers() as usize]
+        }
+    }
+
+    /// Whether to take a request back from the engine, which has had more than it can seat.
+    pub fn is_in_the_way(&self, now: Time, ticket: Ticket) -> bool {
+        if !self.seats.is_full() {
+            return false;
+        } else if let Some(hidden) = self.answers.get(&ticket).and_then(|it| it.hidden) {
+            let earlier = self.answers.values().filter(|it| {
+                it.hidden.is_none_or(|it| !it.is_aside && (it.is_seated || it.sent < hidden.sent))
+            });
+            return !hidden.is_seated
+                && !hidden.is_aside
+                && earlier.map(|it| it.seats).sum::<u32>() >= self.seats.proven();
+        }
+        // A stream can wait there, unless it would get a seat that a quiet tenant should have.
+        let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some_and(|it| !it.is_long));
+        job.is_some_and(|job| {
+            let lasting = self.decoding() + self.beginning(|it| it.answers() != Answers::Brief);
+            now < self.shared_until
+                && self.seats.open_to(now, job.answers()).is_some_and(|open| lasting >= open)
+                && self.jobs.values().any(|it| it.claim() < job.claim())
+        })
+    }
+
+    /// Finds from a new reading of the gauges whether the engine has a queue.
+    pub(super) fn find_queue(&mut self, now: Time, before: Option<Gauges>) {
+        let gauges = self.seats.gauges;
+        // A full engine decodes. In one that does not, requests wait for a slow step.
+        let [before, after] = [before, gauges].map(|it| it?.progress);
+        let is_still = after.is_some() && before == after;
+        let (answers, turns) = (self.decoding(), self.beginning(|_| true));
+        let aside = self.set_aside(now);
+        let lacking =
+            gauges.map_or(0, |it| it.waiting.saturating_sub(it.deferred.max(aside.0 + aside.1)));
+        let is_stuck = self.turns().any(|turn| turn.is_overdue(now) && !turn.is_aside);
+        let seems_full = match gauges {
+            // A request also waits while the engine computes the prompt before it.
+            Some(it) => {
+                lacking > turns - aside.0 || is_stuck && it.running <= answers && lacking > 0
+            }
+            None if self.seats.known().is_some() => false,
+            None => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
+        };
+        let seemed_full = std::mem::replace(&mut self.seats.seemed_full, seems_full);
+        let is_at_limit = |it: Gauges| lacking > 0 && self.seats.limit() == Some(it.running);
+        // Counts move only with a step, so those of an idle engine may be of requests that have left.
+        let is_stale = is_still && answers + turns == 0;
+        let is_full =
+            seems_full && seemed_full && !is_still || gauges.is_some_and(is_at_limit) && !is_stale;
+        let running = gauges.filter(|_| !is_stale).map_or(0, |it| it.running);
+        self.seats.strangers = [self.seats.strangers[1], running.saturating_sub(answers + turns)];
+        self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
+        self.seats.room = (answers + turns).saturating_sub(lacking.max(1));
+        let surplus = self.answers.keys().copied().filter(|&it| self.is_in_the_way(now, it));
+        let surplus = HashSet::from_iter(surplus);
+        for (ticket, answer) in &mut self.answers {
+            let Some(hidden) = &mut answer.hidden else { continue };
+            let has_seat =
+                if is_full { !surplus.contains(ticket) } else { hidden.has_run && !seems_full };
+            hidden.is_seated |= has_seat || gauges.is_none() || hidden.served > MOST_UNDONE;
+        }
+    }
+
+    /// Finds the requests that wait for something other than a seat, as for their grammars. Returns
+    /// the seats of those that have turns, and of unstreamed ones that are past theirs.
+    fn set_aside(&mut self, now: Time) -> (u32, u32) {
+        let Gauges { running, waiting, mut deferred, .. } = self.seats.gauges.unwrap_or_default();
+        let turns = self.jobs.values_mut().filter_map(|job| job.turn.as_mut());
+        for turn in turns.filter(|turn| waiting > 0 && turn.is_overdue(now) && !turn.runs) {
+            let is_passed = turn.sent < self.latest_served;
+            if is_passed && !turn.is_aside && !turn.is_long {
+                self.seats.unlearn();
+            }
+            turn.is_aside |= running == 0 || is_passed || deferred > 0;
+            deferred = deferred.saturating_sub(1);
+        }
+        let mut hidden = 0;
+        for answer in self.answers.values_mut() {
+            if let Some(it) = &mut answer.hidden {
+                it.is_aside =
+                    waiting > 0 && (it.is_aside || running == 0 && it.sent < self.latest_served);
+                hidden += if it.is_aside { answer.seats } else { 0 };
+            }
+        }
+        (self.beginning(|job| job.turn.is_some_and(|turn| turn.is_aside)), hidden)
+    }
+
+    /// Marks the turns that the engine must be computing, by its counts.
+    pub(super) fn find_running(&mut self) {
+        let Some(gauges) = self.seats.gauges else { return };
+        let (mut behind, answers) = (self.beginning(|_| true), self.answers.values());
+        let turns = self.jobs.values_mut().filter_map(|job| Some((job.turn.as_mut()?, job.seats)));
+        let mut turns = Vec::from_iter(turns);
+        turns.sort_unstable_by_key(|(turn, _)| turn.sent);
+        for (turn, seats) in turns {
+            behind -= seats;
+            let later =
+                answers.clone().filter(|it| it.hidden.is_some_and(|it| it.sent > turn.sent));
+            let earlier = (answers.len() - later.clone().count()) as u32;
+            let behind = behind + later.map(|it| it.seats).sum::<u32>();
+            let may_wait = if turn.sent < self.latest_served { 0 } else { behind };
+            turn.runs =
+                turn.first_seen.is_some() || gauges.running > earlier && gauges.waiting <= may_wait;
+        }
+    }
+
+    /// The engine has answered a prompt of the bridge's own, which needed a seat like any other.
+    pub fn served_own(&mut self, now: Time, sent: Time, tokens: usize) {
+        self.latest_served = self.latest_served.max(sent);
+        if tokens > 1 {
+            self.own_blocks_until = now + PUBLISHING;
+        }
+    }
+}
