@@ -64,16 +64,17 @@ class OnTwoHosts(Engine):
 
     def start(self):
         super().start()
-        near, far = (self.events, self.replay), own_host()
-        self.events, self.replay = (f"{far}:{pair(it)[1]}" for it in near)
+        near, self.far = (self.events, self.replay), own_host()
+        self.events, self.replay = (f"{self.far}:{pair(it)[1]}" for it in near)
         self.ranks.append(Rank(self, 1))
         self.events, self.replay = near
         return self
 
 
-@known_bug("far_ranks_get_no_credit")
 def test_a_rank_on_another_host_is_credited_with_what_it_holds(nodes):
-    router, _ = bridged(nodes, 1, kind=OnTwoHosts)
+    router, engine = nodes.router(), nodes.engine(OnTwoHosts)
+    nodes.bridge(engine, f"--rank-hosts=1={engine.far}")
+    nodes.ready()
     prompts = (ids(seed, 2000) for seed in range(100))
     prompt = next(it for it in prompts if ask(router, it).worker == "bridge-0.1")
     time.sleep(2)

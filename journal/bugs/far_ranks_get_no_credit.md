@@ -1,4 +1,4 @@
-# A rank on another host gets no credit (open)
+# A rank on another host gets no credit
 
 **Found by** a reading of the source (by a model), and repeated with a scripted engine only.
 
@@ -10,7 +10,6 @@ The bridge warns that it has no replay from that rank. No answer is wrong.
 **Tried: one name for all the hosts.** A bridge tries each address of a name in turn, and each rank has ports of its own. With such a name in `--engine-events` and `--engine-replay`, both scripted ranks had full credit, with no change to the bridge.
 The other hosts must refuse those ports, and neither drop the packets nor publish another engine's events there. No test covers this, since it needs a hosts file of its own.
 
-**Why it is open.** Given one address, a bridge cannot find the others, and an address for each rank is a new setting. Crediting such a rank with what it has served would [outlast five seconds](credit_without_events.md), and a cold cache is the safer failure.
-Give each host its own server and bridge, or forward the far ranks' ports to the bridge's host.
+**Fix.** Given one address, a bridge cannot find the others, so it is told them with `--rank-hosts`. Without that the rank still has no credit. Crediting it with what it has served would [outlast five seconds](credit_without_events.md), and a cold cache is the safer failure.
 
-**Test.** `test_a_rank_on_another_host_is_credited_with_what_it_holds` is expected to fail.
+**Test.** `test_a_rank_on_another_host_is_credited_with_what_it_holds`.

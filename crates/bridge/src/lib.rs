@@ -88,6 +88,12 @@ pub struct Args {
     #[arg(long, value_name = "ENDPOINT", value_parser = endpoint, requires = "engine_events")]
     pub engine_replay: Option<String>,
 
+    /// The hosts of data-parallel ranks that publish their events elsewhere, such as 8=gpu-b: each
+    /// holds from that rank on
+    #[arg(long, value_name = "RANK=HOST", value_delimiter = ',', value_parser = rank_host)]
+    #[arg(requires_all = ["engine", "engine_events"], conflicts_with = "bind_events")]
+    pub rank_hosts: Vec<(u16, String)>,
+
     /// Listen here for the engine's Quillpath plug-in, and move its blocks to and from the store
     /// and other engines
     #[arg(long, value_name = "PATH", requires = "block_secret_file")]
@@ -177,6 +183,13 @@ fn endpoint(text: &str) -> Result<String, &'static str> {
     is_sound.then(|| text.to_owned()).ok_or("expected tcp://HOST:PORT or ipc://PATH")
 }
 
+fn rank_host(text: &str) -> Result<(u16, String), &'static str> {
+    let pair =
+        text.split_once('=').filter(|(_, host)| endpoint(&format!("tcp://{host}:1")).is_ok());
+    pair.and_then(|(rank, host)| Some((rank.parse().ok()?, host.into())))
+        .ok_or("expected RANK=HOST")
+}
+
 impl Args {
     /// Whether engines come from `--engines` or `--engine-selector`.
     fn is_listed(&self) -> bool {
@@ -237,8 +250,11 @@ impl Args {
     fn of_rank(&self, rank: u16) -> anyhow::Result<Self> {
         let mut args = self.clone();
         let endpoints = args.engine_events.iter_mut().chain(&mut args.engine_replay);
-        for endpoint in endpoints.filter(|_| rank > 0) {
+        let far = self.rank_hosts.iter().filter(|(first, _)| *first <= rank).max();
+        let far = far.map(|(_, host)| format!("tcp://{host}"));
+        for endpoint in endpoints.filter(|_| rank > 0 || far.is_some()) {
             let shifted = endpoint.rsplit_once(':').and_then(|(host, port)| {
+                let host = far.as_deref().unwrap_or(host);
                 Some(format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(rank)?))
             });
             *endpoint = shifted.context("data-parallel ranks need tcp:// endpoints")?;
