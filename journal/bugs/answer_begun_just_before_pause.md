@@ -1,4 +1,6 @@
-# An unstreamed answer that began just before a pause of all nodes gets 503 (open)
+# An unstreamed answer that began just before a pause of all nodes gets 503
+
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), and the bridge tells the router as it sends an unstreamed request, so the router sets its pause aside. After a pause of its own, the bridge waits 3 s for the engine however young the answer is. The test passes. The rest of this entry is from before that.
 
 **Found by** an independent test of the fixes for stalls (by a model), as a lead.
 

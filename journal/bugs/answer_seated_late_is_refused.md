@@ -1,4 +1,6 @@
-# An unstreamed answer that is seated just in time is refused while it runs (open)
+# An unstreamed answer that is seated just in time is refused while it runs
+
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), so the bridge knows the moment at which a request is seated, and tells its router at once. The test passes. The rest of this entry is from before that.
 
 **Found by** an independent test of clients' records (by a model). 9bb35fe refused no unstreamed request that waited in an engine, however long.
 

@@ -1,4 +1,6 @@
-# An answer is taken for the request that it passed (partly open)
+# An answer is taken for the request that it passed
+
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), and an unstreamed request has begun once it is sent. Nothing is refused on a guess at who waits. `no_engine_loses_an_answer_that_it_decodes` and `test_an_answer_that_could_pass_a_request_on_its_way_to_the_last_seat_is_kept` pass. The rest of this entry is from before that.
 
 **Found by** the queue's model engine, core/engine/queue/oracle.rs.
 

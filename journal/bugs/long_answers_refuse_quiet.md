@@ -1,4 +1,6 @@
-# The first long answers that fill a vLLM leave no seat for a quiet tenant (partly open)
+# The first long answers that fill a vLLM leave no seat for a quiet tenant
+
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), and a vLLM's seats are asked for or counted before it serves. The tests in `tests/test_seats.py` pass. A tenant that has had an engine to itself for an hour may still take every seat, by design. The rest of this entry is from before that.
 
 **Found by** an independent test of full engines (by a model).
 

@@ -1,5 +1,7 @@
 # Engines without gauges or events lost long unstreamed answers
 
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md). With `--engine-seats`, an engine without signs that has a seat to spare must answer a probe, so its hang is seen. Without the flag it still cannot be told from a full one, which docs/engines.md gives as a limit. The rest of this entry is from before that.
+
 **Found by** an independent test of the fixes for stalls (by a model).
 
 **How it showed.** With no fault, an engine of one seat got 429 for any unstreamed answer of over 9.3 s. Answers that filled a larger one were all cut at 90 s.

@@ -1,4 +1,6 @@
-# An unstreamed request waits minutes inside an engine (partly open)
+# An unstreamed request waits minutes inside an engine
+
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), so requests wait in the bridge. One that was sent to a free seat counts as begun, and a wait for memory or a grammar after that is no longer ended at ten seconds. An engine without gauges needs `--engine-seats`. The rest of this entry is from before that.
 
 **Found by** the queue's model engine, core/engine/queue/oracle.rs.
 

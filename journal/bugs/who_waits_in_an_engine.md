@@ -1,5 +1,7 @@
 # Who waits in an engine
 
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), and the places, rivals and probes are deleted. The rest of this entry is from before that.
+
 **Found by** two independent tests of the fixes for stalls (by models). Seven bugs had one cause.
 
 **Cause.** An engine says how many requests run and wait, and an unstreamed one shows nothing until it ends. The bridge guessed each one's place, with an exception for each guess that had failed.
