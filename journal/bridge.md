@@ -184,3 +184,23 @@ counts a chunk only for the first job that needs it.
 - No GPU and no real shared store were run.
 - Disk tiers earn no credit.
 - A bridge that starts after the replay buffer has rolled over still costs its engine the cache.
+
+## The first live check
+
+These ran with two engines of eight seats, on the CPU of a busy shared machine. The model was the first four layers of
+SmolLM2-135M-Instruct.
+
+| | vLLM 0.32.0 (a third party's wheel) | SGLang 1.0.1 | llama.cpp |
+|---|---|---|---|
+| Later turns' tokens that hit, with the right, a wrong and no template | 81.8 to 82.1% | 90.0% | 89.9 to 90.0% |
+| Turns that changed engine, of 72 | 0 | 0 | 0 |
+| Salt trial | `honoured` | `honoured` | `ignored` |
+| 14 streams at once | All answered | All answered | All answered |
+| Their slowest first token, routed and by round robin | 1.6 and 0.1 s | 0.7 and 0.2 s | 4.4 and 2.5 s |
+| Pausing, freezing and killing an engine, and killing a bridge and the router | Passed | Passed | Passed |
+
+The streams share an opening, so they fill the engine that holds it first, and some wait there for a seat.
+
+With all 30 layers, llama.cpp computed about 260 tokens/s and **failed the check**. Six sessions that begin at once need over ten seconds there, so 3 or 4 of their 30 turns
+were refused. Bursts of 6 and 8 streams, which round robin began within 7.3 s, were all answered. Of 10 streams, which it began within 10.0 s, 4 were refused.
+Give the tenants of such an engine a longer [`max_wait_s`](../docs/limits.md).
