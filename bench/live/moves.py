@@ -116,8 +116,6 @@ def answer(address: str, body: Json) -> Json:
             said["tokens"] += [it["bytes"] for it in (choice["logprobs"] or {}).get("content", [])]
             if choice["finish_reason"]:
                 said["endings"].append([choice["finish_reason"], choice.get("stop_reason")])
-    # With stop strings and a reasoning parser, vLLM lets a varying part of this tag through.
-    said["content"] = re.sub(r"<t[a-z_]*$", "", said["content"])
     return said | {"ids": [len(names), len(call_ids), len(set(call_ids))]}
 
 
@@ -137,14 +135,16 @@ def cases(parser: str) -> Iterator[tuple[str, Json]]:
     yield "text", chat(plain)
     yield "calls", chat(parser)
     yield "stop strings", chat(plain, stop=["END now", "zzz"])
-    yield "calls beside a stop string", chat(parser, stop=["zzzzz"])
     yield "a limit", chat(plain, max_tokens=25)
     yield "sampled text", chat(plain, temperature=1, min_p=0.15)
     yield "sampled calls", chat(parser, temperature=1, min_p=0.15)
     if PARSERS[parser]:
         yield "calls after text", chat(f"{parser} after text")
+        yield "a budget", chat(plain, thinking_token_budget=12, max_tokens=20)
         yield "one call", chat(parser, parallel_tool_calls=False, max_tokens=120)
     else:
+        # Beside a stop string, the other parsers garble unbroken answers, and not always alike.
+        yield "calls beside a stop string", chat(parser, stop=["zzzzz"])
         prompt = "<|im_start|>user\ntext<|im_end|>\n<|im_start|>assistant\n"
         yield "a completion", {"prompt": prompt, "max_tokens": 200, "stop": "END now"}
         yield "log probabilities", chat(plain, logprobs=True)
@@ -162,7 +162,7 @@ def check(router: str, name: str, body: Json, stride: int) -> Counter[str]:
         return said, Cutter.heard.pop(user)
 
     places = [*range(1, whole["usage"]["completion_tokens"] + 1, stride), sys.maxsize]
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(12) as pool:
         for place, (said, tries) in zip(places, pool.map(cut_after, places), strict=True):
             is_same = outline(said) == outline(whole) if is_sampled else said == whole
             verdict = "error" if "error" in said else "same" if is_same else "wrong"
@@ -175,7 +175,8 @@ def check(router: str, name: str, body: Json, stride: int) -> Counter[str]:
                 print(f"  after {place} tokens: {differences}")
                 for heard in tries:
                     print("    ", *re.findall(r'"(?:delta|text)":(.*?),"logprobs', heard.decode()))
-    print(f"{name}: {dict(count)}, tokens written again: {repeated}", flush=True)
+    again = f"mean {sum(repeated) / len(repeated):.1f}, most {max(repeated)}"
+    print(f"{name}: {dict(count)}, tokens written again: {again}", flush=True)
     return count
 
 

@@ -31,8 +31,8 @@ fn binds(kind: EngineKind, name: &str, json: &str) -> bool {
         _ if json == "null" => false,
         "messages" | "prompt" | "tools" | "model" | "stream" | "max_tokens" | "cache_salt" => false,
         "return_token_ids" | "return_tokens_as_token_ids" => false,
-        // vLLM's treats the prompt and the answer alike.
-        "repetition_penalty" if kind == EngineKind::Vllm => false,
+        // vLLM's treat the prompt and the answer alike.
+        "repetition_penalty" | "thinking_token_budget" if kind == EngineKind::Vllm => false,
         "n" | "best_of" | "repetition_penalty" | "repeat_penalty" | "length_penalty" => !is_one(),
         "tool_choice" => !matches!(json, r#""auto""# | r#""none""#),
         "response_format" => {
@@ -119,8 +119,7 @@ impl Request {
         let (is_chat, is_vllm) = (fields.contains_key("messages"), kind == EngineKind::Vllm);
         let (limit, stops, lag, can_force) = Default::default();
         let mut it = Self { fields, is_chat, limit, stops, lag, can_force };
-        let usual =
-            (!is_chat && !it.fields.contains_key("max_tokens")).then_some(COMPLETION_TOKENS);
+        let usual = (!is_chat).then_some(COMPLETION_TOKENS);
         let newer = it.count("max_completion_tokens").filter(|_| is_chat);
         it.limit = newer.or(it.count("max_tokens")).or(usual);
         it.stops = it.get("stop").or(it.get("stop").map(|it| vec![it])).unwrap_or_default();

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde_json::Value;
 
 use crate::Trail;
+use crate::chunk::Part;
 
 pub struct Seam {
     /// The first event's `id` and `created`.
@@ -13,6 +14,8 @@ pub struct Seam {
     /// reasoning.
     tokens: u32,
     thoughts: u32,
+    /// An engine that does not see the reasoning's end counts all that it writes as reasoning.
+    is_past_thoughts: bool,
     /// The calls before the one that this engine counts as its first.
     calls: u32,
     /// Parsers drop white space around calls unless they have seen words. This one took the end of
@@ -32,8 +35,19 @@ impl Seam {
     pub(crate) fn new(trail: &Trail, tokens: u32, thoughts: u32, calls: u32) -> Self {
         let names = trail.head.names.clone().unwrap_or_default();
         let names = names.map(|it| serde_json::from_str(&it?).ok());
+        let has_no_more = trail.note.part != Part::Reasoning;
+        let is_past_thoughts =
+            has_no_more && tokens > trail.note.before_last_thought.map_or(0, |_| thoughts + 1);
         let drops_spaces = calls > 0 && !trail.note.has_words;
-        Self { names, cached: trail.head.cached, tokens, thoughts, calls, drops_spaces }
+        Self {
+            names,
+            cached: trail.head.cached,
+            tokens,
+            thoughts,
+            is_past_thoughts,
+            calls,
+            drops_spaces,
+        }
     }
 
     pub fn mend(&mut self, json: Bytes) -> Bytes {
@@ -57,7 +71,9 @@ impl Seam {
                 [self.tokens, self.thoughts, self.cached].map(u64::from);
             change(usage, "/prompt_tokens", |it| it.saturating_sub(tokens));
             change(usage, "/completion_tokens", |it| it + tokens);
-            change(usage, "/completion_tokens_details/reasoning_tokens", |it| it + thoughts);
+            change(usage, "/completion_tokens_details/reasoning_tokens", |it| {
+                thoughts + if self.is_past_thoughts { 0 } else { it }
+            });
             let prompt = usage["prompt_tokens"].as_u64().unwrap_or(0);
             let cached = cached.min(prompt);
             change(usage, "/prompt_tokens_details/cached_tokens", |_| cached);
