@@ -14,14 +14,24 @@ use quillpath_core::offer::Offer;
 use quillpath_core::wire::Update;
 
 use super::{
-    AttemptError, AttemptId, Fate, Input, MAX_FAULTS, Output, Refusal, Request, SILENCE,
-    Surroundings,
+    AttemptError, AttemptId, Fate, Input, MAX_FAULTS, Output, Refusal, Request, Surroundings,
 };
+use crate::Candidate;
 
 /// A stream gives up once it has lost so many bridges, or so many could not go on with it.
 const MAX_SETBACKS: u8 = 4;
-/// After going back to a parked attempt, a stream stays for so long unless that attempt ends.
-const REST: Duration = Duration::from_secs(1);
+/// A stream that could not leave an open attempt stays for so long, and twice as long each time that
+/// it has had to come back.
+const REST: Duration = Duration::from_millis(250);
+/// A stream that still flows leaves only for so short a queue. That spreads a drain's prompts out.
+const SHORT_WAIT_S: f32 = 0.5;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reason {
+    Drain,
+    Silence,
+    Stall { may_be_cause: bool },
+}
 
 #[derive(Default)]
 pub(super) struct Journey {
@@ -31,7 +41,10 @@ pub(super) struct Journey {
     /// The attempt that wrote the end of the trail.
     writer: Option<AttemptId>,
     setbacks: u8,
+    /// The lead has sent its head since the stream left the writer.
+    has_new_head: bool,
     stays_until: Time,
+    returns: u32,
     /// The parked attempt's engine counts among the request's faults, unless it recovers.
     blames_parked: bool,
 }
@@ -66,7 +79,7 @@ impl Request {
             if let Some((needs, offer)) = self.demands.needs.as_mut().zip(journey.offer.clone()) {
                 needs.keep_to(offer);
             }
-            journey.blames_parked = false;
+            (journey.blames_parked, journey.has_new_head, journey.returns) = (false, false, 0);
             self.attempts.cancel_parked();
             self.failed.clone_from(&self.faults);
         }
@@ -83,7 +96,7 @@ impl Request {
             Input::Timer if now < self.wake_at() => return Ok(None),
             Input::Timer if now >= self.deadline() && self.attempts.parked.is_some() => {
                 // Its unread updates must be looked at before the stream is given up.
-                self.allow(now, REST / 4);
+                self.allow(now, REST);
                 AttemptError::Late
             }
             Input::Timer if now >= self.deadline() => return Err(input),
@@ -91,28 +104,36 @@ impl Request {
                 Some(lead) if lead.owed_from.is_none() => {
                     let slot = lead.slot;
                     router.query(|pool, _| pool.suspect(now, slot));
-                    self.move_on(AttemptError::Silent, false, router);
+                    self.move_on(Reason::Silence, router);
                     return Ok(None);
                 }
                 _ => return Err(input),
             },
-            Input::Update(_, Update::Leaving) | Input::Overdue(_) => {
-                self.move_on(AttemptError::Slow, false, router);
+            Input::Overdue(_) => {
+                self.move_on(Reason::Silence, router);
+                return Ok(None);
+            }
+            Input::Update(_, Update::Leaving) => {
+                self.move_on(Reason::Drain, router);
                 return Ok(None);
             }
             &Input::Update(_, Update::Stalled { may_be_cause }) => {
-                self.move_on(AttemptError::Slow, may_be_cause, router);
+                self.move_on(Reason::Stall { may_be_cause }, router);
                 return Ok(None);
             }
             Input::Update(_, Update::Lagging(_) | Update::Overtaken(_)) => return Ok(None),
             Input::Update(_, Update::RelayHead { status: 200, .. }) if is_moving => {
                 self.attempts.lead.iter_mut().for_each(|it| (it.heard, it.owed_from) = (now, None));
-                self.obstacle = None;
+                (self.obstacle, self.journey.has_new_head) = (None, true);
                 self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
                 self.ticket.iter().for_each(|ticket| ticket.served(now, super::ENGINE_STEPS));
                 return Ok(None);
             }
-            Input::Update(_, Update::Refused(_) | Update::Declined(_)) => AttemptError::Refused,
+            Input::Update(_, Update::Refused(_) | Update::Declined(_)) => {
+                // Its keep-alives have put the deadline off, so that would never end such tries.
+                self.journey.setbacks += u8::from(self.journey.has_new_head);
+                AttemptError::Refused
+            }
             Input::Update(_, Update::Failed) => AttemptError::Failed,
             // The first two come from a bridge that could not prove its continuation.
             Input::Update(_, Update::RelayHead { .. } | Update::EngineError(_) | Update::Lost)
@@ -122,7 +143,7 @@ impl Request {
             }
             _ => return Err(input),
         };
-        self.usage = None;
+        (self.usage, self.journey.has_new_head) = (None, false);
         if self.attempts.parked.is_some() {
             self.go_back(now, error);
             return Ok(None);
@@ -134,23 +155,26 @@ impl Request {
     }
 
     /// Leaves an attempt that is still open, if another engine takes the stream.
-    pub(super) fn move_on(
-        &mut self,
-        error: AttemptError,
-        may_be_cause: bool,
-        router: &mut impl Surroundings,
-    ) {
+    fn move_on(&mut self, reason: Reason, router: &mut impl Surroundings) {
+        let may_be_cause = reason == Reason::Stall { may_be_cause: true };
         let (now, Some(slot)) = (router.now(), self.attempts.lead_slot()) else { return };
         let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
         if is_spent || now < self.journey.stays_until {
-            self.retry_at = now + SILENCE / 8;
+            self.retry_at = now + REST;
             return;
         }
         let fate = if self.is_moving() { Fate::Ends } else { Fate::Parked };
         self.displace();
-        if self.leave(error, fate, router, |it| !it.is_suspect) {
+        let error =
+            if reason == Reason::Silence { AttemptError::Silent } else { AttemptError::Slow };
+        let is_better = |it: &Candidate| {
+            !it.is_suspect && (reason != Reason::Drain || it.estimate.wait() < SHORT_WAIT_S)
+        };
+        if self.leave(error, fate, router, is_better) {
             self.faults.extend(may_be_cause.then_some(slot));
             self.journey.blames_parked |= may_be_cause && fate == Fate::Parked;
+        } else {
+            self.journey.stays_until = now + REST;
         }
     }
 
@@ -164,7 +188,7 @@ impl Request {
             let slot = self.attempts.lead_slot();
             self.faults.retain(|&it| Some(it) != slot);
         }
-        self.journey.stays_until =
-            now + if error == AttemptError::Refused { REST / 10 } else { REST };
+        self.journey.returns += u32::from(error != AttemptError::Refused);
+        self.journey.stays_until = now + REST * (1 << self.journey.returns.min(4));
     }
 }
