@@ -5,12 +5,13 @@ import itertools
 import json
 import re
 import signal
+import threading
 import time
 from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import ask, metric
+from fleet import ask, in_background, metric
 from spelling import SpellingEngine, encode
 
 THOUGHT = "<think>is 1 < 2?\n\nyes é\n</think>"
@@ -246,3 +247,24 @@ def test_a_stream_with_nowhere_to_go_waits_for_its_paused_engine(nodes):
             time.sleep(4)
 
     assert told(ask_through(fleet(nodes, LONG, count=1, token_time=0.01), pause))["text"] == LONG
+
+
+def test_streams_whose_events_are_read_and_sent_in_batches_move_too(nodes):
+    def on_token(handler, body, tokens):
+        if "user" in body:
+            return is_over.wait()
+        return rig.cuts and tokens >= rig.cuts[0] and rig.cuts.pop(0)
+
+    is_over, begun = threading.Event(), []
+    nodes.callback(is_over.set)
+    flags = [["--engine-seats=999"]] * 2
+    rig = fleet(nodes, LONG, token_time=0.008, on_token=on_token, flags=flags)
+    # Only a router with many streams asks for batches.
+    for _ in range(260):
+        in_background(lambda: ask(rig.router, on_event=begun.append, user="idle", **CHAT))
+    eventually(lambda: len(begun) == 2 * 260, "the other streams to begin")
+    for cuts in ([], [150], [len(encode(LONG)) + 1], []):
+        rig.cuts += cuts
+        answer = ask(rig.router, **CHAT)
+        assert told(answer)["text"] == LONG and not rig.cuts
+    is_over.set()

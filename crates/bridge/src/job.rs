@@ -26,7 +26,7 @@ use super::body::{Changes, Outgoing, with_effort_for_switches};
 use super::bulk::Bulk;
 use super::engine::read_whole;
 use super::health::TICK;
-use super::relay::{Forecast, JSON, is_event_stream, refer};
+use super::relay::{Forecast, JSON, is_event_stream, next_multiple, refer};
 use super::state::State;
 use quillpath_node::clock::now;
 use quillpath_node::uplink::RouterLink;
@@ -213,7 +213,11 @@ impl RelayJob {
             awaited = state.pulse.awaited_until(now).filter(|_| !is_streaming);
             drop(state);
             if awaited.is_none() && now >= report_at {
-                report_at = now + PROGRESS_INTERVAL;
+                report_at = if is_streaming {
+                    next_multiple(now, PROGRESS_INTERVAL)
+                } else {
+                    now + PROGRESS_INTERVAL
+                };
                 self.router.send(self.id, Update::Progress(own));
             }
             news.into_iter().for_each(|news| self.router.send(self.id, news));

@@ -5,6 +5,7 @@ mod listing;
 mod reasoning;
 mod rendering;
 mod sampling;
+mod sockets;
 mod tasks;
 mod tokenising;
 
@@ -34,6 +35,8 @@ use tokio::sync::OnceCell;
 use self::endings::EndToken;
 pub use self::listing::Listing;
 pub use self::reasoning::declared_reasoning;
+use self::sockets::Connector;
+pub use self::sockets::Tap;
 pub use self::tasks::lacks_endpoint;
 pub use self::tokenising::Tokenised;
 use super::body::Usage;
@@ -90,7 +93,7 @@ pub struct Engine {
     end_token: Arc<Mutex<EndToken>>,
     habits: Arc<Mutex<rendering::Habits>>,
     sampling: Arc<Mutex<Arc<OnceCell<sampling::Sampling>>>>,
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<Connector, Full<Bytes>>,
 }
 
 impl Engine {
@@ -100,8 +103,10 @@ impl Engine {
         let client = Client::builder(TokioExecutor::new())
             // vLLM closes a connection that is idle for 5 s, and a request could cross with that.
             .pool_idle_timeout(std::time::Duration::from_secs(3))
+            // An event with a prompt's ids would leave each stream with a buffer of its size.
+            .http1_max_buf_size(32 << 10)
             .pool_timer(TokioTimer::new())
-            .build(connector);
+            .build(Connector(connector));
         Self {
             target,
             authorization,

@@ -1,13 +1,17 @@
 //! Asks vLLM for those of its settings that decide how it can go on with another engine's stream.
 
+use std::time::Duration;
+
 use hyper::Method;
 use memchr::memmem;
 use quillpath_engine::trial_salt;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::{Engine, read_whole};
 use crate::relay::{Event, Events};
 
+const PATIENCE: Duration = Duration::from_secs(5);
 /// No template makes more tokens of a chat of one letter.
 const TEMPLATE_TOKENS: u32 = 1024;
 
@@ -51,7 +55,8 @@ impl Engine {
         };
         let known = self.sampling.lock().clone();
         let worst = || Sampling { penalties: PENALTIES.into(), ..Sampling::default() };
-        known.get_or_try_init(ask).await.cloned().unwrap_or_else(|_| worst())
+        let found = timeout(PATIENCE, known.get_or_try_init(ask)).await;
+        found.ok().and_then(Result::ok).cloned().unwrap_or_else(worst)
     }
 
     /// The request has two mistakes, and the refusal names the first that the engine has looked at.
@@ -70,7 +75,7 @@ impl Engine {
             "stream": true, "cache_salt": trial_salt(0)});
         let response =
             self.send(Method::POST, "/v1/responses", &[], body.to_string().into()).await?;
-        let first: Value = match Events::new(response.into_body()).next().await {
+        let first: Value = match Events::new(response).next().await {
             Ok(Event::Data(data)) => serde_json::from_slice(&data).unwrap_or_default(),
             _ => Value::Null,
         };

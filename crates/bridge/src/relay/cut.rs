@@ -109,8 +109,7 @@ impl RelayJob {
         response: Response<Incoming>,
         forecast: Forecast,
     ) -> anyhow::Result<Update> {
-        let (content_type, mut events) =
-            (content_type(&response), Events::new(response.into_body()));
+        let (content_type, mut events) = (content_type(&response), Events::new(response));
         let mut scanner = StopScanner::new(self.relay.cut_at.clone());
         let (mut body, mut choices, mut usage) = (Gathered::default(), Choices::default(), None);
         while scanner.stopped_by().is_none() && body.len() <= MAX_REPLY_BYTES {

@@ -25,6 +25,7 @@ use tokio::time::sleep;
 
 use self::calls::UnknownEnding;
 pub use self::calls::{CallWatch, Evidence};
+pub use self::outbox::next_multiple;
 pub use self::running::RunningCounts;
 pub use self::sse::{Event, Events};
 pub use self::tokens::CountTurns;

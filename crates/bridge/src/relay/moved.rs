@@ -80,7 +80,7 @@ impl Caller<'_> {
         if !response.status().is_success() {
             return Ok(None);
         }
-        let mut events = Events::new(response.into_body());
+        let mut events = Events::new(response);
         loop {
             if let Event::Data(data) | Event::Error(data) = events.next().await? {
                 let ids = prompt_ids(&data).and_then(|it| serde_json::from_slice(&data[it]).ok());
@@ -205,7 +205,7 @@ impl RelayJob {
         let mut outbox = Outbox::new(self, "text/event-stream".into(), forecast);
         while let Some((plan, body)) = planner.next().await {
             let (response, is_forced) = (caller.send(body).await?, plan.is_forced());
-            let (status, mut events) = (response.status(), Events::new(response.into_body()));
+            let (status, mut events) = (response.status(), Events::new(response));
             let trial = match status.is_success() {
                 true => {
                     caller

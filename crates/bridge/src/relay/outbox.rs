@@ -18,6 +18,8 @@ use crate::job::RelayJob;
 const HOLD: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(250)];
 /// The rest of the bridge hears of a stream's events no more often than this.
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
+/// The end of an answer that is younger than this is never put off.
+const YOUTH: Duration = Duration::from_millis(400);
 /// So many bytes of events wait for no others.
 const MOST_BYTES: usize = 32 << 10;
 /// A draining bridge keeps a stream while another engine would have to write more tokens again.
@@ -40,8 +42,16 @@ pub(super) struct Outbox<'a> {
     /// When the latest event that said something came.
     last_said: Option<Time>,
     stepped: Option<Time>,
+    /// Jobs were waiting for the engine then.
+    is_awaited: bool,
     /// The job's own time at the last keep-alive.
     own: Duration,
+}
+
+/// Work that is done at such moments shares its wake-up and its link's write.
+pub fn next_multiple(now: Time, step: Duration) -> Time {
+    let (now, step) = ((now - Time::ZERO).as_micros() as u64, step.as_micros().max(1) as u64);
+    Time::ZERO + Duration::from_micros((now + 1).next_multiple_of(step))
 }
 
 impl<'a> Outbox<'a> {
@@ -59,6 +69,7 @@ impl<'a> Outbox<'a> {
             can_move,
             last_said,
             stepped,
+            is_awaited: false,
             own,
         }
     }
@@ -88,12 +99,19 @@ impl<'a> Outbox<'a> {
         let batch = self.job.relay.batch;
         match self.last_said.replace(now) {
             Some(last) if now - last < batch && self.events.len() < MOST_BYTES => {
-                let past =
-                    || (now - Time::ZERO).as_micros() as u64 % batch.as_micros().max(1) as u64;
-                self.due.get_or_insert_with(|| now + (batch - Duration::from_micros(past())));
+                self.due.get_or_insert_with(|| next_multiple(now, batch));
             }
             _ => self.due = Some(now),
         }
+    }
+
+    /// When the next batch leaves, if the engine's events need not be read before then. That would also
+    /// put off the answer's end, so not while the answer is young or another awaits its seat.
+    pub fn may_rest_until(&self) -> Option<Time> {
+        let (now, batch) = (now(), self.job.relay.batch);
+        let is_flowing = self.last_said.is_some_and(|last| now - last < batch / 2);
+        (is_flowing && !self.is_awaited && now - self.job.came > YOUTH)
+            .then(|| next_multiple(now, batch))
     }
 
     pub fn append(&mut self, data: &[u8]) {
@@ -170,6 +188,7 @@ impl<'a> Outbox<'a> {
         let mut state = job.bridge.state.lock();
         state.pulse.stepped(now);
         state.queue.heard(now, job.ticket);
+        self.is_awaited = !state.turns.is_empty();
         let is_leaving = state.is_stopping || state.is_resting;
         drop(state);
         if is_leaving && self.can_move && self.moves_quickly() {

@@ -1,13 +1,19 @@
 //! Reading an engine's server-sent events, however their lines end and whatever fields they have.
 
 use std::mem::take;
+use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::BodyExt;
+use hyper::Response;
 use hyper::body::Incoming;
+use memchr::memchr2;
 
-use crate::engine::MAX_REPLY_BYTES;
+use crate::engine::{MAX_REPLY_BYTES, Tap};
+
+/// The room for a longer line, such as one with a prompt's ids, is not kept.
+const LONG_LINE: usize = 16 << 10;
 
 #[derive(Debug, PartialEq)]
 pub enum Event {
@@ -27,11 +33,13 @@ pub fn data_event(data: &[u8]) -> Bytes {
 pub struct Events {
     body: Incoming,
     parser: Parser,
+    pub tap: Arc<Tap>,
 }
 
 impl Events {
-    pub fn new(body: Incoming) -> Self {
-        Self { body, parser: Parser::default() }
+    pub fn new(mut response: Response<Incoming>) -> Self {
+        let tap = response.extensions_mut().remove().unwrap_or_default();
+        Self { body: response.into_body(), parser: Parser::default(), tap }
     }
 
     /// Nothing is lost if this is cancelled.
@@ -44,7 +52,12 @@ impl Events {
             let length = buffer.len() + data.len() + comments.len();
             ensure!(length < MAX_REPLY_BYTES, "an event is too long");
             let Some(frame) = self.body.frame().await else { bail!("the stream ended early") };
-            buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
+            let bytes = frame?.into_data().unwrap_or_default();
+            if bytes.len() > LONG_LINE.max(buffer.capacity() - buffer.len()) {
+                // Doubling would copy a long line several times.
+                buffer.reserve(8 * bytes.len());
+            }
+            buffer.extend_from_slice(&bytes);
         }
     }
 }
@@ -67,9 +80,14 @@ impl Parser {
             _ = self.buffer.split_to(1);
         }
         let from = std::mem::replace(&mut self.searched, self.buffer.len());
-        let end = from + self.buffer[from..].iter().position(|it| matches!(it, b'\r' | b'\n'))?;
+        let end = from + memchr2(b'\r', b'\n', &self.buffer[from..])?;
         (self.searched, self.after_cr) = (0, self.buffer[end] == b'\r');
-        Some(self.buffer.split_to(end + 1).freeze().slice(..end))
+        let mut line = self.buffer.split_to(end + 1).freeze();
+        line.truncate(end);
+        if end > LONG_LINE {
+            self.buffer = self.buffer[..].into();
+        }
+        Some(line)
     }
 
     /// Ids are dropped, since those of a router's streams mean that they can be resumed.
@@ -78,6 +96,16 @@ impl Parser {
             let line = self.line()?;
             if line.is_empty() {
                 return Some(self.finish());
+            }
+            // Nearly every event is just one such line.
+            let is_alone = self.data.is_empty() && self.name.is_empty() && !self.after_cr;
+            if let Some(data @ [_, ..]) = line.strip_prefix(b"data:").map(<[u8]>::trim_ascii)
+                && is_alone
+                && self.buffer.starts_with(b"\n")
+            {
+                self.buffer.advance(1);
+                self.comments.clear();
+                return Some(Event::Data(line.slice_ref(data)));
             }
             let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line);
             let mut parts = text.splitn(2, |&it| it == b':').map(<[u8]>::trim_ascii);

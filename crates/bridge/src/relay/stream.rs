@@ -62,7 +62,7 @@ impl RelayJob {
     ) -> anyhow::Result<Update> {
         let mut outbox = Outbox::new(self, content_type(&response), forecast);
         outbox.trail = request.tracing.map(|it| self.new_trail(it));
-        let events = Events::new(response.into_body());
+        let events = Events::new(response);
         Stream::new(self, forecast, request, outbox, None).relay(None, events).await
     }
 }
@@ -121,12 +121,14 @@ impl<'a> Stream<'a> {
         mut first: Option<Bytes>,
         events: &mut Events,
     ) -> anyhow::Result<Ending> {
-        let (mut timer, mut timed) = (pin!(sleep(Duration::ZERO)), None);
+        let (mut timer, mut timed, tap) = (pin!(sleep(Duration::ZERO)), None, events.tap.clone());
+        // While the tap is shut: when it is next drawn, and whether that is under way.
+        let (mut draw_at, mut is_drawing) = (None, false);
         loop {
-            let due = self.outbox.due;
+            let due = self.outbox.due.or(draw_at).filter(|_| !is_drawing);
             if let Some(due) = due.filter(|_| std::mem::replace(&mut timed, due) != due) {
                 match due - now() {
-                    Duration::ZERO => {
+                    Duration::ZERO if self.outbox.due.is_some() => {
                         self.outbox.flush().await;
                         timed = None;
                         continue;
@@ -135,15 +137,25 @@ impl<'a> Stream<'a> {
                 }
             }
             let event = match first.take() {
-                Some(data) => Event::Data(data),
+                Some(data) => Some(Event::Data(data)),
                 None => tokio::select! {
                     biased;
-                    () = &mut timer, if due.is_some() => {
-                        self.outbox.flush().await;
-                        continue;
-                    }
-                    event = events.next() => event?,
+                    event = events.next() => Some(event?),
+                    () = tap.emptied(), if is_drawing => None,
+                    () = &mut timer, if due.is_some() => None,
                 },
+            };
+            let Some(event) = event else {
+                is_drawing = !is_drawing && tap.draw();
+                if !is_drawing {
+                    draw_at =
+                        self.outbox.may_rest_until().filter(|_| !self.choices.have_finished());
+                    tap.shut(draw_at.is_some());
+                    if self.outbox.due.is_some() {
+                        self.outbox.flush().await;
+                    }
+                }
+                continue;
             };
             match event {
                 Event::Data(data) => {
@@ -205,7 +217,8 @@ impl<'a> Stream<'a> {
             }
             data = hiding.apply(&data, list);
         }
-        if let Some(running) = running {
+        let mut running = running.as_mut().filter(|_| has_usage);
+        if let Some(running) = &mut running {
             // The router takes counts to cover all events that come with them.
             let is_news = running.read(&data) || self.outbox.counts.is_some();
             self.outbox.counts = is_news.then(|| running.total());

@@ -104,7 +104,7 @@ impl RelayJob {
         forecast: Forecast,
     ) -> anyhow::Result<Update> {
         let mut outbox = Outbox::new(self, content_type(&response), forecast);
-        let mut events = Events::new(response.into_body());
+        let mut events = Events::new(response);
         loop {
             let data = match events.next().await? {
                 Event::Data(data) if streamed_error(&data).is_none() => data,
