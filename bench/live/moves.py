@@ -124,7 +124,8 @@ def outline(said: Json) -> str:
     text = json.dumps(said | {"usage": None, "thoughts": None}, ensure_ascii=False)
     for word in CITIES + NOTES:
         text = text.replace(word, "*").replace(json.dumps(json.dumps(word))[3:-3], "*")
-    return text
+    # The model is unsure of this blank line.
+    return text.replace(r"\n\n{", r"\n{")
 
 
 def cases(parser: str) -> Iterator[tuple[str, Json]]:

@@ -15,6 +15,7 @@ use crate::{Request, Trail};
 
 /// What parsers' tags begin with. A parser may withhold text from any of these on.
 pub(crate) const MARKUP: [char; 4] = ['<', '[', '{', '◁'];
+const TAG_ENDS: [char; 3] = ['>', ']', '▷'];
 /// A place to go on from is looked for among so many tokens, beyond those that are withheld.
 const REACH: usize = 24;
 /// Tokens are read with so many before them, since a token's text may depend on those.
@@ -198,7 +199,7 @@ impl<V: Vocabulary> Planner<V> {
         }
         Ok(match matches[..] {
             // A parser may be withholding what lies between the two.
-            [.., earlier, last] if text[earlier..last].starts_with(MARKUP) => None,
+            [.., earlier, last] if opens_tag(&text[earlier..last]) => None,
             [.., last] => Some((text, last)),
             [] => None,
         })
@@ -308,7 +309,12 @@ fn is_whole(text: &str) -> bool {
     !text.ends_with(char::REPLACEMENT_CHARACTER)
 }
 
+fn opens_tag(text: &str) -> bool {
+    let first = text.split_inclusive(TAG_ENDS).next();
+    text.starts_with(MARKUP) && !first.is_some_and(is_tag)
+}
+
 /// Whether one token's text is like `</think>` or `[/THINK]`.
 fn is_tag(text: &str) -> bool {
-    text.len() > 5 && text.starts_with(MARKUP) && text.ends_with(['>', ']', '▷'])
+    text.len() > 5 && text.starts_with(MARKUP) && text.ends_with(TAG_ENDS)
 }
