@@ -270,7 +270,10 @@ impl Bridge {
         prompt: &[u32],
     ) -> anyhow::Result<Option<u32>> {
         let (sent, tokens) = (now(), prompt.len() as u32);
-        let admitted = self.change(|state| state.jobs.is_empty().then_some(state.admitted));
+        let admitted = self.change(|state| {
+            let is_behind_trial = prompt == PROBE && state.own_requests > 0;
+            (state.jobs.is_empty() && !is_behind_trial).then_some(state.admitted)
+        });
         let hit = self.own_prefill(salt, prompt).await?;
         self.change(|state| {
             if admitted == Some(state.admitted) {

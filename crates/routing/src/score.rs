@@ -30,9 +30,11 @@ const MOVING: f32 = 2.4;
 pub(super) const JOINING_S: f32 = 3.0;
 /// A prompt with no more than this to compute runs beside a long one for only a few of an engine's steps.
 const SLIGHT_TOKENS: u32 = 8192;
-/// By chance, equal engines' measured rates differ by up to this factor, and their latencies by so
-/// many seconds.
-const ALIKE: f32 = 2.0;
+/// By chance, equal engines' measured rates differ by the first factor, and now and then by the
+/// second. A request may lose so many seconds to find that out.
+const ALIKE: [f32; 2] = [2.0, 4.0];
+const TRYING_S: f32 = 1.0;
+/// Their latencies differ by up to this.
 const LOT_S: f32 = 0.1;
 
 /// The price of a copy between engines, beyond its time. It holds up the lender's batch, and idle
@@ -56,8 +58,13 @@ pub(super) fn reading_s(load: &Load, tokens: usize, network: &Network) -> f32 {
 pub(super) fn level_engines(candidates: &mut [Candidate], rng: &mut fastrand::Rng) {
     let sound = candidates.iter().filter(|it| !it.is_suspect);
     let fastest = sound.map(|it| it.priced_pace).fold(0.0, f32::max);
-    for it in candidates.iter_mut().filter(|it| (1.0..=ALIKE).contains(&(fastest / it.priced_pace)))
-    {
+    let may_be_equal = |it: &Candidate| {
+        let (ratio, seconds) =
+            (fastest / it.priced_pace, it.tokens.computed as f32 / it.priced_pace);
+        let is_cheap_to_try = it.is_idle && seconds - seconds / ratio <= TRYING_S;
+        (1.0..=ALIKE[usize::from(is_cheap_to_try)]).contains(&ratio)
+    };
+    for it in candidates.iter_mut().filter(|it| may_be_equal(it)) {
         let price = |pace| COMPUTE_WEIGHT * it.tokens.computed as f32 / pace;
         // Idle ones draw lots, for too little to take a session from its blocks.
         let lot = if it.is_idle { rng.f32() * LOT_S.min(price(fastest) / 2.0) } else { 0.0 };

@@ -104,6 +104,8 @@ pub struct Running {
     pub is_aside: bool,
     /// The engine's events or counts show that it is being computed.
     pub runs: bool,
+    /// The engine has counted more requests as waiting than were sent after it.
+    pub has_waited: bool,
     /// How much it should add to the longest of the engine's steps.
     pub step: Duration,
     /// The job's [allowance](QueuedJob::allowance) when it was sent.

@@ -267,6 +267,7 @@ impl Queue {
                 && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
             is_aside: false,
             runs: false,
+            has_waited: false,
             step: seconds(self.speed.step_seconds(tokens)),
             own_before: job.allowance(),
             is_timed,
@@ -303,8 +304,9 @@ impl Queue {
         };
         let window = WINDOW_S + 2.0 * self.speed.latency();
         let lead = if now < self.shared_until { 0.0 } else { LEAD_S };
-        let may_run_dry =
-            tokens(false).count() < PIPELINE && self.free_at() - now < seconds(window + lead);
+        let may_run_dry = tokens(false).count() < PIPELINE
+            && tokens(false).any(|it| self.speed.seconds(it) >= WINDOW_S)
+            && self.free_at() - now < seconds(window + lead);
         if self.speed.seconds(tokens(false).sum()) >= window && !may_run_dry {
             return None;
         }

@@ -232,7 +232,7 @@ impl Queue {
         let streams = self.jobs.values().filter(|job| job.hidden_turn().is_none());
         let began = streams
             .filter_map(|job| job.turn)
-            .filter(|turn| !turn.is_aside && turn.sent + ARRIVAL > pulse.stepped_at())
+            .filter(|turn| !turn.has_waited && turn.sent + ARRIVAL > pulse.stepped_at())
             .map(|turn| turn.sent.max(pulse.stepped_at()))
             .min();
         // An engine that owes a stream its next token begins each step as the last one ends.

@@ -154,8 +154,7 @@ impl Queue {
         let mut hidden = 0;
         for answer in self.answers.values_mut() {
             if let Some(it) = &mut answer.hidden {
-                it.is_aside =
-                    waiting > 0 && (it.is_aside || running == 0 && it.sent < self.latest_served);
+                it.is_aside = waiting > 0 && (it.is_aside || running == 0);
                 hidden += if it.is_aside { answer.seats } else { 0 };
             }
         }
@@ -176,8 +175,9 @@ impl Queue {
             let earlier = (answers.len() - later.clone().count()) as u32;
             let behind = behind + later.map(|it| it.seats).sum::<u32>();
             let may_wait = if turn.sent < self.latest_served { 0 } else { behind };
-            turn.runs =
-                turn.first_seen.is_some() || gauges.running > earlier && gauges.waiting <= may_wait;
+            turn.has_waited |= gauges.waiting > behind;
+            turn.runs = turn.first_seen.is_some()
+                || !turn.is_aside && gauges.running > earlier && gauges.waiting <= may_wait;
         }
     }
 

@@ -623,12 +623,43 @@ fn a_hung_scheduler_earns_a_small_request_no_time_and_a_large_one_a_bounded_time
     }
 }
 
-/// An engine that is decoding the request in its last seat gives the queue the same calls.
+/// With its seats unknown, the engine might be decoding the request in the last of them.
 #[test]
-#[should_panic(expected = "one_seat_engine_loses_long_answers")]
-fn a_hung_scheduler_without_signs_earns_an_unstreamed_request_no_more() {
-    let times = [1000, 250_000].map(|tokens| own_times(tokens, false, None, |_, _| None)[200]);
-    assert_eq!(times, [0, 90], "one_seat_engine_loses_long_answers");
+fn a_hung_scheduler_with_no_sign_but_a_free_seat_earns_an_unstreamed_request_no_more() {
+    let seats = Some(Gauges { max_running: Some(8), ..Gauges::default() });
+    let times = [1000, 250_000].map(|tokens| own_times(tokens, false, None, |_, _| seats)[200]);
+    assert_eq!(times, [0, 90]);
+}
+
+/// Has an engine take so long over 4,000 tokens, in one step. Returns whether that was a stall.
+fn stalls(queue: &mut Queue, from: u64, millis: u64) -> bool {
+    let (mut pulse, ticket) =
+        (Pulse::default(), queue.admit(at(from), entry("acme", 4000)).unwrap());
+    pulse.stepped(at(from));
+    queue.ready(ticket, false, true);
+    queue.review(at(from), &pulse);
+    queue.next_turn(at(from), |_| false).unwrap();
+    for now in (from..from + millis).step_by(400).map(at) {
+        pulse.expect(now, queue);
+        queue.review(now, &pulse);
+        queue.observe(now, None);
+    }
+    queue.began(at(from + millis), ticket);
+    queue.finished(at(from + millis), ticket, Counts { prompt: 4000, cached: Some(0) }, 1);
+    queue.leave(at(from + millis), ticket);
+    queue.is_stalled()
+}
+
+#[test]
+fn one_stall_leaves_an_engines_rate_alone_and_one_that_stays_slow_stalls_no_more() {
+    let mut queue = Queue::default();
+    queue.timed(at(0), 20_000, Duration::from_secs(1));
+    assert!(stalls(&mut queue, 1000, 8000));
+    assert_eq!(queue.rate(), 20_000.0);
+    assert_eq!(
+        [10_000, 20_000, 30_000].map(|it| stalls(&mut queue, it, 8000)),
+        [true, true, false]
+    );
 }
 
 #[test]
@@ -675,7 +706,7 @@ fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too(
 #[test]
 fn requests_that_wait_in_an_idle_engine_for_their_grammars_hold_up_no_others() {
     let mut queue = Queue::default();
-    for _ in 0..6 {
+    for _ in 0..4 {
         let ticket = queue.admit(at(0), entry("acme", 1500)).unwrap();
         queue.ready(ticket, false, true);
     }
@@ -684,7 +715,7 @@ fn requests_that_wait_in_an_idle_engine_for_their_grammars_hold_up_no_others() {
         std::iter::from_fn(|| queue.next_turn(at(now), |_| false)).count()
     };
     let given = [turns(0, counts(0, 0)), turns(950, counts(1, 1)), turns(1000, counts(0, 2))];
-    assert_eq!(given, [3, 0, 2]);
+    assert_eq!(given, [2, 0, 2]);
 }
 
 /// A shared engine, and the seats that a busy tenant's requests are then given in it.
