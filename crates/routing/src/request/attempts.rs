@@ -82,6 +82,8 @@ pub(super) struct Attempt {
     pub is_hidden: bool,
     /// When such an answer's own time last grew, as it does from its start while the engine shows life.
     pub seen_running: Option<Time>,
+    /// A pause of the router, which is set aside if the answer turns out to have begun.
+    pub paused: Duration,
     /// The time to decode each token, once the first has come, and how much of the next one's has
     /// been set aside.
     pub token_time: Option<Duration>,
@@ -91,12 +93,13 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    /// Takes a report of the job's own time, and returns by how much that has grown.
+    /// Takes a report of the job's own time, and returns how much more is to be set aside.
     pub fn report(&mut self, now: Time, own: Duration) -> Duration {
         let more = own.saturating_sub(self.own);
         self.own += more;
         if self.is_hidden && !more.is_zero() {
             self.seen_running = Some(now);
+            return more + std::mem::take(&mut self.paused);
         }
         more
     }
@@ -185,6 +188,7 @@ impl Attempts {
             own: Duration::ZERO,
             is_hidden,
             seen_running: None,
+            paused: Duration::ZERO,
             token_time: None,
             decoded: Duration::ZERO,
             delivered_by,

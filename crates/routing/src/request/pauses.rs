@@ -34,6 +34,9 @@ impl Request {
             stall.end - stall.start >= SILENCE && self.attempts.iter().any(Attempt::may_run);
         if self.head.is_some() || may_run {
             self.waiting_since += part_since(self.waiting_since);
+        } else if stall.end - stall.start >= SILENCE {
+            // The news that it has begun may still be unread.
+            self.attempts.iter_mut().for_each(|it| it.paused = part_since(self.waiting_since));
         }
         let may_be_spared = self.head.is_none() && is_long && !self.was_spared;
         if let Some(attempt) = self.attempts.lead.as_ref().filter(|_| may_be_spared) {
