@@ -261,6 +261,8 @@ class Engine:
             Rows.of(bytearray(cache.num_blocks * BLOCK_BYTES)) for _ in range(args.ranks)
         ]
         self.pool = Pool(cache.num_blocks)
+        # How many exports there have been, and how many before each length of prompt ended.
+        self.exports, self.exports_before = 0, {}
         handshake, self.queries = {}, 0
         self.scheduler, *self.workers = (
             connector(config, None, cache) for _ in range(1 + args.ranks)
@@ -311,12 +313,16 @@ class Engine:
         return True
 
     def step(self):
+        # This stands for answers that need so many more blocks.
+        if len(self.pool.free) < args.growth:
+            self.scheduler.has_pending_block_frees()
         request = next(filter(self.schedule, self.waiting), None)
         tokens = {request.request_id: request.num_tokens - request.cached} if request else {}
         plan = Fields(num_scheduled_tokens=tokens)
         metadata = self.scheduler.build_connector_meta(plan)
         for worker in self.workers:
             worker.bind_connector_metadata(metadata)
+        self.exports += sum(not job.is_load for job in metadata.jobs)
         text = request and self.forward(request)
         reports = list(filter(None, (it.build_connector_worker_meta() for it in self.workers)))
         copied = reports and functools.reduce(lambda all, one: all.aggregate(one), reports)
@@ -324,6 +330,7 @@ class Engine:
         released = list(self.workers[0].get_finished(set())[0] or [])
         if request:
             self.waiting.remove(request)
+            self.exports_before[request.num_tokens] = self.exports
             is_held, request.answer = self.scheduler.request_finished_all_groups(request, None)
             self.pinned[request.request_id] = request.blocks
             released += [] if is_held else [request.request_id]
@@ -347,8 +354,10 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
 
     def do_GET(self):
+        if self.path == "/exports":
+            return self.reply(json.dumps(dict(ranks[0].exports_before)))
         names = ("small", args.name)
-        cards = [{"id": name, "owned_by": "vllm", "max_model_len": 4096} for name in names]
+        cards = [{"id": name, "owned_by": "vllm", "max_model_len": args.context} for name in names]
         listed = (name for name, (folder, _) in adapters.items() if Path(folder).exists())
         cards += [{"id": name, "parent": "small"} for name in listed]
         sizes = f'num_gpu_blocks="{len(ranks[0].shards[0])}",block_size="{BLOCK_TOKENS}"'
@@ -414,10 +423,11 @@ if __name__ == "__main__":
         parser.add_argument(f"--{flag}")
     for flag in ["port", "tokens", "ranks", "stages", "data-ranks"]:
         parser.add_argument(f"--{flag}", type=int, default=1)
-    for flag in ["window", "copy-ms"]:
+    for flag in ["window", "copy-ms", "growth"]:
         parser.add_argument(f"--{flag}", type=int, default=0)
     for flag in ["development", "second-connector", "old-plugin", "enable-lora"]:
         parser.add_argument(f"--{flag}", action="store_true")
+    parser.add_argument("--context", type=int, default=4096)
     parser.add_argument("--releases-ahead", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
     args = parser.parse_args()

@@ -56,6 +56,24 @@ def test_an_engine_that_copies_slower_than_it_computes_stops_loading(start):
         assert [it.text for it in answers] == [right(fleet, it) for it in prompts]
 
 
+def test_a_load_gives_up_its_end_to_answers_that_lack_memory(start):
+    with start(["--growth=20"]) as fleet:
+        forget(fleet, prompt := stored(fleet))
+        answer = ask(fleet.url, "small", prompt)
+        assert (answer.sources, answer.text) == (sources(store=7 * 128), right(fleet, prompt))
+        await_rest(fleet)
+
+
+def test_a_sliced_prompt_is_saved_only_after_its_first_token(start):
+    with start([ROOMY, "--context=65536"]) as fleet:
+        prompt, (bridge,) = token_ids(30_000), fleet.bridges.values()
+        ask(fleet.url, "small", token_ids(100))
+        assert ask(fleet.url, "small", prompt).ending == "whole"
+        eventually(lambda: metric(bridge, "bridge_saved_blocks") == 234, "the save")
+        assert metric(bridge, "bridge_slices") > 0
+        assert request(f"{fleet.direct[0]}/exports").json()["30000"] == 0
+
+
 def test_a_hybrid_model_loads_up_to_the_last_place_whose_window_was_saved(start):
     with start(["--window=2"]) as fleet:
         prompt = token_ids(TOKENS)

@@ -133,7 +133,7 @@ def main() -> None:
         as_on_gpu = [programs / "python", Path(__file__).with_name("as_on_gpu.py")]
         vllm = as_on_gpu if ASYNC in flags else [programs / "vllm"]
         commands = [command(vllm, model, n, *flags, copy_beside_steps=beside) for n in (0, 1)]
-        with engines.running(commands, 1, model) as fleet:
+        with engines.running(commands, 1, model, max_wait_s=120) as fleet:
             result = check(fleet)
         print(json.dumps({"setup": name} | result), flush=True)
         failed |= not result["passed"]

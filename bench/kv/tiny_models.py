@@ -22,8 +22,7 @@ KINDS: dict[str, dict[str, Any]] = {
     },
     "latent": {
         "model_type": "deepseek_v3",
-        "num_attention_heads": 16,
-        "num_key_value_heads": 16,
+        "num_key_value_heads": 4,
         "num_hidden_layers": 2,
         "q_lora_rank": 64,
         "first_k_dense_replace": 2,

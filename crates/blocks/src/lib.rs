@@ -54,8 +54,9 @@ pub trait Host: Sync {
     /// The plug-in's link has broken, so the engine may have restarted.
     fn plugin_lost(&self);
 
-    /// The engine, in a step, has asked for so many tokens. Returns how long computing them takes.
-    fn asked_for(&self, tokens: u32) -> Duration;
+    fn stepped(&self);
+
+    fn time_to_compute(&self, tokens: u32) -> Duration;
 
     /// The engine has begun on a job, of which it need not compute `cached` tokens.
     fn began(&self, ticket: Ticket, cached: u32);

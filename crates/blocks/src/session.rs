@@ -247,6 +247,8 @@ impl<H: Host> Session<'_, H> {
                 FromEngine::Done { lease, blocks, seconds } => {
                     let took = seconds.and_then(|it| Duration::try_from_secs_f64(it).ok());
                     self.plugin.end_lease(lease, blocks, took);
+                    // During a long load, nothing else may show that the engine is well.
+                    took.inspect(|_| self.host.stepped());
                 }
                 FromEngine::Hello(_) | FromEngine::Declined { .. } => bail!("it greeted twice"),
             }
@@ -291,13 +293,14 @@ impl<H: Host> Session<'_, H> {
             return self.plugin.offer(name, start, Vec::new());
         };
         let (chain, end) = (chain.clone(), end.min(chain.keys.len()));
+        self.host.stepped();
         from_peer.lock().resize(chain.keys.len(), false);
         let load = Load {
             mover: self.mover.clone(),
             plugin: self.plugin.clone(),
             permit: permit.clone(),
             request: name,
-            block_time: self.host.asked_for(chain.layout.block_tokens() as u32),
+            block_time: self.host.time_to_compute(chain.layout.block_tokens() as u32),
             from_peer: from_peer.clone(),
         };
         // Each of the engine's requests has one load at a time, which bounds these threads.

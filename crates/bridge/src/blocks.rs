@@ -41,10 +41,12 @@ impl Host for Bridge {
         self.change(|state| state.mirror.doubt(now()));
     }
 
-    fn asked_for(&self, tokens: u32) -> Duration {
-        let mut state = self.state.lock();
-        state.pulse.stepped(now());
-        state.queue.time_for(tokens)
+    fn stepped(&self) {
+        self.state.lock().pulse.stepped(now());
+    }
+
+    fn time_to_compute(&self, tokens: u32) -> Duration {
+        self.state.lock().queue.time_for(tokens)
     }
 
     fn began(&self, ticket: Ticket, cached: u32) {

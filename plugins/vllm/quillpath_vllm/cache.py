@@ -91,9 +91,8 @@ class Load:
         return block in self.wanted and self.request.block_hashes[block] == hashes[block]
 
     def take(self, count: int) -> list[Any]:
-        """Blocks for a piece. They must be given back, to `fill`."""
-        self.pieces += 1
-        return [self.blank.pop() for _ in range(count)]
+        """Up to so many of the blocks that it has yet to fill."""
+        return [self.blank.pop() for _ in range(min(count, len(self.blank)))]
 
     def fill(self, group: int, first: int, blocks: list[Any]) -> None:
         """These now hold the prompt's blocks from `first` on."""

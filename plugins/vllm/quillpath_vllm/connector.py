@@ -156,7 +156,7 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         return self.scheduler.finish(request), answer
 
     def has_pending_block_frees(self) -> bool:
-        return self.scheduler.holds_blocks()
+        return self.scheduler.make_room()
 
     def has_pending_push_work(self) -> bool:
         return self.scheduler.wants_steps()

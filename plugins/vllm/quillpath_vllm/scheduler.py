@@ -24,6 +24,8 @@ RELEASE = "0.2.0"
 PATIENCE_S = 6.5
 # The engine may evict what was loaded before the request gets its turn, and then asks again.
 MAX_ASKS = 2
+# A load gives up this much of its end to answers that would otherwise wait for all of it.
+YIELDED_BLOCKS = 16
 # A full engine would evict a finished request's blocks unsaved, so they stay until both of these
 # have passed. A save needs several steps, which may be long prefills.
 HOLD_S, HOLD_STEPS = 1.0, 32
@@ -151,6 +153,12 @@ class Scheduler:
             self.holding[name] = it, time.monotonic() + HOLD_S, self.steps + HOLD_STEPS
         return name in self.holding
 
+    def make_room(self) -> bool:
+        """A running request lacks memory. Returns whether some may soon come free."""
+        if load := next((it for it in reversed(self.loads.values()) if it.blank), None):
+            self.cache.release(load.take(YIELDED_BLOCKS))
+        return self.holds_blocks()
+
     def holds_blocks(self) -> bool:
         return bool(self.holding or self.loads or self.copying)
 
@@ -212,9 +220,9 @@ class Scheduler:
             self.unanswered.discard(offer["request"])
         if load := self.loads.get(offer["request"]):
             load.expects_more, load.heard_at = offer.get("more", False), time.monotonic()
-        if not load or not 0 < len(slots) <= len(load.blank):
+        if not load or not (blocks := load.take(len(slots))):
             return self.link.send("done", lease=lease, blocks=0)
-        blocks = load.take(len(slots))
+        load.pieces += 1
         self.next.append(Job(lease, group, True, _pairs(slots, blocks)))
         self.copying[lease] = len(blocks), partial(load.fill, group, offer["first"], blocks)
 
