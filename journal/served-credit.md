@@ -49,6 +49,15 @@ evictions from both memories finds credit equal to what can hit after each of 2,
 The order of use remains for prompts with no such run: cancelled ones, those that hit whole, and those whose ancestors were stored before
 the bridge came. Proportion is only an estimate where an image's few keys stand for many tokens.
 
+An independent test (by a model) found no panic, and four faults at the edges:
+
+| Events | Fault | Fix |
+|---|---|---|
+| A prompt is sent twice, and then evicted | The repeat stored nothing, so it kept full credit until a later block went | A prompt's loss also ends its repeat's credit |
+| A chain is evicted from its start | Later runs were dropped unseen, so prompts with no count kept their credit | The order of use advances to the latest run that is cut |
+| A long prompt loses its middle | Its start lost credit too | Runs are cut deepest first |
+| A block is removed that was credited only as served | The blocks before it belonged to no prompt, and stayed for good | They are pruned |
+
 Served blocks hang below those that events show, in the same tree, and events take over any that they later name. So a
 rightly rendered prompt keeps exact credit even if its answer outruns its events.
 

@@ -360,8 +360,13 @@ impl Cache {
         {
             let (block, credited) = (entry.remove(), self.tree.len());
             block.discredit(&mut self.tree);
+            let lost = credited - self.tree.len();
+            // It may have been the middle of a prompt that was only served.
+            for stump in [block.stem.after, block.last()].into_iter().flatten() {
+                self.served.prune(&mut self.tree, stump);
+            }
             // A radix tree evicts only whole ends, in whatever order it names their blocks.
-            if credited - self.tree.len() > block.short_hashes().len() && !self.is_radix_tree {
+            if lost > block.short_hashes().len() && !self.is_radix_tree {
                 self.holes.insert(hash);
             }
             self.windows.disturbed.extend(block.parent.filter(|_| self.windows.is_hybrid()));

@@ -106,7 +106,7 @@ impl Runs {
         id
     }
 
-    /// Counts one copy less. If that was the last, returns the block's run.
+    /// Counts one copy less. If that was the last, returns the latest run that loses blocks.
     pub fn remove(
         &mut self,
         hash: EngineHash,
@@ -116,10 +116,15 @@ impl Runs {
         let Block { run, index, copies } = self.blocks.get_mut(&hash)?;
         copies[medium as usize] = copies[medium as usize].saturating_sub(1);
         let first = (*copies == [0; 2]).then_some((*run, *index))?;
-        let mut cuts = vec![first];
-        while let Some((id, kept)) = cuts.pop() {
+        let (mut cuts, mut visited) = (vec![first], 0);
+        while let Some(&(id, kept)) = cuts.get(visited) {
             let run = self.runs.get_mut(&id).expect("a run leaves its parent's list as it goes");
             cuts.extend(run.children.extract_if(.., |it| it.1 > kept).map(|it| (it.0, 0)));
+            visited += 1;
+        }
+        // Deepest first, so that followers can climb to what is left.
+        for &(id, kept) in cuts.iter().rev() {
+            let run = self.runs.get_mut(&id).expect("it has just been visited");
             for hash in run.hashes.drain(kept as usize..) {
                 self.blocks.remove(&hash);
                 self.tokens -= run.block_size as usize;
@@ -129,7 +134,7 @@ impl Runs {
                 _ => losses.extend(run.followers.iter().map(|&it| (it, run.end().unwrap_or(0)))),
             }
         }
-        Some(first.0)
+        cuts.into_iter().map(|(id, _)| id).max()
     }
 
     /// A long prompt is stored in several runs, so its request goes on to follow the one before.

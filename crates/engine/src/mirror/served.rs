@@ -39,6 +39,8 @@ pub struct Served {
     ends: HashMap<ShortHash, u32>,
     /// Those that go by the order of use.
     in_order: BTreeSet<Stamp>,
+    /// The same by their last blocks. Of equal prompts only the latest is kept.
+    in_order_ends: HashMap<ShortHash, Stamp>,
     /// Those whose events may still be on their way, with the tokens that were computed for them:
     /// from before the last probe's reply, and from after it.
     awaited: [Vec<(Stamp, Range<u32>)>; 2],
@@ -77,7 +79,7 @@ impl Served {
         self.prompts.insert(stamp, Prompt { last, blocks: short_hashes.len() as u32, tokens: 0 });
         match computed {
             Some(computed) => self.awaited[1].push((stamp, computed)),
-            None => _ = self.in_order.insert(stamp),
+            None => self.put_in_order(tree, stamp),
         }
         let capacity = capacity.max(MAX_KEYED_A_TOKEN * self.runs.tokens() / BLOCK_TOKENS);
         while let Some((&oldest, _)) = self.prompts.first_key_value()
@@ -90,17 +92,31 @@ impl Served {
         }
     }
 
+    fn put_in_order(&mut self, tree: &mut Tree, stamp: Stamp) {
+        let last = self.prompts[&stamp].last;
+        let equal = self.in_order_ends.get(&last).copied();
+        equal.inspect(|&it| self.forget(tree, stamp.min(it)));
+        let latest = stamp.max(equal.unwrap_or(stamp));
+        self.in_order.insert(latest);
+        self.in_order_ends.insert(last, latest);
+    }
+
     /// Every event from before the last such call has now been applied.
     pub fn probed(&mut self, tree: &mut Tree) {
         self.awaited.swap(0, 1);
         for (stamp, computed) in std::mem::take(&mut self.awaited[1]) {
-            let Some(prompt) = self.prompts.get_mut(&stamp) else { continue };
+            // A request that has been credited again goes by its latest record.
+            let Some(prompt) =
+                self.prompts.get_mut(&stamp).filter(|_| !self.in_order.contains(&stamp))
+            else {
+                continue;
+            };
             match self.runs.follow(stamp, &computed) {
                 Some((left, stored)) => {
                     prompt.tokens = stored;
                     self.shorten(tree, stamp, left);
                 }
-                None => _ = self.in_order.insert(stamp),
+                None => self.put_in_order(tree, stamp),
             }
         }
         self.evict_to(tree, self.evicted);
@@ -128,21 +144,33 @@ impl Served {
 
     /// Credits the same share of a prompt's keys as the engine has `left` of its tokens.
     fn shorten(&mut self, tree: &mut Tree, stamp: Stamp, left: u32) {
-        let Some(prompt) = self.prompts.get_mut(&stamp) else { return };
-        let blocks = u64::from(prompt.blocks) * u64::from(left) / u64::from(prompt.tokens.max(1));
-        let Some(last) = tree.last_within(prompt.last, blocks as u32) else {
-            return self.forget(tree, stamp);
+        let Some(prompt) = self.prompts.get_mut(&stamp).filter(|_| !self.in_order.contains(&stamp))
+        else {
+            return;
         };
-        *self.ends.entry(last).or_default() += 1;
-        let before = std::mem::replace(&mut prompt.last, last);
-        self.release(tree, before);
+        let blocks = u64::from(prompt.blocks) * u64::from(left) / u64::from(prompt.tokens.max(1));
+        let before = prompt.last;
+        match tree.last_within(before, blocks as u32) {
+            Some(last) if last == before => return,
+            Some(last) => {
+                *self.ends.entry(last).or_default() += 1;
+                prompt.last = last;
+                self.release(tree, before);
+            }
+            None => self.forget(tree, stamp),
+        }
+        // A repeat of this prompt stored nothing, and so has no run of its own.
+        if let Some(&repeat) = self.in_order_ends.get(&before) {
+            self.forget(tree, repeat);
+        }
     }
 
     fn forget(&mut self, tree: &mut Tree, stamp: Stamp) {
-        self.in_order.remove(&stamp);
-        if let Some(prompt) = self.prompts.remove(&stamp) {
-            self.release(tree, prompt.last);
+        let Some(prompt) = self.prompts.remove(&stamp) else { return };
+        if self.in_order.remove(&stamp) {
+            self.in_order_ends.remove(&prompt.last);
         }
+        self.release(tree, prompt.last);
     }
 
     fn release(&mut self, tree: &mut Tree, last: ShortHash) {
@@ -150,9 +178,14 @@ impl Served {
             Some(prompts @ 2..) => *prompts -= 1,
             _ => {
                 self.ends.remove(&last);
-                tree.unserve(last, |it| self.ends.contains_key(&it));
+                self.prune(tree, last);
             }
         }
+    }
+
+    /// Drops the blocks up to `last` that no longer lead to the end of any prompt.
+    pub fn prune(&self, tree: &mut Tree, last: ShortHash) {
+        tree.unserve(last, |it| self.ends.contains_key(&it));
     }
 
     /// No request has reached the engine yet, so those that wait have lost nothing.

@@ -175,3 +175,68 @@ fn a_request_that_waited_while_a_successor_read_the_engines_past_is_credited() {
     rig.probe();
     assert_eq!(rig.credit(&tokens(32)), 32);
 }
+
+#[test]
+fn a_prompt_that_was_sent_twice_loses_its_credit_with_its_blocks() {
+    let (mut rig, ours) = (Rig::new(), tokens(64));
+    rig.answer(&ours, 0..35, vec![blocks(&[1, 2], None)]);
+    rig.answer(&ours, 32..35, Vec::new());
+    for (evicted, left) in [(2, 32), (1, 0)] {
+        rig.publish(removed(&[evicted]));
+        assert_eq!(rig.credit(&ours), left);
+    }
+}
+
+#[test]
+fn a_prompt_with_no_count_loses_its_credit_if_its_chain_is_evicted_from_the_start() {
+    let (mut rig, ours) = (Rig::new(), tokens(64));
+    rig.publish(blocks(&[1], None));
+    let stamp = rig.mirror.admit(&[]);
+    rig.publish(blocks(&[2, 3], Some(1)));
+    rig.mirror.served(&keys(&ours), stamp);
+    assert_eq!(rig.credit(&ours), 64);
+    rig.publish(removed(&[1, 2, 3]));
+    assert_eq!(rig.credit(&ours), 0);
+}
+
+#[test]
+fn a_prompt_that_loses_its_middle_keeps_its_start() {
+    let (mut rig, ours) = (Rig::new(), tokens(96));
+    let slices = [blocks(&[1, 2], None), blocks(&[3, 4], Some(2)), blocks(&[5, 6], Some(4))];
+    rig.answer(&ours, 0..96, slices.into());
+    rig.publish(removed(&[3]));
+    assert_eq!(rig.credit(&ours), 32);
+}
+
+/// Events name few hashes in any order, and routers' keys now and then are the engine's.
+#[test]
+fn no_order_of_events_leaves_credit_that_nothing_can_end() {
+    for seed in 0..300 {
+        let (mut rig, mut random) = (Rig::new(), fastrand::Rng::with_seed(seed));
+        let (size, mut stamps) = ([1, 8, 16, 24][seed as usize % 4], vec![rig.mirror.stamp()]);
+        for _ in 0..150 {
+            let hashes = Vec::from_iter((0..random.u8(1..5)).map(|_| random.u64(..12)));
+            let parent = random.bool().then(|| random.u64(..12));
+            let (word, end) = (random.u32(..2), random.u32(..6 * size as u32));
+            let store = stored(&hashes, parent, &vec![word; size * hashes.len()]);
+            let ours = keys(&vec![word; random.usize(..100)]);
+            let stamp = stamps[stamps.len().saturating_sub(random.usize(1..4))];
+            match random.u8(..9) {
+                0 | 1 => _ = rig.publish(store),
+                2 => _ = rig.publish(on_host(store)),
+                3 => _ = rig.publish(removed(&hashes)),
+                4 => _ = rig.publish(on_host(removed(&hashes))),
+                5 => stamps.push(rig.mirror.stamp()),
+                6 => rig.mirror.served(&ours, stamp),
+                7 => rig.mirror.answered(&ours, stamp, 0..end),
+                _ => _ = rig.probe(),
+            }
+            rig.credit(&[word; 100]);
+        }
+        (0..2).for_each(|_| _ = rig.probe());
+        rig.publish(stored(&[12], None, &vec![9; size]));
+        let all = removed(&Vec::from_iter(0..=12).repeat(100));
+        [all.clone(), on_host(all)].into_iter().for_each(|it| _ = rig.publish(it));
+        assert_eq!(rig.mirror.cache.tree.served(), 0, "seed {seed}");
+    }
+}
