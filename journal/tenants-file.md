@@ -119,3 +119,5 @@ Both stay with the old inode when a new file is renamed over it, so a rotated ke
 | Rename the new copy in, rewrite the old inode, and rename that back | Chosen. The path always leads to a whole file. A reader of a link sees an edit in place, for which routers already look twice |
 
 The file is written twice. A command that is killed in between leaves `.NAME.original`, and the next one finishes its work. An editor that renames still leaves a link behind.
+
+An independent test (by a model) killed a command at nine of its system calls. After four of them the file and its link were apart and both valid. A key that was then rotated through the link came back with the next command on the file, which finished the old work by overwriting it. That command now refuses, and names the copy, if the copy is the newer and holds other text.

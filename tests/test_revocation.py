@@ -1,6 +1,7 @@
 """A key that has left the tenants file stops working, whatever else the file has."""
 
 import os
+import shutil
 import time
 
 import pytest
@@ -193,6 +194,17 @@ def test_a_command_finishes_the_work_of_one_that_was_killed_before_it_reached_a_
     assert link.samefile(nodes.tenants) and link.stat().st_mode & 0o777 == 0o440
     assert new in link.read_text() and key not in link.read_text()
     assert not list(nodes.folder.glob(".tenants*"))
+
+
+def test_a_rotation_through_a_link_that_a_killed_command_left_behind_is_not_undone(nodes):
+    key, link = tenant(nodes, "add", "acme"), nodes.folder / "link.toml"
+    nodes.tenants.rename(link), shutil.copy2(link, nodes.tenants)
+    (nodes.folder / ".tenants.toml.original").hardlink_to(link)
+    assert quillpath("tenant", "rotate", "acme", "--tenants", link).returncode == 0
+    refused = quillpath("tenant", "add", "globex", "--tenants", nodes.tenants)
+    assert key not in link.read_text() and ".tenants.toml.original" in refused.stderr
+    nodes.tenants.write_text(link.read_text())
+    assert tenant(nodes, "add", "globex") in link.read_text() and link.samefile(nodes.tenants)
 
 
 def test_a_purge_of_a_revoked_key_is_refused_since_it_would_erase_nothing(nodes):

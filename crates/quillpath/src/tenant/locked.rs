@@ -67,12 +67,29 @@ impl LockedFile {
 
     pub fn draft(mut self, text: String) -> Result<Draft> {
         self.listing = Listing::default();
+        self.ensure_one_history()?;
         let path = tempfile::TempPath::try_from_path(self.beside("draft"))?;
         let file = write_like(&self.file, &path, &text)
             .with_context(|| format!("cannot write a new copy of {}", self.path.display()))?;
         file::parse(&self.path, Ok(text.clone().into()))
             .context("the edit would spoil the file")?;
         Ok(Draft { path, file, text, old: self })
+    }
+
+    /// A command that is killed can leave the file apart from its links. What has been done through
+    /// one of those since, such as revoking a key, must not be overwritten.
+    fn ensure_one_history(&self) -> Result<()> {
+        let (original, own_time) = (self.beside("original"), self.file.metadata()?.modified()?);
+        let is_edited = is_like(&original, &self.file)
+            && fs::metadata(&original)?.modified()? > own_time
+            && !fs::read(&original)?.starts_with(self.text.as_bytes());
+        let (shown, original) = (self.path.display(), original.display());
+        ensure!(
+            !is_edited,
+            "a command was killed, and a hard link of {shown} has been edited since. Copy those \
+             changes from {original} into {shown}, and run this again"
+        );
+        Ok(())
     }
 
     fn beside(&self, ending: &str) -> PathBuf {
