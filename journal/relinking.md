@@ -64,7 +64,7 @@ Both cases came from reading a proxy's behaviour as its peer's, and the router's
 
 So a bridge behind a proxy is now *overdue* after the 0.3 s. Its requests move if they can and if a sound engine takes them, and all others wait until their own deadlines. The router's tries of the proxy are deleted. The price is that a dead bridge's unmovable stream ends after 9.3 s behind a proxy, where it took 0.35 s. On a direct link, the bridge's own host closed the connection, and nothing has changed.
 
-The bridge likewise keeps its jobs until their deadline whatever its proxy does. That alone would let a dead router's requests hold seats for 9.3 s behind any balancer. So while a proxy takes and closes connections, the bridge connects to the router's advertised address twice a second, and a refusal there ends the jobs in a second as before. No answer, or any other, changes nothing. A router behind a tunnel must therefore advertise the tunnel, as it must anyway.
+The bridge likewise keeps its jobs until their deadline whatever its proxy does. That alone would let a dead router's requests hold seats for 9.3 s behind any balancer. So while a proxy takes and closes connections, the bridge connects to the router's advertised address twice a second, and a refusal there ends the jobs in a second as before. No answer, or any other, changes nothing. At first a router behind a tunnel had to advertise the tunnel. An independent test (by a model) found that one which did not worked until its tunnel faltered, and was then taken for dead. So a bridge now also tries that address as it links, and one that refuses a live router's connections proves nothing later.
 
 ## Breaks in quick succession
 

@@ -84,7 +84,8 @@ def check(nodes, engines, answers):
 
 
 @pytest.mark.parametrize("shape", ["alone", "tls", "routers", "ranks", "engines"])
-def test_every_answer_is_whole_while_links_break(nodes, pool, shape):
+@pytest.mark.parametrize("waits_for_links", [True, False])
+def test_every_answer_is_whole_while_links_break(nodes, pool, shape, waits_for_links):
     flags = tls_flags(nodes) if shape == "tls" else []
     routers = [nodes.router(*flags) for _ in range(2 if shape == "routers" else 1)]
     links = [nodes.proxy(it.listen) for it in routers]
@@ -113,7 +114,13 @@ def test_every_answer_is_whole_while_links_break(nodes, pool, shape):
                 snap(link, 0.02)
             await_links(router, before + workers, workers)
 
-    check(nodes, engines, record(pool, routers, trouble))
+    def ceaseless_trouble():
+        chance = random.Random(1)
+        for _ in range(15):
+            time.sleep(chance.uniform(0.02, 0.4))
+            snap(chance.choice(links), chance.choice([0, 0.02, 0.1]))
+
+    check(nodes, engines, record(pool, routers, trouble if waits_for_links else ceaseless_trouble))
 
 
 def test_a_stopping_router_takes_a_new_link_for_its_last_answers(nodes, pool):
@@ -162,8 +169,10 @@ def test_a_stream_outlasts_a_reset_while_its_bridge_is_held_up(nodes, pool):
     promise(is_right(answer.result(), 1, 100), answer.result().body[-200:])
 
 
-def test_a_stream_outlasts_a_proxy_that_closes_new_connections_for_a_while(nodes, pool):
-    router = nodes.router()
+@pytest.mark.parametrize("is_tunnel", [False, True])
+def test_a_stream_outlasts_a_proxy_that_closes_new_connections_for_a_while(nodes, pool, is_tunnel):
+    """At the near end of a tunnel, nothing listens at the router's own address."""
+    router = nodes.router(*["--advertise", nodes.address()] * is_tunnel)
     link, _ = behind_proxy(nodes, router)
     nodes.ready()
     answer = begin(pool, router, 1, 200)

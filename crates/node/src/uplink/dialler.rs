@@ -69,6 +69,11 @@ pub struct Dialler {
     retiring: Mutex<Retired>,
 }
 
+async fn refuses(address: &str) -> bool {
+    let outcome = timeout(TRIAL, TcpStream::connect(address)).await;
+    matches!(outcome, Ok(Err(error)) if error.kind() == ConnectionRefused)
+}
+
 impl Dialler {
     pub fn start(shared: Arc<Shared>, holder: Arc<dyn Holder>, reporter: Arc<Reporter>) {
         let seeds: HashSet<Arc<str>> = shared.seeds.iter().map(|seed| (&**seed).into()).collect();
@@ -151,8 +156,7 @@ impl Dialler {
         for (router, own) in self.shared.ties.to_check_behind(proxy) {
             let ties = self.shared.ties.clone();
             self.shared.spawn(async move {
-                let outcome = timeout(TRIAL, TcpStream::connect(&*own)).await;
-                if matches!(outcome, Ok(Err(error)) if error.kind() == ConnectionRefused) {
+                if refuses(&own).await {
                     ties.note_gone(router);
                 }
             });
@@ -184,7 +188,18 @@ impl Dialler {
         // A balancer may have led to another router than the one whose jobs are waiting.
         shared.ties.answered(dialled, incarnation).into_iter().for_each(|it| self.target(it));
         let is_proxied = receiver.peer().is_proxied;
-        let at = Whereabouts { dialled: dialled.clone(), advertised: address.clone(), is_proxied };
+        let at = Whereabouts {
+            dialled: dialled.clone(),
+            advertised: address.clone(),
+            is_proxied,
+            is_hidden: Arc::default(),
+        };
+        if self.is_bridge() && at.shows_behind_proxy() {
+            let Whereabouts { advertised, is_hidden, .. } = at.clone();
+            shared.spawn(
+                async move { is_hidden.store(refuses(&advertised).await, Ordering::Relaxed) },
+            );
+        }
         let (jobs, orders) = shared.network.dial(dialled).await?;
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
         let first = shared.links.send_if_modified(|links| {

@@ -1,6 +1,7 @@
 //! How long a bridge keeps its jobs for a router to which it has no link.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -27,6 +28,14 @@ pub struct Whereabouts {
     pub dialled: Arc<str>,
     pub advertised: Arc<str>,
     pub is_proxied: bool,
+    /// Its own address refuses connections even while it lives, as behind a tunnel.
+    pub is_hidden: Arc<AtomicBool>,
+}
+
+impl Whereabouts {
+    pub fn shows_behind_proxy(&self) -> bool {
+        self.is_proxied && self.advertised != self.dialled && !self.is_hidden.load(Relaxed)
+    }
 }
 
 struct Entry {
@@ -113,8 +122,8 @@ impl Ties {
     pub fn to_check_behind(&self, proxy: &str) -> Vec<(Incarnation, Arc<str>)> {
         let mut due = Vec::new();
         for (&router, it) in self.0.lock().iter_mut().filter(|it| it.1.loose.is_some()) {
-            let is_behind = *it.at.dialled == *proxy && *it.at.advertised != *proxy;
-            if it.at.is_proxied && is_behind && it.waited >= it.next_check {
+            let is_behind = *it.at.dialled == *proxy && it.at.shows_behind_proxy();
+            if is_behind && it.waited >= it.next_check {
                 it.next_check = it.waited + CHECK_INTERVAL;
                 due.push((router, it.at.advertised.clone()));
             }
@@ -176,8 +185,12 @@ mod tests {
     const ROUTER: Incarnation = Incarnation(1);
 
     fn take_up(ties: &Ties, router: Incarnation, link: u64) -> (RouterId, Arc<Tie>) {
-        let at =
-            Whereabouts { dialled: "balancer".into(), advertised: "own".into(), is_proxied: true };
+        let at = Whereabouts {
+            dialled: "balancer".into(),
+            advertised: "own".into(),
+            is_proxied: true,
+            is_hidden: Arc::default(),
+        };
         ties.take_up(router, RouterId(link), at)
     }
 
