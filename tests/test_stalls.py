@@ -475,10 +475,10 @@ def test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before(
         engine.on_request = lambda *_: None
         handler.rank.prefill(body["prompt"], body.get("cache_salt"))
         if setback == "lost with its link":
-            # A job outlives a mere reset, so its bridge is turned away and hangs up a second later.
+            # A job outlives a mere reset, so its router seems dead, and it ends a second later.
             # Its next dial is held until then: a bridge that backs off would be given up for dead.
             failures, link.target = failed_dials(), nodes.address()
-            link.reset()
+            own.close(), link.reset()
             eventually(lambda: failed_dials() > failures, "a failed dial")
             with link.cut():
                 link.target = router.listen
@@ -486,8 +486,9 @@ def test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before(
             eventually(lambda: len(engine.seen) == 3, "the next try")
         return handler.reply({}, 429)
 
-    router, engine, opening = nodes.router(), nodes.engine(), ids(1, 1024)
-    link = nodes.proxy(router.listen)
+    own = nodes.proxy(nodes.address())
+    router = nodes.router("--advertise", own.address, listen=own.target)
+    engine, opening, link = nodes.engine(), ids(1, 1024), nodes.proxy(router.listen)
     nodes.bridge(engine, "--routers", link.address)
     nodes.ready()
     ask(router, opening)
