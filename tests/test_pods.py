@@ -8,7 +8,8 @@ import pytest
 from api_servers import api_server
 from cluster import eventually
 from engine import Engine
-from fleet import ask, credit, own_host
+from fleet import ask, credit, known_bug, own_host, promise
+from test_groups import await_meeting
 
 PORT, EVENTS, REPLAY = 12_000, 12_008, 12_016
 WITH_EVENTS = [
@@ -227,6 +228,18 @@ def test_a_pod_whose_tenant_cannot_be_recorded_gets_no_prompt_and_others_need_no
     eventually(lambda: ask(router, [1], "ann", model="coder").status == 200, "an answer")
     api.stop()
     assert ask(router, [1], "ann", model="coder").status == 200
+
+
+@known_bug("takeover_needs_api_server")
+def test_a_pods_one_tenant_is_served_by_its_next_bridge_while_the_api_server_is_down(nodes, api):
+    router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
+    bridges = [bridge_of(nodes, api, "--group=gpus") for _ in range(2)]
+    await_meeting(bridges), api.add("one", engine.host), await_pods(nodes, "one")
+    assert ask(router, [1], "ann").status == 200
+    api.stop(), next(it for it in bridges if it.call("/engines").json()).kill()
+    await_pods(nodes, "one")
+    assert ask(router, [1], "bob").status != 200
+    promise(ask(router, [1], "ann").status == 200)
 
 
 def test_an_api_server_that_is_down_changes_nothing(nodes, api):
