@@ -67,13 +67,17 @@ pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resu
     std::thread::Builder::new().name("allocator".into()).spawn(|| {
         loop {
             std::thread::sleep(Duration::from_secs(1));
-            mimalloc::collect(true);
+            if !quillpath_node::is_without!("tidying") {
+                mimalloc::collect(true);
+            }
         }
     })?;
     thread_local!(static TIDIED: Cell<Instant> = Cell::new(Instant::now()));
     // Only a thread itself can give up its empty pages.
     let tidy = || {
-        if TIDIED.get().elapsed() >= Duration::from_millis(100) {
+        if TIDIED.get().elapsed() >= Duration::from_millis(100)
+            && !quillpath_node::is_without!("tidying")
+        {
             mimalloc::collect(false);
             TIDIED.set(Instant::now());
         }

@@ -15,7 +15,8 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 
-pub use self::rounds::Rounds;
+use self::rounds::Rounds;
+pub use self::rounds::Seat;
 
 /// A thread that is later than another by this much passes new work on.
 const IMBALANCE: Duration = Duration::from_millis(3);
@@ -24,6 +25,10 @@ static CORES: OnceLock<Vec<&'static Core>> = OnceLock::new();
 
 thread_local! {
     static HERE: Cell<Option<&'static Core>> = const { Cell::new(None) };
+}
+
+tokio::task_local! {
+    static CONNECTION: usize;
 }
 
 #[repr(align(128))]
@@ -76,11 +81,16 @@ fn all() -> &'static [&'static Core] {
 }
 
 /// This thread's, if it is one of these.
-pub fn rounds() -> Option<&'static Rounds> {
+fn rounds() -> Option<&'static Rounds> {
     if is_without!("cores") {
         return fastrand::choice(all()).map(|it| &it.rounds);
     }
     HERE.get().map(|it| &it.rounds)
+}
+
+/// The current task's.
+pub fn seat() -> Option<Seat<'static>> {
+    Some(Seat { rounds: rounds()?, connection: CONNECTION.try_get().unwrap_or(0) })
 }
 
 pub(crate) fn mean_lateness() -> Duration {
@@ -114,9 +124,10 @@ pub(crate) fn serve<F: Future<Output = ()> + Send>(
     });
 }
 
-/// Runs a task on this thread, unless another has more time for it. A gateway's one connection may
-/// bring more work than a thread can do.
-pub(crate) fn spawn_nearby(task: impl Future<Output = ()> + Send + 'static) {
+/// Runs a connection's stream on this thread, unless another has more time for it. A gateway's one
+/// connection may bring more work than a thread can do.
+pub(crate) fn spawn_stream(connection: usize, task: impl Future<Output = ()> + Send + 'static) {
+    let task = CONNECTION.scope(connection, task);
     let other = HERE.get().and_then(|here| {
         here.rounds.keep_measuring();
         let excess = here.rounds.lateness().checked_sub(IMBALANCE)?;

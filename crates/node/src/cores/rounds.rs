@@ -2,7 +2,7 @@
 //!
 //! Waking a thread, and writing to a socket, each cost several times what the rest of a token does.
 //! So tokens that are in no hurry wait for the thread's next *round*. Its streams then run one after
-//! another, and an HTTP/2 connection, which queues behind them, writes once for all of its own.
+//! another, and an HTTP/2 connection, which queues behind its own, writes once for all of them.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -11,9 +11,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
+use crate::lateness::BUSY;
+
 const PAUSE: Duration = Duration::from_millis(4);
+/// A round lets other work pass after about so many streams, so that a first token need not wait for
+/// the rest. Once the next round is due, it lets nothing pass.
+const SLICE: usize = 8;
 /// The runtime's timers are late by up to this much on an idle thread.
 const TIMER_GRAIN: Duration = Duration::from_micros(2100);
 /// Each round has this part in the lateness, and counts as no later than this. One pause of the whole
@@ -30,23 +36,39 @@ pub struct Rounds {
 
 #[derive(Default)]
 struct Waiting {
-    next: Vec<Waker>,
+    next: Vec<Woken>,
     /// Each with the time before which it is not woken.
-    later: VecDeque<(Instant, Waker)>,
+    later: VecDeque<(Instant, Woken)>,
     is_running: bool,
 }
 
+struct Woken {
+    connection: usize,
+    waker: Waker,
+}
+
+/// Where a task runs, and what it writes to.
+#[derive(Clone, Copy)]
+pub struct Seat<'a> {
+    pub(super) rounds: &'a Rounds,
+    /// Zero, unless it shares its connection with other tasks.
+    pub(super) connection: usize,
+}
+
+impl Seat<'_> {
+    /// Wakes the task in the next round. A thread that is busy first lets another `batch` come.
+    pub fn wake_in_turn(self, waker: Waker, batch: Duration) {
+        let woken = Woken { connection: self.connection, waker };
+        if self.rounds.lateness() > BUSY && !crate::is_without!("stretch") {
+            let due = Instant::now() + batch + PAUSE;
+            self.rounds.change(|it| it.later.push_back((due, woken)));
+        } else {
+            self.rounds.change(|it| it.next.push(woken));
+        }
+    }
+}
+
 impl Rounds {
-    pub fn wake_in_next(&self, waker: Waker) {
-        self.change(|it| it.next.push(waker));
-    }
-
-    /// Wakes it one round after `pause` has passed, which must be about the same in every call.
-    pub fn wake_after(&self, pause: Duration, waker: Waker) {
-        let due = Instant::now() + pause + PAUSE;
-        self.change(|it| it.later.push_back((due, waker)));
-    }
-
     /// How long a task that is ready has lately waited for its turn.
     pub fn lateness(&self) -> Duration {
         Duration::from_micros(self.lateness_us.load(Relaxed).into())
@@ -67,24 +89,24 @@ impl Rounds {
     }
 
     pub(super) async fn run(&self) {
-        let mut wakers = Vec::new();
+        let mut round = Vec::new();
         loop {
             self.wanted.notified().await;
-            let mut is_running = true;
+            let (mut is_running, mut due) = (true, Instant::now() + PAUSE);
             while is_running {
-                let due = Instant::now() + PAUSE;
                 sleep_until(due).await;
                 let now = Instant::now();
                 let is_late = self.note_lateness((now - due).saturating_sub(TIMER_GRAIN));
                 {
                     let waiting = &mut *self.waiting.lock();
-                    std::mem::swap(&mut wakers, &mut waiting.next);
+                    std::mem::swap(&mut round, &mut waiting.next);
                     let ripe = std::iter::from_fn(|| waiting.later.pop_front_if(|it| it.0 <= now));
-                    wakers.extend(ripe.map(|(_, waker)| waker));
-                    is_running = is_late || !wakers.is_empty() || !waiting.later.is_empty();
+                    round.extend(ripe.map(|(_, woken)| woken));
+                    is_running = is_late || !round.is_empty() || !waiting.later.is_empty();
                     waiting.is_running = is_running;
                 }
-                wakers.drain(..).for_each(Waker::wake);
+                due = now + PAUSE;
+                wake_in_slices(&mut round, due).await;
             }
         }
     }
@@ -94,6 +116,21 @@ impl Rounds {
         let lateness = (self.lateness() * (SMOOTHING - 1) + late.min(LATEST)) / SMOOTHING;
         self.lateness_us.store(lateness.as_micros() as u32, Relaxed);
         lateness >= PAUSE / 40
+    }
+}
+
+async fn wake_in_slices(round: &mut Vec<Woken>, due: Instant) {
+    round.sort_by_key(|it| it.connection);
+    let (mut in_slice, mut last) = (0, 0);
+    for Woken { connection, waker } in round.drain(..) {
+        if in_slice >= SLICE && (connection == 0 || connection != last) {
+            in_slice = 0;
+            if Instant::now() < due && !crate::is_without!("slices") {
+                yield_now().await;
+            }
+        }
+        waker.wake();
+        (in_slice, last) = (in_slice + 1, connection);
     }
 }
 
@@ -131,12 +168,19 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn streams_share_a_round_and_rounds_begin_again_after_a_quiet_spell() {
         let rounds = running();
-        let [a, b, c, d] = [(); 4].map(|()| rounds.clone());
+        let when_late = |late_us| {
+            let rounds = rounds.clone();
+            move |waker| {
+                rounds.lateness_us.store(late_us, Relaxed);
+                Seat { rounds: &rounds, connection: 0 }
+                    .wake_in_turn(waker, Duration::from_millis(90));
+            }
+        };
         let times = tokio::join!(
-            woken_at(1, move |it| a.wake_in_next(it)),
-            woken_at(3, move |it| b.wake_in_next(it)),
-            woken_at(3, move |it| c.wake_after(Duration::from_millis(90), it)),
-            woken_at(500, move |it| d.wake_in_next(it)),
+            woken_at(1, when_late(0)),
+            woken_at(2, when_late(0)),
+            woken_at(3, when_late(6000)),
+            woken_at(500, when_late(0)),
         );
         assert_eq!(times, (5, 5, 97, 504));
         sleep(3 * PAUSE).await;

@@ -66,11 +66,12 @@ tokio::task_local! {
 pub(super) struct StreamTasks {
     write_time: Duration,
     running: TaskTracker,
+    connection: usize,
 }
 
 impl StreamTasks {
     pub fn new(write_time: Duration) -> Self {
-        Self { write_time, running: TaskTracker::new() }
+        Self { write_time, running: TaskTracker::new(), connection: fastrand::usize(1..) }
     }
 
     pub fn count(&self) -> usize {
@@ -82,7 +83,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamT
     fn execute(&self, stream: F) {
         let write_time = self.write_time;
         let stream = Timed { stream, write_time, stall: None, _running: self.running.token() };
-        crate::cores::spawn_nearby(WAITING.scope(Cell::new(None), stream));
+        crate::cores::spawn_stream(self.connection, WAITING.scope(Cell::new(None), stream));
     }
 }
 

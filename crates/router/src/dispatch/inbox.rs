@@ -11,8 +11,7 @@ use quillpath_core::wire::{Order, Slot, UNREPORTED_TOKENS, Update};
 use smallvec::SmallVec;
 
 use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
-use quillpath_node::cores::{self, Rounds};
-use quillpath_node::lateness;
+use quillpath_node::cores::{self, Seat};
 
 /// An engine's first token may follow a piece that gives only the role.
 const FIRST_PIECES: usize = 2;
@@ -59,7 +58,7 @@ struct Queue {
 /// A request that waits for news.
 struct Reader {
     waker: Waker,
-    rounds: Option<&'static Rounds>,
+    seat: Option<Seat<'static>>,
 }
 
 pub fn open(request: &Request, order: &Order) -> (Inbox, Updates) {
@@ -141,12 +140,8 @@ impl Inbox {
         let reader = queue.reader.take();
         drop(queue);
         match reader {
-            Some(Reader { waker, rounds: Some(rounds) }) if may_wait => {
-                match rounds.lateness() > lateness::BUSY && !quillpath_node::is_without!("stretch")
-                {
-                    true => rounds.wake_after(self.batch, waker),
-                    false => rounds.wake_in_next(waker),
-                }
+            Some(Reader { waker, seat: Some(seat) }) if may_wait => {
+                seat.wake_in_turn(waker, self.batch)
             }
             Some(reader) => reader.waker.wake(),
             None => {}
@@ -183,7 +178,7 @@ impl Updates {
             queue.news.shrink_to(FEW_UPDATES);
             let known = queue.reader.take().filter(|it| it.waker.will_wake(task.waker()));
             let waker = known.map_or_else(|| task.waker().clone(), |it| it.waker);
-            queue.reader = Some(Reader { waker, rounds: cores::rounds() });
+            queue.reader = Some(Reader { waker, seat: cores::seat() });
             return Poll::Pending;
         }
         if let Some((memory, news)) = queue.memory.as_mut().zip(news.as_ref()) {

@@ -211,6 +211,11 @@ impl Scanner {
         }
     }
 
+    /// What is left of the frame, if it is one of data.
+    fn data_to_come(&self) -> usize {
+        if self.filled == HEADER_BYTES && self.header[3] == DATA { self.to_skip } else { 0 }
+    }
+
     fn read_setting(&mut self, byte: u8) {
         self.setting.rotate_left(1);
         self.setting[SETTING_BYTES - 1] = byte;

@@ -10,10 +10,12 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::{
-    ACK, DATA, END_STREAM, Frame, HEADERS, PREFACE_BYTES, RST_STREAM, SETTINGS, Scanner,
-    TURN_BYTES, Traffic,
+    ACK, DATA, END_STREAM, Frame, HEADER_BYTES, HEADERS, PREFACE_BYTES, RST_STREAM, SETTINGS,
+    Scanner, TURN_BYTES, Traffic,
 };
 use crate::http::BUFFER_BYTES;
+
+const LONG_FRAME_BYTES: usize = 2048;
 
 /// A socket that reads only as much as its [`Traffic`] has been allowed.
 pub struct Paced<'a, S> {
@@ -48,7 +50,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
             return Poll::Pending;
         }
         let start = buffer.filled().len();
-        let mut limited = socket.take(state.may_read as u64);
+        // `h2` would copy whatever it has read of the next frame. And a long frame is little work.
+        let (limit, discount) = match inbound.data_to_come() {
+            bytes @ LONG_FRAME_BYTES.. if !crate::is_without!("frames") => {
+                (bytes + HEADER_BYTES, 4)
+            }
+            _ => (state.may_read, 1),
+        };
+        let mut limited = socket.take(limit as u64);
         let read = ready!(Pin::new(&mut limited).poll_read(cx, buffer));
         // The connection's end waits for a turn of its own, so that a last notice is handed over.
         if buffer.filled().len() == start && state.may_read < TURN_BYTES {
@@ -56,7 +65,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
             return Poll::Pending;
         }
         read?;
-        state.may_read = limited.limit() as usize;
+        state.may_read =
+            state.may_read.saturating_sub((buffer.filled().len() - start).div_ceil(discount));
         inbound.scan(&buffer.filled()[start..], |frame| traffic.received(state, frame));
         Poll::Ready(Ok(()))
     }
