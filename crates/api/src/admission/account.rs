@@ -42,7 +42,7 @@ pub struct Account {
 pub struct Reservation {
     pub account: Arc<Account>,
     memory: Room,
-    _connection: (Room, Claim),
+    _connection: Claim,
 }
 
 impl Accounts {
@@ -82,9 +82,10 @@ impl Accounts {
         connection: &Arc<Connection>,
     ) -> Result<Reservation, ApiError> {
         let account = self.of(tenant);
-        let seat = account.connections.take(1).map_err(|_| RefusalKind::Connections)?;
+        let claim = connection.claim_seat(tenant, &account.connections);
+        let _connection = claim.ok_or(RefusalKind::Connections)?;
         let memory = account.memory.take(REQUEST_BYTES)?;
-        Ok(Reservation { account, memory, _connection: (seat, connection.claim(tenant)) })
+        Ok(Reservation { account, memory, _connection })
     }
 }
 

@@ -13,6 +13,8 @@ use slab::Slab;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::share::{Room, Share};
+
 /// A connection is left this long to send a request, or to take the end of a response.
 const GRACE: Duration = Duration::from_millis(100);
 /// Finding the idlest takes a pass over all connections, so one in this many is closed at a time.
@@ -41,6 +43,8 @@ struct State {
     /// Whose request it carried last.
     tenant: Option<Tenant>,
     claims: usize,
+    /// Its part of the limit on claimed connections.
+    seat: Option<Room>,
     used_at: Instant,
     /// When a claim last ended.
     served_at: Option<Instant>,
@@ -80,6 +84,7 @@ impl Connections {
         let state = State {
             tenant: None,
             claims: 0,
+            seat: None,
             used_at: Instant::now(),
             served_at: None,
             untaken: 0,
@@ -132,7 +137,19 @@ impl Drop for Entry {
 
 impl Connection {
     pub fn claim(self: &Arc<Self>, tenant: &Tenant) -> Claim {
-        let mut state = self.state.lock();
+        self.add_claim(&mut self.state.lock(), tenant)
+    }
+
+    /// The same, if one of the `seats` is free. The requests of an HTTP/2 connection share the first's.
+    pub fn claim_seat(self: &Arc<Self>, tenant: &Tenant, seats: &Arc<Share>) -> Option<Claim> {
+        let state = &mut *self.state.lock();
+        if state.seat.is_none() {
+            state.seat = Some(seats.take(1).ok()?);
+        }
+        Some(self.add_claim(state, tenant))
+    }
+
+    fn add_claim(self: &Arc<Self>, state: &mut State, tenant: &Tenant) -> Claim {
         state.claims += 1;
         state.tenant = Some(tenant.clone());
         Claim(self.clone())
@@ -227,6 +244,9 @@ impl Drop for Claim {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.claims -= 1;
+        if state.claims == 0 {
+            state.seat = None;
+        }
         state.used_at = Instant::now();
         state.served_at = Some(state.used_at);
     }
@@ -243,6 +263,19 @@ mod tests {
         entry.connection().note_read(Instant::now(), unread);
         tokio::time::advance(stall).await;
         assert_eq!(entry.connection().take_unread(), Some(unread + stall));
+    }
+
+    #[tokio::test]
+    async fn a_connections_requests_share_one_seat_until_the_last_has_ended() {
+        let (connections, seats) = (Connections::new(16), crate::share::Budget::new(8).share());
+        let (tenant, _others) = (Tenant::new("gateway"), seats.take(6).unwrap());
+        let (first, second) = (connections.enter().await, connections.enter().await);
+        let claim = |entry: &Entry| entry.connection().claim_seat(&tenant, &seats);
+        let mut claims = Vec::from_iter((0..100).map(|_| claim(&first).unwrap()));
+        claims.drain(..99);
+        assert!(claim(&second).is_none());
+        claims.clear();
+        assert!(claim(&second).is_some());
     }
 
     #[tokio::test(start_paused = true)]
