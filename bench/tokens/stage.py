@@ -112,7 +112,8 @@ class Stage(ExitStack):
 
     def start_stand_ins(self, program: str, count: int) -> None:
         (secret := self.folder / "secret").write_text(os.urandom(32).hex())
-        flags = ["--profile=light", "--speed=1000", "--decode-tokens-per-s=50"]
+        # The speed multiplies the pace of decoding too.
+        flags = ["--profile=light", "--speed=50", "--decode-tokens-per-s=1"]
         self.start_nodes(program, "worker", count * [[*flags, f"--block-secret-file={secret}"]])
 
     def start_smg(self) -> None:
