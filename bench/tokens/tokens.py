@@ -45,6 +45,7 @@ CASES = {
     "full": Case(workers=240, is_full=True),
 }
 CASES["full-http1"] = replace(CASES["full"], http2=False)
+FAILURES = ("refused", "broken", "wrong")
 COLUMNS = {
     "chats_per_s": "Chats/s",
     "router_us": "Router µs",
@@ -56,6 +57,7 @@ COLUMNS = {
     "age_p99_ms": "Age p99",
     "stream_kb": "KB/stream",
     "refused": "Refused",
+    "broken": "Broken",
     "wrong": "Wrong",
 }
 
@@ -87,7 +89,7 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
             load = [f"--rate={args.full_rate * cores}", f"--most-waiting={64 * cores}"]
             settle, load = 2 * ANSWER_SECONDS, [*load, f"--threads={threads}"]
         seen = stage.measure(settle, args.seconds, *client, *load, f"--tokens={case.tokens}")
-    chats, used, endings = seen["tokens"] / case.tokens, seen["seconds"], seen["endings"]
+    chats, used, endings = max(1, seen["tokens"]) / case.tokens, seen["seconds"], seen["endings"]
     wall = used.pop("wall")
     return {
         "chats_per_s": chats / wall,
@@ -99,8 +101,7 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
         "first_p99_ms": seen["first_ms"][1],
         "age_p99_ms": seen["age_ms"][1],
         "stream_kb": (seen["kb"] - idle_kb) / (chats / wall * ANSWER_SECONDS),
-        "refused": endings.get("refused", 0),
-        "wrong": endings.get("wrong", 0) + endings.get("broken", 0),
+        **{it: endings.get(it, 0) for it in FAILURES},
     }
 
 
@@ -145,15 +146,15 @@ def main() -> None:
         for name, trial in trials.items():
             runs[name].append(run(*trial, args))
             show(name, runs[name][-1])
-    print("Medians, and the range of the router's µs. Refusals and wrong answers are summed.")
+    print("Medians, and the range of the router's µs. Failures are summed.")
     results = {}
     for name, rows in runs.items():
         result = {it: round(median(row[it] for row in rows), 2) for it in COLUMNS}
-        results[name] = result | {it: sum(row[it] for row in rows) for it in ("refused", "wrong")}
+        results[name] = result | {it: sum(row[it] for row in rows) for it in FAILURES}
         costs = [row["router_us"] for row in rows]
         show(name, results[name], f"{min(costs):.0f} to {max(costs):.0f}")
     print(json.dumps(results))
-    sys.exit(any(it["wrong"] for it in results.values()))
+    sys.exit(any(it["wrong"] or it["broken"] for it in results.values()))
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
+const GOAWAY: u8 = 7;
 const WINDOW_UPDATE: u8 = 8;
 const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
@@ -92,6 +93,8 @@ impl Protocol for Http2 {
             match (kind, self.streams.get_mut(&id)) {
                 (DATA, Some(stream)) => stream.take(payload, now, &mut tally.seen),
                 (HEADERS, Some(stream)) if payload[0] == STATUS_200 => tally.accept(stream),
+                (RST_STREAM, _) => self.unsent.retain(|it| it.0 != id),
+                (GOAWAY, _) => eprintln!("told to go away: {}", payload.escape_ascii()),
                 (SETTINGS, _) if flags != ACK => out.extend(frame(SETTINGS, ACK, 0, "")),
                 (PING, _) if flags != ACK => out.extend(frame(PING, ACK, 0, payload.to_vec())),
                 (WINDOW_UPDATE, _) if id == 0 => self.window += payload.get_u32() as usize,
