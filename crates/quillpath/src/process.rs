@@ -61,23 +61,16 @@ pub fn without_huge_pages(main: impl Future<Output = anyhow::Result<()>>) -> any
 /// A router has no huge pages either. The allocator gives freed memory back only after seconds,
 /// and only while it is in use, so a router would keep what its last burst took.
 pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    if quillpath_node::is_without!("small-pages") {
-        allow_huge_pages(true);
-    }
     std::thread::Builder::new().name("allocator".into()).spawn(|| {
         loop {
             std::thread::sleep(Duration::from_secs(1));
-            if !quillpath_node::is_without!("tidying") {
-                mimalloc::collect(true);
-            }
+            mimalloc::collect(true);
         }
     })?;
     thread_local!(static TIDIED: Cell<Instant> = Cell::new(Instant::now()));
     // Only a thread itself can give up its empty pages.
     let tidy = || {
-        if TIDIED.get().elapsed() >= Duration::from_millis(100)
-            && !quillpath_node::is_without!("tidying")
-        {
+        if TIDIED.get().elapsed() >= Duration::from_millis(100) {
             mimalloc::collect(false);
             TIDIED.set(Instant::now());
         }

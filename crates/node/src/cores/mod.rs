@@ -38,30 +38,12 @@ struct Core {
     connections: AtomicUsize,
 }
 
-/// Whether QUILLPATH_WITHOUT names a part of a token's path, which is then left out to time it.
-#[macro_export]
-macro_rules! is_without {
-    ($part:literal) => {{
-        static IS_NAMED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("QUILLPATH_WITHOUT").is_ok_and(|it| it.contains($part))
-        });
-        *IS_NAMED
-    }};
-}
-
 /// Starts as many as the current runtime has threads. They last as long as the process, and each
 /// calls `on_idle` when it runs out of work.
 pub fn start(on_idle: fn()) -> io::Result<()> {
     let start = |_| {
         let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build()?;
         let (rounds, connections) = Default::default();
-        if is_without!("cores") {
-            std::mem::forget(runtime);
-            let core =
-                &*Box::leak(Box::new(Core { runtime: Handle::current(), rounds, connections }));
-            tokio::spawn(core.rounds.run());
-            return Ok(core);
-        }
         let core = Core { runtime: runtime.handle().clone(), rounds, connections };
         let core = &*Box::leak(Box::new(core));
         runtime.spawn(core.rounds.run());
@@ -82,9 +64,6 @@ fn all() -> &'static [&'static Core] {
 
 /// This thread's, if it is one of these.
 fn rounds() -> Option<&'static Rounds> {
-    if is_without!("cores") {
-        return fastrand::choice(all()).map(|it| &it.rounds);
-    }
     HERE.get().map(|it| &it.rounds)
 }
 

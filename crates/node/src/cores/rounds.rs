@@ -59,7 +59,7 @@ impl Seat<'_> {
     /// Wakes the task in the next round. A thread that is busy first lets another `batch` come.
     pub fn wake_in_turn(self, waker: Waker, batch: Duration) {
         let woken = Woken { connection: self.connection, waker };
-        if self.rounds.lateness() > BUSY && !crate::is_without!("stretch") {
+        if self.rounds.lateness() > BUSY {
             let due = Instant::now() + batch + PAUSE;
             self.rounds.change(|it| it.later.push_back((due, woken)));
         } else {
@@ -125,7 +125,7 @@ async fn wake_in_slices(round: &mut Vec<Woken>, due: Instant) {
     for Woken { connection, waker } in round.drain(..) {
         if in_slice >= SLICE && (connection == 0 || connection != last) {
             in_slice = 0;
-            if Instant::now() < due && !crate::is_without!("slices") {
+            if Instant::now() < due {
                 yield_now().await;
             }
         }

@@ -286,7 +286,6 @@ impl<H: Handler> Server<H> {
         let may_linger = if is_http2 {
             // Boxed, or every HTTP/1 connection would carry room for it.
             let may_linger = Box::pin(async {
-                let mut has_yielded = false;
                 let tasks = StreamTasks::new(self.limits.write_time);
                 let mut protocol = pin!(
                     http2::Builder::new(tasks.clone())
@@ -304,14 +303,8 @@ impl<H: Handler> Server<H> {
                     if tasks.count() <= 2 * STREAMS as usize {
                         traffic.begin_turn();
                     }
-                    if crate::is_without!("cores") {
-                        // A shared runtime would run it straight after the first stream that wakes it.
-                        has_yielded = !has_yielded;
-                        if has_yielded && !is_closing {
-                            return pin!(tokio::task::yield_now()).poll(cx).map(Ok);
-                        }
-                    }
                     let mut polled = protocol.as_mut().poll(cx);
+                    // The second time it has no data, and so flushes what was gathered.
                     if polled.is_pending() && traffic.is_gathering() {
                         polled = protocol.as_mut().poll(cx);
                     }

@@ -84,7 +84,7 @@ impl Inbox {
     pub fn put(&mut self, update: Update) -> bool {
         self.taken += u64::from(update.is_numbered());
         let may_wait = self.is_midstream(&update) && !self.batch.is_zero();
-        self.add(News::Update(update), may_wait && !quillpath_node::is_without!("rounds"))
+        self.add(News::Update(update), may_wait)
     }
 
     /// Whether an update is in the usual course of an answer, and is neither its start nor its end.

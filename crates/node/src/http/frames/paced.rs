@@ -52,9 +52,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
         let start = buffer.filled().len();
         // `h2` would copy whatever it has read of the next frame. And a long frame is little work.
         let (limit, discount) = match inbound.data_to_come() {
-            bytes @ LONG_FRAME_BYTES.. if !crate::is_without!("frames") => {
-                (bytes + HEADER_BYTES, 4)
-            }
+            bytes @ LONG_FRAME_BYTES.. => (bytes + HEADER_BYTES, 4),
             _ => (state.may_read, 1),
         };
         let mut limited = socket.take(limit as u64);
@@ -119,7 +117,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
         for slice in slices {
             gathered.extend_from_slice(slice);
             outbound.scan(slice, |Frame { kind, flags, stream, .. }| {
-                *may_have_more = kind == DATA && !crate::is_without!("gather");
+                *may_have_more = kind == DATA;
                 if matches!(kind, HEADERS | RST_STREAM) {
                     state.bodiless.remove(&stream);
                 }
