@@ -292,7 +292,7 @@ impl Cluster {
         attempt_errors
     }
 
-    fn change_requests(&mut self, mut change: impl FnMut(&mut Requests)) {
+    pub(crate) fn change_requests(&mut self, mut change: impl FnMut(&mut Requests)) {
         for id in self.routers.clone() {
             if let Some(Node::Router(router)) = self.world.node_mut(id) {
                 change(&mut router.requests);

@@ -5,7 +5,7 @@
 //! disk and the CPU: messages take a fixed time, and the model keeps its paces but hashes nothing.
 //!
 //! [`Cluster`] plays workloads at any size. [`faults`] runs small clusters through seeded faults,
-//! and [`congestion`] one whose hosts have finite links and processors.
+//! [`pressure`] through overloads, and [`congestion`] through shortages of links and processors.
 
 mod agenda;
 mod cluster;
@@ -18,6 +18,7 @@ mod network;
 mod nodes;
 #[cfg(test)]
 mod overload;
+pub mod pressure;
 mod world;
 
 pub use cluster::{Cluster, Setup};

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use quillpath_load::workload::Kind;
 use quillpath_load::{Trace, positive};
-use quillpath_sim::{congestion, faults};
+use quillpath_sim::{congestion, faults, pressure};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -105,6 +105,8 @@ enum Command {
     },
     /// Shows how a fleet on tight hosts gets through a shortage
     Congestion(congestion::Trial),
+    /// Checks admission and fairness against their targets. A figure that misses has a `!`
+    Pressure(pressure::Trials),
 }
 
 fn within(range: RangeInclusive<f64>) -> impl Fn(&str) -> Result<f64, String> + Clone {
@@ -126,6 +128,13 @@ fn main() -> ExitCode {
             let findings = trial.run();
             println!("{findings}");
             return ExitCode::from(u8::from(findings.wrong > 0));
+        }
+        Some(Command::Pressure(trials)) => {
+            let findings = trials.run();
+            findings.iter().for_each(|finding| println!("{finding}"));
+            let held = findings.iter().filter(|it| it.holds()).count();
+            println!("{held} of {} held", findings.len());
+            return ExitCode::from(u8::from(held < findings.len()));
         }
         Some(Command::Faults { seed: Some(seed), .. }) => {
             print!("{}", faults::Schedule::new(seed));

@@ -3,13 +3,15 @@
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::task::{Wake, Waker};
+use std::time::Duration;
 
 use fastrand::Rng;
 use foldhash::HashMap;
-use quillpath_core::Time;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
+use quillpath_core::{Tenant, Time};
 use quillpath_index::Lookup;
+use quillpath_routing::admission::Share;
 use quillpath_routing::{
     AttemptId, Command, Demands, Errand, Input, Output, Pool, Query, Request, Stalls, Surroundings,
 };
@@ -80,6 +82,8 @@ pub struct Requests {
     pub skew: i64,
     /// Attempts that ended without finishing their answer.
     pub attempt_errors: u64,
+    /// The tenants that have a share of their own, or may wait so much longer.
+    pub tenants: HashMap<Tenant, (Share, Duration)>,
     view: View,
     stalls: Stalls,
     requests: HashMap<AskId, OpenRequest>,
@@ -105,6 +109,7 @@ impl Requests {
             pools,
             skew: 0,
             attempt_errors: 0,
+            tenants: HashMap::default(),
             view,
             stalls: Stalls::new(Time::ZERO),
             requests,
@@ -132,7 +137,8 @@ impl Requests {
             Message::Ask(ask, prompt, output) => {
                 let arrived = self.stalls.arrival(post.now, post.now);
                 let rank = Rank(post.now.as_nanos().saturating_add_signed(self.skew));
-                let (share, extra_wait, needs) = Default::default();
+                let terms = self.tenants.get(&prompt.namespace.tenant);
+                let ((share, extra_wait), needs) = (terms.copied().unwrap_or_default(), None);
                 let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
                 let request = Request::new(arrived, demands);
                 let (client, pool) = (from, self.rng.usize(..self.pools_in_use));
