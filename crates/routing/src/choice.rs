@@ -9,8 +9,9 @@ use super::endpoints::{Endpoint, Unacknowledged};
 use super::score::{JOINING_S, level_engines, reading_s};
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
-use crate::admission::{Network, Ticket};
+use crate::admission::{Cost, Network, Ticket};
 use quillpath_core::DEADLINE;
+use quillpath_core::knob;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::{Claim, Demand, Estimate, Priority, SHORT_TOKENS, Standing};
 use quillpath_core::wire::Slot;
@@ -25,11 +26,6 @@ const SAMPLES: [usize; 2] = [4, 96];
 /// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
 /// would wait longer stays at the door, so an overload leaves little at workers to drain.
 pub(super) const QUEUE_S: f32 = 0.7;
-/// A tenant that may wait for longer gains only this much at once from being held, until its deadline
-/// is as near as others'. Its whole backlog would otherwise reach the workers, and age there.
-const FIRST_GAIN: Duration = Duration::from_secs(2);
-/// It gains so much more over the rest of its time, which keeps its backlog in order of age.
-const SLOW_GAIN: Duration = Duration::from_secs(3);
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
@@ -60,8 +56,7 @@ pub struct Search<'a> {
     pub left: Duration,
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,
-    /// Its tenant is overloading the fleet.
-    pub is_blamed: bool,
+    pub is_overloaded: bool,
     /// It has not looked before.
     pub is_first: bool,
     /// It has a worker, and only looks for a better one.
@@ -82,12 +77,18 @@ impl Search<'_> {
 
     /// What being held has gained it. Under the usual deadline, that is all of its wait.
     fn gain(&self) -> Duration {
-        let later = self.waited.saturating_sub(FIRST_GAIN);
-        if later.is_zero() {
-            return self.waited;
+        if !self.is_paced() && self.left.as_secs_f32() < knob!("LAST", 6.0) {
+            return self.left;
         }
-        let slow = FIRST_GAIN + SLOW_GAIN.mul_f32(later.div_duration_f32(later + self.left));
-        self.waited.min(slow.max(DEADLINE.saturating_sub(self.left)))
+        let most = if self.is_overloaded { knob!("OGAIN", 3.0) } else { knob!("GAIN", 5.0) };
+        Duration::from_secs_f32(
+            most * self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)),
+        )
+    }
+
+    /// Work that has lost its worker has been let in before.
+    fn is_paced(&self) -> bool {
+        self.is_overloaded && self.standing.priority >= Priority::Interactive
     }
 
     /// The longest wait at a worker that keeps the deadline.
@@ -101,10 +102,15 @@ impl Search<'_> {
         let estimate = &candidate.estimate;
         // Shorter jobs could go on passing one another, and leave seconds of work to drain. So all
         // of them count in an overload, and the dearest are kept out first.
-        let is_full = self.is_blamed
+        let is_full = self.is_paced()
             && !estimate.compute.is_long
-            && estimate.lane.rivals[0]
-                > QUEUE_S * (1.0 - candidate.tokens.computed as f32 / SHORT_TOKENS as f32);
+            && estimate.lane.peers[0]
+                > QUEUE_S
+                    * (1.0
+                        - knob!("DEAR", 0.0) * candidate.tokens.computed as f32
+                            / SHORT_TOKENS as f32)
+                    * knob!("SHORTQ", 0.5)
+                    + self.gain().as_secs_f32();
         !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
     }
 }
@@ -135,50 +141,48 @@ impl Pool {
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
-    /// An obstacle comes with the tokens that the request lacks.
     pub fn route(
         &self,
         query: &Query<'_>,
         search: Search<'_>,
         ticket: &Ticket,
         is_wanted: impl Fn(&Candidate) -> bool,
-    ) -> Result<Route, (Obstacle, u32)> {
+    ) -> Result<Route, Obstacle> {
         let mut choice = self.begin_choice(query, search);
         let uncached = choice.survey.uncached_tokens(query);
+        let stored =
+            (choice.survey.store_to.saturating_sub(choice.survey.peer_to)) * BLOCK_TOKENS as u32;
+        ticket.price(Cost { computed: uncached, cached: query.tokens as u32 - uncached, stored });
         let network;
-        (choice.search.standing, network) =
-            ticket.look(query.now, search.standing.priority, uncached);
-        choice.search.standing.is_belated = search.standing.is_belated;
-        choice.search.is_blamed = network.is_blamed;
+        (choice.search.standing, network) = ticket.look(query.now, search.standing.priority);
+        choice.search.is_overloaded = network.is_overloaded;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
-        let best = choice.best(&network, &is_wanted);
-        let best = best.map_err(|obstacle| (obstacle, uncached))?;
+        let best = choice.best(&network, &is_wanted)?;
+        choice.check_pace(&best)?;
         let lacking = query.tokens as u32 - best.tokens.fast;
         if !ticket.pass(query.now, choice.search.standing, lacking) {
-            return Err((Obstacle::Network, lacking));
+            return Err(Obstacle::Network);
         }
-        choice.search.standing = ticket.label(choice.search.standing, best.estimate.service());
         // Without a route, the worker has left since it was weighed.
         let Some(route) = choice.commit(&best) else {
             return self.route(query, search, ticket, is_wanted);
         };
-        let ping =
-            self.send(query.now, best.slot, ticket, &network, (lacking, best.estimate.service()));
+        let ping = self.send(query.now, best.slot, ticket, &network, lacking);
         Ok(Route { ping, ..route })
     }
 
-    /// Counts an order for so many tokens and seconds, and returns the ping that is to follow it.
+    /// Counts an order for so many tokens, and returns the ping that is to follow it.
     pub(super) fn send(
         &self,
         now: Time,
         slot: Slot,
         ticket: &Ticket,
         network: &Network,
-        (tokens, service_s): (u32, f32),
+        tokens: u32,
     ) -> Option<Time> {
         let ping = self.endpoints.write(slot, |it| it.delay.ping(now, tokens, network));
-        ticket.sent(now, tokens, service_s, ping);
+        ticket.sent(now, tokens, ping);
         ping.map(|_| now)
     }
 
@@ -239,7 +243,7 @@ impl Choice<'_> {
         candidates.retain(|it| it.estimate.has_room && is_wanted(it));
         // Such a wait is short, and no sign of an overload.
         let gives_way = candidates.extract_if(.., |it| it.is_claimed).count() > 0;
-        if gives_way && candidates.is_empty() && !search.is_blamed {
+        if gives_way && candidates.is_empty() && !search.is_overloaded {
             return Err(Obstacle::Stranded);
         }
         let memory = pool.common.lock().memory;
@@ -265,6 +269,33 @@ impl Choice<'_> {
         let excess = |it: &Candidate| it.estimate.wait() - search.max_wait_s(&it.estimate);
         let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
         best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
+    }
+
+    /// In an overload, a cold prompt waits until the compute that short jobs leave would soon finish
+    /// the long jobs that the fleet has. Some workers then stay free for the short ones.
+    fn check_pace(&mut self, best: &Candidate) -> Result<(), Obstacle> {
+        let (search, estimate) = (self.search, &best.estimate);
+        if !search.is_paced() || search.standing.new_work.is_none() || !estimate.compute.is_long {
+            return Ok(());
+        }
+        let (mut long_s, mut spare) = (0.0, f32::EPSILON);
+        for Candidate { estimate: Estimate { lane, .. }, .. } in self.sample().take(SAMPLES[1]) {
+            (long_s, spare) =
+                (long_s + lane.peers[1], spare + lane.spare.max(knob!("SPARE", 0.25)));
+        }
+        let excess_s = long_s / spare
+            - (knob!("PACE0", 0.7)
+                + knob!("PACE1", 1.0) * estimate.service().min(SMALL_PROMPT_S)
+                + search.gain().as_secs_f32());
+        let Estimate { lane, compute, .. } = estimate;
+        let slowed_s = (lane.peers[1] + compute.seconds) / lane.spare.max(knob!("FITSPARE", 0.4))
+            - compute.seconds;
+        let excess_s = if lane.peers[1] > 0.0 {
+            excess_s.max(knob!("FIT", 0.0) * slowed_s - search.left_s(estimate))
+        } else {
+            excess_s
+        };
+        if excess_s > 0.0 { Err(Obstacle::Workers { excess_s }) } else { Ok(()) }
     }
 
     fn claim_memory(&self, candidates: &[Candidate]) {
@@ -402,7 +433,8 @@ impl Choice<'_> {
         };
         let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
         let max_wait = seconds(max_wait_s + SURPRISE_S);
-        let terms = Terms { rank, max_wait, standing };
+        let patience_s = estimate.compute.is_long.then(|| search.left_s(&estimate));
+        let terms = Terms { rank, max_wait, standing, patience_s };
         {
             let Common { memory, claim, .. } = &mut *pool.common.lock();
             memory.observe(paces.copy_s(0, tokens.store as usize));

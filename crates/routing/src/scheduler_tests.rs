@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::admission::{Door, Ticket};
+use crate::admission::{Cost, Door, Ticket};
 use quillpath_core::TenantTag;
 use quillpath_core::Time;
 use quillpath_core::scheduler::*;
@@ -32,10 +32,12 @@ struct Server {
 
 impl Server {
     fn add(&mut self, tenant: u64, weight: f32, length: f32) -> Work {
-        let ticket = self.door.enter(self.now, TenantTag(tenant), weight);
-        let (standing, _) = ticket.look(self.now, Priority::Interactive, (length * PACE) as u32);
-        let standing = ticket.label(standing, length);
-        ticket.sent(self.now, 0, length, None);
+        let ticket = self.door.enter(self.now, TenantTag(tenant), weight, false);
+        // The quiet tenant has a context.
+        let cached = if tenant == 0 { 14_000 } else { 0 };
+        ticket.price(Cost { cached, computed: (length * PACE) as u32, stored: 0 });
+        let (standing, _) = ticket.look(self.now, Priority::Interactive);
+        ticket.sent(self.now, 0, None);
         let left = work(tenant, standing, length);
         self.jobs.push(Job { length, weight, left, ticket });
         left
@@ -56,7 +58,6 @@ impl Server {
         self.served[left.tenant.0.min(2) as usize] += seconds;
         (left.seconds <= 0.0).then(|| {
             let Job { length, weight, left, ticket } = self.jobs.remove(index);
-            ticket.served(self.now, Duration::ZERO);
             drop(ticket);
             if left.tenant.0 > 0 {
                 self.add(left.tenant.0, weight, length);
@@ -111,22 +112,11 @@ fn a_quiet_tenants_long_context_passes_busy_tenants_shorter_prompts() {
 /// The jobs' labels fade while they wait, and they all come to count as having no length.
 #[test]
 fn a_quiet_tenants_prompt_passes_a_backlog_that_has_aged_at_a_worker() {
-    let busy = Standing { usage: 40.0, is_backlogged: true, ..Standing::default() };
+    let busy = Standing { usage: 40.0, ..Standing::default() };
     let aged = Work { waited: Duration::from_secs(60), ..work(1, busy, 0.4) };
     let quiet = work(0, Standing { usage: 10.0, ..Standing::default() }, 2.0);
     let wait = Backlog::new(std::iter::repeat_n(aged, 50), 0.0).outlook(&quiet).wait;
     assert!(wait < 7.0, "patient_tenant_starves_quiet");
-}
-
-#[test]
-fn of_two_jobs_that_have_aged_that_of_the_lighter_tenant_passes_a_backlog() {
-    let busy = Standing { usage: 30.0, is_backlogged: true, ..Standing::default() };
-    let aged = Work { waited: Duration::from_secs(5), ..work(1, busy, 2.0) };
-    for (waited_s, first) in [(2, 0), (4, 1)] {
-        let lighter = work(0, Standing { usage: 20.0, ..Standing::default() }, 2.7);
-        let lighter = Work { waited: Duration::from_secs(waited_s), ..lighter };
-        assert_eq!(next([aged, lighter].into_iter().enumerate()), Some(first));
-    }
 }
 
 #[test]
@@ -146,12 +136,10 @@ fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths
     }
 }
 
-/// Long jobs that have aged give way at once only to a backlogged tenant, or to a far lighter one.
 #[test]
-#[should_panic(expected = "weights_are_inexact")]
 fn weights_hold_between_short_jobs_and_ones_that_take_seconds() {
     let ratios = [[0.1, 2.0], [2.0, 0.1]].map(ratio_at_weights_of_one_and_three);
-    assert!(ratios.iter().all(|it| (2.6..3.4).contains(it)), "weights_are_inexact: {ratios:?}");
+    assert!(ratios.iter().all(|it| (2.6..3.4).contains(it)), "{ratios:?}");
 }
 
 fn ratio_at_weights_of_one_and_three(lengths: [f32; 2]) -> f32 {
@@ -165,17 +153,6 @@ fn ratio_at_weights_of_one_and_three(lengths: [f32; 2]) -> f32 {
 }
 
 #[test]
-fn a_job_that_has_waited_for_seconds_is_passed_only_by_a_far_lighter_tenant() {
-    let backlogged = Standing { usage: 50.0, is_backlogged: true, ..Standing::default() };
-    for (waited_s, usage, first) in [(1, 30.0, 0), (4, 30.0, 1), (4, 5.0, 0)] {
-        let hit = work(0, Standing { usage, ..Standing::default() }, 0.05);
-        let hit = Work { waited: Duration::from_millis(100), ..hit };
-        let cold = Work { waited: Duration::from_secs(waited_s), ..work(1, backlogged, 2.0) };
-        assert_eq!(next([hit, cold].into_iter().enumerate()), Some(first));
-    }
-}
-
-#[test]
 fn a_quiet_tenants_hit_does_not_wait_for_the_aged_first_prompts_of_fifty_newcomers() {
     let mut server = Server::default();
     (1..=50).for_each(|tenant| _ = server.add(tenant, 1.0, 2.0));
@@ -184,11 +161,11 @@ fn a_quiet_tenants_hit_does_not_wait_for_the_aged_first_prompts_of_fifty_newcome
 }
 
 #[test]
-fn hits_go_shortest_first_between_tenants_that_are_not_far_apart() {
+fn a_hit_passes_a_shorter_one_the_sooner_the_lighter_its_tenant_is() {
     let of =
         |tenant, usage, seconds| work(tenant, Standing { usage, ..Standing::default() }, seconds);
-    let overdue = Work { waited: Duration::from_millis(500), ..of(0, 1.0, 0.1) };
-    for (usage, first) in [(5.0, 1), (16.0, 0)] {
+    let overdue = Work { waited: Duration::from_millis(50), ..of(0, 1.0, 0.1) };
+    for (usage, first) in [(1.5, 1), (5.0, 0)] {
         assert_eq!(next([overdue, of(1, usage, 0.01)].into_iter().enumerate()), Some(first));
     }
 }
@@ -197,8 +174,8 @@ fn hits_go_shortest_first_between_tenants_that_are_not_far_apart() {
 fn waiting_for_a_seat_does_not_make_a_tenants_answers_count_as_lasting() {
     let (door, at) = (Door::default(), |ms| Time::ZERO + Duration::from_millis(ms));
     let ask = |tenant, ms| {
-        let ticket = door.enter(at(ms), TenantTag(tenant), 1.0);
-        (ticket.look(at(ms), Priority::Interactive, 0).0.answers, ticket)
+        let ticket = door.enter(at(ms), TenantTag(tenant), 1.0, false);
+        (ticket.look(at(ms), Priority::Interactive).0.answers, ticket)
     };
     let (first, quiet) = ask(0, 0);
     quiet.seated(at(0));
@@ -226,23 +203,15 @@ fn accepted_answers_go_first_and_batch_work_last() {
 }
 
 #[test]
-fn a_tenants_long_work_does_not_count_against_its_short_jobs() {
-    let mut server = Server::default();
-    server.add(1, 1.0, 8.0);
-    assert!(server.add(1, 1.0, 0.02).standing.usage < 0.1);
-    assert!(server.add(1, 1.0, 1.0).standing.usage >= 8.0);
-}
-
-#[test]
 fn a_flood_is_forgiven() {
     let mut server = Server::default();
     (0..32).for_each(|_| _ = server.add(1, 1.0, 0.1));
     server.run_for(100.0);
     server.jobs.clear();
-    assert!(server.add(1, 1.0, 0.0).standing.usage > 16.0);
+    assert!(server.add(1, 1.0, 0.0).standing.usage > 10.0 * PACE);
     server.jobs.clear();
-    server.now += Duration::from_secs(20);
-    assert!(server.add(1, 1.0, 0.0).standing.usage < 1.0);
+    server.now += Duration::from_secs(50);
+    assert!(server.add(1, 1.0, 0.0).standing.usage < PACE);
 }
 
 #[test]
@@ -251,9 +220,8 @@ fn any_number_of_tenants_can_pin_nine_tenths_and_leave_room_for_a_long_context()
         let (door, mut now, mut memory) = (Door::default(), Time::ZERO, Occupancy::new(0, 200_000));
         let mut ask = |tenant, blocks, priority| {
             now += Duration::from_millis(20);
-            let ticket = door.enter(now, TenantTag(tenant), 1.0);
-            let has_room =
-                memory.has_room(priority, ticket.look(now, priority, 0).0.is_heavy, blocks);
+            let ticket = door.enter(now, TenantTag(tenant), 1.0, false);
+            let has_room = memory.has_room(priority, ticket.look(now, priority).0.is_heavy, blocks);
             memory.used += if has_room { blocks } else { 0 };
             has_room.then_some(ticket)
         };

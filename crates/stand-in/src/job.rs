@@ -229,6 +229,24 @@ impl PrefillJob {
         now - (self.arrived + computing + copying.unwrap_or_default())
     }
 
+    /// Work that has begun is not thrown away for want of a few seconds. Once its deadline is near,
+    /// it goes before all that is new.
+    pub fn own_priority(&self, now: Time, paces: &Paces) -> Priority {
+        let Terms { standing, patience_s, .. } = self.terms;
+        let is_due = |patience_s| {
+            self.waited(now, paces).as_secs_f32() + quillpath_core::knob!("CALL", 0.75)
+                >= patience_s
+                && self.tokens_to_compute() as f32
+                    <= quillpath_core::knob!("FINISH", 3.0) * paces.compute
+        };
+        match standing.priority {
+            Priority::Interactive if self.got.computed > 0 && patience_s.is_some_and(is_due) => {
+                Priority::Displaced
+            }
+            usual => usual,
+        }
+    }
+
     /// Another job has the lane for so many tokens. Queueing within a class is usual, so that counts
     /// half, and only while a move would waste nothing.
     pub fn note_passed(&mut self, by: Priority, tokens: usize) {

@@ -122,9 +122,6 @@ impl<K: Kernel> Worker<K> {
                 let ahead_of =
                     |class| queued.range(..class).map(|(_, tokens)| tokens).sum::<usize>();
                 let ahead = match job.priority {
-                    // It would be computed twice just when the fleet is overloaded.
-                    Priority::Excess if job.got.computed > 0 => ahead_of(Priority::Interactive),
-                    Priority::Excess => ahead_of(Priority::Excess),
                     // Turns that come one at a time never make a long queue.
                     class if ahead_of(class) > 0 || job.got.computed == 0 => {
                         ahead_of(class).max(job.passed_by)

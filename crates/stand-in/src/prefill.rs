@@ -113,7 +113,7 @@ impl<K: Kernel> Worker<K> {
         };
         for leader in 0..self.jobs.len() {
             let (earlier, [job, ..]) = self.jobs.split_at_mut(leader) else { break };
-            job.priority = job.terms.standing.priority;
+            job.priority = job.own_priority(now, &self.paces);
             let key = job.next_key().filter(|_| !job.is_stuck(now));
             match key.map(|key| waiters.entry(key)) {
                 Some(Entry::Occupied(mut entry))

@@ -4,16 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use super::queue::flows;
 use super::{Priority, Standing, Work};
-use crate::TenantTag;
+use crate::{TenantTag, knob};
 
 /// Once a short job or a long one has waited this long, it counts as ever shorter, so that others
 /// cannot hold it back for ever. The tiniest jobs, which delay it least, are the last to give way.
 const AGEING_AFTER_S: [f32; 2] = [2.0, 1.0];
 /// After so much longer it counts as nothing, and such jobs go in the order of their arrival.
 const AGEING_S: f32 = 2.0;
-
-/// A router's blame of a job's tenant is reported for so long.
-const FRESH_BLAME_S: f32 = 0.25;
 
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,13 +20,12 @@ pub(super) struct Flow {
     is_long: bool,
     seconds: f32,
     /// As its newest job has it. Of the flows that are overdue, the lightest goes first.
-    pub usage: f32,
-    is_backlogged: bool,
-    is_heavy: bool,
-    is_blamed: bool,
+    usage: f32,
+    new_work: Option<f32>,
     /// How much longer its jobs give way to shorter ones: for about their own length, or for
     /// several times that if they are cold prompts.
     slack: f32,
+    waited: f32,
     /// Those by which its first job and its last are ordered.
     pub lengths: [f32; 2],
 }
@@ -45,18 +41,16 @@ impl Flow {
             priority: standing.priority,
             is_long,
             seconds,
-            usage: standing.usage_after(waited),
-            is_backlogged: standing.is_backlogged,
-            is_heavy: standing.is_heavy,
-            // An overload's long jobs outlast it by seconds.
-            is_blamed: standing.is_blamed && waited < FRESH_BLAME_S,
-            slack: (0.03 + each + 2.0 * each * each).min(2.0) - waited,
+            usage: standing.usage * (-waited * knob!("FADE", 1.0) / Standing::memory_s()).exp(),
+            new_work: standing.new_work,
+            slack: (0.03 + each + 2.0 * each * each).min(knob!("SLACK", 2.0)),
+            waited,
             lengths: [each * youth; 2],
         }
     }
 
-    pub fn kind(&self) -> (TenantTag, u8, bool) {
-        (self.tenant, self.priority as u8, self.is_long)
+    pub fn kind(&self) -> (TenantTag, u8, bool, bool) {
+        (self.tenant, self.priority as u8, self.is_long, self.new_work.is_some())
     }
 
     pub fn is_like(&self, other: &Self) -> bool {
@@ -64,47 +58,48 @@ impl Flow {
     }
 
     pub fn add(&mut self, newer: &Self) {
-        (self.seconds, self.is_backlogged) = (self.seconds + newer.seconds, newer.is_backlogged);
-        self.is_blamed |= newer.is_blamed;
-        (self.usage, self.is_heavy) = (newer.usage, newer.is_heavy);
-        self.slack = self.slack.min(newer.slack);
+        self.seconds += newer.seconds;
+        (self.usage, self.new_work) = (newer.usage, newer.new_work);
+        if newer.slack - newer.waited < self.slack - self.waited {
+            (self.slack, self.waited) = (newer.slack, newer.waited);
+        }
         self.lengths =
             [self.lengths[0].min(newer.lengths[0]), self.lengths[1].max(newer.lengths[1])];
     }
 
-    /// Its first job has waited for so long that it counts as having no length.
-    fn has_aged(&self) -> bool {
-        self.lengths[0] == 0.0
+    /// Whether so many `times` its usage is less than another's.
+    pub fn is_lighter(&self, times: f32, other: &Self) -> bool {
+        times * self.ratio(other) < 1.0
+    }
+    fn ratio(&self, other: &Self) -> f32 {
+        let usage = |it: &Self, rival: &Self| {
+            it.usage
+                + it.new_work.filter(|_| rival.new_work.is_none()).unwrap_or(0.0)
+                    * if it.lengths[0] == 0.0 { knob!("AGED", 1.0) } else { 1.0 }
+        };
+        usage(self, other) / usage(other, self)
     }
 
     /// How soon it goes ahead of another that is shorter, or has aged, if it ever does.
     pub fn passes_in(&self, other: &Self) -> Option<f32> {
-        // Any finer order than this would cost a healthy fleet the gain of serving the shortest first.
-        let is_far_below = |usage| 2.0 * self.usage + Standing::ALWAYS_WAITING_S / 4.0 < usage;
-        let is_lighter = (self.is_heavy, self.usage) < (other.is_heavy, other.usage);
-        let may_pass = match other.is_backlogged {
-            // Otherwise a fleet's largest tenant can starve on one worker while others have time. But
-            // a tenant that seldom waits takes little of any, however far the other's label has faded.
-            true if other.has_aged() && !self.has_aged() && !self.is_backlogged => {
-                self.usage < other.usage.min(Standing::ALWAYS_WAITING_S).max(other.usage / 2.0)
-            }
-            true => self.usage < other.usage,
-            // A flood's first jobs were labelled before their tenants had waited at all, and a prompt
-            // that waits out one or two of them has no time left.
-            false if other.is_long => {
-                (self.is_long || self.has_aged())
-                    && is_lighter
-                    && (other.is_heavy || self.seconds < other.seconds)
-                    || (!self.is_long || 4.0 * self.seconds < other.seconds)
-                        && is_far_below(other.usage.max(Standing::ALWAYS_WAITING_S))
-            }
-            false => is_far_below(other.usage),
-        };
+        let may_pass = self.is_lighter(
+            match (self.is_long, other.is_long) {
+                (true, true) => knob!("LL", 1.0),
+                (false, false) => knob!("SS", 1.0),
+                _ => 1.0,
+            },
+            other,
+        );
         let is_rival = self.priority == other.priority
             && self.priority != Priority::Accepted
-            && self.tenant != other.tenant;
-        let is_at_once = !self.is_long && (other.is_long || other.is_backlogged);
-        (is_rival && may_pass).then_some(if is_at_once { 0.0 } else { self.slack.max(0.0) })
+            && (self.tenant != other.tenant
+                || knob!("SELF", 0.0) > 0.0 && self.new_work.is_none() && other.new_work.is_some());
+        let is_at_once = !self.is_long && other.is_long;
+        (is_rival && may_pass).then_some(if is_at_once {
+            0.0
+        } else {
+            (self.slack * self.ratio(other).powf(knob!("POW", 1.0)) - self.waited).max(0.0)
+        })
     }
 
     /// The seconds of its work that are shorter than `length`, if they are spread evenly.
@@ -120,8 +115,6 @@ pub struct Backlog {
     flows: Vec<Flow>,
     /// The share of the resource that the short jobs of the last few seconds asked for.
     pub short_share: f32,
-    /// Some of the work is what a router let in when it woke from a stall.
-    pub is_belated: bool,
 }
 
 /// What new work would meet in a queue.
@@ -130,6 +123,10 @@ pub struct Outlook {
     pub wait: f32,
     /// The short and the long work that it competes with.
     pub rivals: [f32; 2],
+    /// The same, less that of tenants with over twice its usage.
+    pub peers: [f32; 2],
+    /// The share of the resource that short jobs leave.
+    pub spare: f32,
     /// The part of its long rivals that it would go ahead of.
     pub overtaken: f32,
 }
@@ -137,11 +134,9 @@ pub struct Outlook {
 impl Backlog {
     /// `jobs` are in the order of their arrival, and include those that are not ready yet.
     pub fn new(jobs: impl Iterator<Item = Work>, short_share: f32) -> Self {
-        let mut is_belated = false;
-        let jobs = jobs.inspect(|it| is_belated |= it.standing.is_belated);
         let flows = flows(jobs.filter(|it| it.seconds > 0.0).map(|it| ((), it)));
         let flows = flows.into_iter().map(|(flow, ())| flow).collect();
-        Self { flows, short_share: short_share.min(1.0), is_belated }
+        Self { flows, short_share: short_share.min(1.0) }
     }
 
     /// All the work that is queued.
@@ -154,18 +149,15 @@ impl Backlog {
         self.flows.iter().map(|flow| (flow.tenant, flow.seconds))
     }
 
-    /// The tenants that some router has lately blamed for an overload.
-    pub fn blamed(&self) -> impl Iterator<Item = TenantTag> {
-        self.flows.iter().filter(|flow| flow.is_blamed).map(|flow| flow.tenant)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.seconds() == 0.0
     }
 
     pub fn is_plausible(&self) -> bool {
         let is_sound = |it: &Flow| {
-            it.seconds >= 0.0 && (it.seconds + it.usage + it.slack + it.lengths[1]).is_finite()
+            it.seconds >= 0.0
+                && (it.seconds + it.usage + it.new_work.unwrap_or(0.0) + it.slack + it.lengths[1])
+                    .is_finite()
         };
         (0.0..=1.0).contains(&self.short_share) && self.flows.iter().all(is_sound)
     }
@@ -182,6 +174,7 @@ impl Backlog {
     pub fn outlook(&self, work: &Work) -> Outlook {
         let new = Flow::of(work);
         // What it must wait for, and what it passes once it is overdue.
+        let mut due = 0.0_f32;
         let (mut ahead, mut heavier, mut outlook) = (0.0, 0.0, Outlook::default());
         for flow in self.flows.iter().filter(|flow| flow.priority <= new.priority) {
             let shorter = flow.shorter_than(new.seconds);
@@ -194,16 +187,20 @@ impl Backlog {
                 None if both_long => flow.shorter_than(new.seconds + AGEING_S),
                 None => shorter,
             };
+            due = due.max(passes_in.unwrap_or(0.0));
             ahead += before;
             heavier += if passes_in > Some(0.0) { shorter } else { 0.0 };
             outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
+            if !new.is_lighter(knob!("FAR", 2.0), flow) {
+                outlook.peers[usize::from(flow.is_long)] += flow.seconds;
+            }
             outlook.overtaken += if both_long { flow.seconds - before.max(shorter) } else { 0.0 };
         }
         // Short work that is yet to come goes first too. Routers move it away from long jobs, so
         // under half of it stays.
         let is_passed = new.is_long && new.priority >= Priority::Interactive;
         let passing = if is_passed { self.short_share * 0.4 } else { 0.0 };
-        let wait = (ahead + heavier.min(new.slack) + new.seconds) / (1.0 - passing) - new.seconds;
-        Outlook { wait, ..outlook }
+        let wait = (ahead + heavier.min(due) + new.seconds) / (1.0 - passing) - new.seconds;
+        Outlook { wait, spare: 1.0 - self.short_share, ..outlook }
     }
 }

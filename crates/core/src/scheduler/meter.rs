@@ -27,7 +27,9 @@ impl Meter {
 
     /// Counts a job as it arrives, so that the share falls as soon as a burst ends.
     pub fn add_short(&mut self, now: Time, work: &Work) {
-        let goes_first = !work.is_long && work.standing.priority != Priority::Batch;
+        let goes_first = (!work.is_long
+            || work.standing.new_work.is_none() && crate::knob!("LONGTURN", 1.0) > 0.0)
+            && work.standing.priority != Priority::Batch;
         self.add(now, if goes_first { work.seconds } else { 0.0 });
     }
 

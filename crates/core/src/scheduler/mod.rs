@@ -44,8 +44,6 @@ pub enum Priority {
     Displaced,
     #[default]
     Interactive,
-    /// A long job of a tenant that is overloading the fleet.
-    Excess,
     Batch,
 }
 
@@ -64,26 +62,23 @@ pub enum Answers {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub priority: Priority,
-    /// The seconds of service that its tenant has lately had, for its weight.
+    /// The tokens that its tenant has lately been served, this job's included, over its weight.
     pub usage: f32,
-    /// Its tenant's jobs of this length have lately spent most of their time in queues.
-    pub is_backlogged: bool,
+    /// The same for all tenants' new work, unless the job is a *turn*, whose prompt is mostly cached.
+    /// Against a turn it counts on top of `usage`, so turns go first until they leave little over.
+    pub new_work: Option<f32>,
     /// Its tenant keeps more requests open than most, so it may not take the last of anything.
     pub is_heavy: bool,
-    /// It came while its router stood still, and so reaches the workers with many others.
-    pub is_belated: bool,
     pub answers: Answers,
-    /// Its router has found an overload, in which its tenant has a large part.
-    pub is_blamed: bool,
 }
 
 impl Standing {
     /// Service is forgotten with this time constant. It spans many cold prompts, or weights would
     /// count for little.
     pub const MEMORY_S: f32 = 8.0;
-    /// A tenant that always has a request waiting counts as having had so much more. Beside fifty
-    /// busy tenants, each gets less than a quiet one asks for, and only this tells them apart.
-    pub const ALWAYS_WAITING_S: f32 = 16.0;
+    pub fn memory_s() -> f32 {
+        crate::knob!("MEMORY", 8.0)
+    }
 
     /// Whether the job has to leave the reserved seats to others.
     pub fn keeps_seats(&self) -> bool {
@@ -91,12 +86,6 @@ impl Standing {
             Priority::Displaced | Priority::Interactive => self.answers == Answers::Lasting,
             other => other > Priority::Interactive,
         }
-    }
-
-    /// What its usage has come to while a job waited.
-    fn usage_after(&self, waited_s: f32) -> f32 {
-        let served = (self.usage - Self::ALWAYS_WAITING_S).max(0.0);
-        self.usage - served * (1.0 - (-waited_s / Self::MEMORY_S).exp())
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The job with the least left to do goes first, which gives the shortest waits while there is
 //! enough for all. A job that has waited for about its own length is overdue, and passes the jobs of
-//! tenants that have had much more service than its own. So a busy tenant delays a quiet one by no
+//! tenants that have had more service than its own. So a busy tenant delays a quiet one by no
 //! more than that, whether its jobs are few and long or many and tiny.
 
 use foldhash::HashMap;
@@ -49,6 +49,6 @@ pub fn next<T>(ready: impl Iterator<Item = (T, Work)>) -> Option<T> {
     })?;
     let first = flows[shortest].0;
     let due = all().filter(|&(at, it)| at == shortest || it.passes_in(&first) == Some(0.0));
-    let (lightest, _) = due.min_by(|(_, a), (_, b)| a.usage.total_cmp(&b.usage))?;
+    let (lightest, _) = due.reduce(|a, b| if b.1.is_lighter(1.0, a.1) { b } else { a })?;
     Some(flows.swap_remove(lightest).1)
 }

@@ -215,6 +215,9 @@ pub struct Terms {
     /// The worker refuses at once if it expects the job to wait longer in its queues.
     pub max_wait: Duration,
     pub standing: Standing,
+    /// The seconds of waiting after which the job would miss its deadline, if it is a long one.
+    #[serde(default)]
+    pub patience_s: Option<f32>,
 }
 
 /// A client's request, whole, for a real engine.

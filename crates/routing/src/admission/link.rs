@@ -18,7 +18,7 @@ pub struct LinkDelay {
     /// The round trip with no queue, which distance alone sets.
     least: Option<Duration>,
     /// When each unanswered ping left, and the work of the order before it.
-    pings: VecDeque<(Time, u32)>,
+    pings: VecDeque<(Time, u32, Ping)>,
     last: (Time, Duration),
 }
 
@@ -46,11 +46,11 @@ impl LinkDelay {
     /// The ping that is to follow an order for so many `tokens`, if any.
     pub fn ping(&mut self, now: Time, tokens: u32, network: &Network) -> Option<Ping> {
         while self.pings.pop_front_if(|(sent, ..)| now - *sent >= MEMORY).is_some() {}
-        let is_sample = self.pings.len() < SAMPLES_A_LINK;
+        let is_sample = self.pings.iter().filter(|it| it.2.is_sample).count() < SAMPLES_A_LINK;
         let is_due = network.wants_sample || now - self.last.0 >= MEMORY;
         // A long job is remembered until its ping is answered.
         let is_sent = network.is_limited || tokens >= SHORT_TOKENS / 2 || is_due && is_sample;
-        self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens)));
+        self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens, Ping { is_sample })));
         is_sent.then_some(Ping { is_sample })
     }
 
@@ -58,7 +58,7 @@ impl LinkDelay {
         let least = *self.least.insert(self.least.map_or(now - sent, |it| it.min(now - sent)));
         self.last = (now, now - sent - least);
         let at = self.pings.iter().position(|ping| ping.0 == sent);
-        let (_, work) = at.and_then(|at| self.pings.remove(at)).unwrap_or_default();
+        let work = at.and_then(|at| self.pings.remove(at)).map_or(0, |it| it.1);
         Pong { sent, work, least }
     }
 }

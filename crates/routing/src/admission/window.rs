@@ -141,8 +141,10 @@ impl Window {
             let delay = met.into_iter().max().unwrap_or_default();
             // Workers' own traffic does not drain, so a delay that fell at all is partly a queue's.
             let has_fallen = delay.as_secs_f32() < 0.9 * limit.delay_before_s;
-            self.distance_s =
-                delay.min(MOST_DISTANCE).as_secs_f32() / if has_fallen { 2.0 } else { 1.0 };
+            if delay < MOST_DISTANCE.mul_f32(quillpath_core::knob!("DIST", 1.25)) {
+                self.distance_s =
+                    delay.min(MOST_DISTANCE).as_secs_f32() / if has_fallen { 2.0 } else { 1.0 };
+            }
             limit.work *= round_trip_s(self.distance_s) / before_s;
             (limit.drained, limit.arrived) = (now, (0, now + delay));
         }
@@ -182,6 +184,18 @@ impl Window {
             self.samples.push_back((now, None));
         }
         self.judge(now);
+        if quillpath_core::knob!("LOG", 0.0) > 1.0 {
+            eprintln!(
+                "W {:.1} {:p} lim {:?} drain {:?} delay {:.2} dist {:.2} samples {} work {work}",
+                now.as_nanos() as f64 / 1e9,
+                self,
+                self.limit.as_ref().map(|it| it.work),
+                self.limit.as_ref().map(|it| it.draining.is_some()),
+                self.delay_s,
+                self.distance_s,
+                self.samples.len()
+            );
+        } // LOG
     }
 
     /// Judges the samples that have had time to return. One that has not counts at its age, since
@@ -252,7 +266,7 @@ impl Window {
         Network {
             is_limited: self.is_limited(),
             must_yield: false,
-            is_blamed: false,
+            is_overloaded: false,
             wants_sample: now >= self.next_sample,
             delay_s: delay_s.max(self.fetch_delay_s - self.distance_s).max(least_s),
             distance_s: self.distance_s,
@@ -267,8 +281,8 @@ pub struct Network {
     /// The router was cut off, and its links come back one at a time. Until the answers that were
     /// stranded go on, new requests leave them those links.
     pub must_yield: bool,
-    /// The request's tenant is overloading the fleet.
-    pub is_blamed: bool,
+    /// Work is then let in only as fast as the fleet can do it.
+    pub is_overloaded: bool,
     pub(super) wants_sample: bool,
     pub(super) delay_s: f32,
     pub(super) distance_s: f32,
@@ -294,7 +308,7 @@ mod tests {
     use std::task::Waker;
 
     use super::*;
-    use crate::admission::{Door, Overload, Ticket};
+    use crate::admission::{Door, Line, Ticket};
     use quillpath_core::TenantTag;
     use quillpath_core::scheduler::Priority;
 
@@ -313,24 +327,24 @@ mod tests {
             }
             if rng.u8(..100) < 35 {
                 let tokens = if rng.u8(..200) == 0 { 30_000 } else { rng.u32(1..1700) };
-                held.push((door.enter(now, TenantTag(0), 1.0), tokens, now));
+                held.push((door.enter(now, TenantTag(0), 1.0, false), tokens, now));
             }
             for (ticket, tokens, looks_at) in std::mem::take(&mut held) {
                 if now < looks_at && !ticket.is_called(Waker::noop()) {
                     held.push((ticket, tokens, looks_at));
                     continue;
                 }
-                let (standing, network) = ticket.look(now, Priority::Interactive, tokens);
+                let (standing, network) = ticket.look(now, Priority::Interactive);
                 if !ticket.pass(now, standing, tokens) {
-                    if ticket.hold(now, tokens) >= Overload::PATIENCE && ticket.is_blamed(now) {
+                    if ticket.hold(now) {
                         return true;
                     }
-                    held.push((ticket, tokens, now + Overload::PATIENCE));
+                    held.push((ticket, tokens, now + Line::PATIENCE));
                     continue;
                 }
                 let link = rng.usize(..links.len());
                 let ping = links[link].ping(now, tokens, &network);
-                ticket.sent(now, tokens, 0.01, ping);
+                ticket.sent(now, tokens, ping);
                 let trips = if tokens > 2000 { 3 } else { 1 + u32::from(rng.u8(..5) == 0) };
                 let due = now + trips * Duration::from_millis(rng.u64(least..=most));
                 pings.extend(ping.map(|_| (due, now, link)));

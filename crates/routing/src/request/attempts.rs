@@ -72,8 +72,6 @@ pub(super) struct Attempt {
     pub heard: Time,
     /// The block from which the worker wants the prompt, while that waits for the window.
     pub owed_from: Option<usize>,
-    /// It began before any overload was known, and is shed if one comes to light while it waits.
-    pub is_sheddable: bool,
     /// A move from its worker must do without the blocks that are there.
     pub is_doubted: bool,
     /// The worker's count of the time that was the job's own.
@@ -115,7 +113,6 @@ pub(super) struct Booking {
     pub route: Route,
     pub at: Time,
     pub delivered_by: Time,
-    pub is_sheddable: bool,
     pub is_hidden: bool,
 }
 
@@ -175,7 +172,7 @@ impl Attempts {
     /// Starts the lead.
     pub fn start(&mut self, booking: Booking) {
         assert!(self.lead.is_none(), "the last lead would be left open");
-        let Booking { route, at, delivered_by, is_sheddable, is_hidden } = booking;
+        let Booking { route, at, delivered_by, is_hidden } = booking;
         let id = AttemptId(self.started);
         self.started += 1;
         self.lead = Some(Attempt {
@@ -183,7 +180,6 @@ impl Attempts {
             slot: route.slot,
             heard: at,
             owed_from: None,
-            is_sheddable,
             is_doubted: false,
             own: Duration::ZERO,
             is_hidden,

@@ -28,7 +28,6 @@ use self::attempts::{Attempt, Attempts, Fate};
 pub use self::attempts::{AttemptError, AttemptId, Command};
 use self::lagging::Trail;
 use self::moving::Journey;
-use super::choice::QUEUE_S;
 use super::{Obstacle, Pool, Query};
 use crate::admission::{Share, Ticket};
 use quillpath_core::model::OutputToken;
@@ -45,8 +44,6 @@ use quillpath_core::{BLOCK_TOKENS, Time};
 const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
 /// A request that so many workers have failed at may be what breaks them, and reaches no other.
 const MAX_FAULTS: usize = 2;
-/// A batching engine that is kept busy takes a few steps of this length in all over any request.
-const ENGINE_STEPS: Duration = Duration::from_millis(400);
 
 /// What the router knows at the moment of a step.
 pub trait Surroundings {
@@ -170,9 +167,7 @@ pub struct Request {
     woke: Time,
     /// When its lead's bridge last linked again.
     relinked: Time,
-    /// It came during a long one.
-    is_belated: bool,
-    /// Its deadline was put off for one, and no worker has reported time of its own since.
+    /// Its deadline was put off for a stall, and no worker has reported time of its own since.
     was_spared: bool,
     /// What held it when it last looked for a worker, and when it is to look again.
     obstacle: Option<Obstacle>,
@@ -193,7 +188,7 @@ pub struct Request {
 
 impl Request {
     pub fn new(arrived: Time, demands: Demands) -> Self {
-        let (ticket, head, attempts, woke, is_belated, obstacle) = Default::default();
+        let (ticket, head, attempts, woke, obstacle) = Default::default();
         let (retry_at, refusals, failed, faults, full, is_stranded, usage) = Default::default();
         let waiting_since = arrived;
         Self {
@@ -206,7 +201,6 @@ impl Request {
             waiting_since,
             woke,
             relinked: Time::ZERO,
-            is_belated,
             was_spared: false,
             obstacle,
             retry_at,
@@ -412,12 +406,6 @@ impl Request {
         seen.map_or(due, |seen| due.max(seen + SILENCE))
     }
 
-    /// Whether it is to be shed if it has to wait.
-    fn is_blamed(&self, now: Time) -> bool {
-        let may_be = self.head.is_none() && self.demands.extra_wait.is_zero();
-        may_be && self.ticket.as_ref().is_some_and(|ticket| ticket.is_blamed(now))
-    }
-
     /// New requests yield to a stranded answer, so only one that never yields itself can be that.
     fn set_stranded(&mut self, is_stranded: bool) {
         let is_stranded = is_stranded && self.demands.share.priority == Priority::Accepted;
@@ -450,8 +438,7 @@ impl Request {
         let is_alone = self.attempts.spares().is_empty();
         let Some(attempt) = &mut self.attempts.lead else { return Ok(None) };
         let silence = now - std::mem::replace(&mut attempt.heard, now);
-        let (id, slot, has_tokens, is_sheddable) =
-            (attempt.id, attempt.slot, attempt.token_time.is_some(), attempt.is_sheddable);
+        let (id, slot, has_tokens) = (attempt.id, attempt.slot, attempt.token_time.is_some());
         if matches!(update, Update::Refused(_)) && attempt.is_hidden && is_alone {
             // An unstreamed request that is handed back had no seat after all.
             self.waiting_since = self.waiting_since - attempt.own;
@@ -477,23 +464,10 @@ impl Request {
                 self.obstacle = None;
                 self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
             }
-            let is_engine = matches!(update, Update::RelayHead { .. });
-            let steps = if is_engine { ENGINE_STEPS } else { Duration::ZERO };
-            self.ticket.iter().for_each(|ticket| ticket.served(now, steps));
-            // After a failure, most of the wait was not in a queue.
-            if self.head.is_none() && self.failed.is_empty() {
-                self.ticket.iter().for_each(|it| it.queued(now, now - self.waiting_since));
-            }
+            self.ticket.iter().for_each(|ticket| ticket.seated(now));
         }
-        let may_run = self.attempts.lead.as_ref().is_some_and(Attempt::may_run);
-        let is_slow =
-            is_sheddable && !may_run && (now - self.waiting_since).as_secs_f32() > QUEUE_S;
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
-            // What went to workers before the overload was known would take long to drain too.
-            Update::Progress(_) if is_slow && self.is_blamed(now) => {
-                Some(Output::Refuse(Refusal::Shed(Obstacle::Workers { excess_s: 0.0 })))
-            }
             Update::Progress(_) => None,
             Update::NeedTokens => self.resend(0, router),
             Update::NeedTokensFrom(block) => self.resend(block as usize, router),
@@ -545,17 +519,16 @@ impl Request {
             let from = from.min(query.keys.len());
             attempt.delivered_by = query.delivered_by(slot, from);
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
-            let (standing, network) = ticket.look(now, priority, tokens);
-            let send = || {
-                Command::SendPrompt(id, from, pool.send(now, slot, ticket, &network, (tokens, 0.0)))
-            };
-            ticket.pass(now, standing, tokens).then(send).ok_or(tokens)
+            let (standing, network) = ticket.look(now, priority);
+            let send =
+                || Command::SendPrompt(id, from, pool.send(now, slot, ticket, &network, tokens));
+            ticket.pass(now, standing, tokens).then(send)
         });
         (attempt.heard, attempt.owed_from, self.obstacle) =
-            (now, sent.is_err().then_some(from), None);
+            (now, sent.is_none().then_some(from), None);
         match sent {
-            Ok(command) => self.attempts.command(command),
-            Err(tokens) => return self.hold(Obstacle::Network, tokens, router),
+            Some(command) => self.attempts.command(command),
+            None => return self.hold(Obstacle::Network, router),
         }
         None
     }

@@ -22,7 +22,7 @@ impl Request {
             return;
         }
         let is_long = stall.end - stall.start >= LONG;
-        (self.woke, self.is_belated) = (stall.end, is_long && self.waiting_since < stall.end);
+        self.woke = stall.end;
         let part_since = |time: Time| stall.end - stall.start.max(time);
         for attempt in self.attempts.iter_mut() {
             attempt.heard += part_since(attempt.heard);

@@ -7,7 +7,6 @@ use super::{
     Attempt, AttemptError, Demands, Fate, MAX_FAULTS, Output, Refusal, Request, SILENCE,
     Surroundings,
 };
-use crate::admission::Overload;
 use crate::{Candidate, Obstacle, Search};
 use quillpath_core::Time;
 use quillpath_core::names::Needs;
@@ -58,6 +57,10 @@ impl Request {
         let is_engine = router.query(|pool, _| pool.catalog().is_some());
         self.faults.extend((is_engine && error == AttemptError::Failed).then_some(slot));
         let refusal = if router.now() >= self.deadline() {
+            self.ticket
+                .iter()
+                .filter(|_| self.head.is_none())
+                .for_each(|it| it.refund(router.now()));
             Refusal::Late
         } else if self.is_engine_stream() && error == AttemptError::Unread {
             Refusal::Unread
@@ -69,7 +72,7 @@ impl Request {
             self.forget_unsent_head();
             // Each try is an order on the network, so only the first few follow one another at once.
             return match self.full.is_some() || self.failed.len() > CHOOSY_REFUSALS as usize {
-                true => self.hold(Obstacle::Workers { excess_s: 0.0 }, 0, router),
+                true => self.hold(Obstacle::Workers { excess_s: 0.0 }, router),
                 false => self.place(router),
             };
         };
@@ -97,19 +100,15 @@ impl Request {
         &mut self,
         router: &mut impl Surroundings,
         is_wanted: impl Fn(&Candidate) -> bool,
-    ) -> Result<Booking, (Obstacle, u32)> {
-        let (now, Demands { rank, share, needs, .. }) = (router.now(), &self.demands);
+    ) -> Result<Booking, Obstacle> {
+        let (now, Demands { rank, share, needs, extra_wait, .. }) = (router.now(), &self.demands);
         let search = Search {
             rank: *rank,
-            standing: Standing {
-                priority: share.priority,
-                is_belated: self.is_belated,
-                ..Standing::default()
-            },
+            standing: Standing { priority: share.priority, ..Standing::default() },
             waited: now - self.waiting_since,
             left: self.deadline() - now,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
-            is_blamed: false,
+            is_overloaded: false,
             is_first: self.ticket.is_none(),
             is_placed: self.attempts.lead.is_some(),
             lender: self.attempts.lead.as_ref().filter(|it| !it.is_doubted).map(|it| it.slot),
@@ -117,7 +116,8 @@ impl Request {
             needs: needs.as_ref(),
         };
         let route = router.query(|pool, query| {
-            let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
+            let is_patient = share.priority == Priority::Batch || !extra_wait.is_zero();
+            let enter = || pool.door.enter(now, query.tenant.tag(), share.weight, is_patient);
             let route =
                 pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)?;
             self.journey.offer = pool.catalog().and_then(|_| pool.offer(route.slot));
@@ -128,21 +128,21 @@ impl Request {
         // While links keep going down, a worker that looks reachable may not be.
         if self.head.is_some()
             && !self.is_movable()
-            && (matches!(route, Err((Obstacle::NoWorker, _))) || !is_in_reach(router))
+            && (matches!(route, Err(Obstacle::NoWorker)) || !is_in_reach(router))
         {
             self.set_stranded(true);
         }
         let (delivered_by, is_engine, route) = route?;
         self.obstacle = None;
         let is_hidden = is_engine && !self.demands.is_streamed;
-        Ok(Booking { route, at: now, delivered_by, is_sheddable: !self.is_blamed(now), is_hidden })
+        Ok(Booking { route, at: now, delivered_by, is_hidden })
     }
 
     pub(super) fn place(&mut self, router: &mut impl Surroundings) -> Option<Output> {
         let full = self.full.take();
         match self.route(router, |it| full.is_none_or(|slot| it.slot != slot && it.can_pin_all)) {
             Ok(booking) => self.attempts.start(booking),
-            Err((obstacle, tokens)) => return self.hold(obstacle, tokens, router),
+            Err(obstacle) => return self.hold(obstacle, router),
         }
         None
     }
@@ -154,14 +154,13 @@ impl Request {
             return self.place(router);
         }
         self.ticket.iter().for_each(|ticket| ticket.keep_line_moving(router.now()));
-        self.hold(Obstacle::Network, 0, router)
+        self.hold(Obstacle::Network, router)
     }
 
-    /// Keeps a request that lacks so many tokens at the door, unless it is to be refused.
+    /// Keeps a request at the door, unless it is to be refused.
     pub(super) fn hold(
         &mut self,
         obstacle: Obstacle,
-        tokens: u32,
         router: &mut impl Surroundings,
     ) -> Option<Output> {
         let now = router.now();
@@ -179,10 +178,7 @@ impl Request {
                 return Some(Output::Refuse(Refusal::Held(obstacle)));
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
-            _ if ticket.hold(now, tokens) >= Overload::PATIENCE
-                && self.is_blamed(now)
-                && ticket.is_in_touch(now) =>
-            {
+            _ if ticket.hold(now) && is_new && self.demands.extra_wait.is_zero() => {
                 return Some(Output::Refuse(Refusal::Shed(obstacle)));
             }
             // The queue shortens as fast as the wait that the request will accept grows.
@@ -227,10 +223,7 @@ impl Request {
         }
         self.failed.push(slot);
         let booking = self.route(router, |it| it.slot != slot && is_better(it));
-        let booking = booking.map_err(|(obstacle, _)| {
-            self.failed = failed;
-            obstacle
-        })?;
+        let booking = booking.inspect_err(|_| self.failed = failed)?;
         self.forget_unsent_head();
         self.trail.add(router.now(), slot, router.query(|pool, _| pool.shortage(slot)));
         self.attempts.give_up_lead(error, fate);

@@ -41,7 +41,7 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
             let lookup = &index.lookup(keys);
             let query = Query { now: Time::ZERO, tenant, keys, tokens: 4096, lookup, leases };
             let search = Search { rank: Rank(rng.u64(..)), left: DEADLINE, ..Search::default() };
-            let ticket = pool.door.enter(Time::ZERO, tenant.tag(), 1.0);
+            let ticket = pool.door.enter(Time::ZERO, tenant.tag(), 1.0, false);
             let route = pool.route(&query, search, &ticket, |_| true).expect("worker 0 stays");
             assert!(route.plan.peer.is_none_or(|peer| peer != member(route.slot)));
             pool.report(Time::ZERO, Slot(rng.u32(..WORKERS)), idle());
@@ -86,7 +86,7 @@ fn a_turn_joins_the_busier_worker_at_which_its_sessions_last_turn_is_queued() {
             Load { latency: 0.5, next_blocks: vec![queued.short_hash()], ..idle() },
         );
         let search = Search { left: DEADLINE, ..Search::default() };
-        let ticket = pool.door.enter(now, tenant.tag(), 1.0);
+        let ticket = pool.door.enter(now, tenant.tag(), 1.0, false);
         assert_eq!(pool.route(&query, search, &ticket, |_| true).unwrap().slot, chosen);
     }
 }

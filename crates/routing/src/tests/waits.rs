@@ -129,9 +129,12 @@ fn newer_requests_leave_one_worker_to_a_prompt_that_fits_nowhere_unless_they_mus
         rig.router.pool.report(Time::ZERO, Slot(1), using(used));
         let search = Search { rank: Rank(2), left: DEADLINE, ..Search::default() };
         let route = rig.router.query(|pool, query| {
-            pool.route(query, search, &pool.door.enter(query.now, query.tenant.tag(), 1.0), |_| {
-                true
-            })
+            pool.route(
+                query,
+                search,
+                &pool.door.enter(query.now, query.tenant.tag(), 1.0, false),
+                |_| true,
+            )
         });
         assert_eq!(route.unwrap().slot, Slot(chosen));
     }

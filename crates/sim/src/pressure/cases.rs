@@ -94,14 +94,21 @@ fn floods(cases: &mut Vec<Case>) {
         ("patient", Crowd { extra_wait: Duration::from_secs(50), ..flood(8_000, Open(0.0, 2.0)) }),
     ];
     for (kind, flood) in floods {
-        for (tenants, p90_s) in [(1, 0.1), (5, 0.5), (50, 0.5)] {
-            let turns = fresh("quiet", 0, Open(0.05, 0.05));
+        // Beside fifty, 8% of the fleet is four times a fair share, and 1% is half of one.
+        for (tenants, p90_s, part) in
+            [(1, 0.1, 1.0), (5, 0.5, 1.0), (50, 0.5, 1.0), (50, 0.5, 0.125)]
+        {
+            let quiet = |tokens, load: f64| fresh("quiet", tokens, Open(part * load, part * load));
             let crowds = vec![
                 Crowd { tenants, ..flood.clone() },
-                Crowd { prefix: 14_000, opening: 1..840, ..turns },
-                fresh("quiet", 20_000, Open(0.03, 0.03)),
+                Crowd { prefix: 14_000, opening: 1..840, ..quiet(0, 0.05) },
+                quiet(20_000, 0.03),
             ];
-            cases.push(case(format!("flood-{kind}-from-{tenants}"), Aim::Flood(p90_s), 4, crowds));
+            let name = format!(
+                "flood-{kind}-from-{tenants}{}",
+                if part < 1.0 { "-within-share" } else { "" }
+            );
+            cases.push(case(name, Aim::Flood(p90_s), 4, crowds));
         }
     }
 }

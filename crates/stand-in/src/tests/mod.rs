@@ -105,7 +105,12 @@ impl Fleet {
             output: 0..4,
             batch: Duration::ZERO,
             plan,
-            terms: Terms { rank: Rank(id as u64), max_wait: long / 2, standing: self.standing },
+            terms: Terms {
+                rank: Rank(id as u64),
+                max_wait: long / 2,
+                standing: self.standing,
+                ..Terms::default()
+            },
         };
         self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));
         let (prompt, sent) = (prompt.to_vec(), self.now);
@@ -530,12 +535,12 @@ fn a_job_that_would_wait_too_long_is_refused_at_once() {
 #[test]
 fn a_flood_holds_up_nobody() {
     let mut fleet = Fleet::new(1, 200_000);
-    fleet.standing.priority = Priority::Excess;
+    fleet.standing.usage = 90_000.0;
     for id in 1..=3 {
         fleet.send(0, "noisy", &prompt(&[(id, 30_000)]), 0, Plan::default());
     }
     fleet.run_for(Duration::from_secs(1));
-    fleet.standing.priority = Priority::Interactive;
+    fleet.standing.usage = 0.0;
     assert_near(fleet.ask(0, &prompt(&[(4, 60_000)]), 0, Plan::default()).0, 4.0);
 }
 

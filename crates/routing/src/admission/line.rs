@@ -1,0 +1,279 @@
+//! The requests that wait for something scarce, and which of them an overload sheds.
+//!
+//! They are ranked as weighted fair queueing would finish them. In an overload the line keeps only as
+//! much work as will soon begin, so the dearest requests of the busiest tenants fall off its end.
+
+use std::time::Duration;
+
+use slab::Slab;
+
+use super::overload::Overload;
+use super::usage::{Fading, Usage};
+use quillpath_core::scheduler::{Meter, Priority, Standing};
+use quillpath_core::{TenantTag, Time, knob};
+
+/// What one request asks for.
+#[derive(Clone, Copy, Debug)]
+pub struct Ask {
+    pub tenant: TenantTag,
+    pub weight: f32,
+    /// In any unit, as long as a line has only one.
+    pub cost: f32,
+    pub priority: Priority,
+    /// It goes on with work that has been paid for, as a conversation's next turn does.
+    pub is_turn: bool,
+    /// Its tenant expects a backlog, which is therefore no sign that others overload the line.
+    pub is_patient: bool,
+}
+
+impl Default for Ask {
+    fn default() -> Self {
+        let (tenant, priority) = (TenantTag(0), Priority::default());
+        Self { tenant, weight: 1.0, cost: 1.0, priority, is_turn: false, is_patient: false }
+    }
+}
+
+struct Waiter {
+    ask: Ask,
+    since: Time,
+    /// The work before it at the last ranking.
+    ahead: f32,
+}
+
+#[derive(Default)]
+struct Pressure {
+    overload: Overload,
+    /// The work that has lately had to wait, and the same times its tenants' usage.
+    held: [Meter; 2],
+}
+
+impl Pressure {
+    /// A fair share is what the tenants that are kept waiting get.
+    fn is_over_share(&self, now: Time, usage: f32) -> bool {
+        usage * self.held[0].share(now) >= knob!("OVER", 0.8) * self.held[1].share(now)
+    }
+}
+
+#[derive(Default)]
+pub struct Line {
+    waiters: Slab<Waiter>,
+    usage: Usage,
+    /// The part of all tenants' usage that was not turns.
+    new_work: Fading,
+    served: Meter,
+    /// On other requests, and on patient ones.
+    pressures: [Pressure; 2],
+    rank_at: Time,
+}
+
+impl Line {
+    /// No request is shed before it has waited this long.
+    pub const PATIENCE: Duration = Duration::from_millis(250);
+
+    pub fn usage(&self, now: Time, tenant: TenantTag) -> f32 {
+        self.usage.of(now, tenant)
+    }
+
+    /// Where a request would stand if it were served now.
+    pub(super) fn standing(&self, now: Time, ask: &Ask) -> Standing {
+        Standing {
+            priority: ask.priority,
+            usage: self.usage(now, ask.tenant) + knob!("OWN", 0.5) * ask.cost / ask.weight,
+            new_work: (!ask.is_turn).then(|| knob!("HANDICAP", 1.0) * self.new_work.at(now)),
+            ..Standing::default()
+        }
+    }
+
+    /// Charges for a request that goes ahead, whether or not it has waited.
+    pub fn serve(&mut self, now: Time, ask: &Ask) {
+        self.usage.account(now, ask.tenant).add(now, ask.cost / ask.weight);
+        self.served.add(now, ask.cost);
+        if !ask.is_turn {
+            self.new_work.add(now, ask.cost / ask.weight);
+        }
+    }
+
+    /// Takes back what is left of a charge that was made `then`.
+    pub(super) fn refund(&mut self, now: Time, then: Time, ask: &Ask) {
+        let mut charge = Fading::default();
+        charge.add(then, ask.cost / ask.weight);
+        self.usage.account(now, ask.tenant).add(now, -charge.at(now));
+    }
+
+    /// Adds so much to a tenant's usage in every second from now on, for what it holds.
+    pub(super) fn set_rent(&mut self, now: Time, tenant: TenantTag, per_s: f32) {
+        self.usage.account(now, tenant).set_rate(now, per_s);
+    }
+
+    /// Returns the key by which the request must [leave](Self::leave).
+    pub fn join(&mut self, now: Time, ask: Ask) -> usize {
+        let usage = self.usage(now, ask.tenant) + knob!("OVEROWN", 0.5) * ask.cost / ask.weight;
+        let [work, weighed] = &mut self.pressures[usize::from(ask.is_patient)].held;
+        work.add(now, ask.cost);
+        weighed.add(now, ask.cost * usage);
+        let key = self.waiters.insert(Waiter { ask, since: now, ahead: 0.0 });
+        self.rank(now);
+        key
+    }
+
+    /// A request's cost changes when another computes its prefix.
+    pub(super) fn revise(&mut self, key: usize, ask: Ask) {
+        self.waiters[key].ask = ask;
+    }
+
+    pub fn leave(&mut self, key: usize) {
+        self.waiters.remove(key);
+    }
+
+    pub(super) fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
+        self.pressures[usize::from(is_patient)].overload.lull(now).is_some()
+    }
+
+    /// Whether there is an overload, and the tenant has had its share.
+    pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
+        self.is_overloaded(now, false)
+            && self.pressures[0].is_over_share(now, self.usage(now, tenant))
+    }
+
+    /// Whether a request is to be refused. Ask at least once in every [`Self::PATIENCE`].
+    pub fn is_shed(&mut self, now: Time, key: usize) -> bool {
+        self.rank(now);
+        let Waiter { ask, since, ahead } = self.waiters[key];
+        let usage = self.usage(now, ask.tenant) + knob!("OVEROWN", 0.5) * ask.cost / ask.weight;
+        let pressure = &mut self.pressures[usize::from(ask.is_patient)];
+        let Some(lull) = pressure.overload.lull(now) else { return false };
+        let kept_s = if pressure.is_over_share(now, usage) {
+            knob!("KEPT0", 0.25)
+        } else {
+            knob!("KEPT1", 2.5)
+        };
+        let kept = (kept_s + knob!("RELAX", 0.5) * lull.as_secs_f32()) * self.served.share(now);
+        let is_stale = pressure.is_over_share(now, usage)
+            && ahead > 0.0
+            && (now - since).as_secs_f32() > knob!("STALE", 100.0);
+        let is_shed = (ahead > kept || is_stale) && now - since >= Self::PATIENCE;
+        if is_shed {
+            pressure.overload.confirm(now);
+        }
+        is_shed
+    }
+
+    /// It takes a few hundredths of a core at most, however long the line is.
+    fn rank(&mut self, now: Time) {
+        if now < self.rank_at {
+            return;
+        }
+        self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
+        let new_work = knob!("HANDICAP", 1.0) * self.new_work.at(now);
+        let mut order = Vec::from_iter(self.waiters.iter_mut().map(|(_, waiter)| (0.0, waiter)));
+        order.sort_by_key(|(_, it)| {
+            (
+                it.ask.tenant.0,
+                it.ask.priority,
+                !it.ask.is_turn,
+                if it.ask.is_turn && knob!("LIFO", 0.0) > 0.0 {
+                    u64::MAX - it.since.as_nanos()
+                } else {
+                    it.since.as_nanos()
+                },
+            )
+        });
+        for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
+            let mut usage = self.usage.of(now, own[0].1.ask.tenant);
+            for (finish, Waiter { ask, .. }) in own {
+                usage += ask.cost / ask.weight;
+                *finish = usage - knob!("RANKOWN", 0.5) * ask.cost / ask.weight
+                    + if ask.is_turn { 0.0 } else { new_work };
+            }
+        }
+        order.sort_by(|(a, first), (b, second)| {
+            let by_class = first.ask.priority.cmp(&second.ask.priority);
+            by_class.then(a.total_cmp(b)).then(first.since.cmp(&second.since))
+        });
+        let mut lines = [(Duration::ZERO, 0.0); 2];
+        for (_, waiter) in order {
+            let (longest, work) = &mut lines[usize::from(waiter.ask.is_patient)];
+            waiter.ahead = *work;
+            (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
+        }
+        for (pressure, (longest, work)) in self.pressures.iter_mut().zip(lines) {
+            pressure.overload.observe(now, longest, work, self.served.share(now));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(10);
+
+    fn ask(tenant: u64, cost: f32) -> Ask {
+        Ask { tenant: TenantTag(tenant), cost, ..Ask::default() }
+    }
+
+    /// Serves one unit of cost in each step for 8 s, turns first and otherwise in order of arrival.
+    /// Returns what was shed, with the steps at which it came and went.
+    fn shed(arrivals: impl Fn(u32) -> Vec<Ask>) -> Vec<(Ask, u32, u32)> {
+        let (mut line, mut waiting, mut shed, mut busy) = (Line::default(), vec![], vec![], 0.0);
+        for step in 0..800 {
+            let now = Time::ZERO + step * STEP;
+            waiting.extend(arrivals(step).into_iter().map(|it| (line.join(now, it), it, step)));
+            waiting.sort_by_key(|it| !it.1.is_turn);
+            if busy <= step as f32 && !waiting.is_empty() {
+                let (key, ask, _) = waiting.remove(0);
+                line.leave(key);
+                line.serve(now, &ask);
+                busy = step as f32 + ask.cost;
+            }
+            for (key, ask, came) in
+                Vec::from_iter(waiting.extract_if(.., |it| line.is_shed(now, it.0)))
+            {
+                line.leave(key);
+                shed.push((ask, came, step));
+            }
+        }
+        shed
+    }
+
+    #[test]
+    fn a_burst_is_no_overload_however_long_it_takes_to_serve() {
+        let count = |step| if step == 0 { 1000 } else { step as usize % 2 };
+        assert!(shed(|step| vec![ask(0, 1.0); count(step)]).is_empty());
+    }
+
+    #[test]
+    fn an_overload_sheds_nothing_for_two_seconds_and_then_at_once_from_any_number_of_tenants() {
+        for tenants in [1, 7, 600] {
+            let shed = shed(|step| vec![ask(u64::from(step) % tenants, 5.0)]);
+            assert!(shed.len() > 500 && shed[0].2 >= 200, "{tenants}");
+            let mut waits =
+                Vec::from_iter(shed.iter().filter(|it| it.1 > 300).map(|it| it.2 - it.1));
+            waits.sort_unstable();
+            assert!(waits[waits.len() / 2] < 50, "{tenants}");
+        }
+    }
+
+    #[test]
+    fn a_flood_sheds_neither_its_own_turns_nor_a_quiet_tenants_long_prompts() {
+        let shed = shed(|step| {
+            let turn = (step % 4 == 0).then_some(Ask { is_turn: true, ..ask(0, 1.0) });
+            let long = [ask(1, 60.0); 2].into_iter().filter(|_| step == 400);
+            turn.into_iter().chain(long).chain([ask(0, 3.0)]).collect()
+        });
+        assert!(shed.len() > 400 && shed.iter().all(|it| it.0.cost == 3.0));
+    }
+
+    #[test]
+    fn a_patient_tenants_backlog_does_not_get_anothers_burst_shed() {
+        let shed = shed(|step| match step {
+            400 => vec![ask(1, 10.0); 40],
+            _ => vec![Ask { is_patient: true, ..ask(0, 3.0) }],
+        });
+        assert!(!shed.is_empty() && shed.iter().all(|it| it.0.is_patient));
+    }
+}
