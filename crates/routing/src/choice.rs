@@ -56,7 +56,6 @@ pub struct Search<'a> {
     pub left: Duration,
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,
-    pub is_overloaded: bool,
     /// It has not looked before.
     pub is_first: bool,
     /// It has a worker, and only looks for a better one.
@@ -80,7 +79,7 @@ impl Search<'_> {
         if !self.is_paced() && self.left.as_secs_f32() < knob!("LAST", 6.0) {
             return self.left;
         }
-        let most = if self.is_overloaded { knob!("OGAIN", 3.0) } else { knob!("GAIN", 5.0) };
+        let most = if self.standing.is_overloaded { knob!("OGAIN", 3.0) } else { knob!("GAIN", 5.0) };
         Duration::from_secs_f32(
             most * self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)),
         )
@@ -88,7 +87,7 @@ impl Search<'_> {
 
     /// Work that has lost its worker has been let in before.
     fn is_paced(&self) -> bool {
-        self.is_overloaded && self.standing.priority >= Priority::Interactive
+        self.standing.is_overloaded && self.standing.priority >= Priority::Interactive
     }
 
     /// The longest wait at a worker that keeps the deadline.
@@ -155,7 +154,6 @@ impl Pool {
         ticket.price(Cost { computed: uncached, cached: query.tokens as u32 - uncached, stored });
         let network;
         (choice.search.standing, network) = ticket.look(query.now, search.standing.priority);
-        choice.search.is_overloaded = network.is_overloaded;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
         let best = choice.best(&network, &is_wanted)?;
@@ -243,7 +241,7 @@ impl Choice<'_> {
         candidates.retain(|it| it.estimate.has_room && is_wanted(it));
         // Such a wait is short, and no sign of an overload.
         let gives_way = candidates.extract_if(.., |it| it.is_claimed).count() > 0;
-        if gives_way && candidates.is_empty() && !search.is_overloaded {
+        if gives_way && candidates.is_empty() && !search.standing.is_overloaded {
             return Err(Obstacle::Stranded);
         }
         let memory = pool.common.lock().memory;
@@ -285,7 +283,7 @@ impl Choice<'_> {
         }
         let excess_s = long_s / spare
             - (knob!("PACE0", 0.7)
-                + knob!("PACE1", 1.0) * estimate.service().min(SMALL_PROMPT_S)
+                + knob!("PACE1", 0.5) * estimate.service().min(SMALL_PROMPT_S)
                 + search.gain().as_secs_f32());
         let Estimate { lane, compute, .. } = estimate;
         let slowed_s = (lane.peers[1] + compute.seconds) / lane.spare.max(knob!("FITSPARE", 0.4))

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use quillpath_core::DEADLINE;
 use quillpath_core::{TenantTag, Time};
 use quillpath_prompt::BadRequest;
-use quillpath_routing::admission::Overload;
+use quillpath_routing::admission::{self, Ask};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::Instant;
@@ -46,7 +46,7 @@ pub struct Lines {
     cores: usize,
     opened: Instant,
     all: [Arc<Semaphore>; 4],
-    overloads: [Mutex<Overload>; 4],
+    waiting: [Mutex<admission::Line>; 4],
 }
 
 /// One tenant's turns.
@@ -56,6 +56,14 @@ pub struct Turns {
     own: [Arc<Semaphore>; 4],
     pub reading: Throttle,
     pub writing: Throttle,
+}
+
+struct Place<'a>(&'a Mutex<admission::Line>, usize);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.lock().leave(self.1);
+    }
 }
 
 /// For short pieces of work on the sockets' threads.
@@ -78,7 +86,7 @@ fn one_tenants_turns(cores: usize) -> [usize; 4] {
 impl Lines {
     pub fn new(cores: usize) -> Arc<Self> {
         let all = one_tenants_turns(cores).map(|turns| Semaphore::new(2 * turns).into());
-        Arc::new(Self { cores, opened: Instant::now(), all, overloads: Default::default() })
+        Arc::new(Self { cores, opened: Instant::now(), all, waiting: Default::default() })
     }
 
     fn now(&self) -> Time {
@@ -107,21 +115,22 @@ impl Turns {
             let any = self.lines.all[line as usize].clone().acquire_owned().await;
             [own, any].map(|turn| turn.expect("no line is ever closed"))
         });
-        let overload = &self.lines.overloads[line as usize];
+        let waiting = &self.lines.waiting[line as usize];
+        let ask = Ask { tenant: self.tenant, is_patient: !patience.extra.is_zero(), ..Ask::default() };
         if let Some(turn) = turn.as_mut().now_or_never() {
-            overload.lock().passed(self.lines.now(), self.tenant, 1, false);
+            waiting.lock().serve(self.lines.now(), &ask);
             return Ok(turn);
         }
         // It waits on the same terms as at the router's door.
-        overload.lock().held(self.lines.now(), self.tenant, 1);
+        let place = Place(waiting, waiting.lock().join(self.lines.now(), ask));
         loop {
-            if let Ok(turn) = tokio::time::timeout(Overload::PATIENCE, &mut turn).await {
-                overload.lock().passed(self.lines.now(), self.tenant, 1, true);
+            if let Ok(turn) = tokio::time::timeout(admission::Line::PATIENCE, &mut turn).await {
+                waiting.lock().serve(self.lines.now(), &ask);
                 return Ok(turn);
             }
             let Patience { since, extra } = patience;
-            let is_late = since.elapsed() + Overload::PATIENCE >= DEADLINE + extra;
-            if is_late || extra.is_zero() && overload.lock().blames(self.lines.now(), self.tenant) {
+            let is_late = since.elapsed() + admission::Line::PATIENCE >= DEADLINE + extra;
+            if is_late || extra.is_zero() && waiting.lock().is_shed(self.lines.now(), place.1) {
                 return Err(RefusalKind::Tokenising.into());
             }
         }

@@ -22,8 +22,9 @@ pub(super) struct Flow {
     /// As its newest job has it. Of the flows that are overdue, the lightest goes first.
     usage: f32,
     new_work: Option<f32>,
-    /// How much longer its jobs give way to shorter ones: for about their own length, or for
-    /// several times that if they are cold prompts.
+    is_overloaded: bool,
+    /// How long its most pressing job gives way to shorter ones, and how long it has. That is about
+    /// its own length, or several times that for a cold prompt.
     slack: f32,
     waited: f32,
     /// Those by which its first job and its last are ordered.
@@ -43,6 +44,7 @@ impl Flow {
             seconds,
             usage: standing.usage * (-waited * knob!("FADE", 1.0) / Standing::memory_s()).exp(),
             new_work: standing.new_work,
+is_overloaded: standing.is_overloaded,
             slack: (0.03 + each + 2.0 * each * each).min(knob!("SLACK", 2.0)),
             waited,
             lengths: [each * youth; 2],
@@ -59,6 +61,7 @@ impl Flow {
 
     pub fn add(&mut self, newer: &Self) {
         self.seconds += newer.seconds;
+self.is_overloaded = newer.is_overloaded;
         (self.usage, self.new_work) = (newer.usage, newer.new_work);
         if newer.slack - newer.waited < self.slack - self.waited {
             (self.slack, self.waited) = (newer.slack, newer.waited);
@@ -67,39 +70,28 @@ impl Flow {
             [self.lengths[0].min(newer.lengths[0]), self.lengths[1].max(newer.lengths[1])];
     }
 
-    /// Whether so many `times` its usage is less than another's.
-    pub fn is_lighter(&self, times: f32, other: &Self) -> bool {
-        times * self.ratio(other) < 1.0
-    }
-    fn ratio(&self, other: &Self) -> f32 {
+    /// Its usage as a part of another's. Under 1, it is the lighter.
+    pub fn usage_over(&self, other: &Self) -> f32 {
         let usage = |it: &Self, rival: &Self| {
-            it.usage
-                + it.new_work.filter(|_| rival.new_work.is_none()).unwrap_or(0.0)
-                    * if it.lengths[0] == 0.0 { knob!("AGED", 1.0) } else { 1.0 }
+            it.usage + it.new_work.filter(|_| rival.new_work.is_none()).unwrap_or(0.0)
         };
         usage(self, other) / usage(other, self)
     }
 
     /// How soon it goes ahead of another that is shorter, or has aged, if it ever does.
     pub fn passes_in(&self, other: &Self) -> Option<f32> {
-        let may_pass = self.is_lighter(
-            match (self.is_long, other.is_long) {
-                (true, true) => knob!("LL", 1.0),
-                (false, false) => knob!("SS", 1.0),
-                _ => 1.0,
-            },
-            other,
-        );
+        let (part, is_overloaded) = (self.usage_over(other), self.is_overloaded || other.is_overloaded);
         let is_rival = self.priority == other.priority
             && self.priority != Priority::Accepted
             && (self.tenant != other.tenant
-                || knob!("SELF", 0.0) > 0.0 && self.new_work.is_none() && other.new_work.is_some());
-        let is_at_once = !self.is_long && other.is_long;
-        (is_rival && may_pass).then_some(if is_at_once {
-            0.0
-        } else {
-            (self.slack * self.ratio(other).powf(knob!("POW", 1.0)) - self.waited).max(0.0)
-        })
+                || is_overloaded && self.new_work.is_none() && other.new_work.is_some());
+        // Passing sooner would cost a healthy fleet the gain of serving the shortest first.
+        let slack = match (self.is_long, other.is_long) {
+            (false, true) => 0.0,
+            _ if is_overloaded => self.slack * part,
+            _ => self.slack,
+        };
+        (is_rival && part < if self.is_long && !is_overloaded { knob!("LL", 1.0) } else { 1.0 }).then_some((slack - self.waited).max(0.0))
     }
 
     /// The seconds of its work that are shorter than `length`, if they are spread evenly.
@@ -156,7 +148,7 @@ impl Backlog {
     pub fn is_plausible(&self) -> bool {
         let is_sound = |it: &Flow| {
             it.seconds >= 0.0
-                && (it.seconds + it.usage + it.new_work.unwrap_or(0.0) + it.slack + it.lengths[1])
+                && (it.seconds + it.usage + it.new_work.unwrap_or(0.0) + it.slack + it.waited + it.lengths[1])
                     .is_finite()
         };
         (0.0..=1.0).contains(&self.short_share) && self.flows.iter().all(is_sound)
@@ -191,7 +183,8 @@ impl Backlog {
             ahead += before;
             heavier += if passes_in > Some(0.0) { shorter } else { 0.0 };
             outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
-            if !new.is_lighter(knob!("FAR", 2.0), flow) {
+            let is_far_heavier = knob!("FAR", 2.0) * new.usage_over(flow) < 1.0;
+if !is_far_heavier {
                 outlook.peers[usize::from(flow.is_long)] += flow.seconds;
             }
             outlook.overtaken += if both_long { flow.seconds - before.max(shorter) } else { 0.0 };

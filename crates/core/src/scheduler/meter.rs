@@ -25,10 +25,14 @@ impl Meter {
         *self = Self { at: now, share: self.share(now) + seconds / MEMORY_S };
     }
 
-    /// Counts a job as it arrives, so that the share falls as soon as a burst ends.
+    pub fn raise_to(&mut self, now: Time, share: f32) {
+        *self = Self { at: now, share: self.share(now).max(share) };
+    }
+
+    /// Counts a short job or a turn as it arrives, so that the share falls as soon as a burst ends.
     pub fn add_short(&mut self, now: Time, work: &Work) {
         let goes_first = (!work.is_long
-            || work.standing.new_work.is_none() && crate::knob!("LONGTURN", 1.0) > 0.0)
+            || work.standing.new_work.is_none())
             && work.standing.priority != Priority::Batch;
         self.add(now, if goes_first { work.seconds } else { 0.0 });
     }

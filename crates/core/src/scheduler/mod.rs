@@ -67,6 +67,8 @@ pub struct Standing {
     /// The same for all tenants' new work, unless the job is a *turn*, whose prompt is mostly cached.
     /// Against a turn it counts on top of `usage`, so turns go first until they leave little over.
     pub new_work: Option<f32>,
+    /// Its router has found an overload, in which fairness counts for more than short waits.
+    pub is_overloaded: bool,
     /// Its tenant keeps more requests open than most, so it may not take the last of anything.
     pub is_heavy: bool,
     pub answers: Answers,
@@ -77,7 +79,7 @@ impl Standing {
     /// count for little.
     pub const MEMORY_S: f32 = 8.0;
     pub fn memory_s() -> f32 {
-        crate::knob!("MEMORY", 8.0)
+        crate::knob!("MEMORY", 16.0)
     }
 
     /// Whether the job has to leave the reserved seats to others.

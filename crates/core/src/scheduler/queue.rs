@@ -49,6 +49,6 @@ pub fn next<T>(ready: impl Iterator<Item = (T, Work)>) -> Option<T> {
     })?;
     let first = flows[shortest].0;
     let due = all().filter(|&(at, it)| at == shortest || it.passes_in(&first) == Some(0.0));
-    let (lightest, _) = due.reduce(|a, b| if b.1.is_lighter(1.0, a.1) { b } else { a })?;
+    let (lightest, _) = due.reduce(|a, b| if b.1.usage_over(a.1) < 1.0 { b } else { a })?;
     Some(flows.swap_remove(lightest).1)
 }

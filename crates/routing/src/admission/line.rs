@@ -80,6 +80,7 @@ impl Line {
             priority: ask.priority,
             usage: self.usage(now, ask.tenant) + knob!("OWN", 0.5) * ask.cost / ask.weight,
             new_work: (!ask.is_turn).then(|| knob!("HANDICAP", 1.0) * self.new_work.at(now)),
+is_overloaded: self.is_overloaded(now, ask.is_patient),
             ..Standing::default()
         }
     }
@@ -129,8 +130,8 @@ impl Line {
         self.waiters.len()
     }
 
-    pub fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
-        self.pressures[usize::from(is_patient)].overload.lull(now).is_some()
+    fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
+        self.pressures[usize::from(is_patient)].overload.kept_s(now).is_some()
     }
 
     /// Whether there is an overload, and the tenant has had its share.
@@ -145,19 +146,12 @@ impl Line {
         let Waiter { ask, since, ahead } = self.waiters[key];
         let usage = self.usage(now, ask.tenant) + knob!("OVEROWN", 0.5) * ask.cost / ask.weight;
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
-        let Some(lull) = pressure.overload.lull(now) else { return false };
-        let kept_s = if pressure.is_over_share(now, usage) {
-            knob!("KEPT0", 0.25)
-        } else {
-            knob!("KEPT1", 2.5)
-        };
-        let kept = (kept_s + knob!("RELAX", 0.5) * lull.as_secs_f32()) * self.served.share(now);
-        let is_stale = pressure.is_over_share(now, usage)
-            && ahead > 0.0
-            && (now - since).as_secs_f32() > knob!("STALE", 100.0);
-        let is_shed = (ahead > kept || is_stale) && now - since >= Self::PATIENCE;
+        let Some(kept_s) = pressure.overload.kept_s(now) else { return false };
+        let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { knob!("KEPT1", 2.0) };
+        let per_s = self.served.share(now);
+        let is_shed = ahead > kept_s * per_s && now - since >= Self::PATIENCE;
         if is_shed {
-            pressure.overload.confirm(now);
+            pressure.overload.note_shed(now, ask.cost / per_s);
         }
         is_shed
     }
@@ -170,18 +164,7 @@ impl Line {
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
         let new_work = knob!("HANDICAP", 1.0) * self.new_work.at(now);
         let mut order = Vec::from_iter(self.waiters.iter_mut().map(|(_, waiter)| (0.0, waiter)));
-        order.sort_by_key(|(_, it)| {
-            (
-                it.ask.tenant.0,
-                it.ask.priority,
-                !it.ask.is_turn,
-                if it.ask.is_turn && knob!("LIFO", 0.0) > 0.0 {
-                    u64::MAX - it.since.as_nanos()
-                } else {
-                    it.since.as_nanos()
-                },
-            )
-        });
+order.sort_by_key(|(_, it)| (it.ask.tenant.0, it.ask.priority, !it.ask.is_turn, it.since));
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
             let mut usage = self.usage.of(now, own[0].1.ask.tenant);
             for (finish, Waiter { ask, .. }) in own {

@@ -237,8 +237,7 @@ impl Ticket {
             let standing = Standing { is_heavy, answers, ..state.line.standing(now, &ask) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
-            let is_overloaded = state.line.is_overloaded(now, ask.is_patient);
-            (standing, Network { must_yield, is_overloaded, ..state.window.network(now) })
+            (standing, Network { must_yield, ..state.window.network(now) })
         })
     }
 

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use quillpath_core::scheduler::Meter;
 use quillpath_core::{DEADLINE, Time, knob};
 
 /// The promises allow no shedding before an overload has lasted this long.
 const LASTING: Duration = Duration::from_secs(2);
-/// It is over once nothing has had to be shed for this long.
-const CALM: Duration = Duration::from_secs(6);
+/// The seconds of work that a line keeps while it sheds as much as it serves, or more. It keeps more in
+/// proportion as it sheds less, or chance would keep an overload going. At the second it is over.
+const KEPT_S: [f32; 2] = [0.25, 4.0];
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A line is overloaded once a request has waited in it for two seconds, and in each of them more
@@ -17,8 +19,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) struct Overload {
     /// The work that was waiting at some moments of the last seconds.
     samples: VecDeque<(Time, f32)>,
-    /// When the overload last showed itself.
-    seen: Option<Time>,
+    /// The work that was shed, in the seconds that serving it would have taken.
+    shed: Meter,
 }
 
 impl Overload {
@@ -34,16 +36,18 @@ impl Overload {
         if longest.as_secs_f32() >= knob!("OLDEST", 2.0) && has_grown
             || longest >= DEADLINE - LASTING / 4
         {
-            self.confirm(now);
+self.shed.raise_to(now, knob!("SEED", 0.5));
         }
     }
 
-    pub fn confirm(&mut self, now: Time) {
-        self.seen = Some(now);
+    pub fn note_shed(&mut self, now: Time, seconds: f32) {
+        let mut shed = self.shed;
+        shed.add(now, seconds);
+        self.shed.raise_to(now, shed.share(now).min(knob!("CAP", 1.0)));
     }
 
-    /// For how long it has not shown itself, unless there is none.
-    pub fn lull(&self, now: Time) -> Option<Duration> {
-        self.seen.map(|seen| now - seen).filter(|&lull| lull < CALM.mul_f32(knob!("CALM", 1.0)))
+    /// The seconds of work that the line keeps, if it is overloaded.
+    pub fn kept_s(&self, now: Time) -> Option<f32> {
+        Some(knob!("KEPT0", 0.25) / self.shed.share(now)).filter(|&it| it < knob!("END", KEPT_S[1]))
     }
 }

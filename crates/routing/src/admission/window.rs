@@ -184,18 +184,6 @@ impl Window {
             self.samples.push_back((now, None));
         }
         self.judge(now);
-        if quillpath_core::knob!("LOG", 0.0) > 1.0 {
-            eprintln!(
-                "W {:.1} {:p} lim {:?} drain {:?} delay {:.2} dist {:.2} samples {} work {work}",
-                now.as_nanos() as f64 / 1e9,
-                self,
-                self.limit.as_ref().map(|it| it.work),
-                self.limit.as_ref().map(|it| it.draining.is_some()),
-                self.delay_s,
-                self.distance_s,
-                self.samples.len()
-            );
-        } // LOG
     }
 
     /// Judges the samples that have had time to return. One that has not counts at its age, since
@@ -266,7 +254,6 @@ impl Window {
         Network {
             is_limited: self.is_limited(),
             must_yield: false,
-            is_overloaded: false,
             wants_sample: now >= self.next_sample,
             delay_s: delay_s.max(self.fetch_delay_s - self.distance_s).max(least_s),
             distance_s: self.distance_s,
@@ -281,8 +268,6 @@ pub struct Network {
     /// The router was cut off, and its links come back one at a time. Until the answers that were
     /// stranded go on, new requests leave them those links.
     pub must_yield: bool,
-    /// Work is then let in only as fast as the fleet can do it.
-    pub is_overloaded: bool,
     pub(super) wants_sample: bool,
     pub(super) delay_s: f32,
     pub(super) distance_s: f32,

@@ -126,7 +126,7 @@ impl Request {
                 self.attempts.lead.iter_mut().for_each(|it| (it.heard, it.owed_from) = (now, None));
                 (self.obstacle, self.journey.has_new_head) = (None, true);
                 self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
-                self.ticket.iter().for_each(|ticket| ticket.served(now, super::ENGINE_STEPS));
+                self.ticket.iter().for_each(|ticket| ticket.seated(now));
                 return Ok(None);
             }
             Input::Update(_, Update::Refused(_) | Update::Declined(_)) => {

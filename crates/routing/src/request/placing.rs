@@ -108,7 +108,6 @@ impl Request {
             waited: now - self.waiting_since,
             left: self.deadline() - now,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
-            is_overloaded: false,
             is_first: self.ticket.is_none(),
             is_placed: self.attempts.lead.is_some(),
             lender: self.attempts.lead.as_ref().filter(|it| !it.is_doubted).map(|it| it.slot),

@@ -227,12 +227,7 @@ impl Requests {
                 open.request.delivered(post.now);
                 post.send(open.client, Message::Tokens(ask, tokens));
             }
-            Some(Output::Refuse(e)) => {
-                if quillpath_core::knob!("LOG", 0.0) > 0.0 {
-                    eprintln!("{} R{e:?}", post.now.as_nanos() / 1_000_000_000);
-                }
-                post.send(open.client, Message::Refusal(ask))
-            }
+            Some(Output::Refuse(_)) => post.send(open.client, Message::Refusal(ask)),
             Some(Output::Begin | Output::Relayed(_)) => unreachable!("no engine is simulated"),
             None => {}
         }
@@ -279,12 +274,7 @@ impl Requests {
                         self.jobs.remove(&job);
                     }
                 }
-                Command::Count(e) => {
-                    if quillpath_core::knob!("LOG", 0.0) > 0.0 {
-                        eprintln!("{} {e:?}", post.now.as_nanos() / 1_000_000_000);
-                    }
-                    self.attempt_errors += 1
-                }
+                Command::Count(_) => self.attempt_errors += 1,
                 Command::Choose(_) => {}
             }
         }
