@@ -52,14 +52,3 @@ pub const PROOF_LIFE: Duration = Duration::from_secs(2);
 pub const DIGEST_BYTES: usize = 16;
 pub mod finish;
 pub mod stop;
-
-/// Reads a constant from the environment, while it is being chosen.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $name)).map_or($usual, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

@@ -11,7 +11,6 @@ use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
 use crate::admission::{Cost, Network, Ticket};
 use quillpath_core::DEADLINE;
-use quillpath_core::knob;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::{Claim, Demand, Estimate, Priority, SHORT_TOKENS, Standing};
 use quillpath_core::wire::Slot;
@@ -25,7 +24,14 @@ use quillpath_index::stream::Leases;
 const SAMPLES: [usize; 2] = [4, 96];
 /// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
 /// would wait longer stays at the door, so an overload leaves little at workers to drain.
-pub(super) const QUEUE_S: f32 = 0.7;
+const QUEUE_S: f32 = 0.7;
+/// Being held would add so much to that by the request's deadline. It gains no faster, or a backlog
+/// would reach the workers before an overload was known.
+const GAIN: Duration = Duration::from_secs(5);
+/// With no overload and so little time left, a request takes any wait that keeps its deadline.
+const LAST_CALL: Duration = Duration::from_secs(6);
+/// Long jobs get at least this share of a worker, since short ones give way or go elsewhere.
+const LEAST_SPARE: f32 = 0.25;
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
@@ -74,15 +80,12 @@ impl Search<'_> {
         patience_s.min(self.left_s(estimate))
     }
 
-    /// What being held has gained it. Under the usual deadline, that is all of its wait.
+    /// What being held has gained it.
     fn gain(&self) -> Duration {
-        if !self.is_paced() && self.left.as_secs_f32() < knob!("LAST", 6.0) {
+        if !self.is_paced() && self.left < LAST_CALL {
             return self.left;
         }
-        let most = if self.standing.is_overloaded { knob!("OGAIN", 3.0) } else { knob!("GAIN", 5.0) };
-        Duration::from_secs_f32(
-            most * self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)),
-        )
+        GAIN.mul_f32(self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)))
     }
 
     /// Work that has lost its worker has been let in before.
@@ -99,17 +102,11 @@ impl Search<'_> {
 
     fn takes(&self, candidate: &Candidate) -> bool {
         let estimate = &candidate.estimate;
-        // Shorter jobs could go on passing one another, and leave seconds of work to drain. So all
-        // of them count in an overload, and the dearest are kept out first.
+        // Short jobs could go on passing one another, and leave seconds of work to drain. So all
+        // of them count in an overload.
         let is_full = self.is_paced()
             && !estimate.compute.is_long
-            && estimate.lane.peers[0]
-                > QUEUE_S
-                    * (1.0
-                        - knob!("DEAR", 0.0) * candidate.tokens.computed as f32
-                            / SHORT_TOKENS as f32)
-                    * knob!("SHORTQ", 0.5)
-                    + self.gain().as_secs_f32();
+            && estimate.lane.peers[0] > QUEUE_S / 2.0 + self.gain().as_secs_f32();
         !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
     }
 }
@@ -278,21 +275,10 @@ impl Choice<'_> {
         }
         let (mut long_s, mut spare) = (0.0, f32::EPSILON);
         for Candidate { estimate: Estimate { lane, .. }, .. } in self.sample().take(SAMPLES[1]) {
-            (long_s, spare) =
-                (long_s + lane.peers[1], spare + lane.spare.max(knob!("SPARE", 0.25)));
+            (long_s, spare) = (long_s + lane.peers[1], spare + lane.spare.max(LEAST_SPARE));
         }
-        let excess_s = long_s / spare
-            - (knob!("PACE0", 0.7)
-                + knob!("PACE1", 0.5) * estimate.service().min(SMALL_PROMPT_S)
-                + search.gain().as_secs_f32());
-        let Estimate { lane, compute, .. } = estimate;
-        let slowed_s = (lane.peers[1] + compute.seconds) / lane.spare.max(knob!("FITSPARE", 0.4))
-            - compute.seconds;
-        let excess_s = if lane.peers[1] > 0.0 {
-            excess_s.max(knob!("FIT", 0.0) * slowed_s - search.left_s(estimate))
-        } else {
-            excess_s
-        };
+        let patience_s = QUEUE_S + estimate.service().min(SMALL_PROMPT_S);
+        let excess_s = long_s / spare - patience_s - search.gain().as_secs_f32();
         if excess_s > 0.0 { Err(Obstacle::Workers { excess_s }) } else { Ok(()) }
     }
 

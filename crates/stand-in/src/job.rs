@@ -20,6 +20,10 @@ use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Spa
 const TOKENS_GRACE: Duration = Duration::from_millis(250);
 /// The seconds that a notice of a turn is taken to give.
 const NOTICE_S: f32 = 2.0;
+/// A job that has begun to compute is hurried when it can wait for only so many more seconds, unless
+/// it would hold others up for longer than the second.
+const LAST_CALL_S: f32 = 0.75;
+const FINISHING_S: f32 = 3.0;
 
 /// What the lane could compute for a job. Attention needs all that comes before a block, so there
 /// is no way to name a part in the middle.
@@ -234,10 +238,8 @@ impl PrefillJob {
     pub fn own_priority(&self, now: Time, paces: &Paces) -> Priority {
         let Terms { standing, patience_s, .. } = self.terms;
         let is_due = |patience_s| {
-            self.waited(now, paces).as_secs_f32() + quillpath_core::knob!("CALL", 0.75)
-                >= patience_s
-                && self.tokens_to_compute() as f32
-                    <= quillpath_core::knob!("FINISH", 3.0) * paces.compute
+            self.waited(now, paces).as_secs_f32() + LAST_CALL_S >= patience_s
+                && self.tokens_to_compute() as f32 <= FINISHING_S * paces.compute
         };
         match standing.priority {
             Priority::Interactive if self.got.computed > 0 && patience_s.is_some_and(is_due) => {

@@ -116,7 +116,8 @@ impl Turns {
             [own, any].map(|turn| turn.expect("no line is ever closed"))
         });
         let waiting = &self.lines.waiting[line as usize];
-        let ask = Ask { tenant: self.tenant, is_patient: !patience.extra.is_zero(), ..Ask::default() };
+        let ask =
+            Ask { tenant: self.tenant, is_patient: !patience.extra.is_zero(), ..Ask::default() };
         if let Some(turn) = turn.as_mut().now_or_never() {
             waiting.lock().serve(self.lines.now(), &ask);
             return Ok(turn);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::queue::flows;
 use super::{Priority, Standing, Work};
-use crate::{TenantTag, knob};
+use crate::TenantTag;
 
 /// Once a short job or a long one has waited this long, it counts as ever shorter, so that others
 /// cannot hold it back for ever. The tiniest jobs, which delay it least, are the last to give way.
@@ -42,10 +42,13 @@ impl Flow {
             priority: standing.priority,
             is_long,
             seconds,
-            usage: standing.usage * (-waited * knob!("FADE", 1.0) / Standing::memory_s()).exp(),
-            new_work: standing.new_work,
-is_overloaded: standing.is_overloaded,
-            slack: (0.03 + each + 2.0 * each * each).min(knob!("SLACK", 2.0)),
+            usage: standing.usage * (-waited / Standing::MEMORY_S).exp(),
+            // A fleet that is nearly full would otherwise sacrifice its cold prompts.
+            new_work: standing
+                .new_work
+                .map(|it| if standing.is_overloaded { it } else { it * youth }),
+            is_overloaded: standing.is_overloaded,
+            slack: (0.03 + each + 2.0 * each * each).min(2.0),
             waited,
             lengths: [each * youth; 2],
         }
@@ -61,7 +64,7 @@ is_overloaded: standing.is_overloaded,
 
     pub fn add(&mut self, newer: &Self) {
         self.seconds += newer.seconds;
-self.is_overloaded = newer.is_overloaded;
+        self.is_overloaded = newer.is_overloaded;
         (self.usage, self.new_work) = (newer.usage, newer.new_work);
         if newer.slack - newer.waited < self.slack - self.waited {
             (self.slack, self.waited) = (newer.slack, newer.waited);
@@ -80,7 +83,8 @@ self.is_overloaded = newer.is_overloaded;
 
     /// How soon it goes ahead of another that is shorter, or has aged, if it ever does.
     pub fn passes_in(&self, other: &Self) -> Option<f32> {
-        let (part, is_overloaded) = (self.usage_over(other), self.is_overloaded || other.is_overloaded);
+        let (part, is_overloaded) =
+            (self.usage_over(other), self.is_overloaded || other.is_overloaded);
         let is_rival = self.priority == other.priority
             && self.priority != Priority::Accepted
             && (self.tenant != other.tenant
@@ -91,7 +95,7 @@ self.is_overloaded = newer.is_overloaded;
             _ if is_overloaded => self.slack * part,
             _ => self.slack,
         };
-        (is_rival && part < if self.is_long && !is_overloaded { knob!("LL", 1.0) } else { 1.0 }).then_some((slack - self.waited).max(0.0))
+        (is_rival && part < 1.0).then_some((slack - self.waited).max(0.0))
     }
 
     /// The seconds of its work that are shorter than `length`, if they are spread evenly.
@@ -148,7 +152,12 @@ impl Backlog {
     pub fn is_plausible(&self) -> bool {
         let is_sound = |it: &Flow| {
             it.seconds >= 0.0
-                && (it.seconds + it.usage + it.new_work.unwrap_or(0.0) + it.slack + it.waited + it.lengths[1])
+                && (it.seconds
+                    + it.usage
+                    + it.new_work.unwrap_or(0.0)
+                    + it.slack
+                    + it.waited
+                    + it.lengths[1])
                     .is_finite()
         };
         (0.0..=1.0).contains(&self.short_share) && self.flows.iter().all(is_sound)
@@ -183,8 +192,8 @@ impl Backlog {
             ahead += before;
             heavier += if passes_in > Some(0.0) { shorter } else { 0.0 };
             outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
-            let is_far_heavier = knob!("FAR", 2.0) * new.usage_over(flow) < 1.0;
-if !is_far_heavier {
+            let is_far_heavier = 2.0 * new.usage_over(flow) < 1.0;
+            if !is_far_heavier {
                 outlook.peers[usize::from(flow.is_long)] += flow.seconds;
             }
             outlook.overtaken += if both_long { flow.seconds - before.max(shorter) } else { 0.0 };

@@ -77,10 +77,7 @@ pub struct Standing {
 impl Standing {
     /// Service is forgotten with this time constant. It spans many cold prompts, or weights would
     /// count for little.
-    pub const MEMORY_S: f32 = 8.0;
-    pub fn memory_s() -> f32 {
-        crate::knob!("MEMORY", 16.0)
-    }
+    pub const MEMORY_S: f32 = 16.0;
 
     /// Whether the job has to leave the reserved seats to others.
     pub fn keeps_seats(&self) -> bool {

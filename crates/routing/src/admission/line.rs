@@ -10,7 +10,12 @@ use slab::Slab;
 use super::overload::Overload;
 use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
-use quillpath_core::{TenantTag, Time, knob};
+use quillpath_core::{TenantTag, Time};
+
+/// A tenant has had its share at this part of the mean usage of those that are kept waiting.
+const NEAR_SHARE: f32 = 0.8;
+/// For one that has not, the line may be so many seconds longer.
+const UNDER_SHARE_S: f32 = 2.0;
 
 /// What one request asks for.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +38,12 @@ impl Default for Ask {
     }
 }
 
+impl Ask {
+    fn charge(&self) -> f32 {
+        self.cost / self.weight
+    }
+}
+
 struct Waiter {
     ask: Ask,
     since: Time,
@@ -48,9 +59,8 @@ struct Pressure {
 }
 
 impl Pressure {
-    /// A fair share is what the tenants that are kept waiting get.
     fn is_over_share(&self, now: Time, usage: f32) -> bool {
-        usage * self.held[0].share(now) >= knob!("OVER", 0.8) * self.held[1].share(now)
+        usage * self.held[0].share(now) >= NEAR_SHARE * self.held[1].share(now)
     }
 }
 
@@ -74,30 +84,35 @@ impl Line {
         self.usage.of(now, tenant)
     }
 
+    /// Its tenant's usage halfway through the request, which favours neither long ones nor short ones.
+    fn usage_with(&self, now: Time, ask: &Ask) -> f32 {
+        self.usage(now, ask.tenant) + ask.charge() / 2.0
+    }
+
     /// Where a request would stand if it were served now.
     pub(super) fn standing(&self, now: Time, ask: &Ask) -> Standing {
         Standing {
             priority: ask.priority,
-            usage: self.usage(now, ask.tenant) + knob!("OWN", 0.5) * ask.cost / ask.weight,
-            new_work: (!ask.is_turn).then(|| knob!("HANDICAP", 1.0) * self.new_work.at(now)),
-is_overloaded: self.is_overloaded(now, ask.is_patient),
+            usage: self.usage_with(now, ask),
+            new_work: (!ask.is_turn).then(|| self.new_work.at(now)),
+            is_overloaded: self.is_overloaded(now, ask.is_patient),
             ..Standing::default()
         }
     }
 
     /// Charges for a request that goes ahead, whether or not it has waited.
     pub fn serve(&mut self, now: Time, ask: &Ask) {
-        self.usage.account(now, ask.tenant).add(now, ask.cost / ask.weight);
+        self.usage.account(now, ask.tenant).add(now, ask.charge());
         self.served.add(now, ask.cost);
         if !ask.is_turn {
-            self.new_work.add(now, ask.cost / ask.weight);
+            self.new_work.add(now, ask.charge());
         }
     }
 
     /// Takes back what is left of a charge that was made `then`.
     pub(super) fn refund(&mut self, now: Time, then: Time, ask: &Ask) {
         let mut charge = Fading::default();
-        charge.add(then, ask.cost / ask.weight);
+        charge.add(then, ask.charge());
         self.usage.account(now, ask.tenant).add(now, -charge.at(now));
     }
 
@@ -108,7 +123,7 @@ is_overloaded: self.is_overloaded(now, ask.is_patient),
 
     /// Returns the key by which the request must [leave](Self::leave).
     pub fn join(&mut self, now: Time, ask: Ask) -> usize {
-        let usage = self.usage(now, ask.tenant) + knob!("OVEROWN", 0.5) * ask.cost / ask.weight;
+        let usage = self.usage_with(now, &ask);
         let [work, weighed] = &mut self.pressures[usize::from(ask.is_patient)].held;
         work.add(now, ask.cost);
         weighed.add(now, ask.cost * usage);
@@ -144,10 +159,10 @@ is_overloaded: self.is_overloaded(now, ask.is_patient),
     pub fn is_shed(&mut self, now: Time, key: usize) -> bool {
         self.rank(now);
         let Waiter { ask, since, ahead } = self.waiters[key];
-        let usage = self.usage(now, ask.tenant) + knob!("OVEROWN", 0.5) * ask.cost / ask.weight;
+        let usage = self.usage_with(now, &ask);
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
         let Some(kept_s) = pressure.overload.kept_s(now) else { return false };
-        let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { knob!("KEPT1", 2.0) };
+        let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
         let per_s = self.served.share(now);
         let is_shed = ahead > kept_s * per_s && now - since >= Self::PATIENCE;
         if is_shed {
@@ -162,15 +177,14 @@ is_overloaded: self.is_overloaded(now, ask.is_patient),
             return;
         }
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
-        let new_work = knob!("HANDICAP", 1.0) * self.new_work.at(now);
+        let new_work = self.new_work.at(now);
         let mut order = Vec::from_iter(self.waiters.iter_mut().map(|(_, waiter)| (0.0, waiter)));
-order.sort_by_key(|(_, it)| (it.ask.tenant.0, it.ask.priority, !it.ask.is_turn, it.since));
+        order.sort_by_key(|(_, it)| (it.ask.tenant.0, it.ask.priority, !it.ask.is_turn, it.since));
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
             let mut usage = self.usage.of(now, own[0].1.ask.tenant);
             for (finish, Waiter { ask, .. }) in own {
-                usage += ask.cost / ask.weight;
-                *finish = usage - knob!("RANKOWN", 0.5) * ask.cost / ask.weight
-                    + if ask.is_turn { 0.0 } else { new_work };
+                usage += ask.charge();
+                *finish = usage - ask.charge() / 2.0 + if ask.is_turn { 0.0 } else { new_work };
             }
         }
         order.sort_by(|(a, first), (b, second)| {

@@ -28,7 +28,7 @@ use self::window::Window;
 pub use self::window::{MOST_DISTANCE, Network};
 use quillpath_core::scheduler::{Priority, SHORT_TOKENS, Standing};
 use quillpath_core::wire::Load;
-use quillpath_core::{TenantTag, Time, knob};
+use quillpath_core::{TenantTag, Time};
 
 /// A request's fixed messages load the network as much as so many tokens.
 const FIXED_TOKENS: u32 = 512;
@@ -222,17 +222,9 @@ impl Ticket {
     /// What a decision is to go by: where the request stands, and the state of the network.
     pub fn look(&self, now: Time, priority: Priority) -> (Standing, Network) {
         self.door.at(now, |state| {
-            let Entry { ref mut ask, charged, arrived, .. } = state.entries[self.key];
+            let Entry { ref mut ask, charged, .. } = state.entries[self.key];
             ask.priority = priority;
-            let ask = Ask {
-                cost: if charged.is_some() {
-                    0.0
-                } else {
-                    ask.cost
-                        * (1.0 - (now - arrived).as_secs_f32() * knob!("OWNFADE", 0.0)).max(0.0)
-                },
-                ..*ask
-            };
+            let ask = Ask { cost: charged.map_or(ask.cost, |_| 0.0), ..*ask };
             let (is_heavy, answers) = state.holdings.judge(now, ask.tenant, ask.weight);
             let standing = Standing { is_heavy, answers, ..state.line.standing(now, &ask) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
@@ -251,12 +243,8 @@ impl Ticket {
             }
             let entry = &mut state.entries[self.key];
             if entry.place.is_none() && !entry.is_called {
-                let level = (1.0 + standing.usage).log2().mul_add(knob!("LEVELS", 1.0), 0.0) as u32;
-                let is_over = if knob!("NEWLAST", 0.0) > 0.0 {
-                    !entry.ask.is_turn
-                } else {
-                    state.line.turns_away(now, entry.ask.tenant)
-                };
+                let level = (1.0 + standing.usage).log2() as u32;
+                let is_over = state.line.turns_away(now, entry.ask.tenant);
                 let place = (standing.priority, is_over, level, Reverse(entry.arrived), self.key);
                 state.ready.insert(*entry.place.insert(place), FIXED_TOKENS + tokens);
             }

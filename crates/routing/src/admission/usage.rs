@@ -15,8 +15,8 @@ pub(super) struct Fading {
 
 impl Fading {
     pub fn at(self, now: Time) -> f32 {
-        let settled = self.per_s * Standing::memory_s();
-        let kept = (-(now - self.since).as_secs_f32() / Standing::memory_s()).exp();
+        let settled = self.per_s * Standing::MEMORY_S;
+        let kept = (-(now - self.since).as_secs_f32() / Standing::MEMORY_S).exp();
         self.amount * kept + settled * (1.0 - kept)
     }
 

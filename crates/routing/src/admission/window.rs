@@ -141,7 +141,8 @@ impl Window {
             let delay = met.into_iter().max().unwrap_or_default();
             // Workers' own traffic does not drain, so a delay that fell at all is partly a queue's.
             let has_fallen = delay.as_secs_f32() < 0.9 * limit.delay_before_s;
-            if delay < MOST_DISTANCE.mul_f32(quillpath_core::knob!("DIST", 1.25)) {
+            // A much longer one shows only that the queues have not drained yet.
+            if delay < MOST_DISTANCE * 5 / 4 {
                 self.distance_s =
                     delay.min(MOST_DISTANCE).as_secs_f32() / if has_fallen { 2.0 } else { 1.0 };
             }

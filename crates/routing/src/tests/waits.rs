@@ -210,7 +210,7 @@ fn the_longer_a_patient_tenants_request_is_held_the_longer_a_queue_it_joins() {
 
 #[test]
 fn a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near() {
-    for (latency, placed_s) in [(4.0, 48), (5.5, 102)] {
+    for (latency, placed_s) in [(4.0, 72), (5.5, 103)] {
         let mut rig = Rig { request: request(Time::ZERO, 100 * SECOND), ..Rig::new(1) };
         rig.report_all(&Load { latency, ..at_pace(1.0) });
         assert!(matches!(rig.wake(), Action::Start(_)));
