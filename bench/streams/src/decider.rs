@@ -71,7 +71,7 @@ impl Router {
         let tokens = keys.len() * BLOCK_TOKENS;
         let query = Query { now, tenant: &self.tenant, keys, tokens, lookup, leases };
         let pool = &self.pool;
-        let ticket = pool.door.enter(now, self.tenant.tag(), 1.0);
+        let ticket = pool.door.enter(now, self.tenant.tag(), 1.0, false);
         let search = Search { left: DEADLINE, is_choosy: true, ..Search::default() };
         let route = pool.route(&query, search, &ticket, |_| true).ok();
         let ended = Instant::now();

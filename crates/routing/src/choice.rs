@@ -30,8 +30,9 @@ const QUEUE_S: f32 = 0.7;
 const GAIN: Duration = Duration::from_secs(5);
 /// With no overload and so little time left, a request takes any wait that keeps its deadline.
 const LAST_CALL: Duration = Duration::from_secs(6);
-/// Long jobs get at least this share of a worker, since short ones give way or go elsewhere.
-const LEAST_SPARE: f32 = 0.25;
+/// A worker's backlog of short jobs, or of long ones, is taken to drain with at least this share of its
+/// compute. Short jobs give way to long ones in the end, or go elsewhere.
+const LEAST_SPARE: [f32; 2] = [0.05, 0.25];
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
@@ -267,18 +268,22 @@ impl Choice<'_> {
     }
 
     /// In an overload, a cold prompt waits until the compute that short jobs leave would soon finish
-    /// the long jobs that the fleet has. Some workers then stay free for the short ones.
+    /// the fleet's backlog. Some workers then stay free for the short ones.
     fn check_pace(&mut self, best: &Candidate) -> Result<(), Obstacle> {
         let (search, estimate) = (self.search, &best.estimate);
-        if !search.is_paced() || search.standing.new_work.is_none() || !estimate.compute.is_long {
+        if !search.is_paced() || search.standing.is_turn || !estimate.compute.is_long {
             return Ok(());
         }
-        let (mut long_s, mut spare) = (0.0, f32::EPSILON);
+        let (mut work_s, mut spare) = ([0.0; 2], [f32::EPSILON; 2]);
         for Candidate { estimate: Estimate { lane, .. }, .. } in self.sample().take(SAMPLES[1]) {
-            (long_s, spare) = (long_s + lane.peers[1], spare + lane.spare.max(LEAST_SPARE));
+            for length in 0..2 {
+                work_s[length] += lane.peers[length];
+                spare[length] += lane.spare.max(LEAST_SPARE[length]);
+            }
         }
+        let drain_s = work_s[0] / spare[0] + work_s[1] / spare[1];
         let patience_s = QUEUE_S + estimate.service().min(SMALL_PROMPT_S);
-        let excess_s = long_s / spare - patience_s - search.gain().as_secs_f32();
+        let excess_s = drain_s - patience_s - search.gain().as_secs_f32();
         if excess_s > 0.0 { Err(Obstacle::Workers { excess_s }) } else { Ok(()) }
     }
 

@@ -180,6 +180,7 @@ fn step() -> impl Strategy<Value = Step> {
             rank: Rank(rank),
             max_wait: Duration::from_millis(wait),
             standing: Standing { priority: priorities[priority], ..Standing::default() },
+            patience_s: Some(wait as f32 / 1000.0),
         });
     prop_oneof![
         8 => (job(), pick(), pick(), pick(), plan(), terms, lie()).prop_map(

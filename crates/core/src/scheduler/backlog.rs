@@ -12,6 +12,10 @@ const AGEING_AFTER_S: [f32; 2] = [2.0, 1.0];
 /// After so much longer it counts as nothing, and such jobs go in the order of their arrival.
 const AGEING_S: f32 = 2.0;
 
+/// Short work or long work with so many times a job's usage does not keep it out in an overload.
+/// Long jobs move usage in larger steps.
+const FAR_HEAVIER: [f32; 2] = [1.1, 2.0];
+
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Flow {
@@ -37,16 +41,16 @@ impl Flow {
         let (each, waited) = (seconds / waiters as f32, waited.as_secs_f32());
         let ageing_after = AGEING_AFTER_S[usize::from(is_long)].max(each / 2.0);
         let youth = (1.0 - (waited - ageing_after) / AGEING_S).clamp(0.0, 1.0).powi(4);
+        // A fleet that is nearly full would otherwise sacrifice its cold prompts.
+        let borne = if is_long && !standing.is_overloaded { youth.max(0.1) } else { 1.0 };
         Self {
             tenant,
             priority: standing.priority,
             is_long,
             seconds,
-            usage: standing.usage * (-waited / Standing::MEMORY_S).exp(),
-            // A fleet that is nearly full would otherwise sacrifice its cold prompts.
-            new_work: standing
-                .new_work
-                .map(|it| if standing.is_overloaded { it } else { it * youth }),
+            // Its tenant may be served elsewhere meanwhile, so a label fades only so far.
+            usage: standing.usage * (-waited / Standing::MEMORY_S).exp().max(0.3),
+            new_work: (!standing.is_turn).then_some(standing.new_work * borne),
             is_overloaded: standing.is_overloaded,
             slack: (0.03 + each + 2.0 * each * each).min(2.0),
             waited,
@@ -119,7 +123,7 @@ pub struct Outlook {
     pub wait: f32,
     /// The short and the long work that it competes with.
     pub rivals: [f32; 2],
-    /// The same, less that of tenants with over twice its usage.
+    /// The same, less that of far heavier tenants.
     pub peers: [f32; 2],
     /// The share of the resource that short jobs leave.
     pub spare: f32,
@@ -192,7 +196,8 @@ impl Backlog {
             ahead += before;
             heavier += if passes_in > Some(0.0) { shorter } else { 0.0 };
             outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
-            let is_far_heavier = 2.0 * new.usage_over(flow) < 1.0;
+            let is_far_heavier =
+                FAR_HEAVIER[usize::from(flow.is_long)] * new.usage_over(flow) < 1.0;
             if !is_far_heavier {
                 outlook.peers[usize::from(flow.is_long)] += flow.seconds;
             }

@@ -31,8 +31,8 @@ impl Meter {
 
     /// Counts a short job or a turn as it arrives, so that the share falls as soon as a burst ends.
     pub fn add_short(&mut self, now: Time, work: &Work) {
-        let goes_first = (!work.is_long || work.standing.new_work.is_none())
-            && work.standing.priority != Priority::Batch;
+        let goes_first =
+            (!work.is_long || work.standing.is_turn) && work.standing.priority != Priority::Batch;
         self.add(now, if goes_first { work.seconds } else { 0.0 });
     }
 

@@ -62,11 +62,13 @@ pub enum Answers {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub priority: Priority,
-    /// The tokens that its tenant has lately been served, this job's included, over its weight.
+    /// The tokens that its tenant has lately been served, over its weight.
     pub usage: f32,
-    /// The same for all tenants' new work, unless the job is a *turn*, whose prompt is mostly cached.
-    /// Against a turn it counts on top of `usage`, so turns go first until they leave little over.
-    pub new_work: Option<f32>,
+    /// The same for all tenants' new work. New work bears that too when it competes with a turn, so
+    /// turns go first until they leave little over.
+    pub new_work: f32,
+    /// Its prompt is mostly cached. Any other is new work.
+    pub is_turn: bool,
     /// Its router has found an overload, in which fairness counts for more than short waits.
     pub is_overloaded: bool,
     /// Its tenant keeps more requests open than most, so it may not take the last of anything.

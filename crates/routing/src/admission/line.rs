@@ -51,16 +51,31 @@ struct Waiter {
     ahead: f32,
 }
 
+/// The usage behind the last few seconds' requests, weighed by their costs.
+#[derive(Default)]
+struct MeanUsage([Meter; 2]);
+
+impl MeanUsage {
+    fn add(&mut self, now: Time, cost: f32, usage: f32) {
+        self.0[0].add(now, cost);
+        self.0[1].add(now, cost * usage);
+    }
+
+    fn get(&self, now: Time) -> Option<f32> {
+        let [costs, weighed] = self.0.map(|it| it.share(now));
+        (costs > f32::EPSILON).then(|| weighed / costs)
+    }
+}
+
 #[derive(Default)]
 struct Pressure {
     overload: Overload,
-    /// The work that has lately had to wait, and the same times its tenants' usage.
-    held: [Meter; 2],
+    held: MeanUsage,
 }
 
 impl Pressure {
     fn is_over_share(&self, now: Time, usage: f32) -> bool {
-        usage * self.held[0].share(now) >= NEAR_SHARE * self.held[1].share(now)
+        self.held.get(now).is_some_and(|mean| usage >= NEAR_SHARE * mean)
     }
 }
 
@@ -71,6 +86,7 @@ pub struct Line {
     /// The part of all tenants' usage that was not turns.
     new_work: Fading,
     served: Meter,
+    usual: MeanUsage,
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
     rank_at: Time,
@@ -85,8 +101,10 @@ impl Line {
     }
 
     /// Its tenant's usage halfway through the request, which favours neither long ones nor short ones.
+    /// But one request alone never makes a tenant as heavy as those that are being served.
     fn usage_with(&self, now: Time, ask: &Ask) -> f32 {
-        self.usage(now, ask.tenant) + ask.charge() / 2.0
+        self.usage(now, ask.tenant)
+            + ask.charge().min(self.usual.get(now).unwrap_or(f32::MAX)) / 2.0
     }
 
     /// Where a request would stand if it were served now.
@@ -94,7 +112,8 @@ impl Line {
         Standing {
             priority: ask.priority,
             usage: self.usage_with(now, ask),
-            new_work: (!ask.is_turn).then(|| self.new_work.at(now)),
+            new_work: self.new_work.at(now),
+            is_turn: ask.is_turn,
             is_overloaded: self.is_overloaded(now, ask.is_patient),
             ..Standing::default()
         }
@@ -102,6 +121,7 @@ impl Line {
 
     /// Charges for a request that goes ahead, whether or not it has waited.
     pub fn serve(&mut self, now: Time, ask: &Ask) {
+        self.usual.add(now, ask.cost, self.usage(now, ask.tenant) + ask.charge() / 2.0);
         self.usage.account(now, ask.tenant).add(now, ask.charge());
         self.served.add(now, ask.cost);
         if !ask.is_turn {
@@ -124,9 +144,7 @@ impl Line {
     /// Returns the key by which the request must [leave](Self::leave).
     pub fn join(&mut self, now: Time, ask: Ask) -> usize {
         let usage = self.usage_with(now, &ask);
-        let [work, weighed] = &mut self.pressures[usize::from(ask.is_patient)].held;
-        work.add(now, ask.cost);
-        weighed.add(now, ask.cost * usage);
+        self.pressures[usize::from(ask.is_patient)].held.add(now, ask.cost, usage);
         let key = self.waiters.insert(Waiter { ask, since: now, ahead: 0.0 });
         self.rank(now);
         key
@@ -139,6 +157,11 @@ impl Line {
 
     pub fn leave(&mut self, key: usize) {
         self.waiters.remove(key);
+    }
+
+    /// The line has grown for a reason that says nothing of the load.
+    pub(super) fn forget_growth(&mut self) {
+        self.pressures.iter_mut().for_each(|it| it.overload.forget_growth());
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -179,7 +202,10 @@ impl Line {
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
         let new_work = self.new_work.at(now);
         let mut order = Vec::from_iter(self.waiters.iter_mut().map(|(_, waiter)| (0.0, waiter)));
-        order.sort_by_key(|(_, it)| (it.ask.tenant.0, it.ask.priority, !it.ask.is_turn, it.since));
+        order.sort_by_key(|(_, it)| {
+            let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
+            (tenant.0, priority, !is_turn, cost.log2() as i32, it.since)
+        });
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
             let mut usage = self.usage.of(now, own[0].1.ask.tenant);
             for (finish, Waiter { ask, .. }) in own {

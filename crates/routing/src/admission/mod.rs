@@ -280,7 +280,10 @@ impl Ticket {
             let Entry { ask, ref mut held, .. } = state.entries[self.key];
             let key = *held.get_or_insert_with(|| state.line.join(now, ask));
             state.line.revise(key, ask);
-            state.is_in_touch() && !state.window.is_measuring(now) && state.line.is_shed(now, key)
+            if state.window.is_measuring(now) {
+                state.line.forget_growth();
+            }
+            state.is_in_touch() && state.line.is_shed(now, key)
         })
     }
 

@@ -15,8 +15,8 @@ const SEVERE: f32 = 0.5;
 const MOST_KEPT_S: f32 = 1.5;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A line is overloaded once a request has waited in it for two seconds, and in each of them it has
-/// grown, to over a second of work. One that has grown as far as deadlines allow is overloaded too.
+/// A line is overloaded once it has grown for two seconds, holds a second of work, and has kept a
+/// request waiting for that long. One that has grown as far as deadlines allow is overloaded too.
 #[derive(Default)]
 pub(super) struct Overload {
     /// The work that was waiting at some moments of the last seconds.
@@ -34,10 +34,14 @@ impl Overload {
         }
         let [first, middle] = [LASTING, LASTING / 2]
             .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).map_or(work, |it| it.1));
-        let has_grown = first < middle && middle < work && work > per_s;
-        if longest >= LASTING && has_grown || longest >= DEADLINE - LASTING / 4 {
+        let has_grown = 0.0 < first && first < middle && middle < work && work > per_s;
+        if longest >= LASTING / 2 && has_grown || longest >= DEADLINE - LASTING / 4 {
             self.shed.raise_to(now, SEVERE);
         }
+    }
+
+    pub fn forget_growth(&mut self) {
+        self.samples.clear();
     }
 
     pub fn note_shed(&mut self, now: Time, seconds: f32) {

@@ -142,7 +142,7 @@ impl Window {
             // Workers' own traffic does not drain, so a delay that fell at all is partly a queue's.
             let has_fallen = delay.as_secs_f32() < 0.9 * limit.delay_before_s;
             // A much longer one shows only that the queues have not drained yet.
-            if delay < MOST_DISTANCE * 5 / 4 {
+            if delay < 2 * MOST_DISTANCE {
                 self.distance_s =
                     delay.min(MOST_DISTANCE).as_secs_f32() / if has_fallen { 2.0 } else { 1.0 };
             }

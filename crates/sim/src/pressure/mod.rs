@@ -136,3 +136,23 @@ fn play(case: &Case, seed: u64) -> Run {
     computed += computed_by(&mut cluster, workers);
     Run { tries: clients.tries, pace, computed, backlog_s }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The others take minutes, and `quillpath-sim pressure` runs them.
+    #[test]
+    fn admission_meets_its_targets_in_one_case_of_each_kind() {
+        let only = [
+            "editors-120-from-7",
+            "editors-restart-from-600",
+            "flood-long-from-1",
+            "weights-short-short-open",
+            "room-pause",
+        ];
+        let findings = Trials { only: only.map(String::from).into(), seeds: vec![1] }.run();
+        assert_eq!(findings.len(), only.len());
+        findings.iter().for_each(|finding| assert!(finding.holds(), "{finding}"));
+    }
+}
