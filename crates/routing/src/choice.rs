@@ -14,7 +14,7 @@ use quillpath_core::DEADLINE;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::{Claim, Demand, Estimate, Priority, SHORT_TOKENS, Standing};
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{InFlightPrefix, Load, Plan, Rank, Terms};
+use quillpath_core::wire::{InFlightPrefix, Load, Paces, Plan, Rank, Terms};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, TenantTag, Time};
 use quillpath_index::stream::Leases;
 
@@ -149,7 +149,19 @@ impl Pool {
         let uncached = choice.survey.uncached_tokens(query);
         let stored =
             (choice.survey.store_to.saturating_sub(choice.survey.peer_to)) * BLOCK_TOKENS as u32;
-        ticket.price(Cost { computed: uncached, cached: query.tokens as u32 - uncached, stored });
+        // One worker's pace prices every request, so that tenants pay alike wherever they are served.
+        let full_pace = |it: &Endpoint| {
+            it.is_open()
+                .then(|| it.load.paces.compute / it.load.shortage.map_or(1.0, |it| it.share))
+        };
+        let pace = choice.slots.iter().find_map(|&slot| self.endpoints.read(slot, full_pace));
+        let pace = pace.unwrap_or(Paces::stand_in(1.0).compute);
+        ticket.price(Cost {
+            computed: uncached,
+            cached: query.tokens as u32 - uncached,
+            stored,
+            pace,
+        });
         let network;
         (choice.search.standing, network) = ticket.look(query.now, search.standing.priority);
         // A job that is handed back has to be sent twice.

@@ -35,7 +35,7 @@ impl Server {
         let ticket = self.door.enter(self.now, TenantTag(tenant), weight, false);
         // The quiet tenant has a context.
         let cached = if tenant == 0 { 14_000 } else { 0 };
-        ticket.price(Cost { cached, computed: (length * PACE) as u32, stored: 0 });
+        ticket.price(Cost { cached, computed: (length * PACE) as u32, stored: 0, pace: PACE });
         let (standing, _) = ticket.look(self.now, Priority::Interactive);
         ticket.sent(self.now, 0, None);
         let left = work(tenant, standing, length);
@@ -211,10 +211,10 @@ fn a_flood_is_forgiven() {
     (0..32).for_each(|_| _ = server.add(1, 1.0, 0.1));
     server.run_for(100.0);
     server.jobs.clear();
-    assert!(server.add(1, 1.0, 0.0).standing.usage > 10.0 * PACE);
+    assert!(server.add(1, 1.0, 0.0).standing.usage > 10.0);
     server.jobs.clear();
     server.now += Duration::from_secs(50);
-    assert!(server.add(1, 1.0, 0.0).standing.usage < PACE);
+    assert!(server.add(1, 1.0, 0.0).standing.usage < 1.0);
 }
 
 #[test]

@@ -62,7 +62,7 @@ pub enum Answers {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub priority: Priority,
-    /// The tokens that its tenant has lately been served, over its weight.
+    /// The seconds of service that its tenant has lately had, over its weight.
     pub usage: f32,
     /// The same for all tenants' new work. New work bears that too when it competes with a turn, so
     /// turns go first until they leave little over.

@@ -36,9 +36,8 @@ const FIXED_TOKENS: u32 = 512;
 /// A line this long cannot run dry before new requests are ready to join it.
 const AMPLE_LINE: usize = 64;
 
-/// An answer under way adds to its tenant's usage as so many tokens a second would. That is about
-/// a seat's part of an engine.
-const RENT_TOKENS: f32 = 256.0;
+/// An answer under way is charged as this share of a worker, which is about a seat's part of an engine.
+const RENT: f32 = 1.0 / 64.0;
 /// So many tokens are read from the store in the time that computing one takes.
 const READS_A_TOKEN: f32 = 5.0;
 
@@ -57,12 +56,14 @@ impl Default for Share {
 }
 
 /// A prompt's tokens, by what the fleet would have to do for them.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Cost {
     pub computed: u32,
     /// Those that are cached somewhere, and those of them that only the store has.
     pub cached: u32,
     pub stored: u32,
+    /// The tokens that a worker computes in a second.
+    pub pace: f32,
 }
 
 impl Cost {
@@ -215,7 +216,7 @@ impl Ticket {
     /// Notes what the request would cost now.
     pub fn price(&self, cost: Cost) {
         let ask = &mut self.door.0.lock().entries[self.key].ask;
-        ask.cost = 1.0 + cost.computed as f32 + cost.stored as f32 / READS_A_TOKEN;
+        ask.cost = (1.0 + cost.computed as f32 + cost.stored as f32 / READS_A_TOKEN) / cost.pace;
         ask.is_turn = cost.is_turn();
     }
 
@@ -323,7 +324,7 @@ impl Ticket {
             let Entry { ask: Ask { tenant, weight, .. }, ref mut began, .. } = entries[self.key];
             if began.is_none() {
                 let seats = holdings.begin(*began.insert(now), tenant, weight, Since::FirstToken);
-                line.set_rent(now, tenant, RENT_TOKENS * seats as f32 / weight);
+                line.set_rent(now, tenant, RENT * seats as f32 / weight);
             }
         });
     }
@@ -341,7 +342,7 @@ impl Drop for Ticket {
             state.entries.remove(self.key);
         if let Some(began) = began {
             let seats = state.holdings.end(state.now, tenant, weight, Since::FirstToken, began);
-            state.line.set_rent(state.now, tenant, RENT_TOKENS * seats as f32 / weight);
+            state.line.set_rent(state.now, tenant, RENT * seats as f32 / weight);
         }
         state.holdings.end(state.now, tenant, weight, Since::Arrival, arrived);
     }

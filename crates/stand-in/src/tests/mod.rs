@@ -535,7 +535,7 @@ fn a_job_that_would_wait_too_long_is_refused_at_once() {
 #[test]
 fn a_flood_holds_up_nobody() {
     let mut fleet = Fleet::new(1, 200_000);
-    (fleet.standing.usage, fleet.standing.is_overloaded) = (90_000.0, true);
+    (fleet.standing.usage, fleet.standing.is_overloaded) = (6.0, true);
     for id in 1..=3 {
         fleet.send(0, "noisy", &prompt(&[(id, 30_000)]), 0, Plan::default());
     }
