@@ -136,12 +136,10 @@ fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths
     }
 }
 
-/// They are served 3.0 and 2.5 to 1.
 #[test]
-#[should_panic(expected = "weights_are_inexact")]
 fn weights_hold_between_short_jobs_and_ones_that_take_seconds() {
     let ratios = [[0.1, 2.0], [2.0, 0.1]].map(ratio_at_weights_of_one_and_three);
-    assert!(ratios.iter().all(|it| (2.6..3.4).contains(it)), "weights_are_inexact: {ratios:?}");
+    assert!(ratios.iter().all(|it| (2.6..3.4).contains(it)), "{ratios:?}");
 }
 
 fn ratio_at_weights_of_one_and_three(lengths: [f32; 2]) -> f32 {

@@ -90,6 +90,8 @@ pub struct Line {
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
     rank_at: Time,
+    /// It is being held up on purpose, so no overload begins.
+    pub(super) is_stopped: bool,
 }
 
 impl Line {
@@ -224,6 +226,7 @@ impl Line {
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
         for (pressure, (longest, work)) in self.pressures.iter_mut().zip(lines) {
+            let longest = if self.is_stopped { Duration::ZERO } else { longest };
             pressure.overload.observe(now, longest, work, self.served.share(now));
         }
     }

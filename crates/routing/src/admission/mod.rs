@@ -279,6 +279,7 @@ impl Ticket {
     pub fn hold(&self, now: Time) -> bool {
         self.door.at(now, |state| {
             let Entry { ask, ref mut held, .. } = state.entries[self.key];
+            state.line.is_stopped = state.window.is_draining(now);
             let key = *held.get_or_insert_with(|| state.line.join(now, ask));
             state.line.revise(key, ask);
             if state.window.is_measuring(now) {

@@ -96,11 +96,15 @@ impl Window {
         self.limit.is_some()
     }
 
+    /// Whether the window has just been shut to let the queues drain.
+    pub fn is_draining(&self, now: Time) -> bool {
+        let draining = self.limit.as_ref().and_then(|it| it.draining.as_ref());
+        draining.is_some_and(|&(since, _)| now - since < MEMORY)
+    }
+
     /// Whether it is not yet known if the delay is a queue's or distance. That takes a few round trips.
     pub fn is_measuring(&self, now: Time) -> bool {
-        let first = self.limit.as_ref().filter(|it| it.delay_before_s == 0.0);
-        let draining = first.and_then(|it| it.draining.as_ref());
-        draining.is_some_and(|&(since, _)| now - since < MEMORY)
+        self.is_draining(now) && self.limit.as_ref().is_some_and(|it| it.delay_before_s == 0.0)
     }
 
     fn is_silent(&self, now: Time) -> bool {
