@@ -107,7 +107,7 @@ impl Search<'_> {
         // of them count in an overload.
         let is_full = self.is_paced()
             && !estimate.compute.is_long
-            && estimate.lane.peers[0] > QUEUE_S / 2.0 + self.gain().as_secs_f32();
+            && estimate.lane.peers[0] > (QUEUE_S + self.gain().as_secs_f32()) / 2.0;
         !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
     }
 }

@@ -106,9 +106,7 @@ fn a_flood_is_shed_at_once_and_takes_only_what_other_tenants_leave() {
     }
 }
 
-/// The door's queue grows slowly, so those that are held until it is shed have waited for seconds.
 #[test]
-#[should_panic(expected = "mild_overload_refuses_slowly")]
 fn a_fleet_that_has_lost_half_of_its_pace_refuses_at_once() {
     for seed in 1..=3 {
         let (mut cluster, mut workload) = warm_fleet(seed);

@@ -8,14 +8,13 @@ use quillpath_core::{DEADLINE, Time};
 
 /// The promises allow no shedding before an overload has lasted this long.
 const LASTING: Duration = Duration::from_secs(2);
-/// A line keeps so many seconds of work while it sheds this share of what it serves, or more.
-const LEAST_KEPT_S: f32 = 0.5;
-const SEVERE: f32 = 0.5;
+/// A line keeps so many seconds of work while it sheds as much as it serves, or more.
+const LEAST_KEPT_S: f32 = 0.25;
 /// It keeps more as it sheds less, or chance would keep an overload going. At this, it is over.
 const MOST_KEPT_S: f32 = 1.5;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A line is overloaded once it has grown for two seconds, holds a second of work, and has kept a
+/// A line is overloaded once it has grown for two seconds, holds over a second of work, and has kept a
 /// request waiting for that long. One that has grown as far as deadlines allow is overloaded too.
 #[derive(Default)]
 pub(super) struct Overload {
@@ -36,7 +35,7 @@ impl Overload {
             .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).map_or(work, |it| it.1));
         let has_grown = 0.0 < first && first < middle && middle < work && work > per_s;
         if longest >= LASTING / 2 && has_grown || longest >= DEADLINE - LASTING / 4 {
-            self.shed.raise_to(now, SEVERE);
+            self.shed.raise_to(now, 0.5);
         }
     }
 
@@ -47,11 +46,11 @@ impl Overload {
     pub fn note_shed(&mut self, now: Time, seconds: f32) {
         let mut shed = self.shed;
         shed.add(now, seconds);
-        self.shed.raise_to(now, shed.share(now).min(SEVERE));
+        self.shed.raise_to(now, shed.share(now).min(1.0));
     }
 
     /// The seconds of work that the line keeps, if it is overloaded.
     pub fn kept_s(&self, now: Time) -> Option<f32> {
-        Some(LEAST_KEPT_S * SEVERE / self.shed.share(now)).filter(|&it| it < MOST_KEPT_S)
+        Some(LEAST_KEPT_S / self.shed.share(now)).filter(|&it| it < MOST_KEPT_S)
     }
 }

@@ -239,7 +239,7 @@ impl Window {
         self.forget_stuck(now);
         let Some(limit) = &mut self.limit else { return f32::INFINITY };
         let mut in_flight: f32 = self.in_flight.iter().map(|it| it.work as f32).sum();
-        if self.is_clear {
+        if self.is_clear || self.delay_s == 0.0 && limit.draining.is_none() {
             // One cold prompt can outweigh a whole round trip of a light load.
             in_flight -= self.in_flight.iter().map(|it| it.largest).max().unwrap_or(0) as f32;
         }
