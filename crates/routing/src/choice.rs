@@ -104,10 +104,11 @@ impl Search<'_> {
     fn takes(&self, candidate: &Candidate) -> bool {
         let estimate = &candidate.estimate;
         // Short jobs could go on passing one another, and leave seconds of work to drain. So all
-        // of them count in an overload.
+        // of them count in an overload, and new work leaves room for turns.
+        let most_s = QUEUE_S / if self.standing.is_turn { 2.0 } else { 5.0 };
         let is_full = self.is_paced()
             && !estimate.compute.is_long
-            && estimate.lane.peers[0] > (QUEUE_S + self.gain().as_secs_f32()) / 2.0;
+            && estimate.lane.peers[0] > most_s + self.gain().as_secs_f32() / 2.0;
         !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
     }
 }

@@ -102,7 +102,8 @@ fn a_flood_is_shed_at_once_and_takes_only_what_other_tenants_leave() {
         assert!(wait_p90(&refused) < 1.0, "{case}");
         assert!(FLOOD_PACE * answered.len() as f64 / flood.len() as f64 > 0.4, "{case}");
         // Its long jobs stand behind all other tenants'.
-        assert!(tokens >= SHORT_TOKENS || wait_p90(&answered) < 2.0, "{case}");
+        let answered_s = wait_p90(&answered);
+        assert!(tokens >= SHORT_TOKENS || answered_s < 2.0, "{case}: {answered_s} s");
     }
 }
 
