@@ -18,3 +18,5 @@ that were being held at that moment.
 **Tried since, and not kept.** Two changes together met the limit. A request that was held went on counting as growth while it queued at a worker, and one that had waited for a second was shed only if 2.5 times as much work came as passed.
 Refusals then took under a second at p90 on all of twelve simulated seeds, and 0.37 s on real nodes with starved workers. But what was kept had to drain. In that run of the congested fault check, recovery from the burst took 10 s where it had taken 5, and refusals in the long dip took 3.8 s.
 Builds shared the cores in both runs. See [the other attempts](shedding_outlasts_shortage.md).
+
+**Fixed** by [the new admission](../admission.md). A held request gains patience more slowly, so the backlog stays at the door, and the line's tail is refused at once. The simulator's test passes unchanged.

@@ -24,3 +24,5 @@ up to 95% of the ceiling. But in a minute at 105%, on eight simulated workers, i
 Letting any job pass the long jobs of a tenant with more usage changed neither ratio. With the rule for aged jobs out as well, they were 2.9 and 2.3 again, and two tests of starvation failed.
 
 On real nodes there is [a second case](weighted_tenant_refused_below_its_share.md), with a cause of its own.
+
+**Fixed** by [one usage number](../admission.md). The test passes with its limits unchanged.

@@ -1,0 +1,44 @@
+# One usage number, one test for overload, and shedding by cost
+
+This replaces the rules on overload in [the door](door.md) and the labels in [standing](standing.md).
+
+## The problem
+
+Overload was found by a growing queue, blamed on tenants, relayed through workers and excused after pauses. Jobs carried seven labels, and a table said who passed whom.
+Each fix had added a rule, and the result still shed a tenant's cheap turns with its dear openings, took 9.3 s to refuse, and threw away half-computed prompts.
+
+The cases and limits of `quillpath-sim pressure` were committed before the mechanism. The old rules held 23 of its 70 cases on seed 11. Nine were added later, in which the quiet tenant beside fifty floods
+asks for 1% of the fleet. In the first ones it asks for 8%, which is four times a fair share.
+
+## What was built
+
+- **Usage** is seconds of service over weight, forgotten in 16 s. New work also bears all new work's usage when it meets a turn. So new work as a whole competes like one large tenant, and no rule says that turns go first.
+- **One `Line`** ranks what waits as weighted fair queueing would finish it, and in an overload drops its tail. Nobody is blamed, and routers tell each other nothing. The lines for the router's CPU are the same type.
+- **Cold prompts are paced** by the backlog of a sample of workers over their spare compute.
+- **Nothing is shed at a worker.** A stand-in finishes a begun prompt first once its deadline is near.
+
+## What each part gains
+
+These are single simulated runs on seeds 1 to 6, on which the constants were chosen. The commits whose subjects begin with "Try" read them from the environment.
+
+| Choice | Without it | With it |
+|---|---|---|
+| A last call for begun prompts, and long turns counted as load | Agents at 150% wasted 5 to 10% | Under 2% |
+| A request that dies at its deadline is refunded | Closed loops with weights of 3:1 got 7:1, since the loser paid for what it never had | 2.5 to 3.5, until the next row |
+| Lighter tenants pass at once only in an overload | Steady at 93%: cold prompts' p90 was 5.8 s | 3.1 s. Closed loops of long prompts, which are no overload, fell to 1.6:1 |
+| With no overload, a cold prompt's extra usage fades as it ages | Steady at 95%: cold p90 3.5 and 3.1 s | 2.7 and 2.6 s with none at all. The old rules gave 2.6 |
+| In an overload, turns pass their own tenant's cold prompts | One tenant's agents at 150%: p90 4.0 s, and 4.5% refused | Under 0.5 s, and under 0.1% |
+| Queued short jobs keep cold ones out, and a tenant's cheapest are kept | The fault check's flood answered 0.94 of the sustained rate, on real processes | 1.33, with other small changes |
+| 16 s of memory, and half of a job's own cost | With 8 s and all of it, 10 of 18 cases of floods and weights held | 13 |
+| Usage in seconds, not tokens | A warm-up at 20 times the pace left its tenants heavier than a flood, and they were refused | They were not |
+| Only a link's unanswered samples limit its samples | After a fivefold burst on tight links every order had a ping, so none was a sample. The window lapsed, and 11,328 attempts failed | 88 |
+
+## What lost, and wrong guesses
+
+- I expected that pacing alone would stop the waste. Tighter pacing, a test of whether a prompt could finish, and forbidding long jobs to pass each other each left 4 to 14% with several tenants.
+  A long context is too dear to move, so turns stay on the cold prompt's worker and starve it.
+- I hoped that workers would need no word of an overload. Strict order by usage costs a healthy fleet too much, so the label has one bit for it.
+- A line whose limit grew with the time since it last shed went on refusing for 6 to 20 s after an overload. Its length now follows the share that it sheds.
+- Turns first in the line for the network carried up to 18% more, and recovered in up to 15 s where the usual order took 5.
+- A job's own cost fading while it is held let a quiet prompt in sooner beside fifty floods, but wasted 4% with 600 tenants.
+- One number does not decide who may take the reserved memory and seats. Each of fifty tenants with three endless answers uses less than one editor does, so the ages of open requests still decide that. This was reasoned, not measured.
