@@ -282,16 +282,20 @@ impl<V: Vocabulary> Planner<V> {
     }
 
     /// How many of the answer's first tokens an engine counts as reasoning. Its tags do not count.
-    pub(crate) async fn thoughts_before(&mut self, from: usize) -> Result<u32> {
+    /// It also says whether no reasoning follows them.
+    pub(crate) async fn thoughts_before(&mut self, from: usize) -> Result<(u32, bool)> {
         let Some(near) = self.trail.note.before_last_thought.filter(|_| from > 0) else {
-            return Ok(0);
+            return Ok((0, from > 0));
         };
         let end = match self.trail.note.part {
             Part::Reasoning => from,
             _ => self.thought_end().await?.map_or(near as usize + 1, |end| end - 1),
         };
-        let opens = self.between(0, 1).await?.is_some_and(|it| is_tag(&it));
-        Ok(end.min(from).saturating_sub(opens.into()) as u32)
+        let opens = self
+            .between(0, from.min(2))
+            .await?
+            .is_some_and(|it| it.trim_start().split_inclusive(TAG_ENDS).next().is_some_and(is_tag));
+        Ok((end.min(from).saturating_sub(opens.into()) as u32, from > end))
     }
 }
 

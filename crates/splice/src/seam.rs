@@ -4,7 +4,6 @@ use bytes::Bytes;
 use serde_json::Value;
 
 use crate::Trail;
-use crate::chunk::Part;
 
 pub struct Seam {
     /// The first event's `id` and `created`.
@@ -32,12 +31,14 @@ fn change(object: &mut Value, place: &str, to: impl FnOnce(u64) -> u64) {
 }
 
 impl Seam {
-    pub(crate) fn new(trail: &Trail, tokens: u32, thoughts: u32, calls: u32) -> Self {
+    pub(crate) fn new(
+        trail: &Trail,
+        tokens: u32,
+        (thoughts, is_past_thoughts): (u32, bool),
+        calls: u32,
+    ) -> Self {
         let names = trail.head.names.clone().unwrap_or_default();
         let names = names.map(|it| serde_json::from_str(&it?).ok());
-        let has_no_more = trail.note.part != Part::Reasoning;
-        let is_past_thoughts =
-            has_no_more && tokens > trail.note.before_last_thought.map_or(0, |_| thoughts + 1);
         let drops_spaces = calls > 0 && !trail.note.has_words;
         Self {
             names,

@@ -136,13 +136,18 @@ impl Read for Socket {
             match rustix::io::read(io.inner(), &mut room[..most]) {
                 Ok((bytes, _)) => {
                     tap.is_drawn.store(bytes.len() == most, Relaxed);
-                    match whole_events(bytes).filter(|it| it.len() > 1) {
+                    match whole_events(bytes) {
                         // Each chunk would pass to the response's task in a turn of its own.
                         Some(events) => {
                             let length: usize = events.iter().map(|it| it.len()).sum();
                             buffer.put_slice(format!("{length:x}\r\n").as_bytes());
                             events.iter().for_each(|event| buffer.put_slice(event));
                             buffer.put_slice(b"\r\n");
+                            // That task has the one chunk before it next runs.
+                            if bytes.len() < most {
+                                *has_drawn = false;
+                                tap.emptied.notify_one();
+                            }
                         }
                         None => buffer.put_slice(bytes),
                     }
