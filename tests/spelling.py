@@ -70,6 +70,8 @@ class SpellingEngine(Engine):
     takes_ids = True
     #: The penalty that it applies to a request that sets none.
     presence_penalty = 0
+    #: The tokens of an event. vLLM merges them when its server falls behind.
+    stride = 1
 
     def on_token(self, handler, body, count):
         """Follows the event of each answer's token. It ends the request by returning true."""
@@ -128,15 +130,19 @@ class SpellingEngine(Engine):
             text += decoder.decode(spell(token))
             cuts = [text.index(it) for it in [*stops, "<end>"] if it in text]
             finish = "stop" if cuts else "length" if count == len(tokens) else None
+            if count % self.stride and not finish:
+                continue
             lag = 0 if finish else max(map(len, stops), default=1) - 1
             shown = text[: min(cuts, default=max(0, len(text) - lag))]
             pieces = list(parse(shown, is_thinking, finish)) if is_chat else shown
             new, sent = pieces[sent:], len(pieces)
             said = {"delta": delta(new)} if is_chat else {"text": new}
-            said |= {} if is_chat else ids("prompt_token_ids", prompt if count == 1 else None)
+            first = prompt if count <= self.stride else None
+            said |= {} if is_chat else ids("prompt_token_ids", first)
             reason = "tool_calls" if finish == "stop" and is_chat and "<call>" in shown else finish
+            merged = tokens[(count - 1) // self.stride * self.stride : count]
             if new or finish or has_ids or not is_chat:
-                send(said | {"finish_reason": reason} | ids("token_ids", [token]))
+                send(said | {"finish_reason": reason} | ids("token_ids", merged))
             if self.on_token(handler, body, len(prompt) - len(encode(SECRET)) + count):
                 handler.close_connection = True
                 return True

@@ -105,6 +105,17 @@ def test_a_sampled_call_is_finished_as_it_began(nodes):
         assert THOUGHT + "".join(f"<call>{text[1:]}</call>" for _, text in calls) in scripts
 
 
+def test_an_event_that_has_text_and_opens_a_call_does_not_make_text_of_the_call(nodes):
+    scripts = [f'<think>{it}\n</think>\n\n<call>\n\nfind{{"n": 1}}</call>' for it in range(10, 99)]
+    rig = fleet(nodes, *scripts)
+    for stride, tokens in itertools.product(range(1, 12), range(5, 12)):
+        for engine in rig.engines:
+            engine.stride = stride
+        rig.cuts.append(tokens)
+        answer = told(ask(rig.router, **CHAT))
+        assert (answer["text"], answer["calls"]) == ("\n\n", [(0, '#\n\nfind{"n": 1}')])
+
+
 def test_text_goes_on_from_its_last_token_with_its_salt_and_adapter(nodes):
     rig = fleet(nodes, LONG, adapters=["tuned"])
     rig.cuts.append(150)

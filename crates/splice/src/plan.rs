@@ -10,7 +10,7 @@ use anyhow::Result;
 use bytes::Bytes;
 
 use crate::chunk::Part;
-use crate::trail::{Opening, Said};
+use crate::trail::{Note, Opening, Said, TAIL_BYTES};
 use crate::{Request, Trail};
 
 /// What parsers' tags begin with. A parser may withhold text from any of these on.
@@ -189,20 +189,38 @@ impl<V: Vocabulary> Planner<V> {
     async fn find_client(&mut self) -> Result<Option<(String, usize)>> {
         let end = self.trail.told;
         let text = self.around(self.window(end), end).await?;
-        let tail = &self.trail.note.tail;
-        let whole = text.trim_end_matches(char::REPLACEMENT_CHARACTER);
-        let withheld: usize = whole.chars().rev().take(self.request.lag).map(char::len_utf8).sum();
-        let is_match = |at: &usize| text.get(..*at).is_some_and(|it| ends_as(it, tail));
-        let mut matches = Vec::from_iter((0..=text.len()).filter(is_match));
+        let Note { part, tail, said, .. } = self.trail.note.clone();
+        let is_match = |text: &str| match part {
+            Part::Reasoning => ends_as(text, &tail),
+            _ => text.ends_with(&tail),
+        };
+        // A short tail, such as one line break, may recur within a call that has opened since. But it
+        // is all of its part, so it is the first match from where that begins.
+        let start = match part {
+            _ if tail.len() >= TAIL_BYTES => None,
+            _ if said.bytes == tail.len() as u64 => Some(0),
+            Part::Text => self.thought_end().await?,
+            _ => None,
+        };
+        if let Some(start) = start.filter(|&it| it >= self.window(end)) {
+            let from = self.around(self.window(end), start).await?.len();
+            let first = (from..=text.len()).find(|&at| text.get(from..at).is_some_and(is_match));
+            return Ok(first.map(|at| (text, at)));
+        }
+        let ends = (0..=text.len()).filter(|&at| text.get(..at).is_some_and(is_match));
+        let mut matches = Vec::from_iter(ends);
         if matches.len() > 1 {
+            let whole = text.trim_end_matches(char::REPLACEMENT_CHARACTER);
+            let withheld: usize =
+                whole.chars().rev().take(self.request.lag).map(char::len_utf8).sum();
             matches.retain(|&at| at <= whole.len() - withheld);
         }
-        Ok(match matches[..] {
-            // A parser may be withholding what lies between the two.
-            [.., earlier, last] if opens_tag(&text[earlier..last]) => None,
-            [.., last] => Some((text, last)),
-            [] => None,
-        })
+        // A parser may have withheld or swallowed what lies between two matches.
+        let is_plain = |&(&first, &last): &(&usize, &usize)| {
+            !self.request.is_chat || !text[first..last].contains(MARKUP)
+        };
+        let last = matches.first().zip(matches.last()).filter(is_plain).map(|it| *it.1);
+        Ok(last.map(|at| (text, at)))
     }
 
     /// Keeps the fewest tokens that cover what the client has.
@@ -311,11 +329,6 @@ fn ends_as(text: &str, tail: &str) -> bool {
 /// Given a prompt that ends within a character, vLLM answers with the text of all of it.
 fn is_whole(text: &str) -> bool {
     !text.ends_with(char::REPLACEMENT_CHARACTER)
-}
-
-fn opens_tag(text: &str) -> bool {
-    let first = text.split_inclusive(TAG_ENDS).next();
-    text.starts_with(MARKUP) && !first.is_some_and(is_tag)
 }
 
 /// Whether one token's text is like `</think>` or `[/THINK]`.

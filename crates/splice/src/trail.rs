@@ -14,7 +14,7 @@ use crate::Tracing;
 use crate::chunk::{Chunk, Part};
 
 /// So much of the latest text is kept, to find the place in the tokens' text where the client is.
-const TAIL_BYTES: usize = 32;
+pub(crate) const TAIL_BYTES: usize = 32;
 
 /// Tells one list of a prompt's ids from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
