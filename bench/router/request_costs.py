@@ -16,9 +16,9 @@ SEEN = ["--form=own-message", "--vary", "--repositories=20", "--warm-up=60"]
 TURN = ["--repositories=16", "--warm-up=64"]
 LOADS = {
     "seen chat": [*SEEN, "--rate=800"],
-    "turn, Messages": ["--form=turn-messages", *TURN, "--rate=100"],
-    "turn, chat": ["--form=turn-chat", *TURN, "--rate=100"],
-    "turn, Responses": ["--form=turn-responses", *TURN, "--rate=100"],
+    "turn, Messages": ["--form=turn-messages", *TURN, "--rate=150"],
+    "turn, chat": ["--form=turn-chat", *TURN, "--rate=150"],
+    "turn, Responses": ["--form=turn-responses", *TURN, "--rate=150"],
     "refusal": [*SEEN, "--rate=1500"],
 }
 SET_UPS = {
@@ -27,6 +27,13 @@ SET_UPS = {
     "TLS": ["seen chat", "turn, Messages", "refusal"],
     "bridged": ["seen chat", "turn, Messages"],
 }
+#: Each with the connections that keep a thread busy.
+FLOODS = {
+    "seen chat": (SEEN, 32),
+    "turn": (["--form=turn-messages", *TURN], 32),
+    "stream": (["--form=stream", *SEEN[1:]], 1000),
+}
+SETTLING_S = 7
 TENANTS = """
 [tenants.free]
 keys = ["free"]
@@ -102,21 +109,41 @@ def request_costs(args: argparse.Namespace) -> dict[str, float]:
     return {row: median(costs[builds[0]]) for row, costs in runs.items()}
 
 
+def outcomes() -> list[float]:
+    """The time, and the requests that have been answered and refused so far."""
+    text = cluster.request(f"http://127.0.0.1:{ADMIN_PORT}/metrics").text
+    series = (rf'^quillpath_requests_total{{outcome="{it}"}} (.*)' for it in ("answered", "busy"))
+    return [time.monotonic(), *(sum(map(float, re.findall(it, text, re.M))) for it in series)]
+
+
 def overload(args: argparse.Namespace) -> dict[str, float]:
-    """Checked answers a second from one thread, at its most and when it is offered twice that."""
+    """Checked answers a second from one thread: at its most, and once it has been offered twice
+    that for some seconds. Another tenant meanwhile sends ten a second."""
     results = {}
-    for name in ("seen chat", "turn, Messages"):
-        with Rig(16) as rig:
-            rig.environment["TOKIO_WORKER_THREADS"] = "1"
-            routers.quillpath(rig)
-            del rig.environment["TOKIO_WORKER_THREADS"]
-            load = LOADS[name][:-1]
-            most = rig.send(*load, "--connections=32", f"--seconds={args.seconds}")["rate"]
-            flood = [f"--rate={2 * most}", "--connections=12000", "--count-refusals"]
-            report = rig.send(*load, *flood, f"--seconds={5 * args.seconds}")
-        answered = report["rate"] * (1 - report["refusals"] / report["requests"])
-        figures = {"most": most, "offered": report["rate"], "answered": answered}
-        results |= {
-            f"{name}: {key}": it for key, it in (figures | {"p99_ms": report["p99_ms"]}).items()
-        }
+    for name in (it for it in FLOODS if re.search(args.rows, it)):
+        with Rig(16, tokens_per_s=400) as rig:
+            routers.quillpath(rig, threads=1)
+            load, connections = FLOODS[name]
+            timed = [f"--connections={connections}", f"--seconds={2 * args.seconds}"]
+            most = rig.send(*load, *timed)["rate"]
+            lasting = ["--count-refusals", f"--seconds={SETTLING_S + 3 * args.seconds}"]
+            flood = rig.start_client(
+                *load,
+                *lasting,
+                f"--rate={2 * most}",
+                f"--connections={min(12_000, round(5 * most))}",
+            )
+            # The client's check knows only the tenant that has no key.
+            rig.has_own_workers = False
+            quiet = rig.start_client(
+                *SEEN[:2], "--repositories=1", *lasting, "--rate=10", "--key=quiet"
+            )
+            time.sleep(SETTLING_S)
+            before = outcomes()
+            time.sleep(3 * args.seconds)
+            span, answered, refused = (b - a for a, b in zip(before, outcomes(), strict=True))
+            _, beside = rig.report(flood), rig.report(quiet)
+        figures = {"most": most, "answered": answered / span, "refused": refused / span}
+        figures |= {f"quiet {it}": beside[it] for it in ("refusals", "p99_ms")}
+        results |= {f"{name}: {key}": it for key, it in figures.items()}
     return results

@@ -123,11 +123,12 @@ class Rig(ExitStack):
         return {**json.loads(output), "memory_mb": self.memory_mb() if self.router_pid else 0}
 
 
-def quillpath(rig: Rig, *flags: object) -> None:
+def quillpath(rig: Rig, *flags: object, threads: int = len(ROUTER_CORES)) -> None:
     ports = {"--http": PORT, "--admin": ADMIN_PORT, "--listen": LINK_PORT}
     addresses = [f"{flag}=127.0.0.1:{port}" for flag, port in ports.items()]
     model = ["--founder", "--tokenizer", rig.tokenizer]
-    rig.start_router(cluster.binary(), "router", "--name=router", *addresses, *model, *flags)
+    program = ["env", f"TOKIO_WORKER_THREADS={threads}", cluster.binary()]
+    rig.start_router(*program, "router", "--name=router", *addresses, *model, *flags)
     rig.start_workers([DRIVER, "workers", f"--router=127.0.0.1:{LINK_PORT}", *rig.fleet])
     rig.has_own_workers = True
     rig.await_router("/ready", bool, ADMIN_PORT)

@@ -35,7 +35,7 @@ const PAGE_BYTES: usize = 4096;
 /// Naming and copying more than this would hold up an I/O thread.
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// Learning costs about as much as reading so many items once more at each of a few turns.
-const FEWEST_ITEMS: usize = 12;
+const FEWEST_ITEMS: usize = 16;
 
 /// What the middles of recent conversations came to, bounded in bytes.
 pub struct Histories {
