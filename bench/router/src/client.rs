@@ -274,6 +274,7 @@ impl Run {
                     >= STREAM_TOKENS as usize);
         let ending = String::from_utf8_lossy(&answer[answer.len().saturating_sub(300)..]);
         ensure!(status.is_success() && is_whole, "{status}: {ending}");
+        self.prompts.sessions.iter().for_each(|it| it.answered(&body[0]));
         self.sample.offer(Exchange { body, response: answer });
         Ok(())
     }

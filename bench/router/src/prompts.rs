@@ -70,7 +70,7 @@ pub struct Prompts {
     popularity: Vec<f64>,
     tools: Bytes,
     varies: bool,
-    sessions: Option<Sessions>,
+    pub sessions: Option<Sessions>,
 }
 
 impl Prompts {

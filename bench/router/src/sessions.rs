@@ -1,4 +1,5 @@
-//! Agents' conversations. Each turn repeats the last, and adds a call and its result.
+//! Agents' conversations. Each turn repeats the last, and adds a call and its result. A turn is sent
+//! again until it has been answered.
 
 use std::ops::Range;
 
@@ -14,8 +15,15 @@ const CALLS: Range<usize> = 100..300;
 
 pub struct Sessions {
     form: Form,
-    /// The calls of each, and its body without the closing brackets.
-    all: Vec<Mutex<(usize, Vec<u8>)>>,
+    all: Vec<Mutex<Session>>,
+}
+
+#[derive(Default)]
+struct Session {
+    calls: usize,
+    /// Without the closing brackets.
+    body: Vec<u8>,
+    unanswered: Option<Bytes>,
 }
 
 impl Sessions {
@@ -31,7 +39,10 @@ impl Sessions {
             let json = [b"\"", &escaped(fastrand::usize(tokens))[..], b"\""].concat();
             serde_json::from_slice::<String>(&json).expect("a passage is escaped")
         };
-        let (calls, body) = &mut *self.all[session].lock();
+        let Session { calls, body, unanswered } = &mut *self.all[session].lock();
+        if let Some(turn) = unanswered {
+            return vec![turn.clone()];
+        }
         let wanted = match *calls {
             0 => fastrand::usize(CALLS),
             made if made < CALLS.end => made + 1,
@@ -46,7 +57,13 @@ impl Sessions {
             body.extend(format!(",{call},{result}").bytes());
             *calls += 1;
         }
-        vec![[&body[..], b"]}"].concat().into()]
+        vec![unanswered.insert([&body[..], b"]}"].concat().into()).clone()]
+    }
+
+    pub fn answered(&self, turn: &Bytes) {
+        for session in &self.all {
+            session.lock().unanswered.take_if(|it| it.as_ptr() == turn.as_ptr());
+        }
     }
 
     fn opening(&self, text: impl Fn(Range<usize>) -> String) -> String {
