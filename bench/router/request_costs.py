@@ -31,7 +31,7 @@ SET_UPS = {
 FLOODS = {
     "seen chat": (SEEN, 32),
     "turn": (["--form=turn-messages", *TURN], 32),
-    "stream": (["--form=stream", *SEEN[1:]], 1000),
+    "stream": (["--form=stream", *SEEN[1:]], 600),
 }
 SETTLING_S = 7
 TENANTS = """
@@ -125,7 +125,8 @@ def overload(args: argparse.Namespace) -> dict[str, float]:
             routers.quillpath(rig, threads=1)
             load, connections = FLOODS[name]
             timed = [f"--connections={connections}", f"--seconds={2 * args.seconds}"]
-            most = rig.send(*load, *timed)["rate"]
+            full = rig.send(*load, *timed, "--count-refusals")
+            most = full["rate"] * (1 - full["refusals"] / full["requests"])
             lasting = ["--count-refusals", f"--seconds={SETTLING_S + 3 * args.seconds}"]
             flood = rig.start_client(
                 *load,
