@@ -31,7 +31,7 @@ SET_UPS = {
 FLOODS = {
     "seen chat": (SEEN, 32),
     "turn": (["--form=turn-messages", *TURN], 32),
-    "stream": (["--form=stream", *SEEN[1:]], 600),
+    "stream": (["--form=stream", *SEEN[1:]], 1500),
 }
 SETTLING_S = 7
 TENANTS = """
@@ -134,12 +134,19 @@ def overload(args: argparse.Namespace) -> dict[str, float]:
                 f"--rate={2 * most}",
                 f"--connections={min(12_000, round(5 * most))}",
             )
+            # By then the flood has opened its connections.
+            time.sleep(SETTLING_S - 2)
             # The client's check knows only the tenant that has no key.
             rig.has_own_workers = False
             quiet = rig.start_client(
-                *SEEN[:2], "--repositories=1", *lasting, "--rate=10", "--key=quiet"
+                *SEEN[:2],
+                "--repositories=1",
+                "--count-refusals",
+                timed[1],
+                "--rate=10",
+                "--key=quiet",
             )
-            time.sleep(SETTLING_S)
+            time.sleep(2)
             before = outcomes()
             time.sleep(3 * args.seconds)
             span, answered, refused = (b - a for a, b in zip(before, outcomes(), strict=True))

@@ -15,7 +15,6 @@ use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update, in_pro
 use quillpath_core::{Tenant, Time};
 use quillpath_prompt::{Prompt, rendering_bytes, without_refused_images};
 use serde_json::json;
-use tokio::time::Instant;
 
 use super::admission::account::Account;
 use super::admission::intake::Upload;
@@ -470,9 +469,8 @@ impl Admitted {
 async fn mend(body: Bytes, tally: &mut Tally) -> Result<Option<Bytes>, ApiError> {
     let room = tally.room.as_mut().expect("the body has its room");
     room.hold_more(rendering_bytes(&body))?;
-    let patience = Patience { since: Instant::now(), extra: Duration::ZERO };
     let work = move || Ok(without_refused_images(&body));
-    room.account.turns.on_thread(Line::Parse, patience, work).await
+    room.account.turns.on_thread(Line::Parse, Patience::usual(), work).await
 }
 
 async fn engine_failure(

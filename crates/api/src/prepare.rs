@@ -11,6 +11,7 @@ use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::task::Task;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, rendering_bytes};
+use quillpath_routing::admission::{Ask, Share};
 use tokio::time::Instant;
 
 use super::admission::account::Reservation;
@@ -30,6 +31,8 @@ use quillpath_node::clock;
 
 /// A body this short costs no more to parse than it did to read.
 const TINY_BYTES: usize = 2048;
+/// A body this long makes a request cost twice what the shortest does.
+const DOUBLING_BYTES: f32 = 100e3;
 /// A body that takes longer than this to come needs another turn.
 const ENTRY_TURN: Duration = Duration::from_millis(1);
 
@@ -89,7 +92,6 @@ impl<B: Backend> Service<B> {
     async fn enter(
         &self,
         head: &Head,
-        body: &Upload,
         room: &Reservation,
         patience: Patience,
     ) -> Result<(), ApiError> {
@@ -99,7 +101,7 @@ impl<B: Backend> Service<B> {
         {
             limits::standing(limits, verdict, head.dialect)?;
         }
-        if body.is_within(TINY_BYTES) { Ok(()) } else { room.account.turns.enter(patience).await }
+        room.account.turns.enter(patience).await
     }
 
     pub async fn receive(
@@ -109,8 +111,12 @@ impl<B: Backend> Service<B> {
         room: &mut Reservation,
     ) -> Result<Received, ApiError> {
         let extra = self.api.max_wait(head.tenant()?).saturating_sub(PROMISED_WAIT);
-        let patience = Patience { since: Instant::now(), extra };
-        if let Err(refusal) = self.enter(head, body, room, patience).await {
+        let Share { weight, priority } = self.api.tenants.share(head.tenant()?);
+        let (cost, is_turn) =
+            (1.0 + body.declared_bytes() as f32 / DOUBLING_BYTES, head.last_event_id.is_some());
+        let ask = Ask { weight, priority, cost, is_turn, ..Ask::default() };
+        let patience = Patience { since: Instant::now(), extra, ask };
+        if let Err(refusal) = self.enter(head, room, patience).await {
             body.discard(room, self.api.body_time).await;
             return Err(refusal);
         }
@@ -124,7 +130,7 @@ impl<B: Backend> Service<B> {
         // With part of the workers, it would misjudge names, windows and versions. With part of the
         // index, it would have workers compute again what others hold.
         hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
-        Ok(Received { bytes, arrived, patience: Patience { since, extra } })
+        Ok(Received { bytes, arrived, patience: Patience { since, ..patience } })
     }
 
     pub async fn prepare(

@@ -4,6 +4,7 @@
 //! thousand turns to another's one. Its work therefore waits in lines of its own, and only a few
 //! pieces at a time go on to compete with other tenants'.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +12,10 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use quillpath_core::DEADLINE;
 use quillpath_core::{TenantTag, Time};
+use quillpath_node::lateness;
 use quillpath_prompt::BadRequest;
 use quillpath_routing::admission::{self, Ask};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::Instant;
@@ -39,6 +42,14 @@ pub struct Patience {
     pub since: Instant,
     /// What its tenant allows beyond the usual deadline. With any, an overload does not refuse it.
     pub extra: Duration,
+    /// Its tenant's weight, and what it costs. A stream that is resumed counts as a turn.
+    pub ask: Ask,
+}
+
+impl Patience {
+    pub fn usual() -> Self {
+        Self { since: Instant::now(), extra: Duration::ZERO, ask: Ask::default() }
+    }
 }
 
 /// The turns of all tenants together: twice what one may have, so that one never takes the last.
@@ -75,6 +86,13 @@ impl Throttle {
         let _turn = self.0.acquire().await;
         yield_now().await;
     }
+}
+
+/// Whether this thread has run out of work since it last asked.
+fn has_been_idle() -> bool {
+    thread_local!(static PARKS: Cell<u64> = const { Cell::new(0) });
+    let parks = Handle::current().metrics().worker_park_count(0);
+    PARKS.replace(parks) != parks
 }
 
 /// In the order of [`Line`]. Threads get half the cores, so that cold prompts cannot starve the
@@ -117,10 +135,13 @@ impl Turns {
         });
         let waiting = &self.lines.waiting[line as usize];
         let ask =
-            Ask { tenant: self.tenant, is_patient: !patience.extra.is_zero(), ..Ask::default() };
+            Ask { tenant: self.tenant, is_patient: !patience.extra.is_zero(), ..patience.ask };
         if let Some(turn) = turn.as_mut().now_or_never() {
             waiting.lock().serve(self.lines.now(), &ask);
             return Ok(turn);
+        }
+        if waiting.lock().sheds_at_once(self.lines.now(), &ask) {
+            return Err(RefusalKind::Tokenising.into());
         }
         // It waits on the same terms as at the router's door.
         let place = Place(waiting, waiting.lock().join(self.lines.now(), ask));
@@ -129,7 +150,7 @@ impl Turns {
                 waiting.lock().serve(self.lines.now(), &ask);
                 return Ok(turn);
             }
-            let Patience { since, extra } = patience;
+            let Patience { since, extra, .. } = patience;
             let is_late = since.elapsed() + admission::Line::PATIENCE >= DEADLINE + extra;
             if is_late || extra.is_zero() && waiting.lock().is_shed(self.lines.now(), place.1) {
                 return Err(RefusalKind::Tokenising.into());
@@ -142,7 +163,14 @@ impl Turns {
     /// answer.
     pub async fn enter(&self, patience: Patience) -> Result<(), ApiError> {
         let _turn = self.take(Line::Entry, patience).await?;
-        self.reading.give_way().await;
+        if !has_been_idle() {
+            self.reading.give_way().await;
+            // Its stream will cost far more than its start, so a late router lets in fewer still.
+            let late = lateness::current();
+            if late > lateness::SHORT_OF_CPU {
+                tokio::time::sleep(late.min(admission::Line::PATIENCE / 4)).await;
+            }
+        }
         Ok(())
     }
 
@@ -182,16 +210,12 @@ impl Turns {
 mod tests {
     use super::*;
 
-    fn usual() -> Patience {
-        Patience { since: Instant::now(), extra: Duration::ZERO }
-    }
-
     /// The refusals of 60 requests a second for 4 s, in a line that passes 40.
     async fn refusals(extra: Duration) -> usize {
         let turns = &Lines::new(1).turns(TenantTag(1));
         let request = |number| async move {
             tokio::time::sleep(Duration::from_secs(number) / 60).await;
-            let _turn = turns.take(Line::Entry, Patience { extra, ..usual() }).await?;
+            let _turn = turns.take(Line::Entry, Patience { extra, ..Patience::usual() }).await?;
             tokio::time::sleep(Duration::from_millis(200)).await;
             Ok::<_, ApiError>(())
         };
@@ -205,12 +229,35 @@ mod tests {
         assert_eq!(refusals(Duration::from_secs(1)).await, 0);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_is_refused_at_once_but_no_quiet_tenant_or_resumed_stream_is() {
+        let lines = Lines::new(1);
+        let (noisy, quiet) = (&lines.turns(TenantTag(1)), &lines.turns(TenantTag(2)));
+        // Each tenant's line passes 400 a second.
+        let request = |number: u32| async move {
+            tokio::time::sleep(Duration::from_secs(number.into()) / 1000).await;
+            let ask = Ask { is_turn: number % 100 == 1, ..Ask::default() };
+            let patience = Patience { ask, ..Patience::usual() };
+            let turns = if number.is_multiple_of(100) { quiet } else { noisy };
+            let Ok(_turn) = turns.take(Line::Entry, patience).await else {
+                return Some((number, patience.since.elapsed()));
+            };
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            None
+        };
+        let outcomes = futures_util::future::join_all((0..12_000).map(request)).await;
+        assert!(outcomes.iter().flatten().all(|(number, _)| number % 100 > 1));
+        let settled = Vec::from_iter(outcomes[8000..].iter().flatten());
+        let at_once = settled.iter().filter(|(_, wait)| wait.is_zero()).count();
+        assert!(settled.len() < 2500 && at_once > 2000, "{at_once} of {}", settled.len());
+    }
+
     #[tokio::test]
     async fn a_tenant_whose_work_never_ends_takes_no_turn_from_another() {
         let lines = Lines::new(2);
         let (noisy, quiet) = (lines.turns(TenantTag(1)), lines.turns(TenantTag(2)));
         for line in [Line::Entry, Line::Parse, Line::Steps, Line::Tokenise] {
-            let take = |turns: &Turns| turns.take(line, usual()).now_or_never();
+            let take = |turns: &Turns| turns.take(line, Patience::usual()).now_or_never();
             let taken: Vec<_> = std::iter::from_fn(|| take(&noisy)).collect();
             assert!(!taken.is_empty() && take(&quiet).is_some());
         }
@@ -218,7 +265,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_burst_waits_for_its_turns_until_its_deadline() {
-        let (turns, patience) = (Lines::new(1).turns(TenantTag(1)), usual());
+        let (turns, patience) = (Lines::new(1).turns(TenantTag(1)), Patience::usual());
         let work = |_| async {
             let _turn = turns.take(Line::Tokenise, patience).await?;
             tokio::time::sleep(DEADLINE / 10).await;

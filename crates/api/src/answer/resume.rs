@@ -1,12 +1,10 @@
 //! Event ids, which let a client resume a broken stream at any router.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hex::FromHex;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use quillpath_prompt::{Day, Prompt};
-use tokio::time::Instant;
 
 use crate::admission::offload::{Line, Patience, Turns};
 use crate::error::ApiError;
@@ -58,7 +56,8 @@ impl Digest {
                 // Any client can name another seed, and the whole prompt is then tokenised again.
                 let prompt = prompt.clone();
                 let chain = move || Ok(root.chain(&prompt.all_tokens()).last().unwrap_or(root));
-                let patience = Patience { since: Instant::now(), extra: Duration::ZERO };
+                let mut patience = Patience::usual();
+                patience.ask.is_turn = true;
                 match last {
                     Some(_) => Box::pin(turns.on_thread(Line::Tokenise, patience, chain)).await?,
                     None => root,

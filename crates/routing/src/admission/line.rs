@@ -71,6 +71,8 @@ impl MeanUsage {
 struct Pressure {
     overload: Overload,
     held: MeanUsage,
+    /// The work that was waiting at the last ranking, and that has joined since.
+    work: f32,
 }
 
 impl Pressure {
@@ -147,6 +149,7 @@ impl Line {
     pub fn join(&mut self, now: Time, ask: Ask) -> usize {
         let usage = self.usage_with(now, &ask);
         self.pressures[usize::from(ask.is_patient)].held.add(now, ask.cost, usage);
+        self.pressures[usize::from(ask.is_patient)].work += ask.cost;
         let key = self.waiters.insert(Waiter { ask, since: now, ahead: 0.0 });
         self.rank(now);
         key
@@ -178,6 +181,20 @@ impl Line {
     pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
         self.is_overloaded(now, false)
             && self.pressures[0].is_over_share(now, self.usage(now, tenant))
+    }
+
+    /// Whether a request would only join the line to be shed. Where waiting itself costs what is
+    /// scarce, it is better refused at once.
+    pub fn sheds_at_once(&mut self, now: Time, ask: &Ask) -> bool {
+        self.rank(now);
+        let may_shed = !ask.is_turn && !ask.is_patient && self.turns_away(now, ask.tenant);
+        let (Pressure { overload, work, .. }, per_s) =
+            (&mut self.pressures[0], self.served.share(now));
+        let is_shed = may_shed && overload.kept_s(now).is_some_and(|it| *work > it * per_s);
+        if is_shed {
+            overload.note_shed(now, ask.cost / per_s);
+        }
+        is_shed
     }
 
     /// Whether a request is to be refused. Ask at least once in every [`Self::PATIENCE`].
@@ -227,6 +244,7 @@ impl Line {
         }
         for (pressure, (longest, work)) in self.pressures.iter_mut().zip(lines) {
             let longest = if self.is_stopped { Duration::ZERO } else { longest };
+            pressure.work = work;
             pressure.overload.observe(now, longest, work, self.served.share(now));
         }
     }

@@ -58,10 +58,9 @@ impl Upload {
         self.is_read
     }
 
-    /// Whether it is known to come to no more than so many bytes.
-    pub fn is_within(&self, bytes: usize) -> bool {
-        let sent = self.body.size_hint().upper();
-        matches!(self.encoding, Ok(None)) && sent.is_some_and(|sent| sent <= bytes as u64)
+    /// It is zero if the client has not said.
+    pub fn declared_bytes(&self) -> usize {
+        (self.body.size_hint().lower() as usize).min(MAX_BODY_BYTES)
     }
 
     /// Reads a refused body and keeps none of it, which costs less than a new connection.
