@@ -169,7 +169,7 @@ class SlidingWindowSpec(Fields):
     pass
 
 
-def configuration(args, index):
+def configuration(args, settings, index):
     ranks = dict.fromkeys(["data", "prefill_context", "decode_context"], 1)
     ranks |= {"tensor": args.ranks, "pipeline": args.stages}
     ranks = {f"{kind}_parallel_size": size for kind, size in ranks.items()}
@@ -180,7 +180,6 @@ def configuration(args, index):
     worker = {"worker_cls": "vllm.v1.worker.cpu_worker.CPUWorker", "worker_extension_cls": ""}
     backend = Fields(get_name=str)
     attention = Fields(attn_backend=backend, get_attn_backend=lambda: backend)
-    settings = {"socket": args.socket} | json.loads(args.settings or "{}")
     config = VllmConfig(
         kv_transfer_config=Fields(kv_connector_extra_config=settings, engine_id="e"),
         parallel_config=Fields(
@@ -431,7 +430,9 @@ if __name__ == "__main__":
     parser.add_argument("--releases-ahead", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
     args = parser.parse_args()
-    configurations = [configuration(args, index) for index in range(args.data_ranks)]
+    # As in vLLM, every rank gets what the plug-in adds to these when it is imported.
+    settings = {"socket": args.socket} | json.loads(args.settings or "{}")
+    configurations = [configuration(args, settings, index) for index in range(args.data_ranks)]
     connector = configurations[0][0].connector(args.development)
     if args.old_plugin:
         sys.modules["quillpath_vllm.scheduler"].PROTOCOL = 1
