@@ -58,6 +58,8 @@ An independent test (by a model) found no panic, and four faults at the edges:
 | A long prompt loses its middle | Its start lost credit too | Runs are cut deepest first |
 | A block is removed that was credited only as served | The blocks before it belonged to no prompt, and stayed for good | They are pruned |
 
+On a live SGLang 0.5.23 with room for three of five chats, and no tokeniser at the router, credit foretold the hit or miss of all eleven requests.
+
 Served blocks hang below those that events show, in the same tree, and events take over any that they later name. So a
 rightly rendered prompt keeps exact credit even if its answer outruns its events.
 
