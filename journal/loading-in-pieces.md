@@ -64,7 +64,8 @@ that has them all. Peers do not lend for hybrids, since a router does not know t
 | FP8 in 16 bits drifted by 0.016 beside other requests | With one request a step it is exact |
 | Mamba 2 with prefix caching, and experts shared between ranks, fail inside vLLM on this CPU | Accepted by reading, and marked so. Gated DeltaNet ran |
 
-On 0.36 with events, SmolLM2 gave a recompute's 24 texts, within 0.00002. A tiny model with asynchronous scheduling passed the nine hazards that were run, which left out a killed engine.
-One of its bridges counted 36 wrong predictions of hits in about 1,900 requests, and we did not trace them.
+On 0.36 with events, SmolLM2 gave a recompute's 24 texts, within 0.00002. A tiny model with asynchronous scheduling passed all ten hazards, in two runs.
+With three clients on an engine that holds two prompts, a bridge counted 36 wrong predictions of hits in 1,900 requests, and then 68 in 426.
+We neither traced them nor compared the earlier plug-in.
 
 vLLM has no wheel of 0.36 for CPUs. Its kernels were compiled from its source package, and run with the model runner that it uses on Arm.
