@@ -14,7 +14,7 @@ from cluster import eventually
 from fleet import ask, in_background, metric
 from spelling import SpellingEngine, encode
 
-THOUGHT = "<think>is 1 < 2?\n\nyes é\n</think>"
+THOUGHT = "<think>think: is 1 < 2?\n\nyes é\n</think>"
 TEXT = 'see <b> {"a": 1} 東😀 en or end now, more'
 CALLS = '<call>find{"city": "Zürich 0"}</call><call>note{"n": 0}</call><call>note{"n": 0}</call>'
 LONG = " ".join(map(str, range(1000, 1040)))

@@ -204,7 +204,16 @@ impl<V: Vocabulary> Planner<V> {
         };
         if let Some(start) = start.filter(|&it| it >= self.window(end)) {
             let from = self.around(self.window(end), start).await?.len();
-            let first = (from..=text.len()).find(|&at| text.get(from..at).is_some_and(is_match));
+            let is_in_tag = |at: usize| {
+                let start = text.get(..at).and_then(|it| it.rfind(MARKUP));
+                let tag = start
+                    .filter(|it| at - it > tail.len())
+                    .and_then(|it| Some(it + leading_tag(&text[it..])?.len()));
+                tag.is_some_and(|end| at <= end)
+            };
+            let first = (from..=text.len())
+                .filter(|&at| !is_in_tag(at))
+                .find(|&at| text.get(from..at).is_some_and(is_match));
             return Ok(first.map(|at| (text, at)));
         }
         let ends = (0..=text.len()).filter(|&at| text.get(..at).is_some_and(is_match));
@@ -312,7 +321,7 @@ impl<V: Vocabulary> Planner<V> {
         let opens = self
             .between(0, from.min(2))
             .await?
-            .is_some_and(|it| it.trim_start().split_inclusive(TAG_ENDS).next().is_some_and(is_tag));
+            .is_some_and(|it| leading_tag(it.trim_start()).is_some());
         Ok((end.min(from).saturating_sub(opens.into()) as u32, from > end))
     }
 }
@@ -329,6 +338,10 @@ fn ends_as(text: &str, tail: &str) -> bool {
 /// Given a prompt that ends within a character, vLLM answers with the text of all of it.
 fn is_whole(text: &str) -> bool {
     !text.ends_with(char::REPLACEMENT_CHARACTER)
+}
+
+fn leading_tag(text: &str) -> Option<&str> {
+    text.split_inclusive(TAG_ENDS).next().filter(|it| is_tag(it))
 }
 
 /// Whether one token's text is like `</think>` or `[/THINK]`.
