@@ -23,6 +23,8 @@ const MAX_SETBACKS: u8 = 4;
 /// A stream that could not leave an open attempt stays for so long, and twice as long each time that
 /// it has had to come back.
 const REST: Duration = Duration::from_millis(250);
+/// An engine has been silent for about so long when its bridge says that it has stalled.
+const UNNOTICED: Duration = Duration::from_secs(3);
 /// A stream that still flows leaves only for so short a queue. That spreads a drain's prompts out.
 const SHORT_WAIT_S: f32 = 0.5;
 
@@ -43,6 +45,9 @@ pub(super) struct Journey {
     setbacks: u8,
     /// The lead has sent its head since the stream left the writer.
     has_new_head: bool,
+    /// When the writer's engine fell silent. Its bridge sets that time aside, as for a slow step. It
+    /// was a wait after all if the engine never goes on.
+    stalled_at: Option<Time>,
     stays_until: Time,
     returns: u32,
     /// The parked attempt's engine counts among the request's faults, unless it recovers.
@@ -73,6 +78,7 @@ impl Request {
     /// Takes the lead's [`Update::RelayTraced`].
     pub fn extend_trail(&mut self, kept: u32, more: &[u8]) {
         let (journey, lead) = (&mut self.journey, self.attempts.lead.as_ref().map(|it| it.id));
+        journey.stalled_at = None;
         journey.trail.truncate(kept as usize);
         journey.trail.extend_from_slice(more);
         if std::mem::replace(&mut journey.writer, lead) != lead {
@@ -118,7 +124,11 @@ impl Request {
                 return Ok(None);
             }
             &Input::Update(_, Update::Stalled { may_be_cause }) => {
+                self.journey.stalled_at.get_or_insert(now - UNNOTICED);
                 self.move_on(Reason::Stall { may_be_cause }, router);
+                if self.is_moving() {
+                    self.waiting_since = self.waiting_since.min(now - UNNOTICED);
+                }
                 return Ok(None);
             }
             Input::Update(_, Update::Lagging(_) | Update::Overtaken(_)) => return Ok(None),
@@ -148,6 +158,7 @@ impl Request {
             self.go_back(now, error);
             return Ok(None);
         }
+        self.waiting_since = self.waiting_since.min(self.journey.stalled_at.take().unwrap_or(now));
         Ok(match self.journey.setbacks < MAX_SETBACKS {
             true => self.retry(error, router),
             false => Some(Output::Refuse(Refusal::Broken)),
