@@ -119,7 +119,7 @@ def outcomes() -> list[float]:
 def overload(args: argparse.Namespace) -> dict[str, float]:
     """Checked answers a second from one thread: at its most, and once it has been offered twice
     that for some seconds. Another tenant meanwhile sends ten a second."""
-    results = {}
+    results: dict[str, float] = {}
     for name in (it for it in FLOODS if re.search(args.rows, it)):
         with Rig(16, tokens_per_s=400) as rig:
             routers.quillpath(rig, threads=1)
