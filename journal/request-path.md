@@ -1,0 +1,42 @@
+# A request's path, beside its floor
+
+Figures are ratios to 92908b1b from `bench/run router --parts request_costs`, on four cores that other builds shared. One binary varied by 30% between runs, so small gains cannot be told apart.
+The floors are from an earlier study with minimal servers, where a seen request of 180 KB cost us 424 to 475 µs.
+
+| | Floor | What sets it | Now |
+|---|--:|---|--:|
+| Seen chat | 0.5 | hyper with a runtime for each core, 155 µs, and naming and keying, 73 | 0.8 to 1.0 |
+| Agent's turn | 0.15 | A seen chat | 0.26 to 0.38 |
+| Refusal | 0.3 | The kernel delivers the body, and wakes the client | 0.35 to 0.5 |
+| Bridge | 0.1 | Its kernel's share, and one copy | 0.4 |
+
+| Change | By itself |
+|---|---|
+| [Histories](histories.md) | A turn, 0.37 |
+| Printing a sum's terms one by one | A seen chat on Qwen3's template, 1.05 to 0.87, measured together with the runtime for each core, which left the embedded template's cost as it was. This had once been removed for gaining only 6% |
+| Refusing from the head for a limit | A refusal, 0.96 to 0.5, and to 0.37 with a runtime for each core |
+| Setting messages and tools aside in the bridge | 1,600 to about 1,050 µs, the latter from a profile |
+| Dating served blocks by extent in the bridge | From there to 680 µs. It was 45% of what was left, and nobody had suspected it |
+| No yield on entry if the thread has been idle | Within the noise |
+
+**A seen chat misses its target.** The kernel is 21% of it, copies 11%, the allocator 7%, tokenising the new text 7% and unescaping 5%. No other part of ours is over 2%. A memo of raw strings could save 15% at most, and would have to hold every repository's text.
+Reading past hyper had gained 5 to 7%. Neither was built.
+
+**Limits.** A router's own copy of the counts may lack a refund, so it only decides whether to ask the arbiter before the body is read. Limits on tokens still need the prompt.
+
+**The bridge** read the messages six times. It now skips them 64 bytes at a time, and takes the old path only if they have the name of a media id or an escape that could spell one.
+If routers lack the template and the engine renders chats, the bridge still parses a converted chat whole to mark it. That case was not timed.
+
+## Twice the load
+
+If a refusal costs r answers, a router that must refuse the rest of twice its load answers (1 - 2r) / (1 - r) of its most. So 90% needs r under 0.09, which holds for streamed chats and not for answers of one token.
+
+| One thread, share of its most, single runs | Seen chat, one token | Turn, one token | 200 tokens |
+|---|--:|--:|--:|
+| Refused after 250 ms in the old line | 63% | 79% | 98% |
+| Refused on arrival once the line is full | 57%, 59%, 63% | 75%, 82% | 109% |
+
+So refusing at once gained no answers that we could measure. It stays because it tells clients sooner, and the old way refused in bursts: for its first two seconds of refusing, under ten requests a second were answered.
+Giving refusals only a tenth of the CPU would meet the figure for a while, by making them late. A quiet tenant was never refused, and waited under 20 ms at p99, but 1 to 2 s in runs that included the flood's start and its 10,000 new connections.
+
+**A wrong guess.** Turns first kept only half. The benchmark let refused turns lengthen their conversations, so each answer had three times the new text. It now repeats a turn until that is answered, as agents do, which also makes the overload's turns cheaper than fresh ones.
