@@ -301,7 +301,6 @@ impl Directory {
             self.spread(&mut members, now);
             members.welcome_credited(&self.leases, now);
             self.pace.suit(members.count());
-            quillpath_node::cores::suit(members.count());
             let (age, workers) = (now - started, self.followed.workers());
             let is_early = age < SHORTEST_START
                 || age < Census::LINKING && workers == 0 && self.expects_workers();

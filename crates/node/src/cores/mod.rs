@@ -4,7 +4,6 @@
 //! stream's memory stays in one core's cache, and tasks run in the order in which they became ready.
 //! A process that has not [started](start) these runs everything on its one runtime.
 
-mod crowd;
 mod rounds;
 
 use std::cell::Cell;
@@ -17,8 +16,6 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 
 use self::rounds::Rounds;
-pub(crate) use self::crowd::for_link;
-pub use self::crowd::suit;
 pub use self::rounds::Seat;
 
 /// A thread that is later than another by this much passes new work on.

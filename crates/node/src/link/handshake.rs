@@ -126,7 +126,7 @@ impl Credentials {
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
         let other = match (side, asked) {
             (Side::Listener { patient, .. }, Urgency::Patient) => Some(patient),
-            (Side::Listener { .. }, Urgency::Prompt) => crate::cores::for_link(),
+            (Side::Listener { .. }, Urgency::Prompt) => crate::cores::next(),
             _ => None,
         };
         if let Some(other) = other {
