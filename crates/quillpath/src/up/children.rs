@@ -13,6 +13,9 @@ use tokio::signal::unix::{self, SignalKind};
 use super::{Node, Role};
 use crate::process::LAUNCHER_VARIABLE;
 
+const THREADS_VARIABLE: &str = "TOKIO_WORKER_THREADS";
+const FEWEST_THREADS: usize = 4;
+
 /// Processes that are killed when this is dropped.
 pub struct Children {
     /// Not yet waited for, so their pids cannot have been given to another process.
@@ -26,12 +29,18 @@ impl Children {
     }
 
     /// Starts `node` and fills in its pid. The node dies with the calling thread.
-    pub fn spawn(&mut self, node: &mut Node) -> anyhow::Result<()> {
+    ///
+    /// The `alike` nodes of its role share the cores, since spare threads only add wake-ups.
+    pub fn spawn(&mut self, node: &mut Node, alike: usize) -> anyhow::Result<()> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let share = cores.div_ceil(alike).max(cores.min(FEWEST_THREADS));
+        let threads = std::env::var(THREADS_VARIABLE).unwrap_or(share.to_string());
         let log = File::options().create(true).append(true).open(&node.log);
         let log = log.with_context(|| format!("cannot write {}", node.log.display()))?;
         let child = Command::new(&node.argv[0])
             .args(&node.argv[1..])
             .env(LAUNCHER_VARIABLE, std::process::id().to_string())
+            .env(THREADS_VARIABLE, threads)
             // These give the size of all stores together. Each has its own in its command line.
             .env_remove("QUILLPATH_STORE_BLOCKS")
             .env_remove("QUILLPATH_STORE_BYTES")

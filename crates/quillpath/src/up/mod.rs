@@ -109,8 +109,10 @@ impl Cluster {
 
         let mut cluster =
             Self { nodes, engines: Vec::new(), children: Children::new()?, folder, _ports: ports };
+        let roles = Vec::from_iter(cluster.nodes.iter().map(|node| node.role));
         for node in &mut cluster.nodes {
-            cluster.children.spawn(node)?;
+            let alike = roles.iter().filter(|&&role| role == node.role).count();
+            cluster.children.spawn(node, alike)?;
         }
         let limit = Duration::from_secs(args.ready_timeout.into());
         cluster.engines = tokio::select! {
