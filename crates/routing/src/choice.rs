@@ -255,7 +255,13 @@ impl Choice<'_> {
         if gives_way && candidates.is_empty() && !search.standing.is_overloaded {
             return Err(Obstacle::Stranded);
         }
-        let memory = pool.common.lock().memory;
+        let (memory, starvation) = {
+            let Common { memory, starvation, .. } = &mut *pool.common.lock();
+            if search.is_first {
+                starvation.observe(&candidates, self.slots.len());
+            }
+            (*memory, *starvation)
+        };
         let first_new = query.keys.get(self.survey.store_to as usize).map(|key| key.short_hash());
         for it in &mut candidates {
             let penalty = |to: &Endpoint| {
@@ -263,6 +269,7 @@ impl Choice<'_> {
                 Some(
                     network.penalty_s(query.now, &to.delay, it.tokens)
                         + memory.penalty_s(it, &to.load)
+                        + starvation.penalty_s(it)
                         + reading_s(&to.load, query.tokens, network)
                         - if joins { JOINING_S } else { 0.0 },
                 )

@@ -13,6 +13,7 @@ mod request;
 mod restore;
 mod score;
 mod stalls;
+mod starvation;
 mod survey;
 
 #[cfg(test)]
@@ -43,6 +44,7 @@ use self::in_flight::InFlight;
 use self::memory::MemoryShortage;
 use self::offers::Offers;
 use self::popularity::Popularity;
+use self::starvation::Starvation;
 use self::survey::Survey;
 use crate::admission::{Door, MOST_DISTANCE};
 use quillpath_core::catalog::Catalog;
@@ -145,6 +147,7 @@ struct Common {
     /// The whole fleet is not searched again before this.
     search_at: Time,
     memory: MemoryShortage,
+    starvation: Starvation,
     claim: OwnClaim,
 }
 
@@ -156,6 +159,7 @@ impl Pool {
             rng: fastrand::Rng::with_seed(seed),
             search_at: Time::ZERO,
             memory: MemoryShortage::default(),
+            starvation: Starvation::default(),
             claim: OwnClaim::default(),
         });
         Self {

@@ -24,7 +24,7 @@ const FULL_S: f32 = 2.0;
 pub(super) const COMPUTE_WEIGHT: f32 = 3.0;
 /// A job that has to copy pays for the copy and for the queue that it joins so many times. The link's
 /// other users lose that time too, and sessions that moved for small gains would keep moving.
-const MOVING: f32 = 2.4;
+pub(super) const MOVING: f32 = 2.4;
 /// What a job is credited for joining a queued one that begins with the same new block, as its
 /// session's last turn does. Elsewhere it would compute that turn again, just when compute is short.
 pub(super) const JOINING_S: f32 = 3.0;
