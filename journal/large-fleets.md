@@ -1,0 +1,71 @@
+# What a large fleet's chats cost
+
+**The problem.** Through 2,400 workers and four routers on 32 cores, a streamed chat cost 18 CPU-ms, where 6,000 a second allows 5. From 9bb35fe to 92908b1b, idle workers' CPU had doubled,
+the warm-up took 2.5 times as much, and the extra wait at p99 rose from 16 ms to 240.
+
+Figures are single runs of `bench/run fleet` on a quiet 32-core AMD EPYC virtual machine, without link-time optimisation, unless they say otherwise. No answer was wrong.
+
+## The roofline
+
+A worker of such a fleet finds its caches cold each time that it runs. An idle one pays 55 to 85 µs for a wake-up, and a busy one about 115 with its writes. Checking and reading blocks is a tenth of its profile. So wake-ups and writes are the things to count.
+These are estimates for a chat at 6,000 a second, with batches of 90 ms.
+
+| | What cannot be avoided | CPU-ms |
+|---|---|--:|
+| Worker | 0.5 ms of hashing, 4.4 ticks and 4 other wake-ups, 20 writes | 1.3 |
+| Router | A request of 0.3 ms, 16 reads, 45 writes | 1.0 |
+| Client | A body of 130 KB, 45 reads | 0.6 |
+| Store | A miss and a write | 0.1 |
+
+Offered 6,000 a second, the four took 12.9, 11.9, 3.8 and 1.1 cores, and 23% were refused. That is about 6.4 ms for each answer, so **the target is missed.**
+
+## The regression had two causes
+
+**Idle workers** woke 20 times a second in place of 8. Each link to a router had gained a check every 500 ms, and each worker a look at the stores every second, with a new connection every tenth time.
+Tokio wakes a thread twice for most timers, first at the multiple of 64 ms before the time.
+
+**The warm-up and the wait come from a storm of copies.** A closed loop fills the machine. Busy workers then report a low pace and idle ones their full pace, so sessions move, and their copies take more CPU.
+The more CPU a warm-up took, the more later turns had to copy their prompts, probably because its copies had evicted sessions. One copy takes 0.2 s, so p99 jumps once 1% of requests make one.
+
+| | Warm-up, s | Tokens copied for a request at 1,500/s | Extra wait at p99, ms |
+|---|--:|--:|--:|
+| 9bb35fe | 28 | 183 | |
+| Before this work | 48 | 765 | |
+| A run in which no storm began | 31 | 326 | 21 |
+| The same build, with workers at `nice` 10 | 61 | 1,117 | 287 |
+| Three runs of a later build | 61 to 102 | 1,115 to 1,211 | 286 to 302 |
+
+We did not bisect. Since 9bb35fe, time lost in a copy lowers a worker's pace too, which would close the loop.
+
+## Each change
+
+| Change | Gain |
+|---|---|
+| Ticks on a `timerfd`, links' checks in step, fewer dials to sound stores, spills that leave with tokens | Idle workers from 2.6 cores to 1.7, and stores from 0.17 to 0.05. With batches of 90 ms in place of 50, busy workers went from 13.4 to 8.5 |
+| A probe puts its link's check off, and reports leave with tokens | Idle workers to 1.4 cores, and from 10 wake-ups a second to 7. Busy ones from 32 to 28 |
+| `up` gives each of four routers 8 threads in place of 32 | Routers from 8.2 cores to 5.8 at 1,500/s, and workers from 8.5 to 7.8 |
+| From 100 workers on, a copy is priced at the mean pace of prompts' holders | One pair of warm-ups, of 450 workers at `nice` 10 on six shared cores: 25 million tokens copied, and then 19 |
+| `load` keeps a connection on one thread, naps, and compares events in place of parsing them | From 2.3 CPU-ms a chat to 1.3, in part from the longer batches |
+
+## What failed
+
+- **Lower priority for workers.** On six shared cores, starved routers lost their leases in a warm-up, so we took that for the cause. At full size it doubled the warm-up, which is how we found the storm.
+- **Job links on a few threads that nap** cut routers' wake-ups from 93,000 a second to 72,000, and their cores from 8.3 to 8.2. "Read job links beside the clients again" removes it.
+- **Asking workers for batches of 180 ms** while the router is late: 27% were refused at 6,000/s, against 23%.
+- **Two threads for 300,000 tokens a second** in `load`. They were full, and added 70 ms to every wait.
+
+## The store's writes
+
+The benchmark's runs have no owner, so tags were not [the cause](cost-of-fixes.md), and the profile was flat. A batch now goes to the kernel 128 KiB at a time, and the disk is started on it at once. The two were not timed apart.
+
+| Million blocks a second, in turn | 9bb35fe | Now | Medians |
+|---|---|---|--:|
+| Light profile | 4.02, 3.95, 4.26 | 3.36, 3.86, 3.94 | -4%, from -38% |
+| Full profile | 1.80, 2.70, 2.63 | 2.28, 2.52, 2.46 | -6%, from -24% |
+
+A block still takes about 14% more CPU in the light profile, and 23% in the full one.
+
+## Left open
+
+A lone job wakes its worker every 8 ms, and each short turn asks a store for blocks that it nearly never has. By our count, each is under a tenth of a worker's cost.
+Neither the number of routers nor [the divided index](partitions.md) was measured again.
