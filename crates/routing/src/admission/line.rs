@@ -16,13 +16,16 @@ use quillpath_core::{TenantTag, Time};
 const NEAR_SHARE: f32 = 0.8;
 /// For one that has not, the line may be so many seconds longer.
 const UNDER_SHARE_S: f32 = 2.0;
+/// A line with fewer requests and less work than this is no overload, however little is being served.
+/// It gathers behind any slow step of an idle fleet.
+const SLIGHT: (u32, f32) = (24, 1.0);
 
 /// What one request asks for.
 #[derive(Clone, Copy, Debug)]
 pub struct Ask {
     pub tenant: TenantTag,
     pub weight: f32,
-    /// In any unit, as long as a line has only one.
+    /// At the door, in seconds of a worker's time.
     pub cost: f32,
     pub priority: Priority,
     /// It goes on with work that has been paid for, as a conversation's next turn does.
@@ -236,14 +239,15 @@ impl Line {
             let by_class = first.ask.priority.cmp(&second.ask.priority);
             by_class.then(a.total_cmp(b)).then(first.since.cmp(&second.since))
         });
-        let mut lines = [(Duration::ZERO, 0.0); 2];
+        let mut lines = [(Duration::ZERO, 0.0, 0); 2];
         for (_, waiter) in order {
-            let (longest, work) = &mut lines[usize::from(waiter.ask.is_patient)];
-            waiter.ahead = *work;
+            let (longest, work, count) = &mut lines[usize::from(waiter.ask.is_patient)];
+            (waiter.ahead, *count) = (*work, *count + 1);
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
-        for (pressure, (longest, work)) in self.pressures.iter_mut().zip(lines) {
-            let longest = if self.is_stopped { Duration::ZERO } else { longest };
+        for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
+            let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
+            let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
             pressure.overload.observe(now, longest, work, self.served.share(now));
         }
@@ -288,6 +292,15 @@ mod tests {
     fn a_burst_is_no_overload_however_long_it_takes_to_serve() {
         let count = |step| if step == 0 { 1000 } else { step as usize % 2 };
         assert!(shed(|step| vec![ask(0, 1.0); count(step)]).is_empty());
+    }
+
+    #[test]
+    fn a_few_cheap_requests_behind_a_slow_step_are_no_overload() {
+        let (mut line, mut keys) = (Line::default(), Vec::new());
+        for now in (0..20).map(|number| Time::ZERO + 30 * number * STEP) {
+            keys.push(line.join(now, ask(0, 0.01)));
+            assert!(!keys.iter().any(|&key| line.is_shed(now, key)));
+        }
     }
 
     #[test]
