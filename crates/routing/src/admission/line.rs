@@ -95,6 +95,7 @@ pub struct Line {
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
     rank_at: Time,
+    overloaded_at: Option<Time>,
     /// It is being held up on purpose, so no overload begins.
     pub(super) is_stopped: bool,
 }
@@ -216,6 +217,15 @@ impl Line {
         is_shed
     }
 
+    /// The same where the newest goes first, so that one which has been passed over has no hope.
+    pub(super) fn is_passed_over(&self, now: Time, key: usize) -> bool {
+        let Waiter { ask, since, .. } = self.waiters[key];
+        let pressure = &self.pressures[usize::from(ask.is_patient)];
+        now - since >= 3 * Self::PATIENCE
+            && pressure.overload.kept_s(now).is_some()
+            && pressure.is_over_share(now, 2.0 * self.usage_with(now, &ask))
+    }
+
     /// It takes a few hundredths of a core at most, however long the line is.
     fn rank(&mut self, now: Time) {
         if now < self.rank_at {
@@ -245,12 +255,28 @@ impl Line {
             (waiter.ahead, *count) = (*work, *count + 1);
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
+        let was_calm =
+            self.overloaded_at.is_none_or(|it| (now - it).as_secs_f32() > Standing::MEMORY_S);
         for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
             let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
             pressure.overload.observe(now, longest, work, self.served.share(now));
         }
+        if self.is_overloaded(now, false) {
+            self.overloaded_at = Some(now);
+            if was_calm {
+                self.forgive(now);
+            }
+        }
+    }
+
+    /// What tenants had while there was enough for all counts for little once there is not. Several
+    /// new floods would otherwise look lighter than a steady tenant for ten seconds.
+    fn forgive(&mut self, now: Time) {
+        const KEPT: f32 = 0.25;
+        self.usage.accounts().chain([&mut self.new_work]).for_each(|it| it.scale(now, KEPT));
+        self.pressures[0].held = MeanUsage::default();
     }
 }
 
