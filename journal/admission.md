@@ -33,6 +33,25 @@ These are single simulated runs on seeds 1 to 6, on which the constants were cho
 | Usage in seconds, not tokens | A warm-up at 20 times the pace left its tenants heavier than a flood, and they were refused | They were not |
 | Only a link's unanswered samples limit its samples | After a fivefold burst on tight links every order had a ping, so none was a sample. The window lapsed, and 11,328 attempts failed | 88 |
 
+## On a seed that was not tuned to
+
+On seed 11, 43 of 71 cases held. The eight floods of tiny prompts were not run.
+
+| Cases | Old rules | New | What still misses |
+|---|--:|--:|---|
+| Overloads of 120 to 500% | 0 of 18 | 9 | Refusals go on for 8 to 18 s afterwards in seven. Agents' turns wait 0.5 to 1.5 s at p90 in four. Use, waste and the time to a refusal hold in all |
+| A cold restart, or half lost | 2 of 12 | 12 | |
+| One tenant floods | 5 of 7 | 7 | |
+| Five flood | 5 of 7 | **1** | The quiet tenant's cold prompts wait for over 3 s, or are refused |
+| Fifty flood, beside a tenant at 8% | 1 of 7 | 0 | The same. Its turns now keep their limits, except beside floods of turns. At 1% it holds three of seven |
+| Weights of 3:1 | 1 of 8 | 7 | Closed loops of long prompts get 2.1:1 |
+| Pinned memory | 2 of 2 | **1** | At 85%, cold prompts wait 4.7 s at p90. Routers' claims are unchanged |
+
+Of twelve minutes at the edge of six workloads, on seeds 1 and 2, eleven held where all had. A flash crowd's cold prompts waited 3.4 s at p90, against 2.8.
+
+Beside five floods, a tenant at 8% is not far enough below theirs of 18% to be let past their backlog. The old rules charged a tenant for always waiting, which told them apart.
+The next thing to try is a floor under the usage of a tenant that is being shed.
+
 ## What lost, and wrong guesses
 
 - I expected that pacing alone would stop the waste. Tighter pacing, a test of whether a prompt could finish, and forbidding long jobs to pass each other each left 4 to 14% with several tenants.
@@ -40,5 +59,7 @@ These are single simulated runs on seeds 1 to 6, on which the constants were cho
 - I hoped that workers would need no word of an overload. Strict order by usage costs a healthy fleet too much, so the label has one bit for it.
 - A line whose limit grew with the time since it last shed went on refusing for 6 to 20 s after an overload. Its length now follows the share that it sheds.
 - Turns first in the line for the network carried up to 18% more, and recovered in up to 15 s where the usual order took 5.
+- I took the five floods' harm to come from their starting with no usage. Forgetting three quarters of all usage as an overload begins cut the quiet tenant's refusals beside floods of turns from 4.9 to 0.9%,
+  but none of the five cases that were run came to hold, so it was taken out.
 - A job's own cost fading while it is held let a quiet prompt in sooner beside fifty floods, but wasted 4% with 600 tenants.
 - One number does not decide who may take the reserved memory and seats. Each of fifty tenants with three endless answers uses less than one editor does, so the ages of open requests still decide that. This was reasoned, not measured.

@@ -95,7 +95,6 @@ pub struct Line {
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
     rank_at: Time,
-    overloaded_at: Option<Time>,
     /// It is being held up on purpose, so no overload begins.
     pub(super) is_stopped: bool,
 }
@@ -255,28 +254,12 @@ impl Line {
             (waiter.ahead, *count) = (*work, *count + 1);
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
-        let was_calm =
-            self.overloaded_at.is_none_or(|it| (now - it).as_secs_f32() > Standing::MEMORY_S);
         for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
             let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
             pressure.overload.observe(now, longest, work, self.served.share(now));
         }
-        if self.is_overloaded(now, false) {
-            self.overloaded_at = Some(now);
-            if was_calm {
-                self.forgive(now);
-            }
-        }
-    }
-
-    /// What tenants had while there was enough for all counts for little once there is not. Several
-    /// new floods would otherwise look lighter than a steady tenant for ten seconds.
-    fn forgive(&mut self, now: Time) {
-        const KEPT: f32 = 0.25;
-        self.usage.accounts().chain([&mut self.new_work]).for_each(|it| it.scale(now, KEPT));
-        self.pressures[0].held = MeanUsage::default();
     }
 }
 

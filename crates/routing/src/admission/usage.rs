@@ -24,10 +24,6 @@ impl Fading {
         (self.amount, self.since) = ((self.at(now) + amount).max(0.0), self.since.max(now));
     }
 
-    pub fn scale(&mut self, now: Time, factor: f32) {
-        self.add(now, (factor - 1.0) * self.at(now));
-    }
-
     pub fn set_rate(&mut self, now: Time, per_s: f32) {
         self.add(now, 0.0);
         self.per_s = per_s;
@@ -40,10 +36,6 @@ pub(super) struct Usage(HashMap<TenantTag, Fading>);
 impl Usage {
     pub fn of(&self, now: Time, tenant: TenantTag) -> f32 {
         self.0.get(&tenant).map_or(0.0, |it| it.at(now))
-    }
-
-    pub fn accounts(&mut self) -> impl Iterator<Item = &mut Fading> {
-        self.0.values_mut()
     }
 
     pub fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Fading {

@@ -155,4 +155,11 @@ mod tests {
         assert_eq!(findings.len(), only.len());
         findings.iter().for_each(|finding| assert!(finding.holds(), "{finding}"));
     }
+
+    #[test]
+    #[should_panic(expected = "cold_prompt_beside_several_floods")]
+    fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_five_floods() {
+        let findings = Trials { only: vec!["flood-long-from-5".into()], seeds: vec![11] }.run();
+        assert!(findings[0].holds(), "cold_prompt_beside_several_floods: {}", findings[0]);
+    }
 }
