@@ -52,6 +52,14 @@ Of twelve minutes at the edge of six workloads, on seeds 1 and 2, eleven held wh
 Beside five floods, a tenant at 8% is not far enough below theirs of 18% to be let past their backlog. The old rules charged a tenant for always waiting, which told them apart.
 The next thing to try is a floor under the usage of a tenant that is being shed.
 
+## On real processes
+
+These are single runs of a debug build, on four cores that builds shared. The quick fault check held, and its flood answered 1.26 times the sustained rate, or 1.5 through bridges.
+
+The quick congested check, with links of 1.5 times and four of its faults, still misses two limits. Refusals took 5.0 s at p90 in the long dip, and the fivefold burst took 6 s to recover from.
+The window serves the newest first while the line keeps the oldest, so those probably wait until they are pushed out. Shedding whatever the window had passed over for 0.75 s gave 2.1 s, in a run that missed four limits.
+It also shed a light load unless it had a second condition, so it was taken out. The window should call requests in the line's own order instead.
+
 ## What lost, and wrong guesses
 
 - I expected that pacing alone would stop the waste. Tighter pacing, a test of whether a prompt could finish, and forbidding long jobs to pass each other each left 4 to 14% with several tenants.

@@ -216,15 +216,6 @@ impl Line {
         is_shed
     }
 
-    /// The same where the newest goes first, so that one which has been passed over has no hope.
-    pub(super) fn is_passed_over(&self, now: Time, key: usize) -> bool {
-        let Waiter { ask, since, .. } = self.waiters[key];
-        let pressure = &self.pressures[usize::from(ask.is_patient)];
-        now - since >= 3 * Self::PATIENCE
-            && pressure.overload.kept_s(now).is_some()
-            && pressure.is_over_share(now, 2.0 * self.usage_with(now, &ask))
-    }
-
     /// It takes a few hundredths of a core at most, however long the line is.
     fn rank(&mut self, now: Time) {
         if now < self.rank_at {

@@ -278,16 +278,14 @@ impl Ticket {
     /// Notes that the request has to wait. Returns whether an overload sheds it.
     pub fn hold(&self, now: Time) -> bool {
         self.door.at(now, |state| {
-            let Entry { ask, ref mut held, place, .. } = state.entries[self.key];
+            let Entry { ask, ref mut held, .. } = state.entries[self.key];
             state.line.is_stopped = state.window.is_draining(now);
             let key = *held.get_or_insert_with(|| state.line.join(now, ask));
             state.line.revise(key, ask);
             if state.window.is_measuring(now) {
                 state.line.forget_growth();
             }
-            state.is_in_touch()
-                && (state.line.is_shed(now, key)
-                    || place.is_some() && state.line.is_passed_over(now, key))
+            state.is_in_touch() && state.line.is_shed(now, key)
         })
     }
 
