@@ -24,7 +24,9 @@ use super::state::State;
 const CROWDS: [u32; 3] = [129, 257, 1025];
 /// The most that vLLM takes in one request, unless it is set up otherwise.
 const LARGEST_N: u32 = 16_384;
-/// They must last until they are counted, and are cancelled then.
+/// No vocabulary has it, so a vLLM that takes so many answers still computes none.
+const NO_TOKEN: u32 = 2_000_000_000;
+/// The counted answers must last until they are counted, and are cancelled then.
 const ANSWER_TOKENS: u32 = 500;
 const READING_INTERVAL: Duration = Duration::from_millis(50);
 /// An engine may take new requests only every few steps, so a queue must last for this long.
@@ -65,7 +67,7 @@ impl Bridge {
     }
 
     async fn ask_for_seats(&self) -> anyhow::Result<u32> {
-        let question = json!({"model": self.name_at_engine(), "token_ids": [1],
+        let question = json!({"model": self.name_at_engine(), "token_ids": [NO_TOKEN],
             "sampling_params": {"n": LARGEST_N, "max_tokens": 1}});
         let body = question.to_string().into();
         let response = self.engine.send(Method::POST, "/inference/v1/generate", &[], body).await?;
