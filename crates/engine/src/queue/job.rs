@@ -48,6 +48,8 @@ pub struct QueuedJob {
     pub arrived: Time,
     /// The tokens that it had to compute when it came, and the seconds predicted for them.
     pub size: (u32, f32),
+    /// Those seconds at the last rate that was not in doubt.
+    pub sure_seconds: f32,
     /// The time in which the engine was computing its prompt, for it or for another job.
     pub own: Duration,
     /// The part of that for which the engine has shown blocks.

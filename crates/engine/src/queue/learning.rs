@@ -109,7 +109,9 @@ impl Queue {
 
     /// Learns from a request of the bridge's own, which an idle engine had to itself.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
-        self.speed.timed(now, tokens, took);
+        if self.stalled_at.is_none_or(|at| now - at > took) || !self.speed.is_measured() {
+            self.speed.timed(now, tokens, took);
+        }
     }
 
     /// The tokens of a cold prompt with which to try whether the engine lets hits pass, unless it is

@@ -157,6 +157,7 @@ impl Queue {
             entry,
             arrived: now,
             size,
+            sure_seconds: self.speed.sure_seconds(remaining),
             seats: 1,
             block_tokens: None,
             own,
@@ -372,6 +373,7 @@ impl Queue {
         (turn.is_long, turn.is_timed) = (turn.is_long || turn.tokens >= SHORT_TOKENS, false);
         (job.entry.cached, job.fetch_to) = (job.entry.cached.min(cached), cached);
         job.size = (job.remaining(), self.speed.seconds(job.remaining()));
+        job.sure_seconds = self.speed.sure_seconds(job.remaining());
     }
 
     /// Ends a slice, of which the engine says that `hit` tokens were cached.

@@ -53,8 +53,12 @@ pub enum Advice {
 
 impl QueuedJob {
     fn is_large(&self) -> bool {
+        self.is_large_at(self.size.1)
+    }
+
+    fn is_large_at(&self, predicted_s: f32) -> bool {
         let seen = self.proven.saturating_sub(self.starved);
-        self.size.0 > LARGE.0 || self.size.1.max(seen.as_secs_f32()) > LARGE.1
+        self.size.0 > LARGE.0 || predicted_s.max(seen.as_secs_f32()) > LARGE.1
     }
 
     /// The most time that may be set aside unless more is seen.
@@ -77,7 +81,8 @@ impl QueuedJob {
 
     /// The silence that its own prompt explains. A small one must leave time for another engine.
     pub(super) fn patience(&self) -> Duration {
-        seconds(if self.is_large() { 3.0 + 4.0 * self.size.1 } else { 1.0 + 1.5 * self.size.1 })
+        let sure = self.sure_seconds;
+        seconds(if self.is_large_at(sure) { 3.0 + 4.0 * sure } else { 1.0 + 1.5 * sure })
     }
 }
 

@@ -22,8 +22,8 @@ const SAMPLES: usize = 15;
 const MEMORY: Duration = Duration::from_secs(30);
 /// No sample weighs more than one that took this many seconds, so a single pause moves nothing.
 const HEAVIEST_S: f32 = 0.1;
-/// Any longer wait was a stall. An unstreamed answer earns no time until its latency has passed, and
-/// teaches none, so believing more would have every long one refused from then on.
+const LATENCY_RISE_S: f32 = 0.2;
+/// Any longer wait was a stall.
 const LONGEST_LATENCY: Duration = Duration::from_secs(2);
 
 /// A weighted median of recent samples. It follows a change within a few of them, while a mean
@@ -95,15 +95,24 @@ impl Speed {
         tokens as f32 / self.rate()
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.rate.get().is_some()
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.fall.is_some()
     }
 
-    /// The longest step that so many tokens explain. A fall that is in doubt does not count, since a
-    /// hang would then explain itself.
-    pub fn step_seconds(&self, tokens: u32) -> f32 {
+    /// The silence that so many tokens explain. A fall that is in doubt does not count, since a hang
+    /// would then explain itself.
+    pub fn sure_seconds(&self, tokens: u32) -> f32 {
         let rate = self.fall.as_ref().map_or(&self.rate, |it| &it.before).get();
-        (tokens as f32 * self.scale()).min(STEP_TOKENS as f32) / rate.unwrap_or(GUESSED_RATE)
+        tokens as f32 * self.scale() / rate.unwrap_or(GUESSED_RATE)
+    }
+
+    /// The same for the longest of their steps.
+    pub fn step_seconds(&self, tokens: u32) -> f32 {
+        self.sure_seconds(tokens.min((STEP_TOKENS as f32 / self.scale()) as u32))
     }
 
     pub fn undo_fall(&mut self) {
@@ -126,7 +135,12 @@ impl Speed {
 
     pub fn learn_latency(&mut self, now: Time, tokens: u32, took: Duration) {
         let latency = took.as_secs_f32() - self.seconds(tokens);
-        self.latency.add(now, latency.clamp(0.0, LONGEST_LATENCY.as_secs_f32()), 1.0);
+        self.latency.add(now, latency.clamp(0.0, self.credible_latency()), 1.0);
+    }
+
+    /// One request may have met a grammar or a pause, so a rise is believed only by degrees.
+    fn credible_latency(&self) -> f32 {
+        (2.0 * self.latency() + LATENCY_RISE_S).min(LONGEST_LATENCY.as_secs_f32())
     }
 
     pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
@@ -164,8 +178,10 @@ impl Speed {
         if is_tiny && took > LONGEST_LATENCY {
             return;
         } else if is_tiny {
+            let latency = took.as_secs_f32() - self.seconds(tokens);
+            let latency = latency.clamp(0.0, self.credible_latency());
             self.latency = Median::default();
-            return self.learn_latency(now, tokens, took);
+            return self.latency.add(now, latency, 1.0);
         }
         // Whatever else runs on its host can only make it seem slower.
         if self.fall.take().is_some() || self.seconds(tokens) > 1.25 * took.as_secs_f32() {
