@@ -28,8 +28,9 @@ use super::health::TICK;
 const ATTEMPTS: usize = 3;
 /// Trials are repeated after pauses that double between these.
 const PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
-/// A pause is at least so many times a trial's compute, which a slow engine's clients would miss.
+/// A pause is at least so many times a trial's compute, beyond the part that no client would miss.
 const REST: u32 = 30;
+const UNMISSED: Duration = Duration::from_secs(1);
 /// A trial waits its turn in a full engine.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -79,7 +80,7 @@ impl Bridge {
         let mut pause = PAUSES[0];
         loop {
             let cost = self.state.lock().queue.time_for(3 * PROMPT_TOKENS[0]);
-            let rest = pause.max(REST * cost).min(PAUSES[1]);
+            let rest = pause.max(REST * cost.saturating_sub(UNMISSED)).min(PAUSES[1]);
             self.await_next_trial(Instant::now() + rest).await;
             let has_changed = self.record(self.examine().await?);
             pause = if has_changed { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
