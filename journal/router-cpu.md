@@ -8,6 +8,8 @@ by side and 4998ff3 went alone, which favours it. Runs differ by 10%, so only th
 
 ## Threads
 
+The runners have since been [replaced](token-path.md).
+
 hyper hands each 32 KiB of a body to the handler through a channel within one task. Tokio takes that for a yield, and wakes another
 thread. It does the same whenever two tasks are ready.
 

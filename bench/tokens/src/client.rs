@@ -201,7 +201,9 @@ pub fn run(args: Args) -> Result<()> {
         roots.add(CertificateDer::from_pem_file(file)?)?;
         let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
         let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-        anyhow::Ok(Arc::new(config.with_no_client_auth()))
+        let mut config = config.with_no_client_auth();
+        config.alpn_protocols.extend(args.http2.map(|_| b"h2".to_vec()));
+        anyhow::Ok(Arc::new(config))
     });
     let client = Client { args: &args, chats: Chats::new(&args.chats)?, tls: tls.transpose()? };
     let tallies = Vec::from_iter((0..args.threads).map(|_| Mutex::<Tally>::default()));

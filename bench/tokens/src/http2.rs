@@ -94,7 +94,9 @@ impl Protocol for Http2 {
                 (DATA, Some(stream)) => stream.take(payload, now, &mut tally.seen),
                 (HEADERS, Some(stream)) if payload[0] == STATUS_200 => tally.accept(stream),
                 (RST_STREAM, _) => self.unsent.retain(|it| it.0 != id),
-                (GOAWAY, _) => eprintln!("told to go away: {}", payload.escape_ascii()),
+                (GOAWAY, _) if payload[4..8] != [0; 4] => {
+                    eprintln!("told to go away: {}", payload.escape_ascii())
+                }
                 (SETTINGS, _) if flags != ACK => out.extend(frame(SETTINGS, ACK, 0, "")),
                 (PING, _) if flags != ACK => out.extend(frame(PING, ACK, 0, payload.to_vec())),
                 (WINDOW_UPDATE, _) if id == 0 => self.window += payload.get_u32() as usize,
