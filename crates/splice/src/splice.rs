@@ -125,8 +125,9 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
             _ if has_word => true,
             (_, Some((Part::Reasoning, _))) => false,
             (Part::Reasoning, Some(_)) => rest.trim_start().starts_with(MARKUP),
-            // Some parsers take any answer that begins with a bracket for a call.
-            (_, Some(_)) => rest.starts_with('<'),
+            // Some parsers take any answer that begins with a bracket for a call. Others keep the
+            // space between calls only if they have seen words.
+            (_, Some(_)) => rest.starts_with('<') && !self.planner.trail.note.has_words,
             (_, None) => {
                 let Planner { request, .. } = &*self.planner;
                 let is_stop = request.stops.iter().any(|it| rest.starts_with(it));
