@@ -62,19 +62,36 @@ engine puts on calls unasked, as its GLM parser does. Forcing displaces that for
 ## What live engines showed
 
 `bench/live/moves.py` cuts streams at every token. No small public model reasons and calls tools, so `parrot.py` trains one in a minute. It found
-five faults that the scripted engine had not:
+six faults that the scripted engine had not:
 
 - The client's last 32 bytes can span a tag that the parser swallowed, so the place was not found.
 - One line break on each side of `</think>` was taken for a tag that might be withheld. Both of these ended sampled streams in an error.
 - The first fix of those two, to take the last match, gave a **wrong answer** in 3 of 109 cuts. One event had two line breaks, `<tool_call>` and another, so the answer was joined
   within the call, which then came as text. The proof of a join cannot see that. A short tail is now the first match in its part, and a long one must have no markup between its matches.
 - White space that ended the reasoning was **lost**, because the event that proved the join had no field to copy its name from.
+- Joined just before a call, Qwen's parser had seen no words, and so dropped the line breaks between calls. The last word is now repeated.
 - A vLLM that begins past `</think>` counts all its tokens as reasoning: 107 for 47.
 
 It also showed two faults of vLLM's in unbroken answers. The count of reasoning leaves out parts of characters, unless events merge them: 36 to 41 of 47.
 And beside a stop string, the Hermes and Qwen parsers let a varying part of `<tool_call>` through as text, so that case is compared only under the third parser.
 
-RESULTS
+The last runs, in float32. Greedy answers must be equal, and sampled ones equal but for the words that the model draws. The count of reasoning may differ by 12.
+
+| Engine and parser | Streams | The same | Ended in an error |
+|---|--:|--:|--:|
+| vLLM 0.32, `hermes` with `qwen3` reasoning | 891 | 891 | 0 |
+| The same with `qwen3_coder` | 990 | 988 | 2 |
+| `pythonic` | 510 | 510 | 0 |
+| vLLM 0.36, `hermes`, with the flag, at every fourth token | 236 | 236 | 0 |
+| The same, `pythonic`, without the flag | 137 | 137 | 0 |
+
+Those of 0.36 came before the last four fixes. Text was written again for under 1 token on average, or 5 beside stop strings, and answers with calls for 8 to 22.
+
+**Open:** in a merged event, Qwen's parser can give the line break after a call before that call's last arguments. The digest depends on that order, so no repeat matches, and the stream
+ends in an error. An earlier run's one error was traced to this, and the two above are in the same case. Counting such white space apart would fix it.
+
+With SIGTERM to a live vLLM under 24 streams, 13 moved and all 24 were right. The bridged fault check cut no stream while any engine lived. With all engines frozen it found waits of 17 s,
+since the silence was first set aside as the answer's own time, and the move then had a whole deadline. That time is now taken back.
 
 ## Pauses
 
