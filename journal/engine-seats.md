@@ -1,0 +1,54 @@
+# An engine gets no more than its seats
+
+## The problem
+
+An unstreamed request shows nothing until it ends, and an engine says only how many requests run and wait. A bridge overfilled its engine and worked out each request's place from those
+two totals, with probes, witnesses and holds: about 750 lines. Two requests could change places with no trace in the counts, and the one that ran was then
+[refused for the one that waited](bugs/answer_taken_for_the_request_it_passed.md). Five more open bugs had the same cause.
+
+## The design
+
+Requests wait in the bridge until the engine has a seat and reports no queue. An unstreamed one has begun once it is sent, and the bridge tells its router at once.
+The order of the waiting requests, the reserve for quiet tenants and the precedence of a moved stream are then the bridge's own decisions.
+
+The price is that a wait for memory, a grammar or a picture *after* the request was sent no longer ends at ten seconds. One fact from the gauges is kept: while the engine runs nothing, nothing earns time.
+I considered the wider rule that no unstreamed answer runs while the streams account for all that do. It would have kept three old tests. But a slow reader's stream outlives its seat, so the rule would cut running answers again.
+
+## Finding the seats
+
+| Way | Outcome |
+|---|---|
+| SGLang's `/v1/loads` and llama.cpp's `/props` | Kept, as before |
+| vLLM's `/metrics` | Has no `max_num_seqs` in 0.32 |
+| Its `/server_info` | Exists only in development mode. Not used |
+| Its `/inference/v1/generate` with too large an `n` | Kept. The 400 names the seats, even on a busy engine, but needs `--enable-scale-out`. The prompt is outside every vocabulary, so a version without that check runs nothing |
+| Assuming 128, the usual default on a CPU | Not built. It would waste most of an H100's 1,024, and be wrong for a small `--max-num-seqs` |
+| Requiring `--engine-seats` | Not built. The default must work |
+| Counting: one request for 129, 257 or 1,025 answers, cancelled once the gauges stand still | Kept. A live vLLM on one core gave 128, its default. Bridges were ready in 6 to 8 s, with the count and without |
+
+An [earlier entry](bugs/long_answers_refuse_quiet.md) rejected counting, since memory may fill before the seats and probes would hold up other clients. Memory is now left to the rule about queues, and only an idle engine is counted.
+
+An engine that can be neither asked nor counted shows its seats by its first queue. Nothing says who is in that queue, so the bridge hands back its newest unstreamed requests until the rest must all have seats.
+None is handed back after 2.5 s of possible work.
+
+## What it gave
+
+The queue's model engine ran 150 overloaded seeds with laggards, other clients and stalls. No answer that it had decoded for 2 s was lost, with seats declared or not.
+Before, that test was expected to fail. With requests in order and no stall, none waited past ten seconds for a seat.
+
+`bench/run goodput` ran two batching engines in steps of 20 s, old and new side by side on three busy cores. The new one was a debug build, with other changes of the same day.
+These are the extra waits at p90 in ms, for three seeds. The two workloads were not chosen to fill the seats, so a seat's idle time between answers is unmeasured.
+
+| Workload, requests/s | Before | After |
+|---|---|---|
+| `balanced`, 24 | 183, 226, 294 | 180, 224, 258 |
+| `balanced`, 30, which is its ceiling | 357, 507, 462 | 353, 438, 489 |
+| `steady`, 24 | 162, 186, 167 | 164, 169, 181 |
+| `steady`, 36 | 306, 246, 726 | 234, 226, 673 |
+
+The old build missed a limit once in the second row and twice in the last. The new one missed three times in the last. An earlier pair, before only slow engines got turns early, had the new build up to 16% worse.
+
+## Wrong guesses
+
+- I first marked a request as having waited whenever the engine ran nothing. In a stall that cleared the cause along with its followers, and so cleared nobody. It now takes more waiting requests than were sent after it.
+- Telling the router at once did not cure [the pause](bugs/answer_begun_just_before_pause.md) by itself. The router can stop before it reads that news, so it now sets the pause aside when it does.
