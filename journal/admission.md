@@ -71,3 +71,9 @@ It also shed a light load unless it had a second condition, so it was taken out.
   but none of the five cases that were run came to hold, so it was taken out.
 - A job's own cost fading while it is held let a quiet prompt in sooner beside fifty floods, but wasted 4% with 600 tenants.
 - One number does not decide who may take the reserved memory and seats. Each of fifty tenants with three endless answers uses less than one editor does, so the ages of open requests still decide that. This was reasoned, not measured.
+
+## Not done yet
+
+- At 150% on real processes, from 1, 7 and 600 tenants, no later turn was refused, their p90 was 0.1 s at most, and the median refusal took 0.3 s. With one tenant, one request was still refused 5 s or more after the overload.
+- Workers do not hand out their own memory, so routers' claims remain. A job that does not fit should wait at its stand-in, which knows when its answers end and can let small jobs fill the gaps.
+- Slow jobs are still moved on a guess. A hedge before the first token can keep the slow attempt as a spare. It needs a budget, own time that is earned once, and a bill for the winner alone. A stream also needs its second attempt to skip the tokens that the first sends meanwhile.
