@@ -46,6 +46,12 @@ def read_line(process: Any) -> str:
     return str(process.stdout.readline())
 
 
+def end(process: subprocess.Popen[str]) -> None:
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+    process.wait()
+
+
 class Stage(ExitStack):
     """Leaving the block ends all that was started."""
 
@@ -66,8 +72,7 @@ class Stage(ExitStack):
         process = subprocess.Popen(
             pinned, stdin=subprocess.PIPE, stdout=output, text=True, env=variables, process_group=0
         )
-        self.callback(process.wait)
-        self.callback(lambda: process.poll() is None and os.killpg(process.pid, signal.SIGKILL))
+        self.callback(end, process)
         self.pids[role].append(process.pid)
         return process
 
