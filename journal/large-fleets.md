@@ -17,7 +17,7 @@ These are estimates for a chat at 6,000 a second, with batches of 90 ms.
 | Client | A body of 130 KB, 45 reads | 0.6 |
 | Store | A miss and a write | 0.1 |
 
-Offered 6,000 a second, the four took 12.9, 11.9, 3.8 and 1.1 cores, and 23% were refused. That is about 6.4 ms for each answer, so **the target is missed.**
+Offered 6,000 a second, the four took 12.9, 11.9, 3.8 and 1.1 cores, and 23% were refused. That is about 6.4 ms for each answer, so **the target is missed.** The last build refused 27% there, and 1% at 4,000.
 
 ## The regression had two causes
 
@@ -34,6 +34,7 @@ The more CPU a warm-up took, the more later turns had to copy their prompts, pro
 | A run in which no storm began | 31 | 326 | 21 |
 | The same build, with workers at `nice` 10 | 61 | 1,117 | 287 |
 | Three runs of a later build | 61 to 102 | 1,115 to 1,211 | 286 to 302 |
+| With copies priced at the fleet's pace, and the new admission | 35 | 402 | 18 |
 
 We did not bisect. Since 9bb35fe, time lost in a copy lowers a worker's pace too, which would close the loop.
 
