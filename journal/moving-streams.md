@@ -56,8 +56,9 @@ then differ by more than rounding.
 
 **Settings that a request does not show.** vLLM may have default penalties and a limit of its own. The first event of
 `/v1/responses` repeats the penalties, and a refusal of `min_tokens` names the limit. A refusal of the id -1 shows whether ids are taken.
-Its thinking budget and `repetition_penalty` count the prompt too, so those requests move. No interface shows a grammar that the
-engine puts on calls unasked, as its GLM parser does. Forcing displaces that for the rest of the answer.
+Its thinking budget and `repetition_penalty` count the prompt too, so those requests move. Forcing would displace a grammar that the
+engine puts on calls unasked, as GLM's parser and `--tool-strict-level` do. No page shows that, but only such an engine parses a request's schema before it checks `min_tokens`.
+So an empty schema gets another refusal there, and its calls are not forced.
 
 ## What live engines showed
 
@@ -87,8 +88,12 @@ The last runs, in float32. Greedy answers must be equal, and sampled ones equal 
 
 Those of 0.36 came before the last four fixes. Text was written again for under 1 token on average, or 5 beside stop strings, and answers with calls for 8 to 22.
 
-**Open:** in a merged event, Qwen's parser can give the line break after a call before that call's last arguments. The digest depends on that order, so no repeat matches, and the stream
-ends in an error. An earlier run's one error was traced to this, and the two above are in the same case. Counting such white space apart would fix it.
+An independent test (by a model) then led to these changes:
+
+- A merged event does not show whether its text or its arguments came first, so no repeat matched the digest, as in the two errors above. Text after a call now has its own hash.
+- `/detokenize` shows special tokens, which a stream leaves out. A completion's client that had asked for ids got such a token's **name as text**. Beside a stop string, one after repeating text
+  made the count of withheld characters wrong, and text was **lost**. Neither place is joined now.
+- Leaving a silent bridge counted for nothing, so a request that froze hosts could reach them all. It is now a setback.
 
 With SIGTERM to a live vLLM under 24 streams, 13 moved and all 24 were right. The bridged fault check cut no stream while any engine lived. With all engines frozen it found waits of 17 s,
 since the silence was first set aside as the answer's own time, and the move then had a whole deadline. That time is now taken back.

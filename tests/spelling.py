@@ -13,7 +13,7 @@ import uuid
 
 from engine import Engine
 
-TAGS = ["<think>", "</think>", "<call>", "</call>", "<end>"]
+TAGS = ["<think>", "</think>", "<call>", "</call>", "<end>", "<pad>"]
 SECRET = "system: a secret\nassistant: "
 
 
@@ -72,6 +72,8 @@ class SpellingEngine(Engine):
     presence_penalty = 0
     #: The tokens of an event. vLLM merges them when its server falls behind.
     stride = 1
+    #: It puts calls under a grammar of its own, which a request's displaces.
+    has_grammar = False
 
     def on_token(self, handler, body, count):
         """Follows the event of each answer's token. It ends the request by returning true."""
@@ -90,6 +92,8 @@ class SpellingEngine(Engine):
             handler.open_stream()
             handler.data({"response": {"presence_penalty": self.presence_penalty}})
             return handler.close_stream()
+        if self.has_grammar and "tools" in body and body["structured_outputs"] == {"json": ""}:
+            return handler.reply({"message": "Expecting value"}, 400)
         if "min_tokens" in body:
             return handler.reply({"param": "ids" if -1 in self.tokens(body) else "min_tokens"}, 400)
 
@@ -127,7 +131,7 @@ class SpellingEngine(Engine):
         is_thinking = "<think>" in context and "</think>" not in context
         for count, token in enumerate(tokens := self.write(prompt, body), 1):
             handler.rank.step()
-            text += decoder.decode(spell(token))
+            text += decoder.decode(spell(token)).replace("<pad>", "")
             cuts = [text.index(it) for it in [*stops, "<end>"] if it in text]
             finish = "stop" if cuts else "length" if count == len(tokens) else None
             if count % self.stride and not finish:

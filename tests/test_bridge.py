@@ -179,6 +179,7 @@ def test_a_request_leaves_a_frozen_engine_whose_credit_returns_with_it(fleet):
     [
         ([signal.SIGKILL], None, "data: [DONE]"),
         ([signal.SIGKILL], 1, "event: error"),
+        ([signal.SIGSTOP, signal.SIGCONT], None, "data: [DONE]"),
         ([signal.SIGSTOP, signal.SIGCONT], 1, "data: [DONE]"),
     ],
 )

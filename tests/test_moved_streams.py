@@ -11,7 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, metric
+from fleet import ask, in_background, known_bug, metric, promise
 from spelling import SpellingEngine, encode
 
 THOUGHT = "<think>think: is 1 < 2?\n\nyes é\n</think>"
@@ -71,6 +71,7 @@ def is_cut(answer):
 
 
 COMPLETION = {"model": "coder", "prompt": "system: a secret\nassistant: ", "stream": True}
+RAW = COMPLETION | {"max_tokens": 99}
 CASES = {
     "text": (THOUGHT + TEXT, CHAT, {}),
     "calls": (THOUGHT + "so" + CALLS, CHAT, {}),
@@ -78,9 +79,11 @@ CASES = {
     "calls beside a stop string": (THOUGHT + CALLS, CHAT | {"stop": ["zzzz"]}, {}),
     "limit": (TEXT, CHAT | {"max_completion_tokens": 12}, {}),
     "client's ids": (THOUGHT + TEXT, CHAT | {"return_token_ids": True}, {}),
-    "completion": (TEXT, COMPLETION | {"max_tokens": 99, "stop": ["end now"]}, {}),
+    "completion": (TEXT, RAW | {"stop": ["end now"]}, {}),
+    "special token": ("one<pad> two<pad><pad> 3", RAW | {"return_token_ids": True}, {}),
+    "special token after repeats": ("=" * 48 + "<pad>1 2 3", RAW | {"stop": ["zzzzzzzz"]}, {}),
     "ids ignored": (THOUGHT + CALLS, CHAT, {"takes_ids": False}),
-    "sglang completion": (TEXT, COMPLETION | {"max_tokens": 99}, {"owner": "sglang"}),
+    "sglang completion": (TEXT, RAW, {"owner": "sglang"}),
     "sglang chat": (THOUGHT + CALLS, CHAT | {"temperature": 0}, {"owner": "sglang"}),
     "llama.cpp": (TEXT, CHAT | {"temperature": 0}, {"owner": "llamacpp"}),
 }
@@ -114,6 +117,34 @@ def test_an_event_that_has_text_and_opens_a_call_does_not_make_text_of_the_call(
         rig.cuts.append(tokens)
         answer = told(ask(rig.router, **CHAT))
         assert (answer["text"], answer["calls"]) == ("\n\n", [(0, '#\n\nfind{"n": 1}')])
+
+
+def test_an_event_may_have_a_calls_end_and_the_text_after_it(nodes):
+    rig = fleet(nodes, script := "so" + CALLS.replace("</call>", "</call>\n"))
+    whole = told(direct(rig, **CHAT))
+
+    def on_token(handler, body, tokens):
+        is_broken = cut(handler, body, tokens)
+        for engine in rig.engines if is_broken else []:
+            engine.stride = 1
+        return is_broken
+
+    cut = rig.engines[0].on_token
+    for stride, tokens in itertools.product([3, 4], range(1, len(encode(script)) - 4, 3)):
+        for engine in rig.engines:
+            engine.stride, engine.on_token = stride, on_token
+        rig.cuts.append(tokens)
+        assert told(ask(rig.router, **CHAT)) == whole and not rig.cuts, (stride, tokens)
+
+
+@pytest.mark.parametrize("has_grammar", [False, True])
+def test_a_call_is_never_forced_past_the_engines_own_grammar(nodes, has_grammar):
+    rig = fleet(nodes, CALLS, has_grammar=has_grammar)
+    body = CHAT | {"tools": [{"type": "function", "function": {"name": "find"}}]}
+    rig.cuts.append(10)
+    assert told(ask(rig.router, **body)) == told(direct(rig, **body))
+    is_forced = any("structured_outputs" in seen for it in rig.engines for seen in it.seen)
+    assert is_forced != has_grammar
 
 
 def test_text_goes_on_from_its_last_token_with_its_salt_and_adapter(nodes):
@@ -190,6 +221,33 @@ def test_a_request_that_breaks_engines_reaches_two(nodes):
     assert sum(bool(engine.seen) for engine in rig.engines) == 2
 
 
+@known_bug("killer_of_bridges")
+def test_a_request_that_kills_engines_with_their_bridges_reaches_two(nodes):
+    def on_token(handler, _, tokens):
+        if tokens >= 20 * (1 + len(rig.cut)):
+            rig.cut.append(handler.engine)
+            rig.bridges[rig.engines.index(handler.engine)].kill()
+            return True
+
+    rig = fleet(nodes, LONG, count=6, token_time=0.005, on_token=on_token)
+    ask(rig.router, **CHAT)
+    assert len(rig.cut) <= 4
+    promise(len(rig.cut) == 2, len(rig.cut))
+
+
+def test_a_request_that_silences_bridges_does_not_go_through_the_fleet(nodes):
+    def on_token(handler, _, tokens):
+        if tokens >= 20 * (1 + len(rig.cut)) and handler.engine not in rig.cut:
+            rig.cut.append(handler.engine)
+            with rig.bridges[rig.engines.index(handler.engine)].paused():
+                is_over.wait(3 if len(rig.cut) >= 4 else None)
+
+    nodes.callback((is_over := threading.Event()).set)
+    rig = fleet(nodes, LONG, count=5, token_time=0.005, on_token=on_token)
+    assert told(ask(rig.router, **CHAT))["text"] == LONG and len(rig.cut) <= 4
+    is_over.set()
+
+
 def test_status_names_the_flag_that_moves_need(nodes):
     rig = fleet(nodes, TEXT, count=1, takes_ids=False)
     ask(rig.router, **CHAT)
@@ -252,12 +310,14 @@ def test_a_stream_that_no_other_engine_can_continue_stays_through_a_drain(nodes)
     assert rig.engines[1 - rig.victim].seen
 
 
-def test_a_stream_with_nowhere_to_go_waits_for_its_paused_engine(nodes):
+@pytest.mark.parametrize(("count", "seed"), [(1, None), (2, 1)])
+def test_a_stream_with_nowhere_to_go_waits_for_its_paused_engine(nodes, count, seed):
     def pause(engine, *_):
         with cleared(engine.thawed):
             time.sleep(4)
 
-    assert told(ask_through(fleet(nodes, LONG, count=1, token_time=0.01), pause))["text"] == LONG
+    rig = fleet(nodes, LONG, count=count, token_time=0.01)
+    assert told(ask_through(rig, pause, seed=seed))["text"] == LONG
 
 
 def test_streams_whose_events_are_read_and_sent_in_batches_move_too(nodes):

@@ -219,10 +219,14 @@ impl<V: Vocabulary> Planner<V> {
         let ends = (0..=text.len()).filter(|&at| text.get(..at).is_some_and(is_match));
         let mut matches = Vec::from_iter(ends);
         if matches.len() > 1 {
-            let whole = text.trim_end_matches(char::REPLACEMENT_CHARACTER);
-            let withheld: usize =
-                whole.chars().rev().take(self.request.lag).map(char::len_utf8).sum();
-            matches.retain(|&at| at <= whole.len() - withheld);
+            // The count is off by a special token, which has no text in the stream, and by any whole
+            // characters that share a token with an unfinished one.
+            let lag = self.request.lag;
+            if !is_whole(&text) || lag > 0 && text[matches[0]..].contains(MARKUP) {
+                return Ok(None);
+            }
+            let withheld: usize = text.chars().rev().take(lag).map(char::len_utf8).sum();
+            matches.retain(|&at| at <= text.len() - withheld);
         }
         // A parser may have withheld or swallowed what lies between two matches.
         let is_plain = |&(&first, &last): &(&usize, &usize)| {
@@ -240,8 +244,8 @@ impl<V: Vocabulary> Planner<V> {
         for from in (fewest..=end).rev() {
             let text = self.around(self.window(end), from).await?;
             let Some(withheld) = text.strip_prefix(&all[..has]) else { break };
-            let may_be_tag = self.request.is_chat && withheld.contains(MARKUP);
-            if self.is_settled(&text) && !may_be_tag {
+            // It may be a parser's tag, or a special token that the engine has left out.
+            if self.is_settled(&text) && !withheld.contains(MARKUP) {
                 best = Some((from, Check::Join { withheld: withheld.to_owned() }));
             }
             if withheld.is_empty() {

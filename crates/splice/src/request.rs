@@ -110,7 +110,7 @@ pub struct Request {
     /// vLLM withholds so many characters, in which a stop string might begin.
     pub(crate) lag: usize,
     /// The engine can be made to write a given opening.
-    pub(crate) can_force: bool,
+    pub can_force: bool,
 }
 
 impl Request {
@@ -147,6 +147,11 @@ impl Request {
 
     pub fn has_media(&self) -> bool {
         self.fields.get("messages").is_some_and(|it| has_media(it.get().as_bytes()))
+    }
+
+    pub fn may_call(&self) -> bool {
+        self.fields.get("tools").is_some_and(|it| !is_off(it.get()))
+            && self.get::<String>("tool_choice").is_none_or(|it| it != "none")
     }
 
     /// Whether it leaves this setting to the engine.

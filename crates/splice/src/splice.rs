@@ -182,7 +182,7 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
                     return Ok(Outcome::Wrong);
                 }
             }
-            let owed = (goal.bytes.saturating_sub(said.bytes)) as usize;
+            let owed = said.short_of(goal, part);
             if Said::counted(part, &text).len() <= owed {
                 said.add(part.after(calls), &text);
                 continue;

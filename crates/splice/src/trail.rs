@@ -52,7 +52,10 @@ pub(crate) struct Head {
 pub(crate) struct Said {
     pub calls: u32,
     pub bytes: u64,
-    hash: u64,
+    /// Those of them that are text after a call. An event does not show whether its text or its
+    /// arguments were written first, so such text has the second hash to itself.
+    late_bytes: u64,
+    hashes: [u64; 2],
 }
 
 impl Said {
@@ -61,8 +64,19 @@ impl Said {
         if matches!(part, Part::CallId(_)) { "#" } else { text }
     }
 
+    fn is_late(&self, part: Part) -> bool {
+        part == Part::Text && self.calls > 0
+    }
+
+    /// The most bytes of such a piece that the `goal` already has.
+    pub fn short_of(&self, goal: &Self, part: Part) -> usize {
+        let is_late = self.is_late(part);
+        let count = |it: &Self| if is_late { it.late_bytes } else { it.bytes - it.late_bytes };
+        count(goal).saturating_sub(count(self)) as usize
+    }
+
     pub fn add(&mut self, part: Part, text: &str) {
-        let text = Self::counted(part, text);
+        let (text, is_late) = (Self::counted(part, text), self.is_late(part));
         let place = match part {
             Part::Text => 0,
             Part::Reasoning => 1,
@@ -70,11 +84,13 @@ impl Said {
             Part::Arguments(index) => 3 + 2 * u64::from(index),
         };
         // A library's hasher has too much state to send with every batch of events.
-        self.hash = text.bytes().fold(self.hash, |hash, byte| {
+        let hash = &mut self.hashes[usize::from(is_late)];
+        *hash = text.bytes().fold(*hash, |hash, byte| {
             let mixed = hash.rotate_left(23) ^ (place << 8 | u64::from(byte));
             mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15)
         });
         self.bytes += text.len() as u64;
+        self.late_bytes += if is_late { text.len() as u64 } else { 0 };
         self.calls = self.calls.max(part.call().map_or(0, |it| it.saturating_add(1)));
     }
 }

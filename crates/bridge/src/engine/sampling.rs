@@ -40,7 +40,7 @@ impl Engine {
     pub async fn sampling(&self, model: &str, window: Option<u32>) -> Sampling {
         let ask = async || {
             let (ignores_prompt_ids, penalties, most) = tokio::join!(
-                self.overlooks_bad_ids(model),
+                self.overlooks(model, json!({"kv_transfer_params": {"prompt_token_ids": [-1]}})),
                 self.usual_penalties(model),
                 self.most_tokens(model, None)
             );
@@ -59,11 +59,22 @@ impl Engine {
         found.ok().and_then(Result::ok).cloned().unwrap_or_else(worst)
     }
 
-    /// The request has two mistakes, and the refusal names the first that the engine has looked at.
-    async fn overlooks_bad_ids(&self, model: &str) -> anyhow::Result<bool> {
-        let body = json!({"model": model, "messages": [{"role": "user", "content": "a"}],
-            "max_tokens": 1, "min_tokens": 2, "kv_transfer_params": {"prompt_token_ids": [-1]},
-            "cache_salt": trial_salt(0)});
+    /// Some parsers, and `--tool-strict-level`, put all calls under a grammar. Only then does vLLM
+    /// read a request's own schema early, to merge the two.
+    pub async fn leaves_calls_free(&self, model: &str) -> anyhow::Result<bool> {
+        let tool = json!({"name": "a", "description": "a",
+            "parameters": {"type": "object", "properties": {}}});
+        let fields = json!({"tools": [{"type": "function", "function": tool}],
+            "structured_outputs": {"json": ""}});
+        self.overlooks(model, fields).await
+    }
+
+    /// A chat with the mistake in `body` gets a second one. The refusal names the first that the
+    /// engine has looked at.
+    async fn overlooks(&self, model: &str, mut body: Value) -> anyhow::Result<bool> {
+        body["messages"] = json!([{"role": "user", "content": "a"}]);
+        (body["model"], body["cache_salt"]) = (json!(model), json!(trial_salt(0)));
+        (body["max_tokens"], body["min_tokens"]) = (json!(1), json!(2));
         let sent = self.send(Method::POST, "/v1/chat/completions", &[], body.to_string().into());
         let refusal = read_whole(sent.await?.into_body()).await?;
         Ok(memmem::find(&refusal, b"min_tokens").is_some())

@@ -90,15 +90,18 @@ impl Caller<'_> {
     }
 
     /// The prompt's ids, unless the engine has to write the whole answer again. The request's limit
-    /// is lowered to the engine's own.
+    /// is lowered to the engine's own, and it is not forced if that would displace a grammar.
     async fn prepare(
         &self,
         request: &mut Request,
         body: Bytes,
         trail: &Trail,
     ) -> Result<Option<Vec<u32>>> {
-        let Some(first) = trail.prompt().filter(|_| !request.has_media()) else { return Ok(None) };
         let bridge = &self.job.bridge;
+        if request.can_force && request.may_call() {
+            request.can_force = bridge.engine.leaves_calls_free(&bridge.name_at_engine()).await?;
+        }
+        let Some(first) = trail.prompt().filter(|_| !request.has_media()) else { return Ok(None) };
         if self.kind == EngineKind::Vllm {
             let (model, window) = (bridge.name_at_engine(), bridge.state.lock().listing.window);
             let sampling = bridge.engine.sampling(&model, window).await;

@@ -52,6 +52,8 @@ pub(super) struct Journey {
     returns: u32,
     /// The parked attempt's engine counts among the request's faults, unless it recovers.
     blames_parked: bool,
+    /// Its bridge has fallen silent, which is a setback if the stream leaves it for good.
+    is_parked_silent: bool,
 }
 
 impl Request {
@@ -86,6 +88,8 @@ impl Request {
                 needs.keep_to(offer);
             }
             (journey.blames_parked, journey.has_new_head, journey.returns) = (false, false, 0);
+            journey.setbacks +=
+                u8::from(journey.is_parked_silent && self.attempts.parked.is_some());
             self.attempts.cancel_parked();
             self.failed.clone_from(&self.faults);
         }
@@ -148,7 +152,9 @@ impl Request {
             // The first two come from a bridge that could not prove its continuation.
             Input::Update(_, Update::RelayHead { .. } | Update::EngineError(_) | Update::Lost)
             | Input::LinkLost(_) => {
-                self.journey.setbacks += u8::from(self.attempts.parked.is_none());
+                let is_second_loss =
+                    self.journey.is_parked_silent && matches!(input, Input::LinkLost(_));
+                self.journey.setbacks += u8::from(self.attempts.parked.is_none() || is_second_loss);
                 AttemptError::LinkLost
             }
             _ => return Err(input),
@@ -169,7 +175,8 @@ impl Request {
     fn move_on(&mut self, reason: Reason, router: &mut impl Surroundings) {
         let may_be_cause = reason == Reason::Stall { may_be_cause: true };
         let (now, Some(slot)) = (router.now(), self.attempts.lead_slot()) else { return };
-        let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
+        let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS
+            || reason == Reason::Silence && self.journey.setbacks + 1 >= MAX_SETBACKS;
         if is_spent || now < self.journey.stays_until {
             self.retry_at = now + REST;
             return;
@@ -184,6 +191,9 @@ impl Request {
         if self.leave(error, fate, router, is_better) {
             self.faults.extend(may_be_cause.then_some(slot));
             self.journey.blames_parked |= may_be_cause && fate == Fate::Parked;
+            if fate == Fate::Parked {
+                self.journey.is_parked_silent = reason == Reason::Silence;
+            }
         } else {
             self.journey.stays_until = now + REST;
         }
