@@ -57,8 +57,8 @@ then differ by more than rounding.
 **Settings that a request does not show.** vLLM may have default penalties and a limit of its own. The first event of
 `/v1/responses` repeats the penalties, and a refusal of `min_tokens` names the limit. A refusal of the id -1 shows whether ids are taken.
 Its thinking budget and `repetition_penalty` count the prompt too, so those requests move. Forcing would displace a grammar that the
-engine puts on calls unasked, as GLM's parser and `--tool-strict-level` do. No page shows that, but only such an engine parses a request's schema before it checks `min_tokens`.
-So an empty schema gets another refusal there, and its calls are not forced.
+engine puts on calls unasked, as GLM's parser and `--tool-strict-level` do. No page shows that, but only such an engine parses a request's format before it checks `min_tokens`.
+So a format with no type gets another refusal there, and its calls are not forced.
 
 ## What live engines showed
 
@@ -94,6 +94,7 @@ An independent test (by a model) then led to these changes:
 - `/detokenize` shows special tokens, which a stream leaves out. A completion's client that had asked for ids got such a token's **name as text**. Beside a stop string, one after repeating text
   made the count of withheld characters wrong, and text was **lost**. Neither place is joined now.
 - Leaving a silent bridge counted for nothing, so a request that froze hosts could reach them all. It is now a setback.
+- In a full fleet, a drain took flowing streams to engines with no free seat, for a pause of 9 s. A stream that has waited there for half a second now goes back.
 
 With SIGTERM to a live vLLM under 24 streams, 13 moved and all 24 were right. The bridged fault check cut no stream while any engine lived. With all engines frozen it found waits of 17 s,
 since the silence was first set aside as the answer's own time, and the move then had a whole deadline. That time is now taken back.

@@ -92,8 +92,8 @@ class SpellingEngine(Engine):
             handler.open_stream()
             handler.data({"response": {"presence_penalty": self.presence_penalty}})
             return handler.close_stream()
-        if self.has_grammar and "tools" in body and body["structured_outputs"] == {"json": ""}:
-            return handler.reply({"message": "Expecting value"}, 400)
+        if self.has_grammar and "structural_tag" in body.get("structured_outputs", {}):
+            return handler.reply({"message": "the format has no type"}, 400)
         if "min_tokens" in body:
             return handler.reply({"param": "ids" if -1 in self.tokens(body) else "min_tokens"}, 400)
 

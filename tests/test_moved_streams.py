@@ -82,6 +82,8 @@ CASES = {
     "completion": (TEXT, RAW | {"stop": ["end now"]}, {}),
     "special token": ("one<pad> two<pad><pad> 3", RAW | {"return_token_ids": True}, {}),
     "special token after repeats": ("=" * 48 + "<pad>1 2 3", RAW | {"stop": ["zzzzzzzz"]}, {}),
+    "special token first": ("<pad><a 1", RAW, {}),
+    "lines between calls": (CALLS.replace("</call>", "</call>\n"), CHAT, {}),
     "ids ignored": (THOUGHT + CALLS, CHAT, {"takes_ids": False}),
     "sglang completion": (TEXT, RAW, {"owner": "sglang"}),
     "sglang chat": (THOUGHT + CALLS, CHAT | {"temperature": 0}, {"owner": "sglang"}),
@@ -121,7 +123,7 @@ def test_an_event_that_has_text_and_opens_a_call_does_not_make_text_of_the_call(
 
 def test_an_event_may_have_a_calls_end_and_the_text_after_it(nodes):
     rig = fleet(nodes, script := "so" + CALLS.replace("</call>", "</call>\n"))
-    whole = told(direct(rig, **CHAT))
+    whole = told(direct(rig, **CHAT | USAGE))
 
     def on_token(handler, body, tokens):
         is_broken = cut(handler, body, tokens)
@@ -134,13 +136,20 @@ def test_an_event_may_have_a_calls_end_and_the_text_after_it(nodes):
         for engine in rig.engines:
             engine.stride, engine.on_token = stride, on_token
         rig.cuts.append(tokens)
-        assert told(ask(rig.router, **CHAT)) == whole and not rig.cuts, (stride, tokens)
+        assert told(ask(rig.router, **CHAT | USAGE)) == whole and not rig.cuts, (stride, tokens)
+
+
+@known_bug("space_after_moved_call")
+def test_white_space_after_the_last_call_is_kept(nodes):
+    rig = fleet(nodes, CALLS + "\n")
+    rig.cuts.append(len(encode(CALLS)) - 2)
+    promise(told(ask(rig.router, **CHAT))["text"] == "\n")
 
 
 @pytest.mark.parametrize("has_grammar", [False, True])
 def test_a_call_is_never_forced_past_the_engines_own_grammar(nodes, has_grammar):
     rig = fleet(nodes, CALLS, has_grammar=has_grammar)
-    body = CHAT | {"tools": [{"type": "function", "function": {"name": "find"}}]}
+    body = CHAT | USAGE | {"tools": [{"type": "function", "function": {"name": "find"}}]}
     rig.cuts.append(10)
     assert told(ask(rig.router, **body)) == told(direct(rig, **body))
     is_forced = any("structured_outputs" in seen for it in rig.engines for seen in it.seen)
@@ -283,12 +292,16 @@ def ask_through(rig, fault, **fields):
         return ask(rig.router, on_event=on_event, **CHAT | fields)
 
 
+def longest_gap(answer):
+    return max(after[0] - before[0] for before, after in itertools.pairwise(answer.events))
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_stream_outlives_its_engine_and_its_bridge(nodes, fault):
     rig = fleet(nodes, LONG, token_time=0.015)
     answer = ask_through(rig, FAULTS[fault])
     assert told(answer)["text"] == LONG and rig.engines[1 - rig.victim].seen
-    gap = max(after[0] - before[0] for before, after in itertools.pairwise(answer.events))
+    gap = longest_gap(answer)
     print(f"{fault}: a gap of {gap:.2f} s")
     assert gap < 5
 
@@ -308,6 +321,19 @@ def test_a_stream_that_no_other_engine_can_continue_stays_through_a_drain(nodes)
     rig = fleet(nodes, LONG, token_time=0.015, owner="sglang")
     assert told(ask_through(rig, drain, temperature=0))["text"] == LONG
     assert rig.engines[1 - rig.victim].seen
+
+
+def test_a_drain_does_not_hold_a_stream_up_behind_a_full_engine(nodes):
+    def on_token(handler, body, tokens):
+        is_over.wait(0.1 if "user" in body else 0.01)
+
+    nodes.callback((is_over := threading.Event()).set)
+    rig, begun = fleet(nodes, LONG, on_token=on_token, flags=[["--engine-seats=1"]] * 2), []
+    in_background(lambda: ask(rig.router, on_event=begun.append, user="long", **CHAT))
+    eventually(lambda: begun, "the other stream to begin")
+    answer = ask_through(rig, FAULTS["bridge drains"])
+    assert told(answer)["text"] == LONG and longest_gap(answer) < 5
+    is_over.set()
 
 
 @pytest.mark.parametrize(("count", "seed"), [(1, None), (2, 1)])

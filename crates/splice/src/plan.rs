@@ -214,7 +214,10 @@ impl<V: Vocabulary> Planner<V> {
             let first = (from..=text.len())
                 .filter(|&at| !is_in_tag(at))
                 .find(|&at| text.get(from..at).is_some_and(is_match));
-            return Ok(first.map(|at| (text, at)));
+            let Some(at) = first else { return Ok(None) };
+            let is_doubtful =
+                text[from..at].contains(MARKUP) && self.may_be_special(start, at).await?;
+            return Ok((!is_doubtful).then_some((text, at)));
         }
         let ends = (0..=text.len()).filter(|&at| text.get(..at).is_some_and(is_match));
         let mut matches = Vec::from_iter(ends);
@@ -234,6 +237,19 @@ impl<V: Vocabulary> Planner<V> {
         };
         let last = matches.first().zip(matches.last()).filter(is_plain).map(|it| *it.1);
         Ok(last.map(|at| (text, at)))
+    }
+
+    /// Whether the window's first `length` bytes end in a token like `<s>`, from `start` on.
+    async fn may_be_special(&mut self, start: usize, length: usize) -> Result<bool> {
+        let first = self.window(self.trail.told);
+        for at in start..self.trail.told {
+            let (before, text) = (self.around(first, at).await?, self.around(first, at + 1).await?);
+            if text.len() >= length {
+                let token = text.strip_prefix(&before).unwrap_or_default();
+                return Ok(token.starts_with(MARKUP) && token.ends_with(TAG_ENDS));
+            }
+        }
+        Ok(false)
     }
 
     /// Keeps the fewest tokens that cover what the client has.

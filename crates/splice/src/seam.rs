@@ -17,7 +17,7 @@ pub struct Seam {
     is_past_thoughts: bool,
     /// The calls before the one that this engine counts as its first.
     calls: u32,
-    /// Parsers drop white space around calls unless they have seen words. This one took the end of
+    /// Some parsers drop white space around calls unless they have seen words. This one took the end of
     /// an earlier call for words.
     drops_spaces: bool,
 }
@@ -39,7 +39,7 @@ impl Seam {
     ) -> Self {
         let names = trail.head.names.clone().unwrap_or_default();
         let names = names.map(|it| serde_json::from_str(&it?).ok());
-        let drops_spaces = calls > 0 && !trail.note.has_words;
+        let drops_spaces = calls > 0 && !trail.note.has_words && trail.note.said.late_bytes == 0;
         Self {
             names,
             cached: trail.head.cached,

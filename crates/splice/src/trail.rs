@@ -54,7 +54,7 @@ pub(crate) struct Said {
     pub bytes: u64,
     /// Those of them that are text after a call. An event does not show whether its text or its
     /// arguments were written first, so such text has the second hash to itself.
-    late_bytes: u64,
+    pub late_bytes: u64,
     hashes: [u64; 2],
 }
 

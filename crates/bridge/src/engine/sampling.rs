@@ -60,13 +60,20 @@ impl Engine {
     }
 
     /// Some parsers, and `--tool-strict-level`, put all calls under a grammar. Only then does vLLM
-    /// read a request's own schema early, to merge the two.
+    /// read a request's own format early, to merge the two.
     pub async fn leaves_calls_free(&self, model: &str) -> anyhow::Result<bool> {
         let tool = json!({"name": "a", "description": "a",
             "parameters": {"type": "object", "properties": {}}});
-        let fields = json!({"tools": [{"type": "function", "function": tool}],
-            "structured_outputs": {"json": ""}});
-        self.overlooks(model, fields).await
+        let untyped = json!({"type": "structural_tag", "format": {"value": "a"}}).to_string();
+        // Mistral's parser merges only the second kind.
+        for flawed in [json!({"structural_tag": untyped}), json!({"json": ""})] {
+            let fields = json!({"tools": [{"type": "function", "function": tool}],
+                "structured_outputs": flawed});
+            if !self.overlooks(model, fields).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// A chat with the mistake in `body` gets a second one. The refusal names the first that the

@@ -52,8 +52,8 @@ pub(super) struct Journey {
     returns: u32,
     /// The parked attempt's engine counts among the request's faults, unless it recovers.
     blames_parked: bool,
-    /// Its bridge has fallen silent, which is a setback if the stream leaves it for good.
-    is_parked_silent: bool,
+    /// Why it was left. A bridge's silence is a setback if the stream leaves it for good.
+    parked_for: Option<Reason>,
 }
 
 impl Request {
@@ -79,6 +79,7 @@ impl Request {
 
     /// Takes the lead's [`Update::RelayTraced`].
     pub fn extend_trail(&mut self, kept: u32, more: &[u8]) {
+        let is_setback = self.is_parked_for(Reason::Silence);
         let (journey, lead) = (&mut self.journey, self.attempts.lead.as_ref().map(|it| it.id));
         journey.stalled_at = None;
         journey.trail.truncate(kept as usize);
@@ -88,8 +89,7 @@ impl Request {
                 needs.keep_to(offer);
             }
             (journey.blames_parked, journey.has_new_head, journey.returns) = (false, false, 0);
-            journey.setbacks +=
-                u8::from(journey.is_parked_silent && self.attempts.parked.is_some());
+            journey.setbacks += u8::from(is_setback);
             self.attempts.cancel_parked();
             self.failed.clone_from(&self.faults);
         }
@@ -136,6 +136,9 @@ impl Request {
                 return Ok(None);
             }
             Input::Update(_, Update::Lagging(_) | Update::Overtaken(_)) => return Ok(None),
+            &Input::Update(_, Update::Progress(own)) if self.waits_needlessly(now, own) => {
+                AttemptError::Slow
+            }
             Input::Update(_, Update::RelayHead { status: 200, .. }) if is_moving => {
                 self.attempts.lead.iter_mut().for_each(|it| (it.heard, it.owed_from) = (now, None));
                 (self.obstacle, self.journey.has_new_head) = (None, true);
@@ -153,7 +156,7 @@ impl Request {
             Input::Update(_, Update::RelayHead { .. } | Update::EngineError(_) | Update::Lost)
             | Input::LinkLost(_) => {
                 let is_second_loss =
-                    self.journey.is_parked_silent && matches!(input, Input::LinkLost(_));
+                    self.is_parked_for(Reason::Silence) && matches!(input, Input::LinkLost(_));
                 self.journey.setbacks += u8::from(self.attempts.parked.is_none() || is_second_loss);
                 AttemptError::LinkLost
             }
@@ -169,6 +172,19 @@ impl Request {
             true => self.retry(error, router),
             false => Some(Output::Refuse(Refusal::Broken)),
         })
+    }
+
+    /// Whether a stream that still flows at a draining bridge has met a queue after all. Nobody can
+    /// foresee when a full engine frees a seat.
+    fn waits_needlessly(&self, now: Time, own: Duration) -> bool {
+        self.is_parked_for(Reason::Drain)
+            && !self.journey.has_new_head
+            && self.attempts.lead.as_ref().is_some_and(|it| own <= it.own)
+            && (now - self.waiting_since).as_secs_f32() > SHORT_WAIT_S
+    }
+
+    fn is_parked_for(&self, reason: Reason) -> bool {
+        self.attempts.parked.is_some() && self.journey.parked_for == Some(reason)
     }
 
     /// Leaves an attempt that is still open, if another engine takes the stream.
@@ -192,7 +208,7 @@ impl Request {
             self.faults.extend(may_be_cause.then_some(slot));
             self.journey.blames_parked |= may_be_cause && fate == Fate::Parked;
             if fate == Fate::Parked {
-                self.journey.is_parked_silent = reason == Reason::Silence;
+                self.journey.parked_for = Some(reason);
             }
         } else {
             self.journey.stays_until = now + REST;
