@@ -48,6 +48,32 @@ We did not bisect. Since 9bb35fe, time lost in a copy lowers a worker's pace too
 | From 100 workers on, a copy is priced at the mean pace of prompts' holders | One pair of warm-ups, of 450 workers at `nice` 10 on six shared cores: 25 million tokens copied, and then 19 |
 | `load` keeps a connection on one thread, naps, and compares events in place of parsing them | From 2.3 CPU-ms a chat to 1.3, in part from the longer batches |
 
+## All changes together
+
+An independent test (by a model) timed streamed chats on 2,400 workers, with 92908b1b and 94c5a262 in turn, three times each, on the same kind of machine. The later build also has the changes to a request's path, a token's path and admission.
+No request was refused, failed or wrong.
+
+| Range of three runs | 92908b1b | 94c5a262 |
+|---|--:|--:|
+| Chats measured | 44,467 to 45,272 | 44,750 to 45,108 |
+| Routers, CPU-ms a chat | 6.32 to 6.41 | 4.39 to 4.71 |
+| Workers | 8.60 to 8.92 | 5.75 to 6.11 |
+| Stores | 0.49 to 0.50 | 0.38 to 0.43 |
+| Clients | 2.18 to 2.25 | 1.25 to 1.33 |
+| Extra wait at p99, ms | 235 to 304 | 214 to 243 |
+| Routers' memory, GB | 1.63 to 1.83 | 1.49 to 1.53 |
+| Ready after, s | 9.9 to 10.9 | 10.0 to 10.9 |
+| Idle routers, cores | 0.70 to 0.77 | 0.74 to 0.75 |
+| Idle workers | 2.45 to 2.59 | 1.24 to 1.44 |
+| Idle stores | 0.16 to 0.17 | 0.04 |
+| Routers' warm-up, CPU-s | 374 to 386 | 340 to 397 |
+| Workers' warm-up | 989 to 1,207 | 1,005 to 1,443 |
+| Stores' warm-up | 103 to 112 | 88 to 101 |
+| Whole run, s | 131 to 137 | 129 to 146 |
+| Whole run, CPU-s | 3,002 to 3,207 | 2,693 to 3,213 |
+
+A chat costs about a third less. But the workers' warm-up was dearer in two runs than in any of the old build's, and p99 is still that of a copy. So **the storm is not cured** on this traffic, and the single run with 18 ms above did not repeat here.
+
 ## What failed
 
 - **Lower priority for workers.** On six shared cores, starved routers lost their leases in a warm-up, so we took that for the cause. At full size it doubled the warm-up, which is how we found the storm.
