@@ -77,6 +77,8 @@ A chat costs about a third less. But the workers' warm-up was dearer in two runs
 ## What failed
 
 - **Lower priority for workers.** On six shared cores, starved routers lost their leases in a warm-up, so we took that for the cause. At full size it doubled the warm-up, which is how we found the storm.
+- **Counting a holder at every request.** If one starved worker held the prefix that all traffic used, it passed for the fleet, and turns stayed there beside 399 idle workers. A holder now counts once in 16 requests.
+  A few dozen starved holders with most of the traffic can still mislead. The timings above are from before this change.
 - **Job links on a few threads that nap** cut routers' wake-ups from 93,000 a second to 72,000, and their cores from 8.3 to 8.2. "Read job links beside the clients again" removes it.
 - **Asking workers for batches of 180 ms** while the router is late: 27% were refused at 6,000/s, against 23%.
 - **Two threads for 300,000 tokens a second** in `load`. They were full, and added 70 ms to every wait.

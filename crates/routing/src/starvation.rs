@@ -3,6 +3,8 @@
 //! An idle worker cannot tell that it is short too, and so draws sessions away from busy ones. Their
 //! copies take more CPU, until nearly every turn moves. So a copy is priced at the fleet's real pace.
 
+use quillpath_core::wire::Slot;
+
 use super::Candidate;
 use super::score::MOVING;
 
@@ -10,11 +12,15 @@ use super::score::MOVING;
 const FEWEST_WORKERS: usize = 100;
 /// The mean is taken over about this many requests.
 const REQUESTS: f32 = 256.0;
+/// A holder counts once in so many requests, or that of a hot prefix could pass for the fleet.
+const RECENT: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Starvation {
     /// The part of their pace that holders lose.
     loss: f32,
+    /// The last requests' holders.
+    recent: [Option<Slot>; RECENT],
 }
 
 impl Starvation {
@@ -22,7 +28,10 @@ impl Starvation {
     pub fn observe(&mut self, candidates: &[Candidate], workers: usize) {
         let holder = candidates.iter().filter(|it| it.held > 0).max_by_key(|it| it.held);
         if let Some(holder) = holder {
-            let loss = if workers >= FEWEST_WORKERS { 1.0 - holder.share } else { 0.0 };
+            let counts = workers >= FEWEST_WORKERS && !self.recent.contains(&Some(holder.slot));
+            self.recent.rotate_right(1);
+            self.recent[0] = Some(holder.slot);
+            let loss = if counts { 1.0 - holder.share } else { 0.0 };
             self.loss += (loss.clamp(0.0, 0.99) - self.loss) / REQUESTS;
         }
     }
@@ -37,7 +46,7 @@ impl Starvation {
 mod tests {
     use quillpath_core::TenantTag;
     use quillpath_core::scheduler::{Demand, Standing};
-    use quillpath_core::wire::{Load, Paces, Slot, TokenSources};
+    use quillpath_core::wire::{Load, Paces, TokenSources};
 
     use super::*;
 
@@ -51,7 +60,8 @@ mod tests {
         let mut price = |workers, slow_one_in| {
             for turn in 0..5000 {
                 let share = if turn % slow_one_in == 0 { 0.2 } else { 1.0 };
-                starvation.observe(&[idle, Candidate { held: 1875, share, ..idle }], workers);
+                let holder = Candidate { slot: Slot(turn % 2400), held: 1875, share, ..idle };
+                starvation.observe(&[idle, holder], workers);
             }
             starvation.penalty_s(&idle)
         };

@@ -4,6 +4,7 @@ mod attempts;
 mod driver;
 mod engine;
 mod request;
+mod starved;
 mod waits;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
