@@ -1,3 +1,4 @@
+mod dates;
 mod served;
 
 use std::collections::HashSet;
