@@ -23,6 +23,15 @@ It is exact because of three things.
 The seeded test grows sessions in three formats with edits, rewinds, reminders and changed settings, and compares every recalled turn with the plain path. It also passed on trl 1.21's published templates, of which about a third were recalled,
 among them Qwen 2.5 and 3, Qwen3-Coder, GLM 4.5 to 5 and Nemotron. Qwen 3.5 and later, DeepSeek, Gemma, Llama, Mistral and gpt-oss were not.
 
+An independent test (by a model) compared routers with and without the memo, and found four holes that the seeded sessions never reached. Each now has a test.
+
+| Hole | Fix |
+|---|---|
+| An item that leaves no message, such as a change of effort, was put among the last known steps | All items after the cut must be steps |
+| An output with no `call_id` counted as a result. It is the user's, and distant reasoning decides where it goes. Qwen3's engine got another chat | It is no step |
+| `messages[loop.index0 - 1]` is the last message at the first place, so a lasting variable could depend on new steps | No loop may both index by place and set such a variable |
+| A tenant's salts shared one entry. None used another's text, but each replaced the other's, and a search that found one did more work | Entries are filed by salt, for one more scan of the body |
+
 **Gain by itself,** in single runs beside 92908b1b on a busy machine: 0.37 as Messages, 0.32 as a chat, 0.41 as Responses, and 0.36 with Qwen3's template. A turn of the same size cannot cost less than a seen chat, which is about 0.15.
 What is left above that is mostly the tools, which are still parsed and rendered twice.
 

@@ -41,11 +41,16 @@ fn classify(kind: Kind, item: &Value) -> Item {
     let has_only = |kind| blocks().map(|all| all.iter().all(|it| word(it, "type") == Some(kind)));
     match (word(item, "type").filter(|_| kind == Kind::Responses), word(item, "role")) {
         (Some("function_call" | "custom_tool_call" | "reasoning"), _) => Item::Answer,
-        (Some("function_call_output" | "custom_tool_call_output"), _) => Item::Result,
+        // The user passes on an output that names no call.
+        (Some("function_call_output" | "custom_tool_call_output"), _) => {
+            has("call_id").map_or(Item::Note, |_| Item::Result)
+        }
         (Some(other), _) if other != "message" => Item::Other,
         (_, Some("assistant")) => Item::Answer,
         (_, Some("tool")) => Item::Result,
-        (_, Some("user")) if has_only("tool_result") == Some(true) => Item::Result,
+        (_, Some("user")) if kind == Kind::Messages && has_only("tool_result") == Some(true) => {
+            Item::Result
+        }
         (_, Some("system"))
             if kind == Kind::Messages
                 && (has("output_config").is_some() || has_only("text") == Some(false)) =>

@@ -56,6 +56,10 @@ struct Proof {
     /// The variables that were set before the loop that prints steps ended.
     outer: Vec<String>,
     is_past_steps: bool,
+    /// What the present loop over messages does. It may not do both, since the place before the
+    /// first is the last, and further steps change that message.
+    looks_around: bool,
+    sets_outer: bool,
 }
 
 impl Locality {
@@ -207,9 +211,11 @@ impl Proof {
         require(matches!(over, Kind::List | Kind::Reversed) && it.filter_expr.is_none())?;
         require(!scope.is_nested && !self.is_past_steps)?;
         inner.message = Some(variable(&it.target)?);
+        (self.looks_around, self.sets_outer) = (false, false);
         for role in [None, Some("assistant"), Some("tool")] {
             self.block(&it.body, Scope { role, ..inner })?;
         }
+        require(!(self.looks_around && self.sets_outer))?;
         self.is_past_steps = self.prints_steps;
         require(!self.prints_steps || over == Kind::List && !scope.is_conditional)
     }
@@ -228,6 +234,7 @@ impl Proof {
                 require(self.names.get(space) == Some(&Kind::Namespace))?;
                 let is_outer = self.names.contains_key(&format!("{space}."));
                 require(!is_outer || scope.role.is_none() && !self.is_past_steps)?;
+                self.sets_outer |= is_outer;
                 self.keep(space, field.name, value, scope)
             }
             (Expr::Var(name), _) => {
@@ -336,7 +343,10 @@ impl Proof {
             },
             Expr::GetItem(it) if self.kind(&it.expr, scope)? == Kind::List => {
                 let is_near = match self.kind(&it.subscript_expr, scope)? {
-                    Kind::Here => true,
+                    Kind::Here => {
+                        self.looks_around = true;
+                        true
+                    }
                     _ => self.offset(&it.subscript_expr, scope)? >= 0 || self.is_past_steps,
                 };
                 is_near.then_some(Kind::Plain)

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use memchr::memmem;
+use memchr::{memchr, memmem};
 use minijinja::Value;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -103,12 +103,23 @@ pub(crate) struct Trail {
 
 /// Where the list of items seems to begin. A wrong guess only finds no history.
 fn list_start(kind: Kind, body: &[u8]) -> Option<usize> {
-    let name = list_name(kind)?;
+    value_start(body, list_name(kind)?, b'[')
+}
+
+/// What seems to be the salt. Histories are filed by it, so that not even the time that a search
+/// takes tells of another salt's. None is kept for a body that this misreads.
+fn salt(body: &[u8]) -> &[u8] {
+    let rest = &body[value_start(body, "cache_salt", b'"').unwrap_or(body.len())..];
+    &rest[..memchr(b'"', rest).unwrap_or(0)]
+}
+
+/// The place after `opener` in the first field of this name, at any depth, whose value has one.
+fn value_start(body: &[u8], name: &str, opener: u8) -> Option<usize> {
     memmem::find_iter(body, name).find_map(|at| {
         let after = |rest: &'_ [u8], sign| {
             Some(body.len() - rest.strip_prefix(&[sign])?.trim_ascii_start().len())
         };
-        b"\":[".iter().try_fold(at + name.len(), |at, &sign| after(&body[at..], sign))
+        [b'"', b':', opener].iter().try_fold(at + name.len(), |at, &sign| after(&body[at..], sign))
     })
 }
 
@@ -135,11 +146,11 @@ impl Histories {
     pub fn recall(self: &Arc<Self>, kind: Kind, tenant: &Tenant, whole: &Bytes) -> Option<Body> {
         let fits = (PAGE_BYTES..MAX_BODY_BYTES).contains(&whole.len());
         let start = fits.then(|| list_start(kind, whole))??;
-        let history = self.find(kind, tenant.owner(), &whole[start..])?;
+        let history = self.find(self.origin(kind, whole), tenant.owner(), &whole[start..])?;
         let middle = start + history.middle.start..start + history.middle.end;
-        let mut body = Self::shortened(kind, whole, middle)?;
+        let mut body = Self::shortened(kind, whole, middle.clone())?;
         let items = body.content.items.as_ref()?;
-        let is_sequel = items.steps_from() < history.items
+        let is_sequel = items.outline.items[items.steps_from()] <= middle.start
             && self.name_settings(kind, &body)? == history.settings
             && history.structure_bytes < MAX_STRUCTURE_BYTES / 2;
         body.bytes = whole.clone();
@@ -183,18 +194,22 @@ impl Histories {
         std::ptr::eq(&*body.bytes, &*short).then_some(body)
     }
 
+    /// The name of the start of a body's list.
+    fn origin(&self, kind: Kind, body: &[u8]) -> PageName {
+        self.namer.name(PageName::start(BlockKey([0; 16]), kind as u8), salt(body))
+    }
+
     /// The names of a list's start, and of each whole page.
-    fn pages(&self, kind: Kind, list: &[u8]) -> impl Iterator<Item = PageName> {
-        let (start, mut pages) =
-            (PageName::start(BlockKey([0; 16]), kind as u8), list.chunks_exact(PAGE_BYTES));
-        std::iter::successors(Some(start), move |&before| {
+    fn pages(&self, origin: PageName, list: &[u8]) -> impl Iterator<Item = PageName> {
+        let mut pages = list.chunks_exact(PAGE_BYTES);
+        std::iter::successors(Some(origin), move |&before| {
             Some(self.namer.name(before, pages.next()?))
         })
     }
 
-    fn find(&self, kind: Kind, owner: Owner, list: &[u8]) -> Option<Arc<History>> {
-        self.openings.get(&(owner, self.pages(kind, list.get(..PAGE_BYTES)?).last()?))?;
-        let names = Vec::from_iter(self.pages(kind, list));
+    fn find(&self, origin: PageName, owner: Owner, list: &[u8]) -> Option<Arc<History>> {
+        self.openings.get(&(owner, self.pages(origin, list.get(..PAGE_BYTES)?).last()?))?;
+        let names = Vec::from_iter(self.pages(origin, list));
         names.into_iter().enumerate().rev().find_map(|(pages, name)| {
             let history = self.known.get(&(owner, name))?;
             let rest = list.get(pages * PAGE_BYTES..history.middle.end)?;
@@ -334,6 +349,7 @@ impl Trail {
         (earlier.is_empty() || earlier.start == middle.start).then_some(())?;
 
         let mut short = Histories::shortened(*kind, whole, list + middle.start..list + middle.end)?;
+        (salt(whole) == short.cache_salt.as_bytes()).then_some(())?;
         let Circumstances { reader, manner: (dialect, reasoning), day, .. } = circumstances;
         let wordings = Vec::from_iter(written.lock().take()?.into_iter().map(|(manner, json)| {
             short.dialect = manner.0;
@@ -360,7 +376,7 @@ impl Trail {
         is_alike.then_some(())?;
 
         let covered = &whole[list..list + middle.end];
-        let pages = Vec::from_iter(histories.pages(*kind, covered));
+        let pages = Vec::from_iter(histories.pages(histories.origin(*kind, whole), covered));
         let (first, key) = (*pages.get(1)?, (*owner, *pages.last()?));
         let cut_structure = content.structure_bytes.saturating_sub(short.content.structure_bytes);
         let history = History {

@@ -39,7 +39,14 @@ const LOCAL: [[&str; 3]; 4] = [
     ["", "{% if loop.index0 > messages|length - 4 %}!{% endif %}{{ messages[2].role }}", ""],
 ];
 
-const NOT_LOCAL: [[&str; 3]; 12] = [
+const NOT_LOCAL: [[&str; 3]; 13] = [
+    // The message before the first is the last.
+    [
+        "{% set ns = namespace(magic=false) %}",
+        "{% if m.role == 'user' %}{% set ns.magic = 'magic' in messages[loop.index0 - 1].content %}\
+         {% elif ns.magic %}{{ m.reasoning_content }}{% endif %}",
+        "",
+    ],
     ["", "{{ loop.index0 }}", ""],
     ["", "{{ loop.cycle('a', 'b', 'c') }}", ""],
     ["", "{% if messages|length > 90 %}!{% endif %}", ""],
@@ -227,6 +234,76 @@ fn nothing_is_recalled_on_a_template_that_lets_a_step_reach_far() {
         assert_eq!(recalled(template(parts), 1), 0.0, "{parts:?}");
     }
     assert!(recalled(template([""; 3]), 1) > 0.0);
+}
+
+/// A question, and then so many steps in the Responses format. Only the first has reasoning.
+fn steps(count: usize) -> Vec<Value> {
+    let step = [
+        json!({"type": "function_call", "call_id": "c", "name": "f", "arguments": "{}"}),
+        json!({"type": "function_call_output", "call_id": "c", "output": "word ".repeat(60)}),
+    ];
+    let opening = [
+        json!({"role": "user", "content": "Go."}),
+        json!({"type": "reasoning", "content": [{"text": "Hm."}]}),
+    ];
+    opening.into_iter().chain(step.into_iter().cycle().take(2 * count)).collect()
+}
+
+/// Sends turns to an engine, and says which were recalled. Those must come to what they do whole.
+fn recalls<const N: usize>(kind: Kind, turns: [Value; N]) -> [bool; N] {
+    let encoder = Encoder::new(Arc::new(template(LOCAL[0])), 32 << 20);
+    let (histories, model) = (Histories::new(32 << 20), ModelSpec::engine("coder"));
+    turns.map(|turn| {
+        let own = Namespace::new("acme", turn["cache_salt"].as_str().unwrap_or_default());
+        let outcome = |body: Body| {
+            let sent = encoder.engine_json(&body, &model);
+            Some((sent, encoder.prompt(&body, &model, &own).ok()?.all_tokens()))
+        };
+        let bytes = Bytes::from(turn.to_string());
+        let whole = || Body::parse(kind, bytes.clone()).unwrap();
+        let short = histories.recall(kind, &own.tenant, &bytes).and_then(outcome);
+        match short {
+            Some(_) => assert!(short == outcome(whole())),
+            None => assert!(outcome(histories.watch(kind, &own.tenant, whole())).is_some()),
+        }
+        short.is_some()
+    })
+}
+
+#[test]
+fn each_salt_has_histories_of_its_own() {
+    let turns =
+        ["a", "b", "", "a", "b", ""].map(|it| json!({"input": steps(30), "cache_salt": it}));
+    assert_eq!(recalls(Kind::Responses, turns), [false, false, false, true, true, true]);
+}
+
+/// Whether such an item joins the result before it depends on reasoning that may be far away.
+#[test]
+fn an_item_that_becomes_the_users_is_no_step() {
+    let question = ["assistant", "user"].map(|role| json!({"role": role, "content": "Well?"}));
+    let earlier = [&steps(10), &question[..], &steps(20)[2..]].concat();
+    for item in [
+        json!({"type": "function_call_output", "name": "f", "output": "News."}),
+        json!({"role": "user", "content": []}),
+    ] {
+        let later = [&earlier[..], &steps(1)[2..], &[item], &steps(1)[2..]].concat();
+        let turns = [&earlier, &earlier, &later].map(|it| json!({"input": it}));
+        assert_eq!(recalls(Kind::Responses, turns), [false, true, false]);
+    }
+}
+
+/// Beside a developer's message, even an empty one, vLLM moves every system message to the start.
+#[test]
+fn a_message_that_is_put_among_the_last_steps_is_noticed() {
+    let say = |role, text: &str| json!({"role": role, "content": text});
+    let steps = ["assistant", "tool"].repeat(30).into_iter().map(|it| say(it, &"word ".repeat(40)));
+    let mut earlier =
+        Vec::from_iter([say("system", "A."), say("user", "B.")].into_iter().chain(steps));
+    earlier.insert(20, say("system", "C."));
+    let mut later = earlier.clone();
+    later.insert(later.len() - 2, say("developer", ""));
+    let turns = [&earlier, &earlier, &later].map(|it| json!({"messages": it}));
+    assert_eq!(recalls(Kind::Chat, turns), [false, true, false]);
 }
 
 #[test]
