@@ -261,6 +261,34 @@ def test_an_engine_that_is_too_busy_to_render_a_chat_does_not_get_it_unchecked(n
     assert not engine.seen and answers[-1].status == 400, answers
 
 
+@pytest.mark.parametrize(
+    ("owner", "hook", "path"),
+    [
+        ("vllm", "on_get", "/detokenize"),
+        ("vllm", "on_probe", "/tokenize"),
+        ("llamacpp", "on_probe", "/apply-template"),
+    ],
+)
+def test_an_engine_that_fails_to_render_a_chat_does_not_blame_the_request(nodes, owner, hook, path):
+    router, engine = nodes.router(), nodes.engine(**rendering(owner, without_system))
+    sound = getattr(engine, hook)
+    # Otherwise the bridge would learn at its start that the engine renders.
+    setattr(engine, hook, lambda it, *body: it.path != path and sound(it, *body))
+    nodes.bridge(engine, env=UNTRUSTED)
+    nodes.ready()
+    send = partial(ask, router, path="/v1/messages", model=MODEL, max_tokens=9)
+
+    def failing(handler, *body):
+        return handler.reply({}, 500) if handler.path == path else sound(handler, *body)
+
+    setattr(engine, hook, failing)
+    answer = send(messages=TURN, tools=[READ])
+    assert answer.status >= 500 and "--trust" not in answer.body and not engine.seen, answer.body
+    assert send(messages=[QUESTION]).status == 200
+    setattr(engine, hook, sound)
+    assert send(messages=TURN, tools=[READ]).status == 200
+
+
 def test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats(nodes):
     engine, send = behind_template(nodes, without_system)
     assert send(path=None, messages=[QUESTION]).status == 200

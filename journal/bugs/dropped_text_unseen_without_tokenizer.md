@@ -8,7 +8,7 @@
 
 **Fix.** Such a router asks the bridge to check. The bridge has its engine render the chat with a mark in place of each text, each call and the tools, and refuses the request if one is missing. vLLM does that with `/tokenize` and `/detokenize`, and llama.cpp with `/apply-template`.
 
-If the text beside a call is missing, the chat is rendered again up to that call's results. A template that prints it then takes it for reasoning, and may drop it. That second chat has no reasoning: gpt-oss has one place for both, and an independent test of clients (by a model) found its ordinary turns refused while it had. An engine that is too busy to render is treated as if it had said so of the request.
+If the text beside a call is missing, the chat is rendered again up to that call's results. A template that prints it then takes it for reasoning, and may drop it. That second chat has no reasoning: gpt-oss has one place for both, and an independent test of clients (by a model) found its ordinary turns refused while it had. An engine that is too busy to render, or fails to, is treated as if it had said so of the request. Its 500 was once taken to mean that it renders no chats, which gave a 400 that no client retries.
 
 **Test.** `test_a_text_that_the_engines_template_drops_is_noticed_without_a_tokenizer` and the three after it.
 

@@ -209,7 +209,7 @@ impl RelayJob {
             return Ok(Some(message.into()));
         }
         if !self.relay.is_unchecked
-            || self.bridge.args.trust_template && !engine.renders(kind).await?
+            || self.bridge.args.trust_template && matches!(engine.renders(kind).await, Ok(false))
         {
             return Ok(None);
         }
@@ -217,21 +217,16 @@ impl RelayJob {
         let (marked, prompt) = self.render_marked(None).await?;
         // A count is true whatever the prompt lacks.
         let only_counts = matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH);
-        let (missing, rewrites_schemas) = match &prompt {
-            Some(prompt) => {
-                let missing = self.omission(&marked, prompt).await?;
-                // Harmony's library makes the prompt without the template.
-                let is_moot = missing.is_some()
-                    && kind == EngineKind::Vllm
-                    && engine.uses_harmony(&model).await?;
-                (
-                    missing.filter(|_| !is_moot),
-                    marked.has_tools && !engine.prints_schemas(kind, &model).await?,
-                )
+        let is_excused = self.bridge.args.trust_template || only_counts;
+        let doubt = marked.pieces.iter().find(|it| !it.is_plain && !is_excused);
+        let prompt = match prompt {
+            Ok(Some(prompt)) => prompt,
+            // If the template has raised an error, the client then gets the engine's own words.
+            Err(error) if doubt.is_none() && Unsuccessful::status(&error) == Some(500) => {
+                return Ok(None);
             }
-            None if self.bridge.args.trust_template || only_counts => return Ok(None),
-            None => {
-                let doubt = marked.pieces.iter().find(|it| !it.is_plain);
+            Err(error) => return Err(error),
+            Ok(None) => {
                 return Ok(doubt.map(|Piece { description, .. }| {
                     format!(
                         "this model's engine does not show whether its chat template prints \
@@ -240,7 +235,11 @@ impl RelayJob {
                 }));
             }
         };
-        if let Some(Piece { description, .. }) = missing.filter(|_| !only_counts) {
+        let missing = self.omission(&marked, &prompt).await?;
+        // Harmony's library makes the prompt without the template.
+        let is_moot =
+            missing.is_some() && kind == EngineKind::Vllm && engine.uses_harmony(&model).await?;
+        if let Some(Piece { description, .. }) = missing.filter(|_| !is_moot && !only_counts) {
             let advice = "A router that has the model's --tokenizer fits most requests to it";
             return Ok(Some(format!(
                 "the model's chat template leaves out {description}. {advice}"
@@ -248,10 +247,10 @@ impl RelayJob {
         }
         // The engine's parser would believe that the model does not think, and give its reasoning as
         // the answer.
-        if prompt.is_some_and(|it| opens_thought(&it)) {
+        if opens_thought(&prompt) {
             *body = work_on(body.clone(), without_no_thinking).await?.unwrap_or(body.clone());
         }
-        if rewrites_schemas {
+        if marked.has_tools && !engine.prints_schemas(kind, &model).await? {
             *body = work_on(body.clone(), with_whole_schemas).await?.unwrap_or(body.clone());
         }
         Ok(None)
@@ -267,7 +266,7 @@ impl RelayJob {
         // Some templates take the text beside a call for reasoning, and print it only in its own turn.
         if let Some(at) = missing.iter().find_map(|it| it.beside_call) {
             let (turn, prompt) = self.render_marked(Some(at)).await?;
-            if prompt
+            if prompt?
                 .is_some_and(|it| turn.missing(&it).iter().all(|it| it.beside_call != Some(at)))
             {
                 missing.retain(|it| it.beside_call.is_none());
@@ -280,13 +279,13 @@ impl RelayJob {
     async fn render_marked(
         &self,
         last_call: Option<usize>,
-    ) -> anyhow::Result<(Marked, Option<String>)> {
+    ) -> anyhow::Result<(Marked, anyhow::Result<Option<String>>)> {
         let kind = self.bridge.state.lock().listing.kind;
         let model = self.bridge.name_at_engine();
         let name = model.clone();
         let marked = work_on(self.relay.body.clone(), move |it| Marked::new(&it, &name, last_call));
         let marked = marked.await??;
-        let prompt = self.bridge.engine.render(kind, &model, marked.request.clone()).await?;
+        let prompt = self.bridge.engine.render(kind, &model, marked.request.clone()).await;
         Ok((marked, prompt))
     }
 }

@@ -34,7 +34,7 @@ impl Engine {
         let opens = async |variables: Value| {
             let chat = json!({"model": model, "chat_template_kwargs": variables,
                 "messages": [{"role": "user", "content": "?"}]});
-            let prompt = self.render(kind, model, chat.to_string().into()).await?;
+            let prompt = self.render_trial(kind, model, chat.to_string().into()).await?;
             anyhow::Ok(prompt.is_some_and(|it| opens_thought(&it)))
         };
         let switches = |is_on| json!({"enable_thinking": is_on, "thinking": is_on});

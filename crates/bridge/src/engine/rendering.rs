@@ -32,7 +32,7 @@ impl Engine {
         let function: Value = serde_json::from_str(&probing_function())?;
         let chat = json!({"model": model, "tools": [{"type": "function", "function": function}],
             "messages": [{"role": "user", "content": "?"}]});
-        let prompt = self.render(kind, model, chat.to_string().into()).await?;
+        let prompt = self.render_trial(kind, model, chat.to_string().into()).await?;
         let verdict = prompt.map(|it| shows_schema(&it));
         self.habits.lock().prints_schemas = verdict;
         Ok(verdict == Some(true))
@@ -67,16 +67,15 @@ impl Engine {
         read_whole(response.into_body()).await
     }
 
-    /// The prompt that `chat` would become, if the engine shows it. An engine that is full or
-    /// shutting down gives an [`Unsuccessful`].
-    pub async fn render(
+    /// Renders a chat of the bridge's own, which a sound template may refuse.
+    pub(super) async fn render_trial(
         &self,
         kind: EngineKind,
         model: &str,
         chat: Bytes,
     ) -> anyhow::Result<Option<String>> {
-        match self.try_rendering(kind, model, chat).await {
-            // llama.cpp says so if its template raises an error, and will say it of the request too.
+        match self.render(kind, model, chat).await {
+            // llama.cpp says so if its template raises an error.
             Err(error) if Unsuccessful::status(&error) == Some(500) => Ok(None),
             rendering => rendering,
         }
@@ -87,7 +86,9 @@ impl Engine {
         Ok(self.renders.fetch_or(renders, Relaxed) || renders)
     }
 
-    async fn try_rendering(
+    /// The prompt that `chat` would become, if the engine shows it. An engine that fails, is full
+    /// or is shutting down gives an [`Unsuccessful`].
+    pub async fn render(
         &self,
         kind: EngineKind,
         model: &str,
@@ -142,7 +143,7 @@ impl Engine {
         }
         let path = "/detokenize";
         let status = self.send(Method::GET, path, &[], Bytes::new()).await?.status();
-        ensure!(!matches!(status.as_u16(), 408 | 429 | 503), Unsuccessful { path, status });
+        ensure!(!matches!(status.as_u16(), 408 | 429 | 500 | 502..), Unsuccessful { path, status });
         Ok(status == StatusCode::METHOD_NOT_ALLOWED)
     }
 }
