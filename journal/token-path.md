@@ -60,5 +60,5 @@ Three runs gave 4,400, 5,100 and 7,800 chats a second, the last against 1,031 on
 - **We expected locks and the state machine to be the cost.** It was cache misses, and copies of futures: `unfold` moved the whole of a request's driver for every batch. One generator that lives as long as the stream does not.
 - **A buffered writer would not have gathered anything.** `h2` flushes after every frame of data. The socket now passes over a flush that directly follows one, and the connection is run once more.
 - **Sixteen cores first stopped at 2,900 chats a second, with five in use.** Each HTTP/2 stream took a seat from the limit on connections, which follows the limit on open files. A connection's streams now share one.
-- **That run also broke accepted streams, and the old code does the same.** Refused uploads piled up until the router reset them, the client's data for those kept coming, and `h2` closes a connection after 1,024 such errors in its life (`too_many_internal_resets`). That count guards against floods of resets, so it was left. It needs a router that refuses most of a flood of uploads.
+- **That run also broke accepted streams, and the old code does the same.** Refused uploads piled up until the router reset them, the client's data for those kept coming, and `h2` closes a connection after 1,024 such errors in its life (`too_many_internal_resets`). An independent test (by a model) found that streams past the limit of 256, and bodies of the wrong length, count too, so one tenant could in time end any gateway's connection. The count exists because `h2` queues resets without bound for a client that reads none. A higher one would only put the break off, and a `GOAWAY` before it would cost Python's clients their answers. So the count is off, and a connection that may owe over 1,024 replies is not read until all has been written.
 - **An engine's stream kept three times its body's size.** It now keeps nothing once it has begun, or one body and the blocks' keys if it can move.

@@ -291,6 +291,8 @@ impl<H: Handler> Server<H> {
                     http2::Builder::new(tasks.clone())
                         .max_concurrent_streams(STREAMS)
                         .max_pending_accept_reset_streams(frames::RESETS_IN_A_TURN)
+                        // It counts over a connection's life. `Paced` bounds those that wait.
+                        .max_local_error_reset_streams(None)
                         .max_header_list_size(BUFFER_BYTES as u32)
                         .max_send_buf_size(BUFFER_BYTES)
                         .serve_connection(TokioIo::new(Paced::new(&mut socket, &traffic)), service)

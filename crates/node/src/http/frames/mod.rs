@@ -17,6 +17,8 @@ pub use self::paced::Paced;
 const TURN_BYTES: usize = 16 * 1024;
 /// More requests than a turn can hold that their client cancels at once, so none is one too many.
 pub const RESETS_IN_A_TURN: usize = TURN_BYTES / (HEADER_BYTES + 4) + 1;
+/// Past this many, reading waits until all has been written, since `h2` would queue any number.
+const OWED_REPLIES: usize = 1024;
 /// With this many frames of requests between two idle moments, the tables stay under 50 KiB.
 const FEW_FRAMES: usize = 64;
 
@@ -28,6 +30,7 @@ const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
+const WINDOW_UPDATE: u8 = 8;
 const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
@@ -51,6 +54,8 @@ struct State {
     newest_stream: u32,
     /// The streams whose response has been neither written to its end nor reset.
     unanswered: HashSet<u32>,
+    /// The frames that may each be owed a response or a reset, since all was last written.
+    owed_replies: usize,
     is_unflushed: bool,
     /// The latest flush was put off.
     is_gathering: bool,
@@ -69,6 +74,9 @@ impl Traffic {
     pub fn begin_turn(&self) {
         let mut state = self.state.lock();
         state.may_read = TURN_BYTES;
+        if !state.is_unflushed {
+            state.owed_replies = 0;
+        }
         if state.unanswered.is_empty() {
             state.frames_since_idle = 0;
         }
@@ -76,7 +84,8 @@ impl Traffic {
 
     /// Whether reading has stopped for this turn, perhaps with bytes that TLS has yet to hand over.
     pub fn is_turn_over(&self) -> bool {
-        self.state.lock().may_read == 0
+        let state = self.state.lock();
+        state.may_read == 0 || state.owes_too_much()
     }
 
     /// Whether closing the connection would lose part of a response.
@@ -109,6 +118,10 @@ impl Traffic {
     }
 
     fn received(&self, state: &mut State, frame: Frame) {
+        let may_get_reply = frame.stream != 0 && !matches!(frame.kind, RST_STREAM | WINDOW_UPDATE);
+        if may_get_reply && !state.unanswered.contains(&frame.stream) {
+            state.owed_replies += 1;
+        }
         if matches!(frame.kind, DATA | HEADERS | RST_STREAM) {
             state.bodiless.remove(&frame.stream);
         }
@@ -133,6 +146,16 @@ impl Traffic {
 }
 
 impl State {
+    fn owes_too_much(&self) -> bool {
+        self.owed_replies > OWED_REPLIES
+    }
+
+    fn note_answered(&mut self, stream: u32) {
+        if self.unanswered.remove(&stream) && !self.owes_too_much() {
+            self.owed_replies = self.owed_replies.saturating_sub(1);
+        }
+    }
+
     fn take_continues(&mut self) -> Vec<u8> {
         let mut frames = Vec::new();
         for stream in self.to_continue.drain(..).filter(|it| self.bodiless.remove(it)) {

@@ -45,6 +45,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
     ) -> Poll<io::Result<()>> {
         let Self { socket, traffic, inbound, .. } = self.get_mut();
         let state = &mut *traffic.state.lock();
+        // The flush wakes it.
+        if state.owes_too_much() {
+            return Poll::Pending;
+        }
         if state.may_read == 0 {
             cx.waker().wake_by_ref();
             return Poll::Pending;
@@ -127,7 +131,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
                 }
                 state.lowered_table.take_if(|_| kind == HEADERS);
                 if kind == RST_STREAM || matches!(kind, DATA | HEADERS) && flags & END_STREAM != 0 {
-                    state.unanswered.remove(&stream);
+                    state.note_answered(stream);
                 }
             });
         }
@@ -150,7 +154,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
         }
         ready!(self.poll_gathered(cx))?;
         ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
-        self.traffic.state.lock().is_unflushed = false;
+        let mut state = self.traffic.state.lock();
+        state.is_unflushed = false;
+        if state.owes_too_much() {
+            cx.waker().wake_by_ref();
+        }
         Poll::Ready(Ok(()))
     }
 

@@ -1,0 +1,115 @@
+"""One tenant's flood leaves alone the answers that share its HTTP/2 connection."""
+
+import collections
+import itertools
+import json
+import socket
+
+import hpack
+import pytest
+from clients import expected
+from fleet import in_background, key, pair
+
+DATA, HEADERS, SETTINGS, PING, GOAWAY = 0, 1, 4, 6, 7
+END_STREAM, END_HEADERS = 1, 4
+PROMPT, TOKENS = [1, 2, 3], 50
+
+
+def frame(kind, flags, stream, payload=b""):
+    return len(payload).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + payload
+
+
+def head(fields):
+    target = {":method": "POST", ":scheme": "http", ":authority": "r", ":path": "/v1/completions"}
+    unindexed = [hpack.NeverIndexedHeaderTuple(*it) for it in (target | fields).items()]
+    return hpack.Encoder().encode(unindexed, huffman=False)
+
+
+class Gateway:
+    """Unlike a library's client, it can have frames under way for streams that have been reset."""
+
+    def __init__(self, link, reader):
+        self.link, self.reader, self.numbers = link, reader, itertools.count(1, 2)
+        self.data, self.ended, self.pongs = collections.defaultdict(bytes), set(), 0
+        link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0))
+
+    def take_numbers(self, count):
+        return list(itertools.islice(self.numbers, count))
+
+    def read_until(self, is_done):
+        while not is_done():
+            assert (header := self.reader.read(9)), "the router has closed the connection"
+            kind, flags, stream = header[3], header[4], int.from_bytes(header[5:])
+            payload = self.reader.read(int.from_bytes(header[:3]))
+            assert kind != GOAWAY, payload
+            self.pongs += kind == PING
+            if kind == DATA:
+                self.data[stream] += payload
+                if flags & END_STREAM:
+                    self.ended.add(stream)
+
+    def deliver(self, frames):
+        """Returns once the router has read them."""
+        before, sending = self.pongs, frames + frame(PING, 0, 0, bytes(8))
+        sender = in_background(self.link.sendall, sending)
+        self.read_until(lambda: self.pongs > before)
+        sender.join()
+
+    def begin_answer(self):
+        stream = next(self.numbers)
+        body = json.dumps({"prompt": PROMPT, "max_tokens": TOKENS, "stream": True}).encode()
+        self.link.sendall(frame(HEADERS, END_HEADERS, stream, head(key("acme"))))
+        self.link.sendall(frame(DATA, END_STREAM, stream, body))
+        self.read_until(lambda: self.data[stream])
+        return stream
+
+    def text_of(self, stream):
+        self.read_until(lambda: stream in self.ended)
+        _, *events, last = self.data[stream].decode().split("data: ")
+        assert last == "[DONE]\n\n"
+        return "".join(json.loads(it.split("\n")[0])["choices"][0]["text"] for it in events)
+
+
+@pytest.fixture
+def gateway(nodes):
+    nodes.list_tenants("acme")
+    router = nodes.router()
+    nodes.worker("--decode-tokens-per-s", 25)
+    nodes.ready()
+    link = socket.create_connection(pair(router.url.removeprefix("http://")), 60)
+    with link, link.makefile("rb") as reader:
+        yield Gateway(link, reader)
+
+
+def test_an_answer_outlasts_refused_uploads_whose_bodies_come_late(gateway):
+    answer, streams, keyless = gateway.begin_answer(), gateway.take_numbers(3000), head({})
+    gateway.deliver(b"".join(frame(HEADERS, END_HEADERS, it, keyless) for it in streams))
+    gateway.deliver(b"".join(frame(DATA, END_STREAM, it, b"{}") for it in streams))
+    assert gateway.text_of(answer) == expected(PROMPT, TOKENS)
+
+
+def test_bodies_of_the_wrong_length_do_not_add_up_to_a_connections_end(gateway):
+    answer, longer = gateway.begin_answer(), head({"content-length": "3"})
+    for _ in range(30):
+        requests = (
+            frame(HEADERS, END_HEADERS, it, longer) + frame(DATA, END_STREAM, it, b"{}")
+            for it in gateway.take_numbers(100)
+        )
+        gateway.deliver(b"".join(requests))
+    for stream in (answer, gateway.begin_answer()):
+        assert gateway.text_of(stream) == expected(PROMPT, TOKENS)
+
+
+def test_a_client_that_takes_no_resets_is_not_read_until_it_does(gateway):
+    answer, malformed = gateway.begin_answer(), head({"content-length": "x" * 500})
+    gateway.link.settimeout(2)
+    with pytest.raises(TimeoutError):
+        for _ in range(2000):
+            streams = gateway.take_numbers(100)
+            unsent = b"".join(frame(HEADERS, END_HEADERS, it, malformed) for it in streams)
+            while unsent:
+                unsent = unsent[gateway.link.send(unsent) :]
+    gateway.link.settimeout(60)
+    gateway.deliver(unsent)
+    for stream in (answer, gateway.begin_answer()):
+        assert gateway.text_of(stream) == expected(PROMPT, TOKENS)
