@@ -8,7 +8,7 @@ import socket
 import hpack
 import pytest
 from clients import expected
-from fleet import in_background, key, pair
+from fleet import in_background, key, known_bug, pair, promise
 
 DATA, HEADERS, SETTINGS, PING, GOAWAY = 0, 1, 4, 6, 7
 END_STREAM, END_HEADERS = 1, 4
@@ -41,7 +41,7 @@ class Gateway:
             assert (header := self.reader.read(9)), "the router has closed the connection"
             kind, flags, stream = header[3], header[4], int.from_bytes(header[5:])
             payload = self.reader.read(int.from_bytes(header[:3]))
-            assert kind != GOAWAY, payload
+            promise(kind != GOAWAY, payload)
             self.pongs += kind == PING
             if kind == DATA:
                 self.data[stream] += payload
@@ -113,3 +113,15 @@ def test_a_client_that_takes_no_resets_is_not_read_until_it_does(gateway):
     gateway.deliver(unsent)
     for stream in (answer, gateway.begin_answer()):
         assert gateway.text_of(stream) == expected(PROMPT, TOKENS)
+
+
+@known_bug("small_late_frames_end_connection")
+def test_an_answer_outlasts_small_pieces_of_bodies_that_are_no_longer_wanted(gateway):
+    answer, malformed = gateway.begin_answer(), head({"content-length": "x"})
+    for _ in range(40):
+        requests = (
+            frame(HEADERS, END_HEADERS, it, malformed) + frame(DATA, 0, it, b"{")
+            for it in gateway.take_numbers(100)
+        )
+        gateway.deliver(b"".join(requests))
+    assert gateway.text_of(answer) == expected(PROMPT, TOKENS)
