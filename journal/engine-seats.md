@@ -37,7 +37,7 @@ The queue's model engine ran 150 overloaded seeds with laggards, other clients a
 Before, that test was expected to fail. With requests in order and no stall, none waited past ten seconds for a seat.
 
 `bench/run goodput` ran two batching engines in steps of 20 s, old and new side by side on three busy cores. The new one was a debug build, with other changes of the same day.
-These are the extra waits at p90 in ms, for three seeds. The two workloads were not chosen to fill the seats, so a seat's idle time between answers is unmeasured.
+These are the extra waits at p90 in ms, for three seeds. The two workloads were not chosen to fill the seats.
 
 | Workload, requests/s | Before | After |
 |---|---|---|
@@ -47,6 +47,21 @@ These are the extra waits at p90 in ms, for three seeds. The two workloads were 
 | `steady`, 36 | 306, 246, 726 | 234, 226, 673 |
 
 The old build missed a limit once in the second row and twice in the last. The new one missed three times in the last. An earlier pair, before only slow engines got turns early, had the new build up to 16% worse.
+
+## An independent test (by a model)
+
+Sixteen clients kept the eight seats of a live vLLM 0.36 full, half of them streaming. These are requests a second in three alternate runs on a busy host.
+That engine is slow, so the gain may be that of [its earlier turns](slow-engines.md). A fast engine's full seats are unmeasured.
+
+| Mean answer | Before | After |
+|---|---|---|
+| 4 tokens | 3.9, 4.5, 4.2 | 10.0, 9.6, 8.9 |
+| 24 tokens | 1.3, 1.1, 1.1, with seven refusals | 2.0, 1.9, 1.6 |
+
+Where memory held only five of eight unstreamed answers, the other three ended after 35 s, against 18 to 20 s.
+
+Scripted engines showed three faults in the count. It took a step from before its answers for the result. One that other clients had spoilt was never made again.
+And a request that came during a slow one waited for it, and was refused. A count now gives way to any request, and the next trial repeats it.
 
 ## Wrong guesses
 

@@ -1,10 +1,12 @@
 """How a bridge finds a vLLM's seats, and keeps one for quiet tenants."""
 
+import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, metric, promise
+from fleet import ask, in_background, known_bug, metric, promise
 from stepping import Stepping
 from test_stalls import bridged, ids
 
@@ -29,6 +31,84 @@ def test_a_bridge_finds_the_seats_of_each_run_of_a_vllm(nodes, kind, seats):
     engine.seats = 5
     engine.start()
     eventually(lambda: metric(nodes["bridge-0"], "bridge_engine_seats") == 5, "another count")
+
+
+def seats_of(nodes):
+    return metric(nodes["bridge-0"], "bridge_engine_seats")
+
+
+def stream_directly(engine, count):
+    """Begins other clients' streams, which last until the event that this returns is set."""
+    direct, over = SimpleNamespace(url=f"http://{engine.address}"), threading.Event()
+    held = {"stream": True, "max_tokens": 5000, "on_event": lambda _: over.is_set()}
+    for _ in range(count):
+        in_background(lambda: ask(direct, [1], **held))
+    return over
+
+
+class Interrupted(Stepping):
+    """Something happens as its seats are next counted."""
+
+    on_count = None
+
+    def on_probe(self, handler, body):
+        if "n" in body and (happen := self.on_count):
+            self.on_count = None
+            happen(handler)
+        return super().on_probe(handler, body)
+
+
+def test_seats_are_counted_though_the_first_step_lacks_the_answers(nodes):
+    def end_an_earlier_step(handler):
+        handler.open_stream()
+        handler.open_stream = lambda: None
+        time.sleep(0.2)
+        handler.rank.generated += 1
+        time.sleep(0.2)
+
+    bridged(nodes, 1, kind=Interrupted, on_count=end_an_earlier_step)
+    assert seats_of(nodes) == 8
+
+
+def test_a_count_that_other_clients_spoil_is_made_again(nodes):
+    def come(handler):
+        leaving.append(stream_directly(handler.engine, 3))
+        eventually(lambda: len(handler.engine.batch) >= 3, "them to run")
+
+    leaving = []
+    bridged(nodes, 1, kind=Interrupted, on_count=come)
+    leaving[0].set()
+    eventually(lambda: seats_of(nodes) == 8, "another count", 20)
+
+
+def test_a_count_gives_way_to_a_request(nodes):
+    router, [engine] = bridged(nodes, 1, kind=Interrupted)
+    over = threading.Event()
+    engine.on_count = lambda _: over.wait(30)
+    with nodes["bridge-0"].paused():
+        time.sleep(2.2)
+    eventually(lambda: not engine.on_count, "the count that follows a silence")
+    answer = ask(router, ids(1, 300), stream=True)
+    over.set()
+    assert answer.is_whole and seats_of(nodes) == 8, answer.body
+
+
+@known_bug("long_answers_refuse_quiet")
+def test_a_seat_is_kept_in_a_vllm_that_has_been_busy_since_before_its_bridge(nodes):
+    nodes.list_tenants("quiet", "busy")
+    router, engine = nodes.router(), nodes.engine(kind=Stepping)
+    stream_directly(engine, 2)
+    eventually(lambda: engine.counts == (2, 0), "them to run")
+    nodes.bridge(engine)
+    nodes.ready()
+    assert ask(router, ids(0, 300), "quiet", stream=True).is_whole
+    for seed in range(1, 11):
+        in_background(
+            lambda it=seed: ask(router, ids(it, 300), "busy", stream=True, max_tokens=2000)
+        )
+    eventually(lambda: len(engine.seen) >= 5, "the seats to fill")
+    time.sleep(2)
+    promise(ask(router, ids(11, 300), "quiet", stream=True).is_whole)
 
 
 def shared_engine(nodes, count):

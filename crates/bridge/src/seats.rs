@@ -31,7 +31,13 @@ const ANSWER_TOKENS: u32 = 500;
 const READING_INTERVAL: Duration = Duration::from_millis(50);
 /// An engine may take new requests only every few steps, so a queue must last for this long.
 const SETTLING: Duration = Duration::from_millis(300);
+/// Steps that were planned before the answers came do not count them, so this many may lack them.
+const EARLIER_STEPS: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the engine has other work")]
+struct Busy;
 
 impl State {
     /// Has the seats counted again. The last count stands meanwhile if the engine `may_be_the_same`.
@@ -56,8 +62,10 @@ impl Bridge {
         }
         let seats = match timeout(CALL_TIMEOUT, self.ask_for_seats()).await {
             Ok(Ok(seats)) => Some(seats),
-            _ if !self.is_engine_idle().await => return,
-            _ => timeout(PATIENCE, self.count_seats()).await.ok().and_then(Result::ok),
+            _ => match self.count_while_idle().await {
+                Err(error) if error.is::<Busy>() => return,
+                counted => counted.ok(),
+            },
         };
         tracing::debug!(seats, "the engine's seats were counted");
         self.change(|state| {
@@ -79,17 +87,27 @@ impl Bridge {
         ranks.into_values().nth(self.engine.rank.unwrap_or(0).into()).context("it has no gauges")
     }
 
-    async fn is_engine_idle(&self) -> bool {
-        let is_busy = self.own_gauges().await.is_ok_and(|it| it.running + it.waiting > 1);
-        !is_busy && self.state.lock().jobs.is_empty()
+    /// A count takes every seat, so it gives way to any request. The next trial then tries again.
+    async fn count_while_idle(&self) -> anyhow::Result<u32> {
+        let request_comes = async {
+            while self.state.lock().jobs.is_empty() {
+                sleep(READING_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = request_comes => Err(Busy.into()),
+            seats = timeout(PATIENCE, self.count_seats()) => seats?,
+        }
     }
 
     async fn count_seats(&self) -> anyhow::Result<u32> {
+        ensure!(self.own_gauges().await.is_ok_and(|it| it.running + it.waiting <= 1), Busy);
         for crowd in CROWDS {
             let Gauges { running, waiting, deferred, .. } = self.fill(crowd).await?;
             // Another client's prompt may have kept some of them waiting for memory.
-            let is_alone = (crowd..=crowd + 1).contains(&(running + waiting));
-            ensure!(running > 0 && is_alone, "its counts are not those of the answers");
+            ensure!(running + waiting <= crowd + 1, Busy);
+            ensure!(running > 0 && running + waiting >= crowd, "its counts lack the answers");
             if waiting > deferred {
                 return Ok(running);
             }
@@ -107,15 +125,15 @@ impl Bridge {
         let response = self.engine.send(Method::POST, "/v1/completions", &[], body).await?;
         let mut stream = response.into_body();
         let settled = async {
-            let (mut since, mut first) = (now(), self.own_gauges().await?);
+            let (mut since, mut steps, mut last) = (now(), 0, self.own_gauges().await?);
             loop {
                 sleep(READING_INTERVAL).await;
-                let last = self.own_gauges().await?;
-                if (last.running, last.waiting) != (first.running, first.waiting) {
-                    (since, first) = (now(), last);
-                } else if last.progress > first.progress
-                    && (last.waiting == 0 || now() - since > SETTLING)
-                {
+                let before = std::mem::replace(&mut last, self.own_gauges().await?);
+                steps += u32::from(last.progress > before.progress);
+                let doubted = if last.running + last.waiting < answers { EARLIER_STEPS } else { 0 };
+                if (last.running, last.waiting) != (before.running, before.waiting) {
+                    (since, steps) = (now(), 0);
+                } else if steps > doubted && (last.waiting == 0 || now() - since > SETTLING) {
                     return Ok(last);
                 }
             }
