@@ -15,7 +15,7 @@ I expected the false stalls to be the cause of the refusals. With openings of 48
 | A probe that waited behind a trial was taken for the latency, which then doubled the measured rate | It is not timed |
 | One stall, pause or grammar set the rate or the latency for up to 30 s. A prompt then looked large, and sat out the next stall | A first stall teaches nothing. The next turn confirms or undoes an abrupt fall, and latency rises by degrees |
 
-These were not timed one by one.
+These were not timed one by one. A hang within a small prompt of 2.75 s still showed too late for another engine. So such a prompt asks one once the step has taken 1.5 times its prediction, plus a second. It was then answered in 8.3 s.
 
 | Openings of 480 tokens | Runs | Refused, of 56 | Slowest first token, s | All turns, s |
 |---|--:|--:|--:|--:|
@@ -46,6 +46,6 @@ An engine that has had no request is also timed again with each trial, and the f
 | 300 to 349 | 10 | 41 of 50 | Mostly starved too, but the traces led to the last row of the causes |
 | 400 to 449 | 7 | 50 of 50 | With that fix, and on a quieter host, so the fix's own share is unknown |
 
-The starved runs showed one thing that is not fixed. If every engine misses its health checks for 2 s, requests without a token get a 503 at once, though they might have begun in time.
+The starved runs showed one thing that is not fixed. If every engine misses its health checks for 2 s, requests without a token [get a 503 at once](bugs/brief_freeze_refuses_at_once.md), though they might have begun in time.
 
 A request that is in the slow steps of two engines [still asks no third](bugs/bystanders_follow_slow_request.md). Nothing tells it from the request that caused both.

@@ -51,6 +51,11 @@ pub enum Advice {
     Move(Duration),
 }
 
+/// How long a small prompt waits for work of so many seconds. It must leave time for another engine.
+fn small_patience(predicted_s: f32) -> Duration {
+    seconds(1.0 + 1.5 * predicted_s)
+}
+
 impl QueuedJob {
     fn is_large(&self) -> bool {
         self.is_large_at(self.size.1)
@@ -79,10 +84,10 @@ impl QueuedJob {
         self.allowance().max(begun.unwrap_or_default())
     }
 
-    /// The silence that its own prompt explains. A small one must leave time for another engine.
+    /// The silence that its own prompt explains.
     pub(super) fn patience(&self) -> Duration {
         let sure = self.sure_seconds;
-        seconds(if self.is_large_at(sure) { 3.0 + 4.0 * sure } else { 1.0 + 1.5 * sure })
+        if self.is_large_at(sure) { seconds(3.0 + 4.0 * sure) } else { small_patience(sure) }
     }
 }
 
@@ -140,7 +145,9 @@ impl Queue {
         if self.is_stalled && !was_stalled {
             self.note_stall(now);
         }
-        self.is_overdue = now - pulse.stepped_at() > QUIET.max(pulse.longest_step());
+        let step = pulse.longest_step();
+        let patience = step.min(small_patience(step.as_secs_f32() / STEP_MARGIN));
+        self.is_overdue = now - pulse.stepped_at() > QUIET.max(patience);
         self.is_quiet = now - pulse.stepped_at() > QUIET;
         if now - self.reviewed < REVIEW_INTERVAL {
             return;

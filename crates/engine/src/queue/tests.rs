@@ -663,6 +663,22 @@ fn one_stall_leaves_an_engines_rate_alone_and_one_that_stays_slow_stalls_no_more
 }
 
 #[test]
+fn a_small_prompt_in_whose_slow_step_a_scheduler_hangs_leaves_time_for_another_engine() {
+    let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+    (0..3).for_each(|_| queue.timed(at(0), 4000, Duration::from_secs(10)));
+    let ticket = queue.admit(at(0), entry("acme", 1100)).unwrap();
+    queue.ready(ticket, false, true);
+    queue.next_turn(at(0), |_| false).unwrap();
+    let asks = (0..20_000).step_by(100).find(|&now| {
+        pulse.expect(at(now), &queue);
+        queue.review(at(now), &pulse);
+        queue.advice(at(now), ticket, &pulse).is_some()
+    });
+    // It takes 2.75 s at either engine.
+    assert!(asks.is_some_and(|it| (4000..6000).contains(&it)), "{asks:?}");
+}
+
+#[test]
 fn an_unstreamed_request_waits_for_as_long_as_its_engine_runs_nothing() {
     let times = own_times(1000, false, None, |pulse, now| {
         pulse.stepped(now);
