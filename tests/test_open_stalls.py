@@ -120,8 +120,23 @@ def test_a_small_prompt_at_an_engine_that_is_starved_alone_is_answered_once_it_i
     assert has_answered(answer, 4) and answer.ended < 12 + 10, answer.status
 
 
-def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds(nodes):
-    router, [engine] = without_signs(nodes, 8, "--engine-seats=8")
+@known_bug("brief_freeze_refuses_at_once")
+def test_a_request_outlasts_a_brief_freeze_of_the_only_engine(nodes, pool):
+    router, [engine] = bridged(nodes, 1)
+    engine.thawed.clear()
+    answer = pool.submit(ask, router, ids(1, 300), stream=True)
+    time.sleep(5)
+    engine.thawed.set()
+    promise(has_answered(answer.result(), 4), (answer.result().status, answer.result().ended))
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [["--engine-seats=8"], pytest.param([], marks=known_bug("one_seat_engine_loses_long_answers"))],
+    ids=["seats given", "seats unknown"],
+)
+def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds(nodes, flags):
+    router, [engine] = without_signs(nodes, 8, *flags)
     engine.on_request = lambda handler, _: handler.rank.awake.clear()
     promise(ask(router, ids(1, 300), timeout=11).status == 429)
 

@@ -1,6 +1,6 @@
-# Engines without gauges or events lost long unstreamed answers
+# Engines without gauges or events lost long unstreamed answers (partly open)
 
-**Outcome.** [An engine now gets no more than its seats](../engine-seats.md). With `--engine-seats`, an engine without signs that has a seat to spare must answer a probe, so its hang is seen. Without the flag it still cannot be told from a full one, which docs/engines.md gives as a limit. The rest of this entry is from before that.
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md). With `--engine-seats`, an engine without signs that has a seat to spare must answer a probe, so its hang is seen. Without the flag it still cannot be told from a full one, so that case of `test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds` is expected to fail. The rest of this entry is from before that.
 
 **Found by** an independent test of the fixes for stalls (by a model).
 

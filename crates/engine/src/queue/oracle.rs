@@ -15,6 +15,7 @@ const TICK: u64 = 20;
 const SEEN_WITHIN: u64 = 2000;
 /// How long a router waits for an unstreamed answer's own time to grow.
 const SILENCE: u64 = 2000;
+const PROMISED: u64 = PROMISED_WAIT.as_millis() as u64;
 const PROMPT: u32 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,6 +72,8 @@ struct Request {
     steps: u64,
     began: Option<u64>,
     was_put_back: bool,
+    /// When an unstreamed one was sent to a free seat in an engine that reported no queue.
+    given_seat: Option<u64>,
     /// Its own time, and when that last grew.
     own: (Duration, u64),
 }
@@ -80,17 +83,18 @@ struct Request {
 struct Record {
     /// Answers that were refused although the engine had been seen to decode them.
     cancelled: usize,
+    /// The longest time to a first token or a refusal.
     longest_wait: u64,
-    /// Requests that waited for longer than is promised.
+    /// Requests that waited for longer than is promised. A wait ends with a seat that is given, too.
     late: usize,
     answered: usize,
     refused: usize,
 }
 
 impl Record {
-    fn waited(&mut self, time: u64) {
-        self.longest_wait = self.longest_wait.max(time);
-        self.late += usize::from(time > PROMISED_WAIT.as_millis() as u64);
+    fn waited(&mut self, request: &Request, now: u64) {
+        self.longest_wait = self.longest_wait.max(now - request.came);
+        self.late += usize::from(request.given_seat.unwrap_or(now) - request.came > PROMISED);
     }
 }
 
@@ -110,6 +114,12 @@ struct Run {
 }
 
 impl World {
+    /// Gives it slow steps, and no other trouble.
+    fn slow_down(&mut self, steps: (u64, u64)) {
+        (self.has_laggards, self.has_strangers, self.stall) = (false, false, 0..0);
+        self.slow_steps = Some(steps);
+    }
+
     fn draw(rng: &mut Rng) -> Self {
         let from = rng.u64(5000..30_000);
         Self {
@@ -172,6 +182,7 @@ impl Run {
                 steps,
                 began,
                 was_put_back,
+                given_seat: None,
                 own: Default::default(),
             });
         }
@@ -190,6 +201,16 @@ impl Run {
 
     fn running(&self) -> usize {
         self.engine.iter().filter(|it| it.seated.is_some()).count()
+    }
+
+    /// One to which the bridge has already sent a request is not free.
+    fn has_free_seat(&self) -> bool {
+        let takes_one = |it: &&Sequence| match it.owner {
+            Owner::Bridge(_) => true,
+            Owner::Probe => false,
+            Owner::Stranger => it.seated.is_some(),
+        };
+        self.engine.iter().filter(takes_one).count() < self.world.seats
     }
 
     fn step(&mut self) {
@@ -248,7 +269,7 @@ impl Run {
             let request = &mut self.requests[index];
             if request.began.is_none() {
                 request.began = Some(now);
-                self.record.waited(now - request.came);
+                self.record.waited(request, now);
                 if self.world.has_events && !request.is_hit {
                     self.pulse.published(at(now), at(now));
                 }
@@ -300,7 +321,11 @@ impl Run {
             self.read_gauges();
         }
         while let Some((ticket, _)) = self.queue.next_turn(now, |_| false) {
-            let steps = self.requests.iter().find(|it| it.ticket == ticket).unwrap().steps;
+            let is_open =
+                self.has_free_seat() && self.queue.gauges().is_none_or(|it| it.waiting == 0);
+            let request = self.requests.iter_mut().find(|it| it.ticket == ticket).unwrap();
+            request.given_seat = (is_open && !request.is_streamed).then_some(self.now);
+            let steps = request.steps;
             self.send(Owner::Bridge(ticket), steps);
         }
         if !self.now.is_multiple_of(100) {
@@ -330,7 +355,7 @@ impl Run {
     fn refuse(&mut self, request: Request, is_lost: bool) {
         let (now, owner) = (self.now, Owner::Bridge(request.ticket));
         match request.began {
-            None => self.record.waited(now - request.came),
+            None => self.record.waited(&request, now),
             Some(_) if is_lost || request.was_put_back => {}
             Some(began) => {
                 let stall = &self.world.stall;
@@ -347,6 +372,7 @@ impl Run {
 }
 
 const SEEDS: u64 = 150;
+const SLOW_STEPS: [(u64, u64); 4] = [(20, 300), (20, 1000), (160, 160), (160, 600)];
 
 /// Checks every run of some kind of engine. They must be overloaded, and must still answer.
 fn check(change: impl Fn(&mut World), holds: impl Fn(&World, &Record) -> bool) {
@@ -362,7 +388,7 @@ fn check(change: impl Fn(&mut World), holds: impl Fn(&World, &Record) -> bool) {
 /// One that gets a seat at the last moment has begun, and a stall then takes a silence to show.
 fn is_in_time(world: &World, record: &Record) -> bool {
     let longest = DEADLINE.as_millis() as u64 + SILENCE + 200;
-    record.late == 0 || !world.stall.is_empty() && record.longest_wait <= longest
+    record.longest_wait <= if world.stall.is_empty() { PROMISED } else { longest }
 }
 
 #[test]
@@ -387,12 +413,9 @@ fn nor_does_one_in_an_engine_that_shows_its_seats_only_by_its_queue() {
 
 /// Their counts move only as a step ends.
 #[test]
-fn slow_steps_lose_no_answer_and_keep_no_request_waiting_for_a_seat_past_ten_seconds() {
-    for steps in [(20, 300), (20, 1000), (160, 160), (160, 600)] {
-        let change = |it: &mut World| {
-            (it.has_laggards, it.has_strangers, it.stall) = (false, false, 0..0);
-            it.slow_steps = Some(steps);
-        };
+fn slow_steps_lose_no_answer_and_add_two_steps_to_a_wait_at_most() {
+    for steps in SLOW_STEPS {
+        let change = |it: &mut World| it.slow_down(steps);
         // One that is sent at the last moment sits through the step that is under way, and its own.
         let longest = DEADLINE.as_millis() as u64 + 2 * steps.1 + 100;
         check(change, |_, record| record.cancelled == 0 && record.longest_wait <= longest);
@@ -417,4 +440,64 @@ fn an_engine_that_puts_its_newest_requests_back_loses_no_other_answer() {
         |it| (it.has_laggards, it.has_strangers, it.shortage) = (false, false, Some(3000)),
         |_, record| record.cancelled == 0,
     );
+}
+
+/// The requests that waited too long in all runs, and the number of all requests.
+fn late(change: impl Fn(&mut World)) -> (usize, usize) {
+    let records = (0..SEEDS).map(|seed| Run::record(seed, &change).1);
+    records.fold((0, 0), |sum, it| (sum.0 + it.late, sum.1 + it.answered + it.refused))
+}
+
+#[test]
+fn most_waits_end_in_time_where_gauges_count_other_clients() {
+    for is_declared in [true, false] {
+        let (late, requests) = late(|it| {
+            (it.signs, it.has_laggards, it.has_strangers) = (Signs::Counter, false, true);
+            it.is_declared = is_declared;
+        });
+        assert!(50 * late < requests, "{late} of {requests}");
+    }
+}
+
+#[test]
+fn most_waits_end_in_time_where_gauges_are_lacking() {
+    let (late, requests) = late(|it| {
+        (it.signs, it.has_laggards, it.has_strangers) = (Signs::NoGauges, false, true);
+        it.is_declared = false;
+    });
+    assert!(20 * late < requests, "{late} of {requests}");
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn no_engine_keeps_a_request_waiting_past_ten_seconds() {
+    assert_eq!(late(|_| {}).0, 0, "unstreamed_request_waits_unseen");
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn stalls_keep_no_request_waiting_past_ten_seconds() {
+    let (late, _) = late(|it| (it.has_laggards, it.has_strangers) = (false, false));
+    assert_eq!(late, 0, "unstreamed_request_waits_unseen");
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn slow_steps_keep_no_request_waiting_past_ten_seconds() {
+    for steps in SLOW_STEPS {
+        assert_eq!(late(|it| it.slow_down(steps)).0, 0, "unstreamed_request_waits_unseen");
+    }
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn slow_steps_hide_no_wait_for_good_in_an_engine_whose_seats_are_not_known() {
+    for (steps, seed) in (0..SEEDS).flat_map(|seed| SLOW_STEPS.map(|steps| (steps, seed))) {
+        let (_, record) = Run::record(seed, |it| {
+            it.slow_down(steps);
+            (it.signs, it.is_declared) = (Signs::Counter, false);
+        });
+        assert_eq!(record.cancelled, 0);
+        assert!(record.longest_wait < 16_000, "unstreamed_request_waits_unseen");
+    }
 }
