@@ -169,6 +169,10 @@ class SlidingWindowSpec(Fields):
     pass
 
 
+class MambaSpec(Fields):
+    pass
+
+
 def configuration(args, settings, index):
     ranks = dict.fromkeys(["data", "prefill_context", "decode_context"], 1)
     ranks |= {"tensor": args.ranks, "pipeline": args.stages}
@@ -178,8 +182,9 @@ def configuration(args, settings, index):
     vars(model).update(dict.fromkeys(["runner_type", "convert_type", "quantization_config"]))
     model.max_model_len, model.trust_remote_code, model.model_class_overrides = 4096, False, {}
     worker = {"worker_cls": "vllm.v1.worker.cpu_worker.CPUWorker", "worker_extension_cls": ""}
-    backend = Fields(get_name=str)
-    attention = Fields(attn_backend=backend, get_attn_backend=lambda: backend)
+    backend = Fields(get_name=str, is_sparse=lambda: args.sparse)
+    attention = type(args.layer, (Fields,), {})(attn_backend=backend, kv_cache_dtype=args.encoding)
+    attention.get_attn_backend = lambda: backend
     config = VllmConfig(
         kv_transfer_config=Fields(kv_connector_extra_config=settings, engine_id="e"),
         parallel_config=Fields(
@@ -211,6 +216,8 @@ def configuration(args, settings, index):
     spec.sliding_window = spec.attention_chunk_size = spec.non_causal = None
     window = SlidingWindowSpec(block_size=BLOCK_TOKENS, sliding_window=args.window * BLOCK_TOKENS)
     specs = [spec, window] if args.window else [spec]
+    if args.state:
+        specs += [MambaSpec(block_size=BLOCK_TOKENS, mamba_type=Fields(name=args.state))]
     cache = Fields(
         kv_cache_groups=[Fields(kv_cache_spec=it, layer_names=["layer"]) for it in specs],
         num_blocks=args.tokens // BLOCK_TOKENS,
@@ -355,6 +362,9 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         if self.path == "/exports":
             return self.reply(json.dumps(dict(ranks[0].exports_before)))
+        if self.path == "/staged":
+            memory = Path(ranks[0].workers[0].description.memory).read_bytes()
+            return self.reply(str(len(memory) - memory.count(0)))
         names = ("small", args.name)
         cards = [{"id": name, "owned_by": "vllm", "max_model_len": args.context} for name in names]
         listed = (name for name, (folder, _) in adapters.items() if Path(folder).exists())
@@ -424,8 +434,10 @@ if __name__ == "__main__":
         parser.add_argument(f"--{flag}", type=int, default=1)
     for flag in ["window", "copy-ms", "growth"]:
         parser.add_argument(f"--{flag}", type=int, default=0)
-    for flag in ["development", "second-connector", "old-plugin", "enable-lora"]:
+    for flag in ["development", "second-connector", "old-plugin", "enable-lora", "sparse"]:
         parser.add_argument(f"--{flag}", action="store_true")
+    for flag, default in {"layer": "Attention", "encoding": "auto", "state": None}.items():
+        parser.add_argument(f"--{flag}", default=default)
     parser.add_argument("--context", type=int, default=4096)
     parser.add_argument("--releases-ahead", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")

@@ -118,13 +118,17 @@ def test_a_step_copies_only_for_its_share_of_time():
     assert it.place.copy.call_count <= 1 and not it.end_step()
 
 
-def identity(kind, encoding="auto", scale=1.0, ranks=1, index=0):
+class Attention(Fields):
+    pass
+
+
+def identity(kind, encoding="auto", scale=1.0, index=0):
     from vllm.config import CacheConfig, LoadConfig, MambaConfig, ParallelConfig
 
-    backend = Fields(get_name=lambda: "any")
+    backend = Fields(get_name=lambda: "any", is_sparse=bool)
     scales = dict(zip(NAMES, [1.0, 1.0, scale], strict=True))
     modules = {
-        name: Fields(
+        name: Attention(
             attn_backend=backend, get_attn_backend=lambda: backend, _v_scale=torch.tensor(it)
         )
         for name, it in scales.items()
@@ -132,7 +136,7 @@ def identity(kind, encoding="auto", scale=1.0, ranks=1, index=0):
     unset = "model_impl runner_type convert_type max_model_len dtype quantization model_weights "
     unset += "quantization_config trust_remote_code model_class_overrides"
     parallel = ParallelConfig(worker_cls="vllm.Worker", distributed_executor_backend="mp")
-    parallel.data_parallel_size, parallel.data_parallel_index = ranks, index
+    parallel.data_parallel_index = index
     config = Fields(
         model_config=Fields(hf_config=Fields(to_dict=dict), **dict.fromkeys(unset.split())),
         cache_config=CacheConfig(cache_dtype=encoding),
@@ -147,10 +151,10 @@ def identity(kind, encoding="auto", scale=1.0, ranks=1, index=0):
 
 
 def test_caches_whose_bytes_mean_something_else_have_other_identities():
-    others = [["plain"], ["latent"], ["plain", "auto", 1.0, 2]]
+    others = [["plain"], ["latent"]]
     others += [["fp8", "fp8_e4m3"], ["fp8", "fp8_e5m2"], ["fp8", "fp8_e4m3", 0.5]]
     assert len({identity(*it) for it in others + others}) == len(others)
 
 
 def test_data_parallel_ranks_have_one_identity():
-    assert identity("plain", ranks=2, index=0) == identity("plain", ranks=2, index=1)
+    assert identity("plain", index=0) == identity("plain", index=1)

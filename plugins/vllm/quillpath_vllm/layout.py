@@ -13,7 +13,9 @@ from .groups import Group, any_set, groups_of, view_pages
 from .untested import Untested, decline_any
 
 UNQUANTISED = ("auto", "bfloat16", "float16")
-FP8 = ("fp8", "fp8_e4m3", "fp8_e5m2", "fp8_ds_mla")
+ENCODINGS = (*UNQUANTISED, "fp8", "fp8_e4m3", "fp8_e5m2")
+# Classes of attention and kinds of state whose pages have been seen to hold all that a hit needs.
+LAYERS = ("Attention", "MLAAttention", "GDN_ATTN")
 SCALES = ("_q_scale", "_k_scale", "_v_scale")
 # Other loaders make weights up, or get them from somewhere else.
 FILE_LOADERS = ("auto", "hf", "safetensors", "fastsafetensors", "pt", "mistral")
@@ -32,6 +34,8 @@ def describe(config: Any, cache: Any, layers: dict[str, Any]) -> Layout:
     try:
         _check(config, cache, layers)
         groups = groups_of(cache)
+        for name, spec in (it for group in groups for it in group.specs.items()):
+            _check_layer(config.compilation_config.static_forward_context[name], spec)
         pages = [view_pages(group, layers, cache.num_blocks) for group in groups]
         views, facts = [it[0] for it in pages], _first_facts(config, cache, groups[0], layers)
         if not _is_plain(config, groups, views):
@@ -60,11 +64,13 @@ def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
         f"the load format {load_format}": load_format not in FILE_LOADERS,
         "weights that lie apart from their model": model.model_weights,
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
+        # A dense model's ranks are not told of each other.
+        "experts that data-parallel ranks share": parallel.data_parallel_size != 1,
         "elastic expert parallelism": any_set(parallel, "enable_elastic_ep"),
         "context parallelism": max(contexts) > 1,
         "a worker on another host": not is_local,
         "a model without a KV cache": not cache.kv_cache_groups,
-        f"a KV cache in {caching.cache_dtype}": caching.cache_dtype not in UNQUANTISED + FP8,
+        f"a KV cache in {caching.cache_dtype}": caching.cache_dtype not in ENCODINGS,
         "windows in another encoding": any_set(caching, "sliding_window_cache_dtype"),
         "states that are replayed": any_set(caching, "use_replayssm"),
         "speculative decoding": config.speculative_config is not None,
@@ -72,6 +78,18 @@ def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
         "an engine without prefix caching": not caching.enable_prefix_caching,
         # Its kernels apply the last adapter to a base request that shares a step with one.
         "adapters on a CPU (--enable-lora)": config.lora_config is not None and is_on_cpu,
+    }
+    decline_any(untested)
+
+
+def _check_layer(module: Any, spec: Any) -> None:
+    kind = spec.mamba_type.name if hasattr(spec, "mamba_type") else type(module).__name__
+    # A checkpoint may choose this for each layer.
+    encoding = getattr(module, "kv_cache_dtype", "auto")
+    decline_any({f"layers of the kind {kind}": kind not in LAYERS})
+    untested = {
+        "sparse attention": module.get_attn_backend().is_sparse(),
+        f"a KV cache in {encoding}": encoding not in ENCODINGS,
     }
     decline_any(untested)
 
@@ -84,7 +102,6 @@ def _is_plain(config: Any, groups: list[Group], views: list[list[Any]]) -> bool:
         and all(other == spec for other in others)
         and len(views[0]) == 1
         and config.cache_config.cache_dtype in UNQUANTISED
-        and config.parallel_config.data_parallel_size == 1
     )
 
 
@@ -127,8 +144,7 @@ def _further_facts(config: Any, groups: list[Group], orders: list[list[str]]) ->
             for group, order in zip(groups, orders, strict=True)
         ],
         "states": [config.mamba_config, envs.VLLM_SSM_CONV_STATE_LAYOUT],
-        # Only ranks that share their experts are told of each other. Which one this is, is no part.
-        "experts": [parallel.data_parallel_size, parallel.enable_expert_parallel],
+        "experts": parallel.enable_expert_parallel,
     }
 
 
