@@ -62,10 +62,12 @@ that has them all. Peers do not lend for hybrids, since a router does not know t
 | The plug-in of 92908b1b raised an exception at an offer's new field | Fields with their default are left out, and a test pins the line |
 | Latent attention's loaded answers were off by 0.22, as much as a wrong block | vLLM's own local hit was off by up to 0.12 with no plug-in, because its CPU kernel for one token disagrees with its prefill. With four tokens after the hit, loads equal its hit exactly |
 | FP8 in 16 bits drifted by 0.016 beside other requests | With one request a step it is exact |
-| Mamba 2 with prefix caching, and experts shared between ranks, fail inside vLLM on this CPU | Accepted by reading, and marked so. Gated DeltaNet ran |
+| Mamba 2 with prefix caching, and experts shared between ranks, fail inside vLLM on this CPU | Declined, as are `fp8_ds_mla` and sparse attention, which nothing has run either. Each layer must be of a listed class and encoding, since a checkpoint can choose the latter itself. Gated DeltaNet ran |
 
 On 0.36 with events, SmolLM2 gave a recompute's 24 texts, within 0.00002. A tiny model with asynchronous scheduling passed all ten hazards, in two runs.
 With three clients on an engine that holds two prompts, a bridge counted 36 wrong predictions of hits in 1,900 requests, and then 68 in 426.
-We neither traced them nor compared the earlier plug-in.
+An independent test (by a model) saw mostly unforeseen hits there, and reproduced them: a request hit what another had just loaded, and only its own load counts as an explanation.
+[That is open](bugs/shared_loads_are_unforeseen.md). That test also found that a restarted bridge took its engine's staging memory for blank, so a purge left blocks in it.
+A bridge now overwrites that memory when a plug-in connects.
 
 vLLM has no wheel of 0.36 for CPUs. Its kernels were compiled from its source package, and run with the model runner that it uses on Arm.

@@ -2,13 +2,15 @@
 
 import json
 import random
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
 import test_plugin
-from cluster import eventually, request
+from cluster import binary, eventually, request
 from engines import ask, await_saves, holders, metric, token_ids, total
+from fleet import Broken, promise
 from test_plugin import LOADED, TOKENS, restart, right, sources, stored
 
 ROOMY = "--tokens=65536"
@@ -72,6 +74,16 @@ def test_a_sliced_prompt_is_saved_only_after_its_first_token(start):
         eventually(lambda: metric(bridge, "bridge_saved_blocks") == 234, "the save")
         assert metric(bridge, "bridge_slices") > 0
         assert request(f"{fleet.direct[0]}/exports").json()["30000"] == 0
+
+
+def test_a_purge_leaves_nothing_that_an_earlier_bridge_staged(start):
+    with start([]) as fleet:
+        stored(fleet)
+        assert request(f"{fleet.direct[0]}/staged").json() > 0
+        restart(fleet, fleet.bridges["engine-0"])
+        admin = fleet.admin.removeprefix("http://")
+        subprocess.run([binary(), "purge", "acme", f"--admin={admin}"], check=True)
+        assert request(f"{fleet.direct[0]}/staged").json() == 0
 
 
 def test_a_hybrid_model_loads_up_to_the_last_place_whose_window_was_saved(start):
@@ -154,3 +166,14 @@ def test_many_loads_into_full_engines_are_right_and_leave_nothing_in_use(start, 
         assert [it.text for it in answers] == [expected[number] for _, number in asks]
         assert sum(it.sources["store"] + it.sources["peer"] > 0 for it in answers) >= 20
         await_rest(fleet)
+
+
+# The requests must overlap, so it may pass on a busy machine.
+@pytest.mark.xfail(reason="shared_loads_are_unforeseen", raises=Broken, strict=False)
+def test_requests_that_hit_what_another_has_loaded_are_no_sign_of_a_wrong_template(start):
+    with start(["--copy-ms=5"]) as fleet, ThreadPoolExecutor(8) as pool:
+        forget(fleet, prompt := stored(fleet))
+        answers = list(pool.map(partial(ask, fleet.url, "small"), 8 * [prompt]))
+        assert {it.text for it in answers} == {right(fleet, prompt)}
+        unforeseen = 'bridge_mismatches_total{cause="unforeseen_hits"'
+        promise(metric(fleet.bridges["engine-0"], unforeseen) == 0)

@@ -53,11 +53,14 @@ impl Staging {
         let memory = MmapOptions::new().populate().map_raw(file)?;
         ensure!(slots.checked_mul(block_bytes) == Some(memory.len()), "its slots do not add up");
         let free = Mutex::new(Free {
-            slots: (0..slots).rev().collect(),
+            slots: Vec::new(),
             is_closed: false,
-            contents: vec![Contents::Zeros; slots],
+            contents: vec![Contents::Condemned; slots],
         });
-        Ok(Arc::new(Self { memory, block_bytes, slots, free, freed: Condvar::new() }))
+        let staging = Arc::new(Self { memory, block_bytes, slots, free, freed: Condvar::new() });
+        // This overwrites what an earlier bridge left, which no purge would know of.
+        (0..slots).rev().for_each(|index| drop(Slot { staging: staging.clone(), index }));
+        Ok(staging)
     }
 
     /// Waits for `wanted` slots, and at the deadline takes as many of them as are free.
