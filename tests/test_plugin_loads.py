@@ -68,12 +68,13 @@ def test_a_load_gives_up_its_end_to_answers_that_lack_memory(start):
 
 def test_a_sliced_prompt_is_saved_only_after_its_first_token(start):
     with start([ROOMY, "--context=65536"]) as fleet:
-        prompt, (bridge,) = token_ids(30_000), fleet.bridges.values()
+        # No measured speed lets a prompt of this length go whole.
+        prompt, (bridge,) = token_ids(50_000), fleet.bridges.values()
         ask(fleet.url, "small", token_ids(100))
         assert ask(fleet.url, "small", prompt).ending == "whole"
-        eventually(lambda: metric(bridge, "bridge_saved_blocks") == 234, "the save")
+        eventually(lambda: metric(bridge, "bridge_saved_blocks") == 390, "the save")
         assert metric(bridge, "bridge_slices") > 0
-        assert request(f"{fleet.direct[0]}/exports").json()["30000"] == 0
+        assert request(f"{fleet.direct[0]}/exports").json()["50000"] == 0
 
 
 def test_a_purge_leaves_nothing_that_an_earlier_bridge_staged(start):
