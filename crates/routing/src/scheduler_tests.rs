@@ -9,6 +9,8 @@ use quillpath_core::scheduler::*;
 
 const PACE: f32 = 15_000.0;
 const SLICE_S: f32 = 0.008;
+/// With the first, the quiet tenant's jobs are new work. With the second they are turns.
+const CONTEXTS: [u32; 2] = [0, 14_000];
 
 fn work(tenant: u64, standing: Standing, seconds: f32) -> Work {
     Work::new(TenantTag(tenant), standing, seconds, PACE)
@@ -28,13 +30,14 @@ struct Server {
     door: Door,
     jobs: Vec<Job>,
     served: [f32; 3],
+    /// The tokens that the quiet tenant has cached.
+    context: u32,
 }
 
 impl Server {
     fn add(&mut self, tenant: u64, weight: f32, length: f32) -> Work {
         let ticket = self.door.enter(self.now, TenantTag(tenant), weight, false);
-        // The quiet tenant has a context.
-        let cached = if tenant == 0 { 14_000 } else { 0 };
+        let cached = if tenant == 0 { self.context } else { 0 };
         ticket.price(Cost { cached, computed: (length * PACE) as u32, stored: 0, pace: PACE });
         let (standing, _) = ticket.look(self.now, Priority::Interactive);
         ticket.sent(self.now, 0, None);
@@ -85,8 +88,9 @@ impl Server {
 #[test]
 fn a_quiet_tenants_hits_pass_any_number_of_busy_tenants_and_routers_can_tell() {
     for (tenants, each) in [(1, 2), (1, 16), (5, 2), (50, 1)] {
-        for length in [0.003, 0.02, 0.1, 0.5] {
-            let mut server = Server::default();
+        let cases = CONTEXTS.map(|it| [0.003, 0.02, 0.1, 0.5].map(|length| (it, length)));
+        for &(context, length) in cases.as_flattened() {
+            let mut server = Server { context, ..Server::default() };
             (0..tenants * each).for_each(|job| _ = server.add(1 + job % tenants, 1.0, length));
             server.run_for(40.0);
             for _ in 0..20 {
@@ -154,10 +158,22 @@ fn ratio_at_weights_of_one_and_three(lengths: [f32; 2]) -> f32 {
 
 #[test]
 fn a_quiet_tenants_hit_does_not_wait_for_the_aged_first_prompts_of_fifty_newcomers() {
-    let mut server = Server::default();
-    (1..=50).for_each(|tenant| _ = server.add(tenant, 1.0, 2.0));
-    server.run_for(3.0);
-    assert_eq!(server.wait_of(0.025), (0.0, 0.0));
+    for context in CONTEXTS {
+        let mut server = Server { context, ..Server::default() };
+        (1..=50).for_each(|tenant| _ = server.add(tenant, 1.0, 2.0));
+        server.run_for(3.0);
+        assert_eq!(server.wait_of(0.025), (0.0, 0.0));
+    }
+}
+
+#[test]
+fn with_no_overload_hits_go_shortest_first_until_a_lighter_tenants_is_overdue() {
+    let of =
+        |tenant, usage, seconds| work(tenant, Standing { usage, ..Standing::default() }, seconds);
+    for (waited_ms, first) in [(100, 1), (500, 0)] {
+        let lighter = Work { waited: Duration::from_millis(waited_ms), ..of(0, 1.0, 0.1) };
+        assert_eq!(next([lighter, of(1, 16.0, 0.01)].into_iter().enumerate()), Some(first));
+    }
 }
 
 #[test]
@@ -205,14 +221,24 @@ fn accepted_answers_go_first_and_batch_work_last() {
 
 #[test]
 fn a_flood_is_forgiven() {
+    assert!(usage_after_a_flood(50) < 1.0);
+}
+
+#[test]
+#[should_panic(expected = "flood_is_remembered")]
+fn a_flood_is_forgiven_in_twenty_seconds() {
+    assert!(usage_after_a_flood(20) < 1.0, "flood_is_remembered");
+}
+
+fn usage_after_a_flood(seconds: u64) -> f32 {
     let mut server = Server::default();
     (0..32).for_each(|_| _ = server.add(1, 1.0, 0.1));
     server.run_for(100.0);
     server.jobs.clear();
     assert!(server.add(1, 1.0, 0.0).standing.usage > 10.0);
     server.jobs.clear();
-    server.now += Duration::from_secs(50);
-    assert!(server.add(1, 1.0, 0.0).standing.usage < 1.0);
+    server.now += Duration::from_secs(seconds);
+    server.add(1, 1.0, 0.0).standing.usage
 }
 
 #[test]

@@ -99,6 +99,13 @@ fn a_job_tells_its_router_when_more_urgent_work_comes_before_it() {
     assert_eq!(overtaken(Priority::Interactive, Duration::ZERO, Priority::Displaced), [(0, 9)]);
 }
 
+#[test]
+fn a_job_that_has_begun_stays_where_it_is_behind_ordinary_requests() {
+    let begun = Duration::from_millis(700);
+    assert_eq!(overtaken(Priority::Interactive, begun, Priority::Interactive), []);
+    assert_eq!(overtaken(Priority::Interactive, begun, Priority::Displaced).len(), 1);
+}
+
 /// Which of a small job and a later, large one say that they are overtaken, and by how many seconds.
 fn overtaken(small: Priority, lead: Duration, large: Priority) -> Vec<(usize, u64)> {
     let mut fleet = Fleet::new(1, 200_000);
