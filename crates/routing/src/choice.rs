@@ -86,7 +86,6 @@ impl Search<'_> {
         if !self.is_paced() && self.left < LAST_CALL {
             return self.left;
         }
-        if !self.is_paced() && quillpath_core::scheduler::knob(5) > 0.0 && self.waited + self.left <= DEADLINE { return self.waited; }
         GAIN.mul_f32(self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)))
     }
 
@@ -443,7 +442,7 @@ impl Choice<'_> {
         };
         let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
         let max_wait = seconds(max_wait_s + SURPRISE_S);
-        let patience_s = (estimate.compute.is_long && quillpath_core::scheduler::knob(8) > 0.0).then(|| search.left_s(&estimate));
+        let patience_s = estimate.compute.is_long.then(|| search.left_s(&estimate));
         let terms = Terms { rank, max_wait, standing, patience_s };
         {
             let Common { memory, claim, .. } = &mut *pool.common.lock();

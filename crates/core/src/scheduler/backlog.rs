@@ -96,7 +96,7 @@ impl Flow {
         // Passing sooner would cost a healthy fleet the gain of serving the shortest first.
         let slack = match (self.is_long, other.is_long) {
             (false, true) => 0.0,
-            _ if is_overloaded => self.slack * part.powi(super::knob(7) as i32),
+            _ if is_overloaded => self.slack * part,
             _ => self.slack,
         };
         (is_rival && part < 1.0).then_some((slack - self.waited).max(0.0))
@@ -197,7 +197,7 @@ impl Backlog {
             heavier += if passes_in > Some(0.0) { shorter } else { 0.0 };
             outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
             let is_far_heavier =
-                [FAR_HEAVIER[0], super::knob(6)][usize::from(flow.is_long)] * new.usage_over(flow) < 1.0;
+                FAR_HEAVIER[usize::from(flow.is_long)] * new.usage_over(flow) < 1.0;
             if !is_far_heavier {
                 outlook.peers[usize::from(flow.is_long)] += flow.seconds;
             }

@@ -110,11 +110,3 @@ impl Work {
         Self { tenant, standing, seconds, is_long, waiters: 1, waited: Duration::ZERO }
     }
 }
-
-pub fn knob(n: usize) -> f32 {
-    static K: std::sync::LazyLock<Vec<f32>> = std::sync::LazyLock::new(|| {
-        [("QK", 1.0), ("QM", 3.0), ("QALWAYS", 0.0), ("QNW", 1.0), ("QCOUNT", 0.0), ("QGAIN", 0.0), ("QFAR", 2.0), ("QPOW", 1.0), ("QPAT", 1.0)]
-            .map(|(k, d)| std::env::var(k).map_or(d, |it| it.parse().unwrap())).into()
-    });
-    K[n]
-}

@@ -8,7 +8,6 @@ use std::time::Duration;
 use slab::Slab;
 
 use super::overload::Overload;
-use quillpath_core::scheduler::knob;
 use super::usage::{Account, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
 use quillpath_core::{TenantTag, Time};
@@ -20,6 +19,8 @@ const UNDER_SHARE_S: f32 = 2.0;
 /// A line with fewer requests and less work than this is no overload, however little is being served.
 /// It gathers behind any slow step of an idle fleet.
 const SLIGHT: (u32, f32) = (24, 1.0);
+/// Unserved work counts so many times, so that even a mild flood's reaches its limit.
+const UNSERVED_WEIGHT: f32 = 12.0;
 
 /// What one request asks for.
 #[derive(Clone, Copy, Debug)]
@@ -113,10 +114,11 @@ impl Line {
     /// In an overload, work that was not served counts too, up to a fair share. That limit is the same
     /// for all, so floods keep their proportions, and none is starved.
     fn reckoning(&self, now: Time) -> impl Fn(&Account) -> f32 + use<> {
-        let is_overloaded = knob(2) > 0.0 || self.is_overloaded(now, false) || self.is_overloaded(now, true);
+        let is_overloaded = self.is_overloaded(now, false) || self.is_overloaded(now, true);
         let most = is_overloaded.then(|| self.fair_share.get(now)).flatten();
         move |it| {
-            it.served.at(now) + most.map_or(0.0, |most| (knob(1) * it.unserved.at(now)).min(knob(0) * most))
+            it.served.at(now)
+                + most.map_or(0.0, |most| most.min(UNSERVED_WEIGHT * it.unserved.at(now)))
         }
     }
 
@@ -160,7 +162,7 @@ impl Line {
         let account = self.usage.account(now, ask.tenant);
         self.fair_share.add(now, ask.cost, account.settled(now));
         account.unserved.add(now, ask.charge());
-        if !ask.is_turn && knob(3) > 0.0 {
+        if !ask.is_turn {
             self.new_work.unserved.add(now, ask.charge());
         }
     }
@@ -276,7 +278,7 @@ impl Line {
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
         for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
-            let is_slight = count < SLIGHT.0 && work < SLIGHT.1 || (count as f32) < knob(4);
+            let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
             let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
             pressure.overload.observe(now, longest, work, self.served.share(now));

@@ -89,7 +89,8 @@ impl Usage {
     pub fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Account {
         // Without a tenants file there is no end to their number.
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, it| it.served.is_remembered(now) || it.unserved.all.is_remembered(now));
+            self.0
+                .retain(|_, it| it.served.is_remembered(now) || it.unserved.all.is_remembered(now));
             self.0.reserve(self.0.len());
         }
         self.0.entry(tenant).or_default()

@@ -26,7 +26,7 @@ const STRIDE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Trials {
-    /// Run only the cases whose names contain one of these
+    /// Run only the cases whose names contain one of these. `$` stands for a name's end
     #[arg(long, value_delimiter = ',', default_value = "-")]
     pub only: Vec<String>,
     /// Run each case once with each of these
@@ -58,7 +58,7 @@ impl fmt::Display for Finding {
 impl Trials {
     pub fn run(&self) -> Vec<Finding> {
         let mut cases = cases::all();
-        cases.retain(|case| self.only.iter().any(|word| case.name.contains(word)));
+        cases.retain(|case| self.only.iter().any(|word| format!("{}$", case.name).contains(word)));
         let runs = cases.iter().flat_map(|case| self.seeds.iter().map(move |&seed| (case, seed)));
         let find = |(case, seed): (&Case, u64)| Finding {
             case: case.name.clone(),
@@ -156,10 +156,20 @@ mod tests {
         findings.iter().for_each(|finding| assert!(finding.holds(), "{finding}"));
     }
 
+    fn find(case: &str) -> Finding {
+        Trials { only: vec![format!("{case}$")], seeds: vec![11] }.run().remove(0)
+    }
+
+    #[test]
+    fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_five_floods() {
+        let finding = find("flood-long-from-5");
+        assert!(finding.holds(), "{finding}");
+    }
+
     #[test]
     #[should_panic(expected = "cold_prompt_beside_several_floods")]
-    fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_five_floods() {
-        let findings = Trials { only: vec!["flood-long-from-5".into()], seeds: vec![11] }.run();
-        assert!(findings[0].holds(), "cold_prompt_beside_several_floods: {}", findings[0]);
+    fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_fifty_floods() {
+        let finding = find("flood-long-from-50-within-share");
+        assert!(finding.holds(), "cold_prompt_beside_several_floods: {finding}");
     }
 }
