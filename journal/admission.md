@@ -50,7 +50,27 @@ On seed 11, 43 of 71 cases held. The eight floods of tiny prompts were not run.
 Of twelve minutes at the edge of six workloads, on seeds 1 and 2, eleven held where all had. A flash crowd's cold prompts waited 3.4 s at p90, against 2.8.
 
 Beside five floods, a tenant at 8% is not far enough below theirs of 18% to be let past their backlog. The old rules charged a tenant for always waiting, which told them apart.
-The next thing to try is a floor under the usage of a tenant that is being shed.
+
+## Unserved work counts too
+
+An independent test (by a model) went on from there. In an overload, work that was held and not served now adds to its tenant's usage, up to what the waiting tenants get.
+Every flood reaches that limit, so floods keep their proportions, and a quiet tenant stands twice as far below them. With no overload nothing changes. These are single runs on seed 11, on which the constant was also chosen.
+
+| Case | Before | After |
+|---|--:|--:|
+| Five floods, cases held of seven | 1 | 3 |
+| Five of long prompts: the quiet tenant's cold p90 | 4.5 s | 0.8 s |
+| Five of turns: its refusals | 4.9% | 0.45% |
+| Fifty of long prompts, beside a tenant at 1%: its refusals | 0.9% | None, but a cold p90 of 7.5 s |
+| Weights, cases held of eight | 7 | 7 |
+| Agents at 150% from one tenant and from seven: turns refused | 0.3 and 0% | **1.1 and 0.4%** |
+
+- Unserved work counts twelve times. At three times, a closed loop with a weight of 3 did not reach the limit, and got 4:1. The price is that two waiting prompts of a quiet tenant can reach it too.
+- A longer line for tenants that ask for less than those that wait mended no case, and lost two of weights and two of recovery. It is the commit "Keep a longer line for a tenant that asks for less than those that wait".
+- On two real workers beside five floods of turns, a tenant at 10% still had 4 of 7 cold prompts and 6 of 106 turns refused. The old rules refused none.
+- Pinned memory at 85% misses on seeds 1, 2 and 11. A faster gain from being held changes nothing there, and nor does finding no overload in a line of under eight.
+
+What remains looks like one cause. The line ranks requests only to shed them, and whichever looks first gets a worker. The door should call them in the line's order.
 
 ## On real processes
 

@@ -87,15 +87,27 @@ impl Server {
 
 #[test]
 fn a_quiet_tenants_hits_pass_any_number_of_busy_tenants_and_routers_can_tell() {
+    assert_short_jobs_pass_busy_tenants(CONTEXTS[1]);
+}
+
+#[test]
+#[should_panic(expected = "cold_prompt_beside_several_floods: 50 ")]
+fn a_quiet_tenants_short_cold_prompts_pass_any_number_of_busy_tenants() {
+    assert_short_jobs_pass_busy_tenants(CONTEXTS[0]);
+}
+
+fn assert_short_jobs_pass_busy_tenants(context: u32) {
     for (tenants, each) in [(1, 2), (1, 16), (5, 2), (50, 1)] {
-        let cases = CONTEXTS.map(|it| [0.003, 0.02, 0.1, 0.5].map(|length| (it, length)));
-        for &(context, length) in cases.as_flattened() {
+        for length in [0.003, 0.02, 0.1, 0.5] {
             let mut server = Server { context, ..Server::default() };
             (0..tenants * each).for_each(|job| _ = server.add(1 + job % tenants, 1.0, length));
             server.run_for(40.0);
             for _ in 0..20 {
                 let (predicted, waited) = server.wait_of(0.025);
-                assert!(predicted < 0.1 && waited < 0.1, "{tenants} {each} {length} {waited}");
+                assert!(
+                    predicted < 0.1 && waited < 0.1,
+                    "cold_prompt_beside_several_floods: {tenants} {each} {length} {waited}"
+                );
                 server.run_for(0.5);
             }
         }

@@ -94,9 +94,8 @@ pub struct Line {
     new_work: Account,
     served: Meter,
     usual: MeanUsage,
-    /// What the tenants that are kept waiting for workers get, and what they ask for.
+    /// What the tenants that are kept waiting for workers get.
     fair_share: MeanUsage,
-    asked: MeanUsage,
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
     rank_at: Time,
@@ -163,7 +162,6 @@ impl Line {
         let account = self.usage.account(now, ask.tenant);
         self.fair_share.add(now, ask.cost, account.settled(now));
         account.unserved.add(now, ask.charge());
-        self.asked.add(now, ask.cost, account.asked(now));
         if !ask.is_turn {
             self.new_work.unserved.add(now, ask.charge());
         }
@@ -238,13 +236,9 @@ impl Line {
         self.rank(now);
         let Waiter { ask, since, ahead } = self.waiters[key];
         let usage = self.usage_with(now, &ask);
-        // Floods that have just begun have had little service, but have asked for much.
-        let asked = self.usage.of(ask.tenant).map_or(0.0, |it| it.asked(now));
-        let asks_much = self.asked.get(now).is_none_or(|mean| asked >= NEAR_SHARE * mean);
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
         let Some(kept_s) = pressure.overload.kept_s(now) else { return false };
-        let is_over_share = asks_much && pressure.is_over_share(now, usage);
-        let kept_s = kept_s + if is_over_share { 0.0 } else { UNDER_SHARE_S };
+        let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
         let per_s = self.served.share(now);
         let is_shed = ahead > kept_s * per_s && now - since >= Self::PATIENCE;
         if is_shed {

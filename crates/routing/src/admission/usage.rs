@@ -72,10 +72,6 @@ impl Account {
         self.pace.add(now, charge);
     }
 
-    pub fn asked(&self, now: Time) -> f32 {
-        self.served.at(now) + self.unserved.all.at(now)
-    }
-
     /// Its service, or what that will come to at the pace of the last few seconds.
     pub fn settled(&self, now: Time) -> f32 {
         self.served.at(now).max(self.pace.share(now) * Standing::MEMORY_S)

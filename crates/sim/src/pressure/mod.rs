@@ -174,7 +174,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "takes 20 s"]
     #[should_panic(expected = "cold_prompt_beside_several_floods")]
     fn a_quiet_tenants_turns_keep_their_limits_as_five_floods_of_turns_begin() {
         let finding = find("flood-turns-from-5");
