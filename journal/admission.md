@@ -51,9 +51,10 @@ Of twelve minutes at the edge of six workloads, on seeds 1 and 2, eleven held wh
 
 Beside five floods, a tenant at 8% is not far enough below theirs of 18% to be let past their backlog. The old rules charged a tenant for always waiting, which told them apart.
 
-## Unserved work counts too
+## Counting unserved work, which lost
 
-An independent test (by a model) went on from there. In an overload, work that was held and not served now adds to its tenant's usage, up to what the waiting tenants get.
+An independent test (by a model) went on from there. In an overload, work that was held and not served was added to its tenant's usage, up to what the waiting tenants get.
+That is the commit "Count unserved work as usage in an overload, up to one fair share". It was taken out, because quiet tenants were then refused beside a single flood in two tests of `sim/src/overload.rs`.
 Every flood reaches that limit, so floods keep their proportions, and a quiet tenant stands twice as far below them. With no overload nothing changes. These are single runs on seed 11, on which the constant was also chosen.
 
 | Case | Before | After |
@@ -65,7 +66,7 @@ Every flood reaches that limit, so floods keep their proportions, and a quiet te
 | Weights, cases held of eight | 7 | 7 |
 | Agents at 150% from one tenant and from seven: turns refused | 0.3 and 0% | **1.1 and 0.4%** |
 
-- Unserved work counts twelve times. At three times, a closed loop with a weight of 3 did not reach the limit, and got 4:1. The price is that two waiting prompts of a quiet tenant can reach it too.
+- Unserved work counts twelve times. At three times, a closed loop with a weight of 3 did not reach the limit, and got 4:1. The price is that two waiting prompts of a quiet tenant can reach it too, which probably broke those tests. Counting only what was refused is untried.
 - A longer line for tenants that ask for less than those that wait mended no case, and lost two of weights and two of recovery. It is the commit "Keep a longer line for a tenant that asks for less than those that wait".
 - On two real workers beside five floods of turns, a tenant at 10% still had 4 of 7 cold prompts and 6 of 106 turns refused. The old rules refused none.
 - Pinned memory at 85% misses on seeds 1, 2 and 11. A faster gain from being held changes nothing there, and nor does finding no overload in a line of under eight.

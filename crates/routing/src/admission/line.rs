@@ -8,7 +8,7 @@ use std::time::Duration;
 use slab::Slab;
 
 use super::overload::Overload;
-use super::usage::{Account, Usage};
+use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
 use quillpath_core::{TenantTag, Time};
 
@@ -19,8 +19,6 @@ const UNDER_SHARE_S: f32 = 2.0;
 /// A line with fewer requests and less work than this is no overload, however little is being served.
 /// It gathers behind any slow step of an idle fleet.
 const SLIGHT: (u32, f32) = (24, 1.0);
-/// Unserved work counts so many times, so that even a mild flood's reaches its limit.
-const UNSERVED_WEIGHT: f32 = 12.0;
 
 /// What one request asks for.
 #[derive(Clone, Copy, Debug)]
@@ -91,11 +89,9 @@ pub struct Line {
     waiters: Slab<Waiter>,
     usage: Usage,
     /// The part of all tenants' usage that was not turns.
-    new_work: Account,
+    new_work: Fading,
     served: Meter,
     usual: MeanUsage,
-    /// What the tenants that are kept waiting for workers get.
-    fair_share: MeanUsage,
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
     rank_at: Time,
@@ -108,18 +104,7 @@ impl Line {
     pub const PATIENCE: Duration = Duration::from_millis(250);
 
     pub fn usage(&self, now: Time, tenant: TenantTag) -> f32 {
-        self.usage.of(tenant).map_or(0.0, self.reckoning(now))
-    }
-
-    /// In an overload, work that was not served counts too, up to a fair share. That limit is the same
-    /// for all, so floods keep their proportions, and none is starved.
-    fn reckoning(&self, now: Time) -> impl Fn(&Account) -> f32 + use<> {
-        let is_overloaded = self.is_overloaded(now, false) || self.is_overloaded(now, true);
-        let most = is_overloaded.then(|| self.fair_share.get(now)).flatten();
-        move |it| {
-            it.served.at(now)
-                + most.map_or(0.0, |most| most.min(UNSERVED_WEIGHT * it.unserved.at(now)))
-        }
+        self.usage.of(now, tenant)
     }
 
     /// Its tenant's usage halfway through the request, which favours neither long ones nor short ones.
@@ -134,7 +119,7 @@ impl Line {
         Standing {
             priority: ask.priority,
             usage: self.usage_with(now, ask),
-            new_work: self.reckoning(now)(&self.new_work),
+            new_work: self.new_work.at(now),
             is_turn: ask.is_turn,
             is_overloaded: self.is_overloaded(now, ask.is_patient),
             ..Standing::default()
@@ -143,40 +128,24 @@ impl Line {
 
     /// Charges for a request that goes ahead, whether or not it has waited.
     pub fn serve(&mut self, now: Time, ask: &Ask) {
-        let account = self.usage.account(now, ask.tenant);
-        self.usual.add(now, ask.cost, account.served.at(now) + ask.charge() / 2.0);
-        account.serve(now, ask.charge());
+        self.usual.add(now, ask.cost, self.usage(now, ask.tenant) + ask.charge() / 2.0);
+        self.usage.account(now, ask.tenant).add(now, ask.charge());
         self.served.add(now, ask.cost);
         if !ask.is_turn {
-            self.new_work.serve(now, ask.charge());
+            self.new_work.add(now, ask.charge());
         }
     }
 
     /// Takes back what is left of a charge that was made `then`.
     pub(super) fn refund(&mut self, now: Time, then: Time, ask: &Ask) {
-        self.usage.account(now, ask.tenant).served.take_back(now, then, ask.charge());
-    }
-
-    /// Counts a request as unserved, until that is [forgiven](Self::forgive).
-    pub(super) fn deny(&mut self, now: Time, ask: &Ask) {
-        let account = self.usage.account(now, ask.tenant);
-        self.fair_share.add(now, ask.cost, account.settled(now));
-        account.unserved.add(now, ask.charge());
-        if !ask.is_turn {
-            self.new_work.unserved.add(now, ask.charge());
-        }
-    }
-
-    pub(super) fn forgive(&mut self, now: Time, denied: Time, ask: &Ask) {
-        self.usage.account(now, ask.tenant).unserved.all.take_back(now, denied, ask.charge());
-        if !ask.is_turn {
-            self.new_work.unserved.all.take_back(now, denied, ask.charge());
-        }
+        let mut charge = Fading::default();
+        charge.add(then, ask.charge());
+        self.usage.account(now, ask.tenant).add(now, -charge.at(now));
     }
 
     /// Adds so much to a tenant's usage in every second from now on, for what it holds.
     pub(super) fn set_rent(&mut self, now: Time, tenant: TenantTag, per_s: f32) {
-        self.usage.account(now, tenant).served.set_rate(now, per_s);
+        self.usage.account(now, tenant).set_rate(now, per_s);
     }
 
     /// Returns the key by which the request must [leave](Self::leave).
@@ -253,15 +222,14 @@ impl Line {
             return;
         }
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
-        let reckon = self.reckoning(now);
-        let new_work = reckon(&self.new_work);
+        let new_work = self.new_work.at(now);
         let mut order = Vec::from_iter(self.waiters.iter_mut().map(|(_, waiter)| (0.0, waiter)));
         order.sort_by_key(|(_, it)| {
             let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
             (tenant.0, priority, !is_turn, cost.log2() as i32, it.since)
         });
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
-            let mut usage = self.usage.of(own[0].1.ask.tenant).map_or(0.0, &reckon);
+            let mut usage = self.usage.of(now, own[0].1.ask.tenant);
             for (finish, Waiter { ask, .. }) in own {
                 usage += ask.charge();
                 *finish = usage - ask.charge() / 2.0 + if ask.is_turn { 0.0 } else { new_work };

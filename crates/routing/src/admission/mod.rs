@@ -87,8 +87,6 @@ struct Entry {
     arrived: Time,
     began: Option<Time>,
     charged: Option<Time>,
-    /// When it first had to wait for a worker, and what it then asked for.
-    denied: Option<(Time, Ask)>,
     /// Its key in the line.
     held: Option<usize>,
     /// The tokens that its order stands for.
@@ -264,7 +262,6 @@ impl Ticket {
             if entry.charged.is_none() {
                 entry.charged = Some(now);
                 state.line.serve(now, &entry.ask);
-                entry.denied.take().inspect(|(then, ask)| state.line.forgive(now, *then, ask));
             }
             state.window.sent(now, FIXED_TOKENS + tokens, ping);
         });
@@ -281,12 +278,7 @@ impl Ticket {
     /// Notes that the request has to wait. Returns whether an overload sheds it.
     pub fn hold(&self, now: Time) -> bool {
         self.door.at(now, |state| {
-            let Entry { ask, ref mut held, ref mut denied, charged, place, .. } =
-                state.entries[self.key];
-            if denied.is_none() && charged.is_none() && place.is_none() {
-                *denied = Some((now, ask));
-                state.line.deny(now, &ask);
-            }
+            let Entry { ask, ref mut held, .. } = state.entries[self.key];
             state.line.is_stopped = state.window.is_draining(now);
             let key = *held.get_or_insert_with(|| state.line.join(now, ask));
             state.line.revise(key, ask);

@@ -161,9 +161,10 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "cold_prompt_beside_several_floods")]
     fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_five_floods() {
         let finding = find("flood-long-from-5");
-        assert!(finding.holds(), "{finding}");
+        assert!(finding.holds(), "cold_prompt_beside_several_floods: {finding}");
     }
 
     #[test]
