@@ -122,7 +122,7 @@ def test_the_plug_ins_engine_and_its_bridge_agree():
     copied = f" {copier['command'][2]}/{transfer['kv_connector_module_path']}/\n"
     assert copied in (ROOT / "Dockerfile").read_text()
     tried = (ROOT / "docs/engines.md").read_text().split("## What was tried")[1]
-    assert f"| vLLM {engine['image'].split(':v')[1]} " in tried
+    assert f"vLLM {engine['image'].split(':v')[1]}," in tried
 
 
 def test_a_new_release_or_more_routers_need_restart_no_engine():

@@ -34,7 +34,7 @@ use super::metering::batches::DoubtfulBatch;
 use super::metering::limits;
 use super::metering::streamed::StreamedText;
 use super::metering::tally::Tally;
-use super::naming::NOT_JOINED;
+use super::naming::{NOT_JOINED, check_tenant};
 use super::prepare::{Asked, Received};
 use super::service::{PREFETCH, Service};
 use super::{Answer, Backend, Outcome, Request, Unread};
@@ -119,8 +119,9 @@ impl<B: Backend> Service<B> {
                 self.prepare_counts(&mut request, &admitted.asked, &mut tally);
             }
             let earlier = self.replay(&mut plan, &request, &admitted.account);
+            let started = try_join(self.start(request, output_tokens, &mut tally), earlier).await;
             let ((answer, usage), earlier) =
-                try_join(self.start(request, output_tokens, &mut tally), earlier).await?;
+                started.map_err(|error| self.bar_since(&admitted.asked).unwrap_or(error))?;
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
@@ -347,6 +348,11 @@ impl<B: Backend> Service<B> {
         (verdict, tally.permit) =
             self.api.quotas.ask(tenant, limits, estimate).await.ok_or_else(unknown)?;
         limits::standing(limits, verdict, head.dialect)
+    }
+
+    /// The last engine that was open to a tenant may have gone to another while its request waited.
+    fn bar_since(&self, asked: &Asked) -> Option<ApiError> {
+        check_tenant(self.backend.names().get(&asked.served.name)?, &asked.namespace.tenant).err()
     }
 
     /// Starts the plan's second job, if it has one. Both are accepted before the response begins.

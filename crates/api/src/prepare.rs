@@ -48,7 +48,7 @@ pub struct Asked {
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
     pub needs: Needs,
-    served: Arc<Served>,
+    pub served: Arc<Served>,
     /// A hash of what its conversation's requests have in common, if it is for an engine.
     conversation: Option<u64>,
     pub images: u32,

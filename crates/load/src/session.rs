@@ -325,10 +325,11 @@ impl<'a> Session<'a> {
             if in_vain == MOST_TOP_UPS_IN_VAIN {
                 break;
             }
-            let first = self.next_filler;
-            self.next_filler += self.at_once() as u64 * 2 * u64::from(self.run.shard.count);
+            // Routers pass over a worker that seems slow until the others are busy.
+            let (first, at_once) = (self.next_filler, self.at_once() * (1 + in_vain as usize));
+            self.next_filler += at_once as u64 * 2 * u64::from(self.run.shard.count);
             let fillers = self.traffic.fill(self.run.shard.select(first..self.next_filler));
-            self.sender.closed_loop("topping up", fillers, self.at_once())?;
+            self.sender.closed_loop("topping up", fillers, at_once)?;
         }
         Ok(())
     }

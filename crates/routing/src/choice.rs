@@ -207,6 +207,10 @@ impl Pool {
         self.door.turns_away(now, tenant) && self.is_in_reach(now, leases)
     }
 
+    pub fn is_shedding(&self, now: Time, tenant: TenantTag) -> bool {
+        self.door.is_shedding(now, tenant)
+    }
+
     /// The work in flight that routing would credit, and the candidates, best first.
     pub fn explain(&self, query: &Query<'_>) -> (Vec<(Slot, Range<u32>)>, Vec<Candidate>) {
         let search = Search { rank: Rank(u64::MAX), is_choosy: true, ..Search::default() };

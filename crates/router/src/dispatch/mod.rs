@@ -23,6 +23,7 @@ use quillpath_core::wire::Load;
 use quillpath_core::wire::Slot;
 use quillpath_core::{BlockKey, Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
+use quillpath_routing::admission::Line;
 use quillpath_routing::{AttemptError, Query, Stalls};
 use tokio::runtime::Handle;
 
@@ -212,12 +213,15 @@ impl Inspect for Dispatcher {
         let Some(model) = self.0.workers.models.served(model) else { return Reasons::default() };
         let (in_flight, candidates) =
             self.0.query(namespace, keys, tokens, |query| model.pool.explain(query));
+        // An overload sheds what has to wait.
+        let is_shed = model.pool.is_shedding(clock::now(), namespace.tenant.tag());
+        let patience = if is_shed { Line::PATIENCE } else { DEADLINE };
         let candidates = candidates.into_iter().map(|candidate| Candidate {
             slot: candidate.slot,
             tokens: candidate.tokens,
             wait: Duration::try_from_secs_f32(candidate.estimate.first_token()).unwrap_or_default(),
             score: candidate.score,
-            admits: candidate.estimate.is_within(DEADLINE.as_secs_f32()),
+            admits: candidate.estimate.is_within(patience.as_secs_f32()),
         });
         Reasons { in_flight, candidates: candidates.collect() }
     }

@@ -163,6 +163,11 @@ impl Door {
         })
     }
 
+    /// Whether there is an overload, and the tenant has had its share.
+    pub fn is_shedding(&self, now: Time, tenant: TenantTag) -> bool {
+        self.0.lock().line.turns_away(now, tenant)
+    }
+
     pub fn is_cut_off(&self, now: Time) -> bool {
         self.0.lock().window.is_cut_off(now)
     }
