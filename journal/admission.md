@@ -93,6 +93,11 @@ It also shed a light load unless it had a second condition, so it was taken out.
 - A job's own cost fading while it is held let a quiet prompt in sooner beside fifty floods, but wasted 4% with 600 tenants.
 - One number does not decide who may take the reserved memory and seats. Each of fifty tenants with three endless answers uses less than one editor does, so the ages of open requests still decide that. This was reasoned, not measured.
 
+## Why it was kept
+
+It is worse than the rules that it replaced in three ways: a quiet tenant can be refused beside five floods, 85% of pinned memory no longer holds in the simulator, and the quick fault check through bridges refused 31 requests after a router's pause.
+It is far better in a plain overload and after a restart, which are commoner, and the bridge's queue and the refusals for CPU already stand on its label. The regressions are known issues, and come before any further work here.
+
 ## Not done yet
 
 - At 150% on real processes, from 1, 7 and 600 tenants, no later turn was refused, their p90 was 0.1 s at most, and the median refusal took 0.3 s. With one tenant, one request was still refused 5 s or more after the overload.
