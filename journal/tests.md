@@ -31,3 +31,5 @@ a leak, but no longer covers the allocator as a store runs it by default.
 | Four long tests run at once, and only one of the two full-size fault runs | That took 375 s, of which one test is 300 |
 
 **Tried and dropped: a short test for each core.** Fourteen at once on 13 cores, beside Cargo's tests, took 497 s, and three sound tests missed their deadlines. Twelve now share 16 cores. A refused commit costs more than two minutes do.
+
+Sixteen on 16 cores took 484 and 498 s for about 1,470 tests. In the second run two tests that depend on timing failed, so it is twelve again.
