@@ -44,3 +44,8 @@ A new bridge reads the engine's replay. Where that does not reach back, a lone b
 
 1,000 idle engines took 1.04 cores. A profile showed no hot spot, but each engine's nine loops were all polled whenever one timer was due. Polling only that one gave 0.95, and stopping two timers of ten a second gave 0.83.
 These are single runs on a busy machine. Asking engines less often would save more, but the promise of five seconds rests on those intervals. [The benchmark](../docs/benchmarks/bridges.md) has the rest.
+
+## Why a takeover lost hits
+
+The new bridge tries an engine's salts again before it sends a request, and meanwhile called the engine stalled. Routers then took its sessions to any cold engine, although they credited it in full.
+That showed in 3 of 14 takeovers on crowded cores. Sessions now wait for the first 2 s of that trial.

@@ -78,6 +78,8 @@ pub struct State {
     pub seeds: Seeds,
     /// The pending trial is of an engine that had passed and is still up, so jobs wait for it.
     pub is_retried: bool,
+    /// Until then, sessions wait for the trial that follows a takeover, and so keep their cache.
+    pub keeps_sessions_until: Time,
     /// Whether an earlier bridge found that the engine lets hits pass. It spares the first trial.
     pub inherited_passing: Option<bool>,
     /// Every run of the engine has said that no cache lies behind it.
@@ -144,6 +146,7 @@ impl State {
             ),
             seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
+            keeps_sessions_until: Time::ZERO,
             inherited_passing: None,
             was_never_backed: true,
             refused_tokens: None,
@@ -385,7 +388,7 @@ impl Bridge {
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
             // Routers then prefer any other engine.
-            stalled: load.stalled || state.is_retried,
+            stalled: load.stalled || state.is_retried && now() >= state.keeps_sessions_until,
             draining: state.is_stopping || state.is_resting,
             engine: Some(Bridged {
                 is_healthy: self.is_healthy(&state),

@@ -28,6 +28,8 @@ use super::state::Bridge;
 const ROUND: Duration = Duration::from_millis(250);
 /// A bridge that is asked to stop serves for at most so long while the others take over.
 const HAND_OVER: Duration = Duration::from_secs(5);
+/// Sessions wait so long for the trial of an engine that has been taken over.
+const BRIEF_TRIAL: Duration = Duration::from_secs(2);
 
 /// Tells the group that this bridge is about to stop.
 #[derive(Clone, Default)]
@@ -139,6 +141,7 @@ impl Bridge {
     pub(super) fn succeed(&self, past: Past) {
         self.state.lock().mirror.succeed(past.era);
         self.state.lock().inherited_passing = past.lets_hits_pass;
+        self.state.lock().keeps_sessions_until = quillpath_node::clock::now() + BRIEF_TRIAL;
         self.heed_past(past);
     }
 
