@@ -85,3 +85,5 @@ That left 2 of 24 runs, in which the resets kept a bridge away for over a second
 The router no longer counts its waking time to read a closed link's last updates, and a stopping bridge no longer waits on one link without a limit. A bridge with jobs does not wait for TCP to resend once new connections pass.
 
 The limit on TCP's back-off and the 12 s of silence stay. They spare stand-ins their jobs, and every node a snapshot.
+
+Behind a proxy a bridge is overdue after 0.6 s. With 0.3 s, a test of broken links once saw two requests computed twice, probably because a busy proxy took longer than that to pass the new link on.

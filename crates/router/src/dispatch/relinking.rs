@@ -53,7 +53,9 @@ impl Beat {
             true if silence > GAP || now < self.recovered_at => RECOVERY,
             true => Duration::ZERO,
         };
-        let due = REDIALLING + ROUND_TRIPS * end.round_trip.min(LONGEST_ROUND_TRIP) + hindrance;
+        // A proxy has to dial too.
+        let redialling = if end.is_proxied { 2 * REDIALLING } else { REDIALLING };
+        let due = redialling + ROUND_TRIPS * end.round_trip.min(LONGEST_ROUND_TRIP) + hindrance;
         let whole = if end.is_proxied { due.max(STALL_LIMIT) } else { due };
         Patience { due, whole, waited: Duration::ZERO, looked: now }
     }
@@ -135,7 +137,7 @@ mod tests {
         let end = LinkEnd { was_hung_up: true, is_proxied: true, round_trip: Duration::ZERO };
         let mut patience = Beat::default().patience(ms(0), end);
         let verdicts = Vec::from_iter((1..=100).map(|tick| patience.tick(ms(tick * 100))));
-        let expected = [&[None; 2][..], &[Some(Verdict::Overdue); 97], &[Some(Verdict::Lost)]];
+        let expected = [&[None; 5][..], &[Some(Verdict::Overdue); 94], &[Some(Verdict::Lost)]];
         assert_eq!(verdicts, expected.concat());
     }
 
