@@ -72,7 +72,20 @@ No request was refused, failed or wrong.
 | Whole run, s | 131 to 137 | 129 to 146 |
 | Whole run, CPU-s | 3,002 to 3,207 | 2,693 to 3,213 |
 
-A chat costs about a third less. But the workers' warm-up was dearer in two runs than in any of the old build's, and p99 is still that of a copy. So **the storm is not cured** on this traffic, and the single run with 18 ms above did not repeat here.
+A chat costs about a third less. But the workers' warm-up was dearer in two runs than in any of the old build's, and p99 is still that of a copy. So **the storm was not yet cured** on this traffic, and the single run with 18 ms above did not repeat here.
+
+The same test was then repeated with 7e0dbcba, in which a holder counts once in 16 requests (see below). That is its only change to the choice of a stand-in, but the host was also kinder to the old build, so the gain is not that change's for certain.
+
+| Range of three runs | 92908b1b | 7e0dbcba |
+|---|--:|--:|
+| Routers, CPU-ms a chat | 6.28 to 6.47 | 4.02 to 4.28 |
+| Workers | 8.66 to 8.82 | 4.90 to 5.45 |
+| Stores | 0.47 to 0.48 | 0.27 to 0.32 |
+| Clients | 2.20 to 2.27 | 1.18 to 1.24 |
+| Extra wait at p99, ms | 110 to 220 | 14 to 20 |
+| Routers' warm-up, CPU-s | 344 to 375 | 164 to 207 |
+| Workers' warm-up | 925 to 988 | 445 to 554 |
+| Whole run, CPU-s | 2,874 to 2,931 | 1,726 to 1,952 |
 
 ## What failed
 
