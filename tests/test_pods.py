@@ -216,6 +216,20 @@ def test_a_pod_keeps_its_tenant_when_every_ledger_is_lost(nodes, api, flags):
     assert [ask(router, [1], it).status for it in ("bob", "ann")] == [403, 200]
 
 
+@known_bug("engine_outlives_every_record")
+def test_a_cache_behind_pods_keeps_its_tenant_when_the_pods_and_every_ledger_are_lost(nodes, api):
+    router, engines = nodes.router(), [engine_at(nodes, is_backed=True) for _ in range(2)]
+    api.add("vllm-0", engines[0].host)
+    bridge = bridge_of(nodes, api)
+    await_pods(nodes, "vllm-0")
+    assert ask(router, [1], "ann").status == 200
+    bridge.kill(), router.kill(), shutil.rmtree(nodes.folder / router.name)
+    api.remove("vllm-0"), api.add("vllm-1", engines[1].host)
+    router.start(), bridge_of(nodes, api)
+    await_pods(nodes, "vllm-1")
+    promise(ask(router, [1], "bob").status == 403)
+
+
 def test_a_pod_whose_tenant_cannot_be_recorded_gets_no_prompt_and_others_need_no_lease(nodes, api):
     router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
     api.add("one", engine.host), api.add("all", engine_at(nodes, model="other").host)

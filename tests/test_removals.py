@@ -5,7 +5,7 @@ import shutil
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
-from fleet import metric
+from fleet import known_bug, metric, promise
 from tenancy import cached, change, id_of, list_keys, purge, send, show, takes, tenant, with_id
 from test_purges import begin_stream
 from test_store_damage import on_disk
@@ -253,3 +253,19 @@ def test_a_purge_holds_after_a_restore_and_a_return_to_the_old_secret(nodes, kee
     restart("first", "restore", "--from", backup, "--replace")
     eventually(lambda: not on_disk(store, "acme", [PROMPT]), "the erasure")
     assert cached(router, "a", PROMPT) == 0 and on_disk(store, "other", [PROMPT])
+
+
+@known_bug("purge_misses_forgotten_secret")
+def test_a_purge_holds_under_an_old_secret_that_only_a_stopped_store_knew(nodes):
+    secret = nodes.folder / "secret"
+    secret.write_text("the first secret of this cluster")
+    router, worker, store = filled(nodes, "--cluster-secret-file", secret)
+    router.stop(), worker.stop(), store.stop(), shutil.rmtree(nodes.folder / router.name)
+    secret.write_text("the second secret of this cluster")
+    router.start(), worker.start(), router.answers("/ready")
+    assert purge(router, "acme").returncode == 0
+    router.stop(), worker.stop()
+    secret.write_text("the first secret of this cluster")
+    router.start(), worker.start(), store.start(), nodes.ready()
+    eventually(lambda: on_disk(store, "other", [PROMPT]), "the other's blocks")
+    promise(cached(router, "a", PROMPT) == 0)
