@@ -99,6 +99,19 @@ An independent test (by a model) then led to these changes:
 With SIGTERM to a live vLLM under 24 streams, 13 moved and all 24 were right. The bridged fault check cut no stream while any engine lived. With all engines frozen it found waits of 17 s,
 since the silence was first set aside as the answer's own time, and the move then had a whole deadline. That time is now taken back.
 
+## The count of reasoning
+
+A moved answer's count was first the tokens between the tags before the break, plus the new engine's count. vLLM's source shows why that differed from an unbroken answer's.
+
+| Its parser | Counts | So a moved answer had |
+|---|---|---|
+| `deepseek_r1` and its kin | The ids between tags that the answer itself has | None after the break. Where the template opens the reasoning, it had some, and an unbroken one has none |
+| `qwen3` and its kin | The tokens that give it text, which leaves out parts of characters | Too many before the break |
+
+Asking for usage in every event would be exact, but costs vLLM a walk over the whole answer at each token. Counting for ourselves in every stream would change what unbroken answers say.
+So the bridge counts both ways once a moved answer has ended. A count above zero shows the second kind. Otherwise, if the two differ, it has the engine write one token of the reasoning again, and sees whether that counts.
+One call to `/detokenize` finds every token that ends within a character. None of this adds to the pause.
+
 ## Pauses
 
 With scripted engines, whose first token takes no time:

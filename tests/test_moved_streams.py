@@ -11,8 +11,8 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, known_bug, metric, promise
-from spelling import SpellingEngine, encode
+from fleet import ask, in_background, metric
+from spelling import SpellingEngine, decode, encode
 
 THOUGHT = "<think>think: is 1 < 2?\n\nyes é\n</think>"
 TEXT = 'see <b> {"a": 1} 東😀 en or end now, more'
@@ -84,6 +84,12 @@ CASES = {
     "special token after repeats": ("=" * 48 + "<pad>1 2 3", RAW | {"stop": ["zzzzzzzz"]}, {}),
     "special token first": ("<pad><a 1", RAW, {}),
     "lines between calls": (CALLS.replace("</call>", "</call>\n"), CHAT, {}),
+    "a line after the calls": (CALLS + "\n", CHAT, {}),
+    "dropped lines": (CALLS.replace("</call>", "</call>\n") + "so ", CHAT, {"drops_spaces": True}),
+    "reasoning counted by tags": (THOUGHT + "so", CHAT, {"counts_by": "tags"}),
+    "opened reasoning": (THOUGHT[7:] + "so it is", CHAT, {}),
+    "opened reasoning, by tags": (THOUGHT[7:] + "so it is", CHAT, {"counts_by": "tags"}),
+    "reasoning cut short": (THOUGHT, CHAT | {"max_tokens": 22}, {"counts_by": "tags"}),
     "ids ignored": (THOUGHT + CALLS, CHAT, {"takes_ids": False}),
     "sglang completion": (TEXT, RAW, {"owner": "sglang"}),
     "sglang chat": (THOUGHT + CALLS, CHAT | {"temperature": 0}, {"owner": "sglang"}),
@@ -139,11 +145,12 @@ def test_an_event_may_have_a_calls_end_and_the_text_after_it(nodes):
         assert told(ask(rig.router, **CHAT | USAGE)) == whole and not rig.cuts, (stride, tokens)
 
 
-@known_bug("space_after_moved_call")
-def test_white_space_after_the_last_call_is_kept(nodes):
+def test_white_space_after_the_last_call_is_kept_without_repeating_the_others(nodes):
     rig = fleet(nodes, CALLS + "\n")
     rig.cuts.append(len(encode(CALLS)) - 2)
-    promise(told(ask(rig.router, **CHAT))["text"] == "\n")
+    assert told(ask(rig.router, **CHAT))["text"] == "\n"
+    (second,) = next(it.seen for it in rig.engines if it not in rig.cut)
+    assert decode(second["kv_transfer_params"]["prompt_token_ids"]).count("</call>") == 2
 
 
 @pytest.mark.parametrize("has_grammar", [False, True])
@@ -230,7 +237,6 @@ def test_a_request_that_breaks_engines_reaches_two(nodes):
     assert sum(bool(engine.seen) for engine in rig.engines) == 2
 
 
-@known_bug("killer_of_bridges")
 def test_a_request_that_kills_engines_with_their_bridges_reaches_two(nodes):
     def on_token(handler, _, tokens):
         if tokens >= 20 * (1 + len(rig.cut)):
@@ -239,9 +245,7 @@ def test_a_request_that_kills_engines_with_their_bridges_reaches_two(nodes):
             return True
 
     rig = fleet(nodes, LONG, count=6, token_time=0.005, on_token=on_token)
-    ask(rig.router, **CHAT)
-    assert len(rig.cut) <= 4
-    promise(len(rig.cut) == 2, len(rig.cut))
+    assert is_cut(ask(rig.router, **CHAT)) and len(rig.cut) == 2
 
 
 def test_a_request_that_silences_bridges_does_not_go_through_the_fleet(nodes):

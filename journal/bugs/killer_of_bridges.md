@@ -4,6 +4,8 @@
 
 **Cause.** Only a bridge can say that its engine has failed. A router sees a lost link, which counts as one of four setbacks.
 
-**Why it is open.** A cut in the network looks the same. With a limit of two, a stream that moves to a bridge behind the same cut would end in an error, though engines are free. A fix needs word that the second engine had begun the request.
+**Fix.** A lost bridge counts as one of the stream's two faults if its engine is known to have worked on the stream: it gave events, a head, or time of the job's own. A bridge behind the same cut as the first has given none of those, and so is still only a setback. A second bridge that is overdue behind a proxy is waited for.
+
+**Limits.** A stream that loses two bridges by chance now ends in an error, as one that loses two engines does. A continuation that kills its host within half a second, before any report, is not told from a cut.
 
 **Test.** `test_a_request_that_kills_engines_with_their_bridges_reaches_two`, in `tests/test_moved_streams.py`.

@@ -12,11 +12,12 @@ mod plan;
 mod request;
 mod seam;
 mod splice;
+mod thoughts;
 mod trail;
 
 pub use self::chunk::{Choice, Chunk, Hiding, prompt_ids};
 pub use self::plan::{Plan, Planner, Vocabulary};
 pub use self::request::{Request, Tracing, has_media};
-pub use self::seam::Seam;
+pub use self::seam::{Seam, THOUGHTS};
 pub use self::splice::{Splice, Verdict};
 pub use self::trail::{Prompt, Trail};

@@ -19,11 +19,14 @@ const TAG_ENDS: [char; 3] = ['>', ']', '▷'];
 /// A place to go on from is looked for among so many tokens, beyond those that are withheld.
 const REACH: usize = 24;
 /// Tokens are read with so many before them, since a token's text may depend on those.
-const CONTEXT: usize = 4;
+pub(crate) const CONTEXT: usize = 4;
 
 pub trait Vocabulary: Sync {
     /// The text of some tokens, special ones included.
     fn text(&self, tokens: &[u32]) -> impl Future<Output = Result<String>> + Send;
+
+    /// The engine's count of reasoning in its answer to a streamed request.
+    fn thoughts_in(&self, body: Bytes) -> impl Future<Output = Result<u64>> + Send;
 }
 
 #[derive(Clone, PartialEq)]
@@ -64,11 +67,11 @@ pub struct Planner<V> {
     pub(crate) request: Request,
     pub(crate) vocabulary: V,
     /// The prompt's ids, and then the answer's.
-    ids: Vec<u32>,
-    prompt_tokens: usize,
+    pub(crate) ids: Vec<u32>,
+    pub(crate) prompt_tokens: usize,
     /// Each has whether its text is forced.
     ways: VecDeque<(Place, bool)>,
-    texts: BTreeMap<(usize, usize), String>,
+    pub(crate) texts: BTreeMap<(usize, usize), String>,
     /// The tokens up to and with the tag that ends the reasoning.
     thought_end: Option<Option<usize>>,
 }
@@ -130,7 +133,11 @@ impl<V: Vocabulary> Planner<V> {
                 let Opening { earliest, latest, said } = call;
                 let from = self.word_before(earliest as usize, self.request.lag).await?;
                 let from = from.max(self.thought_end().await?.unwrap_or(0));
-                Some((from, Check::Repeat { said, goal, opens_after: Some(latest) }))
+                let from = match said.calls > 0 && self.trail.note.may_drop_spaces() {
+                    true => self.opening_tag(from, latest as usize).await?,
+                    false => Some(from),
+                };
+                from.map(|it| (it, Check::Repeat { said, goal, opens_after: Some(latest) }))
             }
             _ => Some((0, Check::Repeat { said: Said::default(), goal, opens_after: None })),
         };
@@ -149,7 +156,7 @@ impl<V: Vocabulary> Planner<V> {
     }
 
     /// The text of the answer's tokens up to `to`, from a little before `from`.
-    async fn around(&mut self, from: usize, to: usize) -> Result<String> {
+    pub(crate) async fn around(&mut self, from: usize, to: usize) -> Result<String> {
         let ids = &self.ids_to(to)[(self.prompt_tokens + from).saturating_sub(CONTEXT)..];
         if !ids.is_empty() && !self.texts.contains_key(&(from, to)) {
             let text = self.vocabulary.text(ids).await?;
@@ -159,7 +166,7 @@ impl<V: Vocabulary> Planner<V> {
     }
 
     /// The text of just those tokens. It is none if the first begins within a character.
-    async fn between(&mut self, from: usize, to: usize) -> Result<Option<String>> {
+    pub(crate) async fn between(&mut self, from: usize, to: usize) -> Result<Option<String>> {
         let (before, all) = (self.around(from, from).await?, self.around(from, to).await?);
         Ok(all.strip_prefix(&before).filter(|_| is_whole(&before)).map(str::to_owned))
     }
@@ -308,41 +315,40 @@ impl<V: Vocabulary> Planner<V> {
         Ok(settled.filter(|_| first > 0).unwrap_or(0))
     }
 
+    /// The first settled place among these at which a tag opens something.
+    async fn opening_tag(&mut self, first: usize, last: usize) -> Result<Option<usize>> {
+        let all = self.around(first, self.trail.told.min(last + CONTEXT)).await?;
+        for from in first..=last {
+            let text = self.around(first, from).await?;
+            let tag = all.strip_prefix(&text).and_then(leading_tag);
+            if self.is_settled(&text) && tag.is_some_and(|it| !it.contains(['/', '"'])) {
+                return Ok(Some(from));
+            }
+        }
+        Ok(None)
+    }
+
     async fn thought_end(&mut self) -> Result<Option<usize>> {
         let Some(near) = self.trail.note.before_last_thought else { return Ok(None) };
         if self.thought_end.is_none() && self.trail.note.part != Part::Reasoning {
-            let first = self.word_before(near as usize, self.request.lag).await?;
-            let last = self.trail.told.min(near as usize + self.request.lag + REACH);
-            let mut found = None;
-            for end in first.max(1) + 1..=last {
-                let (before, text) =
-                    (self.around(first, end - 1).await?, self.around(first, end).await?);
-                let token = text.strip_prefix(&before).filter(|&it| it != "<think>");
-                if text.ends_with("</think>") || token.is_some_and(is_tag) {
-                    found = Some(end);
-                    break;
-                }
-            }
-            self.thought_end = Some(found);
+            self.thought_end = Some(self.tag_after(near).await?);
         }
         Ok(self.thought_end.flatten())
     }
 
-    /// How many of the answer's first tokens an engine counts as reasoning. Its tags do not count.
-    /// It also says whether no reasoning follows them.
-    pub(crate) async fn thoughts_before(&mut self, from: usize) -> Result<(u32, bool)> {
-        let Some(near) = self.trail.note.before_last_thought.filter(|_| from > 0) else {
-            return Ok((0, from > 0));
-        };
-        let end = match self.trail.note.part {
-            Part::Reasoning => from,
-            _ => self.thought_end().await?.map_or(near as usize + 1, |end| end - 1),
-        };
-        let opens = self
-            .between(0, from.min(2))
-            .await?
-            .is_some_and(|it| leading_tag(it.trim_start()).is_some());
-        Ok((end.min(from).saturating_sub(opens.into()) as u32, from > end))
+    /// The tokens up to and with the first tag that follows reasoning `near` a token.
+    pub(crate) async fn tag_after(&mut self, near: u32) -> Result<Option<usize>> {
+        let first = self.word_before(near as usize, self.request.lag).await?;
+        let last = self.trail.told.min(near as usize + self.request.lag + REACH);
+        for end in first.max(1) + 1..=last {
+            let (before, text) =
+                (self.around(first, end - 1).await?, self.around(first, end).await?);
+            let token = text.strip_prefix(&before).filter(|&it| it != "<think>");
+            if text.ends_with("</think>") || token.is_some_and(is_tag) {
+                return Ok(Some(end));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -356,11 +362,11 @@ fn ends_as(text: &str, tail: &str) -> bool {
 }
 
 /// Given a prompt that ends within a character, vLLM answers with the text of all of it.
-fn is_whole(text: &str) -> bool {
+pub(crate) fn is_whole(text: &str) -> bool {
     !text.ends_with(char::REPLACEMENT_CHARACTER)
 }
 
-fn leading_tag(text: &str) -> Option<&str> {
+pub(crate) fn leading_tag(text: &str) -> Option<&str> {
     text.split_inclusive(TAG_ENDS).next().filter(|it| is_tag(it))
 }
 

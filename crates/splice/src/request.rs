@@ -164,6 +164,13 @@ impl Request {
         self.get("prompt").filter(|_| !self.is_chat)
     }
 
+    /// The body of a chat that can only write this `token` after these `ids`.
+    pub(crate) fn one_token(&self, ids: &[u32], token: u32) -> serde_json::Result<Bytes> {
+        let mut body: Value = serde_json::from_slice(&self.continued(ids, u32::MAX, None)?)?;
+        (body["max_tokens"], body["allowed_token_ids"]) = (json!(1), json!([token]));
+        serde_json::to_vec(&body).map(Bytes::from)
+    }
+
     /// The body that goes on from `ids`, of which the last `done` are the answer's, with a `forced`
     /// opening.
     pub(crate) fn continued(

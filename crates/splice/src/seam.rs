@@ -1,9 +1,14 @@
 //! Making a continuation's events read as the first engine's would have.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde_json::Value;
 
-use crate::Trail;
+use crate::{Planner, Trail, Vocabulary};
+
+/// Where an event has its count of reasoning.
+pub const THOUGHTS: &str = "/usage/completion_tokens_details/reasoning_tokens";
 
 pub struct Seam {
     /// The first event's `id` and `created`.
@@ -17,9 +22,8 @@ pub struct Seam {
     is_past_thoughts: bool,
     /// The calls before the one that this engine counts as its first.
     calls: u32,
-    /// Some parsers drop white space around calls unless they have seen words. This one took the end of
-    /// an earlier call for words.
-    drops_spaces: bool,
+    /// The engine's own count of reasoning in the last event.
+    counted: Option<u64>,
 }
 
 fn change(object: &mut Value, place: &str, to: impl FnOnce(u64) -> u64) {
@@ -31,24 +35,32 @@ fn change(object: &mut Value, place: &str, to: impl FnOnce(u64) -> u64) {
 }
 
 impl Seam {
-    pub(crate) fn new(
-        trail: &Trail,
-        tokens: u32,
-        (thoughts, is_past_thoughts): (u32, bool),
-        calls: u32,
-    ) -> Self {
+    pub(crate) fn new(trail: &Trail, from: usize, thoughts: Range<usize>, calls: u32) -> Self {
         let names = trail.head.names.clone().unwrap_or_default();
-        let names = names.map(|it| serde_json::from_str(&it?).ok());
-        let drops_spaces = calls > 0 && !trail.note.has_words && trail.note.said.late_bytes == 0;
         Self {
-            names,
+            names: names.map(|it| serde_json::from_str(&it?).ok()),
             cached: trail.head.cached,
-            tokens,
-            thoughts,
-            is_past_thoughts,
+            tokens: from as u32,
+            thoughts: thoughts.end.min(from).saturating_sub(thoughts.start) as u32,
+            is_past_thoughts: from > thoughts.end,
             calls,
-            drops_spaces,
+            counted: None,
         }
+    }
+
+    /// Makes the count of reasoning exact in the event last mended, once the answer has ended.
+    pub async fn recount(
+        &mut self,
+        json: Bytes,
+        planner: &mut Planner<impl Vocabulary>,
+    ) -> anyhow::Result<Bytes> {
+        let Some(counted) = self.counted.take().filter(|_| self.tokens > 0) else {
+            return Ok(json);
+        };
+        let count = planner.count_thoughts(self.tokens as usize, counted as usize).await?;
+        let mut event: Value = serde_json::from_slice(&json)?;
+        change(&mut event, THOUGHTS, |_| count as u64);
+        Ok(event.to_string().into())
     }
 
     pub fn mend(&mut self, json: Bytes) -> Bytes {
@@ -61,20 +73,14 @@ impl Seam {
         for call in calls.into_iter().flatten() {
             change(call, "/index", |it| it + u64::from(self.calls));
         }
-        if self.drops_spaces
-            && let Some(Value::String(text)) = event.pointer_mut("/choices/0/delta/content")
-        {
-            self.drops_spaces = text.trim().is_empty();
-            text.retain(|_| !self.drops_spaces);
-        }
+        self.counted = event.pointer(THOUGHTS).and_then(Value::as_u64);
+        change(&mut event, THOUGHTS, |it| {
+            u64::from(self.thoughts) + if self.is_past_thoughts { 0 } else { it }
+        });
         if let Some(usage) = event.get_mut("usage") {
-            let [tokens, thoughts, cached] =
-                [self.tokens, self.thoughts, self.cached].map(u64::from);
+            let [tokens, cached] = [self.tokens, self.cached].map(u64::from);
             change(usage, "/prompt_tokens", |it| it.saturating_sub(tokens));
             change(usage, "/completion_tokens", |it| it + tokens);
-            change(usage, "/completion_tokens_details/reasoning_tokens", |it| {
-                thoughts + if self.is_past_thoughts { 0 } else { it }
-            });
             let prompt = usage["prompt_tokens"].as_u64().unwrap_or(0);
             let cached = cached.min(prompt);
             change(usage, "/prompt_tokens_details/cached_tokens", |_| cached);

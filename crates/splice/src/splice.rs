@@ -86,8 +86,11 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
             .tokens
             .extend(&self.tokens[..if first.is_some() { before } else { self.tokens.len() }]);
         trail.told = trail.tokens.len();
-        let thoughts = self.planner.thoughts_before(self.plan.from).await?;
-        let seam = Seam::new(&trail, self.plan.from as u32, thoughts, calls);
+        let thoughts = match self.plan.from > 0 && trail.note.before_last_thought.is_some() {
+            true => self.planner.thoughts().await?,
+            false => 0..0,
+        };
+        let seam = Seam::new(&trail, self.plan.from, thoughts, calls);
         Ok(Verdict::Proved((trail, seam).into(), first.transpose()?))
     }
 
@@ -174,6 +177,9 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
             if let Some(tokens) = opens_after.filter(|_| said.calls == calls) {
                 // What comes before the call reaches a parser that lacks its start.
                 if part.call().is_none() {
+                    if calls > 0 && trail.note.may_drop_spaces() && !text.trim().is_empty() {
+                        return Ok(Outcome::Wrong);
+                    }
                     continue;
                 }
                 // It may be an earlier call, or have an id that counts calls and so would repeat.

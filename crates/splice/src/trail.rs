@@ -224,6 +224,12 @@ impl Trail {
 }
 
 impl Note {
+    /// Some parsers drop white space around calls until they have seen words. A new one must then
+    /// be shown none.
+    pub fn may_drop_spaces(&self) -> bool {
+        !self.has_words && self.said.late_bytes == 0
+    }
+
     /// Takes a piece of the event that follows so many tokens.
     fn add(&mut self, part: Part, text: &str, before: u32) {
         if std::mem::replace(&mut self.part, part) != part {

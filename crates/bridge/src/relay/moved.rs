@@ -10,8 +10,10 @@ use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::Update;
 use quillpath_node::clock::now;
 use quillpath_splice::{
-    Hiding, Planner, Prompt, Request, Seam, Splice, Tracing, Trail, Verdict, Vocabulary, prompt_ids,
+    Hiding, Planner, Prompt, Request, Seam, Splice, THOUGHTS, Tracing, Trail, Verdict, Vocabulary,
+    prompt_ids,
 };
+use serde_json::Value;
 
 use super::outbox::Outbox;
 use super::sse::{Event, Events};
@@ -26,7 +28,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// One job's calls to its engine.
 #[derive(Clone, Copy)]
-struct Caller<'a> {
+pub(super) struct Caller<'a> {
     job: &'a RelayJob,
     kind: EngineKind,
     headers: &'a [(String, String)],
@@ -47,6 +49,22 @@ impl Vocabulary for Caller<'_> {
             false => engine.detokenize(&model, tokens.to_vec()).await?,
         };
         text.context("the engine does not show its tokens' text")
+    }
+
+    async fn thoughts_in(&self, body: Bytes) -> Result<u64> {
+        let (mut events, mut count) = (Events::new(self.send(body).await?), None);
+        loop {
+            match events.next().await? {
+                Event::Data(data) if data == "[DONE]" => {
+                    return count.context("the engine did not count its reasoning");
+                }
+                Event::Data(data) | Event::Error(data) => {
+                    let event: Value = serde_json::from_slice(&data)?;
+                    count = event.pointer(THOUGHTS).and_then(Value::as_u64).or(count);
+                }
+                Event::KeepAlive(_) => {}
+            }
+        }
     }
 }
 
@@ -220,11 +238,11 @@ impl RelayJob {
             match trial {
                 Trial::Proved(joint, first) => {
                     let (trail, seam) = *joint;
-                    drop(planner);
                     metrics.continued.inc();
                     outgoing.calls.iter_mut().for_each(|it| it.tokens = trail.tokens().to_vec());
                     outbox.trail = Some(trail);
-                    let stream = Stream::new(self, forecast, outgoing, outbox, Some(seam));
+                    let seam = Some((seam, planner).into());
+                    let stream = Stream::new(self, forecast, outgoing, outbox, seam);
                     return stream.relay(first, events).await;
                 }
                 Trial::OtherPrompt => planner.start_over(),

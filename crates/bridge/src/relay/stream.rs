@@ -9,10 +9,11 @@ use hyper::body::Incoming;
 use quillpath_core::stop::StopScanner;
 use quillpath_core::wire::Update;
 use quillpath_node::clock::now;
-use quillpath_splice::{Chunk, Prompt, Seam, prompt_ids};
+use quillpath_splice::{Chunk, Planner, Prompt, Seam, prompt_ids};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cut::meets_stop;
+use super::moved::Caller;
 use super::outbox::Outbox;
 use super::sse::{Event, Events};
 use super::{Counted, Forecast, content_type, error_body};
@@ -26,7 +27,7 @@ pub(super) struct Stream<'a> {
     request: Outgoing,
     outbox: Outbox<'a>,
     /// Only if another engine began the answer.
-    seam: Option<Seam>,
+    seam: Option<Box<(Seam, Planner<Caller<'a>>)>>,
     scanner: Option<StopScanner>,
     choices: Choices,
     usage: Option<Counted>,
@@ -73,7 +74,7 @@ impl<'a> Stream<'a> {
         forecast: Forecast,
         request: Outgoing,
         outbox: Outbox<'a>,
-        seam: Option<Seam>,
+        seam: Option<Box<(Seam, Planner<Caller<'a>>)>>,
     ) -> Self {
         let stops = Some(&job.relay.cut_at).filter(|it| !it.is_empty());
         let (scanner, (choices, usage, last_chunk)) =
@@ -201,7 +202,7 @@ impl<'a> Stream<'a> {
             self.release_last_chunk(None);
             return Ok(Some(Ending::Error(status, data)));
         }
-        if let Some(seam) = &mut self.seam {
+        if let Some((seam, _)) = self.seam.as_deref_mut() {
             data = seam.mend(data);
         }
         self.take_prompt(&mut data);
@@ -216,6 +217,12 @@ impl<'a> Stream<'a> {
                 return Ok(None);
             }
             data = hiding.apply(&data, list);
+        }
+        if let Some((seam, planner)) = self.seam.as_deref_mut()
+            && self.choices.have_finished()
+        {
+            self.outbox.trail.take().into_iter().for_each(|it| planner.finish(it));
+            data = Box::pin(seam.recount(data, planner)).await?;
         }
         let mut running = running.as_mut().filter(|_| has_usage);
         if let Some(running) = &mut running {

@@ -32,7 +32,7 @@ const SHORT_WAIT_S: f32 = 0.5;
 enum Reason {
     Drain,
     Silence,
-    Stall { may_be_cause: bool },
+    Stall,
 }
 
 #[derive(Default)]
@@ -114,22 +114,22 @@ impl Request {
                 Some(lead) if lead.owed_from.is_none() => {
                     let slot = lead.slot;
                     router.query(|pool, _| pool.suspect(now, slot));
-                    self.move_on(Reason::Silence, router);
+                    self.move_on(Reason::Silence, false, router);
                     return Ok(None);
                 }
                 _ => return Err(input),
             },
             Input::Overdue(_) => {
-                self.move_on(Reason::Silence, router);
+                self.move_on(Reason::Silence, self.has_run_at_lead(), router);
                 return Ok(None);
             }
             Input::Update(_, Update::Leaving) => {
-                self.move_on(Reason::Drain, router);
+                self.move_on(Reason::Drain, false, router);
                 return Ok(None);
             }
             &Input::Update(_, Update::Stalled { may_be_cause }) => {
                 self.journey.stalled_at.get_or_insert(now - UNNOTICED);
-                self.move_on(Reason::Stall { may_be_cause }, router);
+                self.move_on(Reason::Stall, may_be_cause, router);
                 if self.is_moving() {
                     self.waiting_since = self.waiting_since.min(now - UNNOTICED);
                 }
@@ -158,6 +158,10 @@ impl Request {
                 let is_second_loss =
                     self.is_parked_for(Reason::Silence) && matches!(input, Input::LinkLost(_));
                 self.journey.setbacks += u8::from(self.attempts.parked.is_none() || is_second_loss);
+                // Its engine may have taken the bridge with it, as when their host runs out of memory.
+                let has_died = matches!(input, Input::LinkLost(_) | Input::Update(_, Update::Lost));
+                let may_be_cause = has_died && self.has_run_at_lead();
+                self.faults.extend(self.attempts.lead_slot().filter(|_| may_be_cause));
                 AttemptError::LinkLost
             }
             _ => return Err(input),
@@ -183,13 +187,20 @@ impl Request {
             && (now - self.waiting_since).as_secs_f32() > SHORT_WAIT_S
     }
 
+    /// Whether the lead's engine is known to have worked on the stream. A bridge that is lost before
+    /// that may have been behind the same cut as the last.
+    fn has_run_at_lead(&self) -> bool {
+        !self.is_moving()
+            || self.journey.has_new_head
+            || self.attempts.lead.as_ref().is_some_and(|it| !it.own.is_zero())
+    }
+
     fn is_parked_for(&self, reason: Reason) -> bool {
         self.attempts.parked.is_some() && self.journey.parked_for == Some(reason)
     }
 
     /// Leaves an attempt that is still open, if another engine takes the stream.
-    fn move_on(&mut self, reason: Reason, router: &mut impl Surroundings) {
-        let may_be_cause = reason == Reason::Stall { may_be_cause: true };
+    fn move_on(&mut self, reason: Reason, may_be_cause: bool, router: &mut impl Surroundings) {
         let (now, Some(slot)) = (router.now(), self.attempts.lead_slot()) else { return };
         let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS
             || reason == Reason::Silence && self.journey.setbacks + 1 >= MAX_SETBACKS;
