@@ -8,6 +8,7 @@ import pytest
 from clients import KEYS
 from cluster import ROOT, binary, up
 from fleet import Fleet
+from world import World
 
 # Most scripted engines render no chats. Tests of the check give their bridges `UNTRUSTED`.
 os.environ["QUILLPATH_TRUST_TEMPLATE"] = "true"
@@ -31,6 +32,13 @@ def nodes(tmp_path):
     """A fleet with no node yet."""
     with Fleet(tmp_path) as fleet:
         yield fleet
+
+
+@pytest.fixture
+def world(tmp_path):
+    """Room for several cells."""
+    with World(tmp_path) as world:
+        yield world
 
 
 @pytest.fixture

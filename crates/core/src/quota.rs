@@ -46,6 +46,9 @@ impl Measure {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits(pub [Option<u32>; 4]);
 
+/// By [`Measure`].
+pub type Used = [u32; 4];
+
 /// Of the measures that are counted by the minute. A correction may be negative.
 pub type Amounts = [i64; 3];
 
@@ -178,6 +181,9 @@ pub enum Call {
         id: RequestId,
         second: Second,
         estimate: Amounts,
+        /// What the tenant has used in other cells.
+        #[serde(default)]
+        elsewhere: Used,
     },
     Change(Arc<str>, Version, Change),
     /// Sent when a link opens, and when the replica's router leaves. The sender's own replaces
@@ -251,8 +257,8 @@ impl Arbiter {
                 (usage.version, usage.is_second_hand) = (version, false);
                 usage.apply(change);
             }
-            Call::Ask { tenant, limits, id, second, estimate } => {
-                let verdict = self.judge(now, &tenant, limits, estimate);
+            Call::Ask { tenant, limits, id, second, estimate, elsewhere } => {
+                let verdict = self.judge(now, &tenant, limits, estimate, elsewhere);
                 if verdict.refusal.is_none() {
                     self.usage(from, tenant).apply(Change::Open(id, second, estimate));
                 }
@@ -308,7 +314,11 @@ impl Arbiter {
         });
     }
 
-    pub fn judge(&mut self, now: Time, tenant: &str, limits: Limits, estimate: Amounts) -> Verdict {
+    pub fn tenants(&self) -> BTreeSet<&Arc<str>> {
+        self.routers.values().flat_map(|router| router.tenants.keys()).collect()
+    }
+
+    pub fn used(&mut self, now: Time, tenant: &str) -> [i64; 4] {
         let mut used = [0; 4];
         for router in self.routers.values_mut() {
             let clock = router.clock(now);
@@ -318,6 +328,19 @@ impl Arbiter {
             let own = [requests, computed, output, usage.open.len() as i64];
             used = std::array::from_fn(|measure| used[measure] + own[measure]);
         }
+        used
+    }
+
+    pub fn judge(
+        &mut self,
+        now: Time,
+        tenant: &str,
+        limits: Limits,
+        estimate: Amounts,
+        elsewhere: Used,
+    ) -> Verdict {
+        let here = self.used(now, tenant);
+        let used: [i64; 4] = std::array::from_fn(|at| here[at] + i64::from(elsewhere[at]));
         let limits = limits.0.map(|limit| i64::from(limit.unwrap_or(u32::MAX)));
         let wanted = [estimate[0], estimate[1], estimate[2], 1];
         let refusals = Measure::ALL.into_iter().filter_map(|measure| {
@@ -373,7 +396,11 @@ mod tests {
         arbiter.handle(at(millis), from, Call::Hello(from, clock));
         let (tenant, id, second) = ("acme".into(), RequestId(millis), Second::of(clock));
         arbiter
-            .handle(at(millis), from, Call::Ask { tenant, limits, id, second, estimate })
+            .handle(
+                at(millis),
+                from,
+                Call::Ask { tenant, limits, id, second, estimate, elsewhere: [0; 4] },
+            )
             .unwrap()
     }
 

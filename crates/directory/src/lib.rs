@@ -4,6 +4,7 @@
 //! own, which passes reports to the threads that write the index, and loads to a courier. So no
 //! report, snapshot or departure holds up a request, and no request holds up a lease.
 
+mod cells;
 mod courier;
 mod groups;
 mod indexer;
@@ -42,6 +43,7 @@ use quillpath_index::Index;
 use quillpath_index::partition::Ownership;
 use quillpath_index::stream::{Leases, Progress};
 
+pub use self::cells::OtherCells;
 use self::indexer::{QUEUES, Queue};
 use self::joining::Joining;
 use self::members::Members;
@@ -222,6 +224,7 @@ pub struct Directory {
     pub quotas: Arc<Quotas>,
     tokenizers: OnceLock<Tokenizers>,
     purging: OnceLock<Purging>,
+    cells: OnceLock<Arc<dyn OtherCells>>,
     members: Mutex<Members>,
     /// What other routers have sent for operators, and has yet to be read.
     summaries: Mutex<Vec<Bytes>>,
@@ -258,6 +261,7 @@ impl Directory {
             tokenizers: OnceLock::new(),
             members: Mutex::new(members),
             purging: OnceLock::new(),
+            cells: OnceLock::new(),
             summaries: Mutex::default(),
             queues: Default::default(),
             joined: Default::default(),

@@ -46,6 +46,19 @@ pub struct PurgeReceipt {
     pub unowned: Vec<Arc<str>>,
 }
 
+impl PurgeReceipt {
+    /// Nodes of different cells may have one name.
+    fn add(&mut self, cell: &str, Self { receipt, cannot_forget, unowned }: Self) {
+        let named =
+            |names: Vec<_>| names.into_iter().map(|it| format!("{it} of cell {cell}").into());
+        self.receipt.confirmed += receipt.confirmed;
+        self.receipt.durable |= receipt.durable;
+        self.receipt.pending.extend(named(receipt.pending));
+        self.cannot_forget.extend(named(cannot_forget));
+        self.unowned.extend(named(unowned));
+    }
+}
+
 impl Directory {
     /// Call once, before [`start`](Self::start).
     pub fn take_purges(
@@ -93,9 +106,12 @@ impl Directory {
 
         let peers = self.routers().into_iter().filter(|peer| *peer != network.advertised());
         let asking = join_all(peers.map(|peer| confirmations_of(network, peer, &order)));
-        let (own, mut all) = tokio::join!(self.confirm_purge(&names), asking);
-        all.push(own);
-        sum_up(&tags, all)
+        let cells = self.cells.get().into_iter().flat_map(|it| it.routers());
+        let cells = join_all(cells.map(|cell| confirmations_of_cell(network, cell, &order)));
+        let (own, peers, cells) = tokio::join!(self.confirm_purge(&names), asking, cells);
+        let mut sum = sum_up(&tags, peers.into_iter().chain([own]).collect());
+        cells.into_iter().for_each(|(cell, all)| sum.add(&cell, sum_up(&tags, all)));
+        sum
     }
 
     pub(super) async fn answer_purge(
@@ -116,6 +132,14 @@ impl Directory {
         confirmations.is_saved |= confirmations.has_store;
         confirmations
     }
+}
+
+async fn confirmations_of_cell(
+    network: &Network,
+    (cell, routers): (Arc<str>, Vec<Arc<str>>),
+    order: &ToRouter,
+) -> (Arc<str>, Vec<Confirmations>) {
+    (cell, join_all(routers.into_iter().map(|it| confirmations_of(network, it, order))).await)
 }
 
 async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -> Confirmations {

@@ -101,6 +101,9 @@ impl Reception {
             Ok(Some(ToRouter::Mate { group, mate })) => {
                 self.groups.answer((group, mate), link).await
             }
+            Ok(Some(ToRouter::Cell(hello))) if let Some(cells) = self.directory.cells.get() => {
+                cells.clone().answer(hello, link).await
+            }
             Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
             Ok(Some(ToRouter::Summary(mut summary))) => loop {
                 self.directory.keep_summary(summary);

@@ -20,6 +20,7 @@ use self::monitor::Monitor;
 use quillpath_api::tenants::Tenants;
 use quillpath_api::tenants::migration::ensure_migrated;
 use quillpath_api::{Api, ApiArgs};
+use quillpath_cells::{CellArgs, Cells};
 use quillpath_directory::{Directory, DirectoryArgs};
 use quillpath_node::args::NodeArgs;
 use quillpath_node::clock;
@@ -42,6 +43,9 @@ pub struct Args {
 
     #[command(flatten)]
     pub directory: DirectoryArgs,
+
+    #[command(flatten)]
+    pub cells: CellArgs,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -62,6 +66,7 @@ pub async fn run(args: Args) -> Result<()> {
     ledger.change(|ledger| ledger.found(fastrand::u64(..), unix_time()));
     let tenants = Tenants::open(args.api.tenants.as_deref())?.in_cluster(ledger.clone());
     data.iter().filter(|_| args.api.tenants.is_some()).for_each(|it| bar_earlier_routers(it));
+    let cells = Cells::new(&args.cells, &network, &directory, data.as_deref())?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
@@ -79,6 +84,10 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = quillpath_node::admin::registry();
     let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
     directory.start(network.clone(), dispatcher.workers()).await?;
+    if let Some(cells) = &cells {
+        let dispatcher = dispatcher.clone();
+        cells.start(move || dispatcher.survey(), &mut registry);
+    }
     // The file may get a limit at any moment, and the links must be there by then.
     let (may_have_limits, members) = (args.api.tenants.is_some(), directory.clone());
     let peers = move || match may_have_limits {
@@ -105,6 +114,7 @@ pub async fn run(args: Args) -> Result<()> {
         metrics: metrics.clone(),
         monitor: monitor.clone(),
         dispatcher: dispatcher.clone(),
+        cells,
     };
     admin::serve(&args.node, parts, registry).await?;
     tracing::info!("serving clients on {}", api.address());

@@ -32,6 +32,7 @@
 
 mod blocks;
 mod bulk;
+mod cells;
 pub mod codec;
 mod fleet;
 pub mod frame;
@@ -45,6 +46,7 @@ mod tries;
 
 pub use blocks::*;
 pub use bulk::*;
+pub use cells::*;
 pub use fleet::*;
 pub use greeting::*;
 pub use group::*;

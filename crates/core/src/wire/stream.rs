@@ -265,6 +265,8 @@ pub enum ToRouter {
         group: Arc<str>,
         mate: Mate,
     },
+    /// From a router with a cell, on a link that carries nothing else.
+    Cell(super::ToCell),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -318,4 +320,5 @@ pub enum FromRouter {
     },
     /// The other bridges of the group that have lately spoken to this router.
     Mates(Vec<Mate>),
+    Cell(super::FromCell),
 }

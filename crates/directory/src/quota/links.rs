@@ -205,7 +205,14 @@ mod tests {
         let (mut state, second) = (quotas.state.lock(), Second::of(clock::now()));
         let is_refused = |state: &mut State| {
             let (tenant, limits) = ("acme".into(), Limits([None, None, None, Some(1)]));
-            let call = Call::Ask { tenant, limits, id: RequestId(2), second, estimate: [0; 3] };
+            let call = Call::Ask {
+                tenant,
+                limits,
+                id: RequestId(2),
+                second,
+                estimate: [0; 3],
+                elsewhere: [0; 4],
+            };
             state.call_itself(call).unwrap().refusal.is_some()
         };
         state.called_by(caller);

@@ -10,7 +10,8 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quillpath_core::DEADLINE;
 use quillpath_core::quota::{
-    Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Verdict, Version, rank,
+    Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Used, Verdict, Version,
+    rank,
 };
 use quillpath_core::wire::{Incarnation, ToRouter};
 use quillpath_core::{Tenant, Time};
@@ -148,6 +149,28 @@ impl Quotas {
         limits: Limits,
         estimate: Amounts,
     ) -> Option<Decision> {
+        self.ask_beside(tenant, limits, estimate, Used::default()).await
+    }
+
+    /// Every account that has lately used something.
+    pub fn tenants(&self) -> Vec<Arc<str>> {
+        self.state.lock().arbiter.tenants().into_iter().cloned().collect()
+    }
+
+    pub fn used_by(&self, accounts: &[Arc<str>]) -> Vec<(Arc<str>, Used)> {
+        let used = |account| self.state.lock().arbiter.used(clock::now(), account);
+        let count = |amount: i64| amount.clamp(0, u32::MAX.into()) as u32;
+        accounts.iter().map(|it| (it.clone(), used(it).map(count))).collect()
+    }
+
+    /// As [`ask`](Self::ask), for a tenant that has used so much in other cells.
+    pub async fn ask_beside(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        limits: Limits,
+        estimate: Amounts,
+        elsewhere: Used,
+    ) -> Option<Decision> {
         let tenant = tenant.account();
         let (began, mut first_asked) = (clock::now(), None);
         let deadline = began + DECISION_TIME;
@@ -166,7 +189,8 @@ impl Quotas {
             let link = {
                 let mut state = self.state.lock();
                 let (id, second) = (RequestId(state.next_id()), Second::of(clock::now()));
-                let call = Call::Ask { tenant: tenant.clone(), limits, id, second, estimate };
+                let call =
+                    Call::Ask { tenant: tenant.clone(), limits, id, second, estimate, elsewhere };
                 let Some(link) = state.arbiter_of(&tenant).filter(|_| clock::now() < until) else {
                     let verdict = state.call_itself(call).expect("a question gets a verdict");
                     let asked = (limits, id, second, estimate);
@@ -192,7 +216,8 @@ impl Quotas {
     /// if this router's own copy of the counts has no room.
     pub async fn refuses_all(self: &Arc<Self>, tenant: &Tenant, limits: Limits) -> Option<Verdict> {
         const LEAST: Amounts = [1, 0, 0];
-        self.state.lock().arbiter.judge(clock::now(), &tenant.account(), limits, LEAST).refusal?;
+        let (account, elsewhere) = (tenant.account(), Used::default());
+        self.state.lock().arbiter.judge(clock::now(), &account, limits, LEAST, elsewhere).refusal?;
         // Boxed, so that other requests carry no room for it.
         let (verdict, permit) = Box::pin(self.ask(tenant, limits, LEAST)).await?;
         permit.into_iter().for_each(|mut unwanted| unwanted.refund());
@@ -380,7 +405,7 @@ impl Permit {
         _ = timeout(ANSWER_TIME.min(left + RECEIPT_TIME), wait).await;
     }
 
-    fn refund(&mut self) {
+    pub fn refund(&mut self) {
         let refund = std::mem::take(&mut self.charged).map(|amount| -amount);
         self.quotas.state.lock().change(&self.tenant, Change::Add(self.second, refund));
     }

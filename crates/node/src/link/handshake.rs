@@ -37,7 +37,7 @@ const MAX_GREETING_BYTES: u32 = 1024;
 const PROOF_BYTES: usize = 8 + 32;
 /// A full queue of the kernel's passes at this pace before a node in it gives up.
 const GREETING_TIME: Duration = Duration::from_millis(80);
-const WRONG_SECRET: &str = "it does not hold the same --cluster-secret-file as this node";
+pub const WRONG_SECRET: &str = "it does not hold the same --cluster-secret-file as this node";
 
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 

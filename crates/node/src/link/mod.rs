@@ -39,8 +39,8 @@ pub use self::channel::{
     Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender, is_hang_up,
 };
 pub use self::dialler::Dialler;
-pub use self::handshake::Peer;
 use self::handshake::{Credentials, Proved, Side};
+pub use self::handshake::{Peer, WRONG_SECRET};
 pub use self::keys::store_secret;
 
 /// The time allowed for connecting, and then for proving the secret.

@@ -1,5 +1,6 @@
 //! The router's admin API: `/explain`, `/status`, operators' commands, metrics and the live page.
 
+mod cells;
 mod explain;
 mod names;
 mod status;
@@ -21,6 +22,7 @@ use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Load, TokenSources};
 use quillpath_core::{BlockKey, Namespace};
 
+pub use cells::{Forget, Steer};
 pub use names::{Leftovers, Prune, Purge, Purged, Redefine, Redefined, Remove};
 pub use status::{IndexStatus, Status};
 
@@ -85,6 +87,7 @@ pub struct Parts {
     pub metrics: Arc<Metrics>,
     pub monitor: Arc<Monitor>,
     pub dispatcher: Arc<dyn Inspect>,
+    pub cells: Option<Arc<quillpath_cells::Cells>>,
 }
 
 /// Binds the admin address and serves it in the background.
@@ -105,9 +108,12 @@ pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> any
     };
     let routes = page::routes()
         .merge(names::routes(&parts))
+        .merge(cells::routes(&parts))
         .route("/explain", admin::explain_with(move |question| explained.explain(question)))
         .route("/status", get(status));
-    admin::serve(node, registry, move || parts.monitor.is_ready(), routes).await
+    let is_ready =
+        move || parts.monitor.is_ready() && parts.cells.as_ref().is_none_or(|it| it.is_informed());
+    admin::serve(node, registry, is_ready, routes).await
 }
 
 impl Parts {

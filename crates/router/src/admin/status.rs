@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quillpath_cells::CellStatus;
 use serde::{Deserialize, Serialize};
 
 use super::Parts;
 use crate::metrics::Traffic;
-use crate::monitor::{Cluster, Health, LISTED_TENANTS, NodeStatus, View};
+use crate::monitor::{Cluster, Health, LISTED_TENANTS, Level, NodeStatus, View};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -32,6 +33,9 @@ pub struct Status {
     pub gone: Vec<NodeStatus>,
     /// What is wrong with each misconfigured worker, by its name. Some have been turned away.
     pub misconfigured: BTreeMap<Arc<str>, String>,
+    /// Every cell of the fleet, if this router is in one.
+    #[serde(default)]
+    pub cells: Vec<CellStatus>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,10 +47,15 @@ pub struct IndexStatus {
 
 impl Parts {
     pub(super) fn status(&self, name: String) -> Status {
-        let View { time, health, cluster, nodes, misconfigured } = self.monitor.view();
+        let View { time, mut health, cluster, nodes, misconfigured } = self.monitor.view();
         let (gone, nodes) = nodes.into_iter().partition(|node| node.state.is_gone());
         let has_tokenizer = |model: &str| !self.api.encoder(model).tokenizer().is_embedded();
         let index = self.directory.index();
+        let cells = self.cells.as_ref().map(|it| it.status()).unwrap_or_default();
+        for trouble in cells.iter().filter_map(CellStatus::trouble) {
+            health.level = health.level.max(Level::Degraded);
+            health.problems.push(trouble);
+        }
         Status {
             name,
             address: self.monitor.address(),
@@ -66,6 +75,7 @@ impl Parts {
             nodes,
             gone,
             misconfigured,
+            cells,
         }
     }
 }

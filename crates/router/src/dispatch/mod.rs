@@ -6,6 +6,7 @@ mod inbox;
 mod models;
 mod naming;
 mod relinking;
+mod survey;
 mod workers;
 
 use std::sync::Arc;

@@ -1,0 +1,128 @@
+//! What a request asks on its way: which cell is its home, and whether the home keeps it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use quillpath_core::Tenant;
+use quillpath_core::wire::{Conversation, Forwarded, HomeKey, ToCell};
+use quillpath_node::clock;
+use tokio_util::sync::CancellationToken;
+
+use crate::policy::opening::Opening;
+use crate::policy::places::{Placing, is_cold};
+use crate::{Call, Cells};
+
+/// What decides where a request goes.
+pub struct Bearing {
+    pub model: Option<Arc<str>>,
+    key: HomeKey,
+    /// `None` for a request that no cache helps, which any cell may answer.
+    pub conversation: Option<Conversation>,
+}
+
+impl Cells {
+    /// Counts a client's request, and finds its conversation.
+    pub fn bearing(&self, tenant: &Tenant, session: Option<&str>, body: &[u8]) -> Bearing {
+        self.was_used.store(true, Relaxed);
+        let (opening, now) = (Opening::of(tenant.as_str(), session, body), clock::now());
+        let (first, session) = (opening.first(), opening.session());
+        let (mut key, cells) = (session.unwrap_or(first.key), self.view.read().map.near_cells());
+        let warm = self.heat.lock().count(now, key, opening.extent(), cells);
+        if let Some(warm) = warm {
+            let keys = Vec::from_iter(session.into_iter().chain(opening.keys()));
+            let mut heat = self.heat.lock();
+            key = heat.deepen(now, warm, &keys).unwrap_or_else(any_key);
+            let news = heat.take_news();
+            drop(heat);
+            if !news.is_empty() {
+                let view = self.view.read();
+                let links = view.siblings.iter().chain(&view.foreign);
+                links.for_each(|link| link.send(ToCell::Hot(news.clone())));
+            }
+        }
+        // A session's side requests are cold, and must not take its main conversation with them.
+        let own = HomeKey(key.0.rotate_left(1) ^ first.key.0);
+        let conversation = Some(Conversation { key: own, ..first });
+        Bearing { model: opening.model.map(Arc::from), key, conversation }
+    }
+
+    /// The cell to ask, of those that are not shunned. `None` if none serves the model.
+    pub fn home(&self, bearing: &Bearing, shun: &[Arc<str>]) -> Option<Arc<str>> {
+        let (map, own) = (&self.view.read().map, &self.me.cell);
+        let (model, key) = (bearing.model.as_deref(), bearing.key);
+        match bearing.conversation {
+            None if !shun.contains(own) && map.takes(own, model, key) => Some(own.clone()),
+            _ => map.home(key, model, shun).cloned(),
+        }
+    }
+
+    /// Sends a request to a router of its cell, or one that will pass it on if that is allowed.
+    pub fn call(&self, request: Forwarded, may_detour: bool) -> Option<Call> {
+        let view = self.view.read();
+        let route = view.routes.get(&request.cell).filter(|it| it.is_direct || may_detour)?;
+        let from = |HomeKey(key)| {
+            let (before, after) = route.links.split_at(key as usize % route.links.len());
+            after.iter().chain(before).find(|it| !it.is_silent())
+        };
+        // The router that had the last turn need not tokenise it again.
+        let usual = from(request.conversation.map_or_else(any_key, |it| it.key))?;
+        let other = from(any_key()).filter(|it| it.open_calls() * 3 / 2 + 4 < usual.open_calls());
+        let link = other.unwrap_or(usual).clone();
+        drop(view);
+        self.forwarded.inc();
+        Some(link.call(request))
+    }
+
+    /// The other cell that is to answer a request whose home is this one. `measure` gives the
+    /// prompt's tokens, and how many of them this cell lacks. It is seldom awaited.
+    pub async fn spill(
+        &self,
+        conversation: Conversation,
+        model: Option<&str>,
+        measure: impl Future<Output = Option<(u32, u32)>>,
+    ) -> Option<Arc<str>> {
+        let (own, key) = (&self.me.cell, conversation.key);
+        let mut measured = None;
+        let mut measure = std::pin::pin!(measure);
+        let (mut places, (tokens, uncached)) = loop {
+            {
+                let mut places = self.places.lock();
+                let placing = places.find(clock::now(), &self.view.read().map, own, model, key);
+                match (placing, measured) {
+                    (Placing::Here, _) => return None,
+                    (Placing::There(cell), _) => return Some(cell),
+                    (Placing::Open, Some(counts)) => break (places, counts),
+                    (Placing::Open, None) => {}
+                }
+            }
+            // Another of its requests may be placed meanwhile.
+            measured = Some(measure.as_mut().await?);
+        };
+        let view = &mut *self.view.write();
+        let relief = view.map.relief(own, model, key).cloned();
+        let relief = relief.filter(|_| is_cold(conversation, tokens, uncached));
+        places.note(key, relief.clone().map(|cell| (cell, clock::now())));
+        view.map.expect(relief.as_ref().unwrap_or(own), model, uncached);
+        relief.inspect(|cell| {
+            self.spilled.inc();
+            view.siblings.iter().for_each(|it| it.send(ToCell::Spilled(key, cell.clone())));
+        })
+    }
+
+    /// Is cancelled once this cell has no workers.
+    pub fn doubt(&self) -> CancellationToken {
+        self.view.read().doubt.child_token()
+    }
+}
+
+impl Bearing {
+    /// That of a request which is part of no conversation.
+    pub fn anywhere(body: &[u8]) -> Self {
+        let model = Opening::of("", None, body).model.map(Arc::from);
+        Self { model, key: any_key(), conversation: None }
+    }
+}
+
+fn any_key() -> HomeKey {
+    HomeKey(fastrand::u64(..))
+}

@@ -1,0 +1,168 @@
+//! Makes one fleet of several clusters, called cells. Only their routers know of each other.
+//!
+//! [`policy`] decides where a conversation lives, and what a cell may use of a tenant's limits. The
+//! rest keeps the links between routers, and carries requests and news over them.
+
+mod args;
+mod dialling;
+mod homes;
+mod limits;
+mod link;
+mod listening;
+mod peers;
+mod policy;
+mod review;
+mod status;
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::stream::BoxStream;
+use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+use quillpath_core::wire::{CellModel, CellQueue, CellRouter, Forwarded, ReplyPart};
+use quillpath_directory::Directory;
+use quillpath_node::clock;
+use quillpath_node::link::Network;
+use quillpath_node::state::StateFile;
+use tokio::sync::Notify;
+use tokio_util::task::TaskTracker;
+
+pub use self::args::CellArgs;
+pub use self::homes::Bearing;
+use self::limits::Accounts;
+pub use self::link::{Call, WINDOW_BYTES};
+use self::policy::heat::Heat;
+use self::policy::places::Places;
+use self::review::{State, View};
+pub use self::status::{CellState, CellStatus};
+
+/// How often a router probes the others.
+pub const TICK: Duration = Duration::from_millis(250);
+/// A router that has answered no probe for this long is sent no requests.
+pub const SILENCE: Duration = Duration::from_secs(2);
+
+/// What a router sees of its own cell.
+#[derive(Default)]
+pub struct Survey {
+    /// It has caught up with its workers.
+    pub is_ready: bool,
+    pub workers: u32,
+    /// They hold blocks.
+    pub is_warm: bool,
+    pub models: Vec<(CellModel, CellQueue)>,
+}
+
+/// Answers a request in this cell. Dropping the reply cancels it.
+type Answerer = Box<dyn Fn(Forwarded) -> BoxStream<'static, ReplyPart> + Send + Sync>;
+
+pub struct Cells {
+    me: CellRouter,
+    weight: Option<f32>,
+    network: Network,
+    directory: Arc<Directory>,
+    file: tokio::sync::Mutex<(Option<StateFile>, review::Saved)>,
+    answerer: OnceLock<Answerer>,
+    state: Mutex<State>,
+    /// What requests need of the state.
+    view: RwLock<View>,
+    /// The view is out of date.
+    changed: Notify,
+    heat: Mutex<Heat>,
+    places: Mutex<Places>,
+    accounts: Accounts,
+    /// In the clock's nanoseconds. It lapses by itself if the router stands still.
+    informed_until: AtomicU64,
+    was_used: AtomicBool,
+    /// Other routers' requests. It is closed when this one stops.
+    guests: TaskTracker,
+    forwarded: Counter,
+    spilled: Counter,
+    pub moved_streams: Counter,
+}
+
+impl Cells {
+    /// `None` unless the router is in a cell. Call it before `directory` starts.
+    pub fn new(
+        args: &CellArgs,
+        network: &Network,
+        directory: &Arc<Directory>,
+        folder: Option<&Path>,
+    ) -> Result<Option<Arc<Self>>> {
+        let Some(cell) = args.cell.as_deref() else { return Ok(None) };
+        let region = args.region.as_deref().map(Arc::from);
+        let me = CellRouter { cell: cell.into(), region, address: network.advertised() };
+        let file = folder.map(|it| StateFile::new(it, "cells.json"));
+        let saved = file.as_ref().map(StateFile::load).transpose()?.unwrap_or_default();
+        let (forwarded, spilled, moved_streams) = Default::default();
+        let cells = Arc::new(Self {
+            state: State::new(args, &me, &saved).into(),
+            me,
+            weight: args.cell_weight,
+            network: network.clone(),
+            directory: directory.clone(),
+            file: (file, saved).into(),
+            answerer: OnceLock::new(),
+            view: RwLock::default(),
+            changed: Notify::new(),
+            heat: Heat::new(clock::now()).into(),
+            places: Mutex::default(),
+            accounts: Accounts::new(),
+            informed_until: AtomicU64::new(0),
+            was_used: AtomicBool::new(false),
+            guests: TaskTracker::new(),
+            forwarded,
+            spilled,
+            moved_streams,
+        });
+        directory.belong_to(cells.clone());
+        Ok(Some(cells))
+    }
+
+    /// Links to other routers from now on, and tells them what `survey` finds.
+    pub fn start(
+        self: &Arc<Self>,
+        survey: impl Fn() -> Survey + Send + 'static,
+        registry: &mut Registry,
+    ) {
+        for (name, help, counter) in [
+            ("cell_forwarded", "Requests sent to a router of another cell", &self.forwarded),
+            ("cell_spilled", "Cold conversations given to a less busy cell", &self.spilled),
+            ("cell_moved_streams", "Streams resumed after losing their cell", &self.moved_streams),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        tokio::spawn(self.clone().keep_reviewing(survey));
+        tokio::spawn(self.clone().keep_view());
+        tokio::spawn(self.clone().keep_saved());
+    }
+
+    /// This router's cell.
+    pub fn name(&self) -> &Arc<str> {
+        &self.me.cell
+    }
+
+    /// Takes other routers' requests from now on.
+    pub fn answer_with(
+        &self,
+        answer: impl Fn(Forwarded) -> BoxStream<'static, ReplyPart> + Send + Sync + 'static,
+    ) {
+        self.answerer.get_or_init(|| Box::new(answer));
+    }
+
+    /// Takes no more of them, and waits for those that are open.
+    pub async fn stop(&self) {
+        self.guests.close();
+        self.guests.wait().await;
+    }
+
+    /// Whether this router, since it started or stood still, has had the purges and usage of every
+    /// cell that it can reach.
+    pub fn is_informed(&self) -> bool {
+        clock::now().as_nanos() < self.informed_until.load(Relaxed)
+    }
+}

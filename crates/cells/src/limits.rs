@@ -1,0 +1,167 @@
+//! Holds tenants to their limits across cells, by the rules of [`Shares`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use quillpath_core::quota::{Amounts, Limits, Measure, Used, Verdict};
+use quillpath_core::wire::{CellUsage, Incarnation, ToCell, ToRouter};
+use quillpath_core::{Tenant, Time};
+use quillpath_directory::quota::Decision;
+use quillpath_node::clock;
+use quillpath_node::link::Frame;
+use tokio::time::{sleep, timeout};
+
+use crate::policy::shares::Shares;
+use crate::{Cells, SILENCE};
+
+/// So many tenants' counts fit in any message.
+const MOST_TENANTS: usize = 16_384;
+/// Cells that reach for the same room all step back. Each tries so often, for at most so long.
+const TRIES: u32 = 4;
+const TRYING_TIME: Duration = Duration::from_secs(1);
+
+pub struct Accounts {
+    router: Incarnation,
+    shares: Mutex<Shares>,
+    /// When the last exchange that a request of each tenant waited for began. One runs at a time.
+    urgent: Mutex<HashMap<Arc<str>, Arc<tokio::sync::Mutex<Time>>>>,
+}
+
+impl Accounts {
+    pub fn new() -> Self {
+        let (shares, urgent) = Default::default();
+        Self { router: Incarnation(fastrand::u64(..)), shares, urgent }
+    }
+}
+
+impl Cells {
+    /// As [`Quotas::ask`](quillpath_directory::quota::Quotas::ask), for the whole fleet. Other cells
+    /// are waited for only if the request would otherwise have to be refused.
+    pub async fn ask(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        limits: Limits,
+        estimate: Amounts,
+    ) -> Option<Decision> {
+        let (account, shares, began) = (tenant.account(), &self.accounts.shares, clock::now());
+        let elsewhere = || shares.lock().elsewhere(clock::now(), &account);
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let (before, asked) = (elsewhere(), clock::now());
+            let (verdict, permit) =
+                self.directory.quotas.ask_beside(tenant, limits, estimate, before).await?;
+            let mut permit = match (permit, verdict.refusal) {
+                (Some(permit), _) => permit,
+                // A request that has just ended elsewhere may have made room.
+                (_, Some((measure, _))) if tries == 1 && measure != Measure::Requests => {
+                    self.exchange_now(&account).await;
+                    continue;
+                }
+                _ => return Some((verdict, None)),
+            };
+            let room: Used =
+                std::array::from_fn(|at| verdict.remaining[at].saturating_add(before[at]));
+            let own = std::array::from_fn(|at| limits.0[at].unwrap_or(0).saturating_sub(room[at]));
+            let cells = self.view.read().other_cells + 1;
+            if !shares.lock().covers(clock::now(), &account, limits, own, cells) {
+                self.exchange_now(&account).await;
+            }
+            let after = elsewhere();
+            let Some(contested) = Measure::ALL.into_iter().find(|&measure| {
+                let at = measure as usize;
+                limits.0[at].is_some() && estimate.get(at) != Some(&0) && after[at] > room[at]
+            }) else {
+                return Some((verdict, Some(permit)));
+            };
+            permit.refund();
+            drop(permit);
+            let pause = (clock::now() - asked + Duration::from_millis(2)) * 2 * tries;
+            self.exchange_now(&account).await;
+            if tries >= TRIES || clock::now() - began > TRYING_TIME {
+                let refusal = Some((contested, Duration::from_secs(1)));
+                return Some((Verdict { refusal, ..verdict }, None));
+            }
+            sleep(pause.min(TRYING_TIME).mul_f32(fastrand::f32())).await;
+        }
+    }
+
+    /// Returns once the other cells have answered a count of the tenant's that is made after now.
+    async fn exchange_now(self: &Arc<Self>, tenant: &Arc<str>) {
+        let wanted = clock::now();
+        let turn = self.accounts.urgent.lock().entry(tenant.clone()).or_default().clone();
+        let mut began = turn.lock_owned().await;
+        if *began <= wanted {
+            let (cells, tenants) = (self.clone(), vec![tenant.clone()]);
+            // In a task, since others rely on it even if this request's client leaves.
+            let exchange = tokio::spawn(async move {
+                *began = clock::now();
+                cells.exchange(tenants).await;
+                drop(began);
+            });
+            _ = exchange.await;
+        }
+    }
+
+    async fn exchange(self: Arc<Self>, tenants: Vec<Arc<str>>) {
+        let links = self.view.read().foreign.clone();
+        let serial = {
+            // Held until it is sent, so that counts leave in the order of their numbers.
+            let mut shares = self.accounts.shares.lock();
+            let counts = self.directory.quotas.used_by(&tenants);
+            let serial = shares.tell(clock::now(), &counts);
+            let message = ToRouter::Cell(ToCell::Usage(self.usage(serial, counts).into()));
+            if let Ok(frame) = Frame::new(&message) {
+                links.iter().for_each(|link| _ = link.sender.send_frame(&frame));
+            }
+            serial
+        };
+        let answers = async {
+            for link in links {
+                _ = link.acknowledged.subscribe().wait_for(|&it| it >= serial).await;
+            }
+        };
+        _ = timeout(SILENCE, answers).await;
+        self.accounts.shares.lock().acknowledge(serial, &tenants);
+    }
+
+    fn usage(&self, serial: u64, tenants: Vec<(Arc<str>, Used)>) -> CellUsage {
+        CellUsage { cell: self.me.cell.clone(), router: self.accounts.router, serial, tenants }
+    }
+
+    /// Tells the other cells what has changed, in the background.
+    pub(crate) fn share_usage(self: &Arc<Self>) {
+        let quotas = &self.directory.quotas;
+        let own = quotas.used_by(&quotas.tenants()).into_iter().collect();
+        let due = self.accounts.shares.lock().due(clock::now(), own);
+        for tenants in due.chunks(MOST_TENANTS) {
+            tokio::spawn(self.clone().exchange(tenants.to_vec()));
+        }
+        self.accounts.urgent.lock().retain(|_, turn| Arc::strong_count(turn) > 1);
+    }
+
+    pub(crate) fn hear_usage(&self, theirs: &CellUsage) {
+        if theirs.cell != self.me.cell {
+            self.accounts.shares.lock().hear(clock::now(), theirs);
+        }
+    }
+
+    pub(crate) fn trade_usage(&self, theirs: &CellUsage) -> CellUsage {
+        self.hear_usage(theirs);
+        self.usage_of(&Vec::from_iter(theirs.tenants.iter().map(|it| it.0.clone())))
+    }
+
+    /// For a router that has just linked. It hears of any further tenants within a second.
+    pub(crate) fn all_usage(&self) -> CellUsage {
+        let tenants = self.directory.quotas.tenants();
+        self.usage_of(&tenants[..tenants.len().min(MOST_TENANTS)])
+    }
+
+    fn usage_of(&self, tenants: &[Arc<str>]) -> CellUsage {
+        let mut shares = self.accounts.shares.lock();
+        let counts = self.directory.quotas.used_by(tenants);
+        self.usage(shares.reply(&counts), counts)
+    }
+}

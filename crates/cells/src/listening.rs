@@ -1,0 +1,164 @@
+//! Serves a link that another router has dialled.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use foldhash::HashMap;
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use quillpath_core::ledger::Ledger;
+use quillpath_core::wire::{CallId, Forwarded, FromCell, FromRouter, ReplyPart, ToCell, ToRouter};
+use quillpath_directory::OtherCells;
+use quillpath_node::ledger::in_parts;
+use quillpath_node::link::{Receiver, STALL_LIMIT, Sender};
+use quillpath_node::{clock, cores};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Cells;
+use crate::link::{LedgerFeed, WINDOW_BYTES, is_final};
+
+/// Replies wait while the link is this far behind, so that pulses do not queue for long.
+const BACKLOG_BYTES: usize = 1 << 20;
+
+/// The bytes of one reply that its client has yet to take.
+#[derive(Default)]
+struct Window {
+    untaken: AtomicUsize,
+    opened: Notify,
+}
+
+/// The router at the other end, and its open requests.
+struct Caller {
+    sender: Sender<FromRouter>,
+    calls: Mutex<HashMap<CallId, Answering>>,
+}
+
+struct Answering {
+    window: Arc<Window>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Caller {
+    fn send(&self, message: FromCell) {
+        _ = self.sender.send(&FromRouter::Cell(message));
+    }
+
+    fn send_ledger(&self, ledger: Ledger) {
+        self.sender.send_parts(in_parts(ledger).map(|it| FromRouter::Cell(FromCell::Ledger(it))));
+    }
+
+    async fn pass_on(&self, id: CallId, mut reply: BoxStream<'_, ReplyPart>, window: &Window) {
+        loop {
+            let part = reply.next().await.unwrap_or(ReplyPart::Failed);
+            if let ReplyPart::Body { bytes, .. } = &part {
+                window.untaken.fetch_add(bytes.len(), Relaxed);
+                self.sender.drain_to(BACKLOG_BYTES).await;
+            }
+            let is_final = is_final(&part);
+            self.send(FromCell::Reply(id, part));
+            if is_final {
+                return;
+            }
+            while window.untaken.load(Relaxed) >= WINDOW_BYTES {
+                window.opened.notified().await;
+            }
+        }
+    }
+}
+
+impl OtherCells for Cells {
+    fn answer(
+        self: Arc<Self>,
+        first: ToCell,
+        link: (Sender<FromRouter>, Receiver<ToRouter>),
+    ) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            let caller = Arc::new(Caller { sender: link.0, calls: Mutex::default() });
+            self.listen(first, &caller, link.1).await;
+            caller.sender.close();
+            caller.calls.lock().clear();
+        })
+    }
+
+    fn routers(&self) -> Vec<(Arc<str>, Vec<Arc<str>>)> {
+        self.status().into_iter().filter(|it| !it.own).map(|it| (it.name, it.routers)).collect()
+    }
+}
+
+impl Cells {
+    async fn listen(
+        self: &Arc<Self>,
+        first: ToCell,
+        caller: &Arc<Caller>,
+        mut receiver: Receiver<ToRouter>,
+    ) {
+        let ToCell::Hello(router, outline) = first else { return };
+        self.state.lock().peers.learn(clock::now(), &router);
+        self.changed.notify_one();
+        let ledger = self.directory.ledger();
+        let ((mut feed, lacking), mut told) = (LedgerFeed::new(ledger, &outline), None);
+        caller.send(FromCell::Welcome(ledger.get().outline().into()));
+        caller.send_ledger(lacking);
+        caller.send(FromCell::Usage(None, self.all_usage().into()));
+        while let Ok(Some(ToRouter::Cell(message))) = timeout(STALL_LIMIT, receiver.recv()).await {
+            match message {
+                ToCell::Open(id, request) => self.open(caller, id, *request),
+                ToCell::Taken(id, bytes) => {
+                    if let Some(Answering { window, .. }) = caller.calls.lock().get(&id) {
+                        window.untaken.fetch_sub(bytes as usize, Relaxed);
+                        window.opened.notify_one();
+                    }
+                }
+                ToCell::Cancel(id) => drop(caller.calls.lock().remove(&id)),
+                ToCell::Probe(time) => {
+                    feed.news().into_iter().for_each(|news| caller.send_ledger(news));
+                    let (profile, pulse) = self.report();
+                    if told.replace(profile.clone()).is_none_or(|it| !Arc::ptr_eq(&it, &profile)) {
+                        caller.send(FromCell::Profile(profile));
+                    }
+                    caller.send(FromCell::Pulse(time, pulse.into()));
+                }
+                ToCell::Ledger(part) => ledger.merge(&part.sent_by_clock(receiver.peer().ahead_ms)),
+                ToCell::Usage(usage) => caller
+                    .send(FromCell::Usage(Some(usage.serial), self.trade_usage(&usage).into())),
+                ToCell::Hot(keys) => {
+                    let (mut heat, now) = (self.heat.lock(), clock::now());
+                    keys.into_iter().for_each(|(key, life)| _ = heat.hear(now, key, life));
+                }
+                ToCell::Spilled(key, cell) => {
+                    self.places.lock().note(key, Some((cell, clock::now())))
+                }
+                ToCell::Forget(cell) => self.state.lock().peers.forget(&cell),
+                ToCell::Hello(..) => return,
+            }
+        }
+    }
+
+    fn open(self: &Arc<Self>, caller: &Arc<Caller>, id: CallId, mut request: Forwarded) {
+        let (window, came) = (Arc::<Window>::default(), clock::now());
+        let (cells, to, its_window) = (self.clone(), caller.clone(), window.clone());
+        let answering = async move {
+            request.age += clock::now() - came;
+            to.pass_on(id, cells.reply_to(request), &its_window).await;
+            to.calls.lock().remove(&id);
+        };
+        // Locked first, since the task may end at once on another thread.
+        let mut calls = caller.calls.lock();
+        let task = self.guests.spawn_on(answering, &cores::next().unwrap_or_else(Handle::current));
+        calls.insert(id, Answering { window, _task: AbortOnDropHandle::new(task) });
+    }
+
+    fn reply_to(&self, request: Forwarded) -> BoxStream<'static, ReplyPart> {
+        let reply = match self.answerer.get() {
+            _ if self.guests.is_closed() => None,
+            _ if request.cell != self.me.cell => self.call(request, false).map(StreamExt::boxed),
+            answer => answer.map(|answer| answer(request)),
+        };
+        reply.unwrap_or_else(|| stream::empty().boxed())
+    }
+}

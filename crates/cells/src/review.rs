@@ -1,0 +1,271 @@
+//! Sums up what this router sees and hears, for other routers and for its own requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use quillpath_core::Time;
+use quillpath_core::wire::{CellProfile, CellRouter, Course, Pulse};
+use quillpath_node::{clock, cores};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::link::Link;
+use crate::peers::{Contact, Peer, Peers, misfit};
+use crate::policy::helm::{self, Helm, Sight};
+use crate::policy::map::{Map, Site};
+use crate::{CellArgs, CellState, Cells, SILENCE, Survey, TICK};
+
+/// The least time between two renewals of the view.
+const VIEW_PAUSE: Duration = Duration::from_millis(20);
+/// How long a router that starts or wakes waits for routers that neither answer nor refuse.
+const INFORMING_TIME: Duration = Duration::from_millis(2500);
+/// A fleet that has had no request for this long has no conversations worth keeping in place.
+const IDLE: Duration = Duration::from_secs(3600);
+
+pub struct State {
+    pub peers: Peers,
+    /// The addresses that have a task, and its latest link.
+    pub dialled: HashMap<Arc<str>, Option<Arc<Link>>>,
+    pub helm: Helm,
+    pub profile: Arc<CellProfile>,
+    pub pulse: Pulse,
+    /// What each other cell last said itself, and when. It serves while a third passes requests on.
+    last_heard: HashMap<Arc<str>, (Arc<CellProfile>, Course, Time)>,
+    /// What the log last said of each cell.
+    pub logged: HashMap<Arc<str>, CellState>,
+    used_at: Option<Time>,
+    reviewed_at: Time,
+    /// When this router started or woke, unless it has been informed since.
+    woke_at: Option<Time>,
+}
+
+/// What a router keeps in its folder.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    /// By the address that is dialled.
+    routers: BTreeMap<Arc<str>, CellRouter>,
+    drained: Option<Course>,
+}
+
+#[derive(Default)]
+pub struct View {
+    pub map: Map,
+    pub routes: HashMap<Arc<str>, Route>,
+    /// The links that answer, to this cell's routers and to all others.
+    pub siblings: Vec<Arc<Link>>,
+    pub foreign: Vec<Arc<Link>>,
+    /// How many cells the latter lead to.
+    pub other_cells: u32,
+    /// Cancelled while this cell has no workers.
+    pub doubt: CancellationToken,
+}
+
+/// The routers that take a cell's requests. There is at least one.
+pub struct Route {
+    pub links: Vec<Arc<Link>>,
+    /// Otherwise they are of other cells, and pass them on.
+    pub is_direct: bool,
+}
+
+impl State {
+    pub fn new(args: &CellArgs, me: &CellRouter, saved: &Saved) -> Self {
+        let (mut peers, now) = (Peers::default(), clock::now());
+        for (address, router) in saved.routers.clone() {
+            peers.0.insert(address, Peer { router: Some(router), seen_at: now, ..Peer::default() });
+        }
+        for address in &args.cell_peers {
+            peers.0.entry(address.as_str().into()).or_default().is_given = true;
+        }
+        let mut helm = Helm::new(Duration::from_secs(args.cell_ramp_s.into()));
+        saved.drained.into_iter().for_each(|course| helm.hear(now, course));
+        let profile = CellProfile { router: me.clone(), models: vec![], reaches: vec![] }.into();
+        let (dialled, pulse, last_heard, logged, used_at) = Default::default();
+        let (reviewed_at, woke_at) = (now, Some(now));
+        Self {
+            peers,
+            dialled,
+            helm,
+            profile,
+            pulse,
+            last_heard,
+            logged,
+            used_at,
+            reviewed_at,
+            woke_at,
+        }
+    }
+}
+
+impl Cells {
+    pub(crate) async fn keep_reviewing(self: Arc<Self>, survey: impl Fn() -> Survey) {
+        loop {
+            self.review(survey(), self.directory.routers());
+            self.changed.notify_one();
+            self.share_usage();
+            self.log_changes();
+            sleep(TICK).await;
+        }
+    }
+
+    fn review(&self, survey: Survey, siblings: Vec<Arc<str>>) {
+        let (state, now) = (&mut *self.state.lock(), clock::now());
+        if now - std::mem::replace(&mut state.reviewed_at, now) >= SILENCE {
+            state.woke_at = Some(now);
+        }
+        for address in siblings.into_iter().filter(|it| *it != self.me.address) {
+            state.peers.learn(now, &CellRouter { address, ..self.me.clone() });
+        }
+        state.dialled.values().flatten().for_each(|link| link.probe(now));
+        if self.was_used.swap(false, Relaxed) {
+            state.used_at = Some(now);
+        }
+
+        let (models, queues) = survey.models.into_iter().unzip();
+        let reaches = state.peers.live().map(|it| it.profile.router.clone()).collect();
+        let profile = CellProfile { router: self.me.clone(), models, reaches };
+        if *state.profile != profile {
+            state.profile = profile.into();
+        }
+        let Survey { is_ready, workers, is_warm, .. } = survey;
+        let takes_requests = is_ready && workers > 0 && state.woke_at.is_none();
+        let is_in_use = state.used_at.is_some_and(|at| now - at < IDLE);
+        let view = self.view.read();
+        let direct = view.routes.iter().filter(|(_, route)| route.is_direct);
+        let passes_to = direct.map(|(cell, _)| cell.clone()).collect();
+        state.pulse = Pulse { takes_requests, workers, is_in_use, course: None, queues, passes_to };
+
+        // Of two cells, neither can tell which is the one that is cut off.
+        let is_cut_off = view.other_cells == 0 && state.last_heard.len() > 1;
+        let siblings = state.peers.live().filter(|it| *it.cell() == self.me.cell);
+        let workers = siblings.clone().map(|it| it.pulse.workers).fold(workers, u32::max);
+        let mut in_use = state.peers.live().filter(|it| it.pulse.is_in_use);
+        let sight = Sight {
+            size: self.weight.unwrap_or(workers as f32),
+            is_in: takes_requests && !is_cut_off,
+            is_fleet_in_use: is_in_use || in_use.clone().next().is_some(),
+            are_others_in_use: in_use.any(|it| *it.cell() != self.me.cell),
+            is_warm,
+        };
+        state.helm.review(now, sight, helm::latest(siblings.filter_map(|it| it.course(now))));
+    }
+
+    /// What another router's probe is told.
+    pub(crate) fn report(&self) -> (Arc<CellProfile>, Pulse) {
+        let state = self.state.lock();
+        let mut pulse = Pulse { course: state.helm.course(clock::now()), ..state.pulse.clone() };
+        pulse.takes_requests &= self.is_informed();
+        if self.guests.is_closed() {
+            (pulse.takes_requests, pulse.passes_to) = (false, Vec::new());
+        }
+        (state.profile.clone(), pulse)
+    }
+
+    pub(crate) async fn keep_view(self: Arc<Self>) {
+        loop {
+            self.changed.notified().await;
+            self.renew_view();
+            sleep(VIEW_PAUSE).await;
+        }
+    }
+
+    pub(crate) fn renew_view(self: &Arc<Self>) {
+        let (state, now) = (&mut *self.state.lock(), clock::now());
+        state.peers.prune(now, &self.me);
+        for address in state.peers.0.keys() {
+            state.dialled.entry(address.clone()).or_insert_with(|| {
+                let runtime = cores::next().unwrap_or_else(Handle::current);
+                runtime.spawn(self.clone().keep_dialling(address.clone()));
+                None
+            });
+        }
+        let mut view = self.draw(state, now);
+        let doubt = self.view.read().doubt.clone();
+        if state.pulse.workers == 0 {
+            doubt.cancel();
+        }
+        if state.pulse.workers == 0 || !doubt.is_cancelled() {
+            view.doubt = doubt;
+        }
+        *self.view.write() = view;
+
+        let checked = |since| state.peers.0.values().all(|it| it.checked_at >= Some(since));
+        state.woke_at.take_if(|&mut at| checked(at) || now - at >= INFORMING_TIME);
+        let until = if state.woke_at.is_none() { state.reviewed_at + SILENCE } else { Time::ZERO };
+        self.informed_until.store(until.as_nanos(), Relaxed);
+    }
+
+    fn draw(&self, state: &mut State, now: Time) -> View {
+        let (mut view, mut cells) = (View::default(), BTreeMap::<_, Vec<&Contact>>::new());
+        for contact in state.peers.live() {
+            if *contact.cell() == self.me.cell {
+                view.siblings.push(contact.link.clone());
+                continue;
+            }
+            view.foreign.push(contact.link.clone());
+            let fits = misfit(&state.profile.models, &contact.profile.models).is_none();
+            cells.entry(contact.cell()).or_default().extend(fits.then_some(contact));
+        }
+        (view.map.region, view.other_cells) = (self.me.region.clone(), cells.len() as u32);
+        let mut add = |profile: &Arc<CellProfile>, course: Course, queues, route: Option<Route>| {
+            let (weight, fill) = (course.weight.value, course.fill.value);
+            view.map.sites.push(Site { profile: profile.clone(), queues, weight, fill });
+            view.routes.extend(route.map(|it| (profile.router.cell.clone(), it)));
+        };
+        if let Some(course) = state.helm.course(now).filter(|_| state.pulse.takes_requests) {
+            add(&state.profile, course, state.pulse.queues.clone(), None);
+        }
+        for (&cell, contacts) in &cells {
+            let open = contacts.iter().filter(|it| it.pulse.takes_requests);
+            let course = helm::latest(contacts.iter().filter_map(|it| it.course(now)));
+            let best = open.clone().max_by_key(|it| (it.pulse.workers, it.heard_at));
+            let Some((best, course)) = best.zip(course) else { continue };
+            let route = Route { links: open.map(|it| it.link.clone()).collect(), is_direct: true };
+            add(&best.profile, course, best.pulse.queues.clone(), Some(route));
+            state.last_heard.insert(cell.clone(), (best.profile.clone(), course, now));
+        }
+        let known = state.peers.0.values().filter_map(|it| Some(&it.router.as_ref()?.cell));
+        let known = HashSet::from_iter(known);
+        state.last_heard.retain(|cell, _| known.contains(cell));
+        for (cell, (profile, course, heard_at)) in &state.last_heard {
+            let helpers = cells.values().flatten().filter(|it| it.pulse.passes_to.contains(cell));
+            if !cells.contains_key(cell)
+                && misfit(&state.profile.models, &profile.models).is_none()
+                && helpers.clone().next().is_some()
+            {
+                let links = helpers.map(|it| it.link.clone()).collect();
+                let course = helm::after(*course, now - *heard_at);
+                add(profile, course, Vec::new(), Some(Route { links, is_direct: false }));
+            }
+        }
+        view
+    }
+
+    pub(crate) async fn keep_saved(self: Arc<Self>) {
+        loop {
+            let failure = self.save().await.inspect_err(|error| tracing::error!("{error:#}"));
+            sleep(if failure.is_ok() { TICK } else { Duration::from_secs(60) }).await;
+        }
+    }
+
+    pub(crate) async fn save(&self) -> anyhow::Result<()> {
+        let (Some(file), saved) = &mut *self.file.lock().await else { return Ok(()) };
+        let current = {
+            let state = self.state.lock();
+            let peers = state.peers.0.iter();
+            let routers = peers.filter_map(|(at, it)| Some((at.clone(), it.router.clone()?)));
+            let drained = state.helm.course(clock::now()).filter(helm::is_draining);
+            let drained = drained.map(|it| helm::after(it, Duration::MAX));
+            Saved { routers: routers.collect(), drained }
+        };
+        if current != *saved {
+            file.save_in_background(current.clone()).await?;
+            *saved = current;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! What operators see of cells, and what they can order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use quillpath_core::wire::{Course, ToCell};
+use quillpath_node::clock;
+use quillpath_node::ledger::unix_time;
+use quillpath_node::link::WRONG_SECRET;
+use serde::{Deserialize, Serialize};
+use tracing::{info, warn};
+
+use crate::Cells;
+use crate::peers::{Peer, misfit};
+use crate::policy::helm;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CellState {
+    Live,
+    Filling,
+    Draining,
+    Drained,
+    /// Its routers answer, but have no workers, or are starting or stopping.
+    Down,
+    /// It is reached only through another cell.
+    Indirect,
+    Lost,
+    /// It has another secret, or another definition of a model.
+    TurnedAway,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CellStatus {
+    /// An address of `--cell-peers` stands in, until a router has answered there.
+    pub name: Arc<str>,
+    pub region: Option<Arc<str>>,
+    /// It is the cell of the router that says this.
+    pub own: bool,
+    pub state: CellState,
+    pub routers: Vec<Arc<str>>,
+    pub workers: u32,
+    pub weight: f32,
+    /// The part of its conversations that it takes now, from 0 to 1.
+    pub fill: f32,
+    pub problem: Option<String>,
+}
+
+impl CellStatus {
+    /// A sentence, if something is wrong.
+    pub fn trouble(&self) -> Option<String> {
+        let predicate = match self.state {
+            CellState::Down if !self.own => "takes no requests",
+            CellState::Indirect => "is reached only through another",
+            CellState::Lost => "is out of reach",
+            CellState::TurnedAway => "is turned away",
+            _ => return None,
+        };
+        let cause = self.problem.as_ref().map_or(String::new(), |it| format!(": {it}"));
+        Some(format!("The cell {} {predicate}{cause}.", self.name))
+    }
+}
+
+fn state_on(course: Option<Course>, takes_requests: bool) -> CellState {
+    match course {
+        Some(it) if helm::is_draining(&it) && it.fill.value == 0.0 => CellState::Drained,
+        Some(it) if takes_requests && helm::is_draining(&it) => CellState::Draining,
+        Some(it) if takes_requests && it.fill.value < 1.0 => CellState::Filling,
+        _ if takes_requests => CellState::Live,
+        _ => CellState::Down,
+    }
+}
+
+impl Cells {
+    /// Every cell that this router knows of, in order of name.
+    pub fn status(&self) -> Vec<CellStatus> {
+        let (state, now) = (self.state.lock(), clock::now());
+        let view = self.view.read();
+        let mut cells = BTreeMap::<_, Vec<(&Arc<str>, &Peer)>>::from([(&self.me.cell, vec![])]);
+        for (address, peer) in &state.peers.0 {
+            if peer.router.as_ref().map_or(address, |it| &it.address) != &self.me.address {
+                let name = peer.router.as_ref().map_or(address, |it| &it.cell);
+                cells.entry(name).or_default().push((address, peer));
+            }
+        }
+        let describe = |(name, peers): (&Arc<str>, Vec<(&Arc<str>, &Peer)>)| {
+            let own = (*name == self.me.cell).then_some(&self.me);
+            let live = peers.iter().filter_map(|it| it.1.live());
+            let courses = live.clone().filter_map(|it| it.course(now));
+            let course = helm::latest(courses.chain(own.and(state.helm.course(now))));
+            let site = view.map.sites.iter().find(|it| it.name() == name);
+            let odd = live.clone().find_map(|it| misfit(&state.profile.models, &it.profile.models));
+            let failures = peers.iter().filter_map(|it| it.1.failure.as_ref());
+            let failure = failures.max_by_key(|it| it.contains(WRONG_SECRET));
+            let (condition, problem) = match (site, failure) {
+                (None, _) if own.is_none() && odd.is_some() => (CellState::TurnedAway, odd),
+                _ if own.is_some() || live.clone().next().is_some() => (
+                    state_on(
+                        course,
+                        site.is_some()
+                            || own.is_some() && view.other_cells == 0 && state.pulse.takes_requests,
+                    ),
+                    None,
+                ),
+                (Some(_), _) => (CellState::Indirect, failure.cloned()),
+                (_, Some(it)) if it.contains(WRONG_SECRET) => {
+                    (CellState::TurnedAway, failure.cloned())
+                }
+                _ => (CellState::Lost, failure.cloned()),
+            };
+            let router = own.or_else(|| peers.iter().find_map(|it| it.1.router.as_ref()));
+            let addresses =
+                own.map(|it| &it.address).into_iter().chain(peers.iter().map(|it| it.0));
+            let pulses = live.map(|it| &it.pulse).chain(own.and(Some(&state.pulse)));
+            CellStatus {
+                name: name.clone(),
+                region: router.and_then(|it| it.region.clone()),
+                own: own.is_some(),
+                state: condition,
+                routers: addresses.cloned().collect(),
+                workers: pulses.map(|it| it.workers).max().unwrap_or(0),
+                weight: site.map_or(0.0, |it| it.weight),
+                fill: site.map_or(0.0, |it| it.fill),
+                problem,
+            }
+        };
+        cells.into_iter().map(describe).collect()
+    }
+
+    pub(crate) fn log_changes(&self) {
+        let cells = self.status();
+        let states = cells.iter().map(|it| (it.name.clone(), it.state)).collect();
+        let before = std::mem::replace(&mut self.state.lock().logged, states);
+        for cell in cells {
+            // No dial has ended yet.
+            let usual = Some(&CellState::Lost).filter(|_| cell.problem.is_none());
+            match cell.trouble() {
+                _ if before.get(&cell.name).or(usual) == Some(&cell.state) => {}
+                Some(trouble) => warn!("{trouble}"),
+                None => info!(state = ?cell.state, "the cell {} has changed", cell.name),
+            }
+        }
+    }
+
+    /// Has this cell drain to 0 or fill to 1, in `time` or at the pace of `--cell-ramp-s`.
+    pub async fn steer(self: &Arc<Self>, fill: f32, time: Option<Duration>) -> Result<()> {
+        self.state.lock().helm.steer(clock::now(), unix_time(), fill, time);
+        self.renew_view();
+        self.save().await
+    }
+
+    /// Has every router in reach give up a cell that is gone, so that purges do not wait for it.
+    pub fn forget(&self, cell: &str) -> Result<()> {
+        match self.status().iter().find(|it| *it.name == *cell).map(|it| it.state) {
+            None => bail!("this router knows no cell named {cell:.128?}"),
+            Some(CellState::Lost) => {}
+            Some(_) => bail!("that cell still answers: drain it and stop it first"),
+        }
+        let peers = &mut self.state.lock().peers;
+        peers.forget(cell);
+        peers.live().for_each(|it| it.link.send(ToCell::Forget(cell.into())));
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! The link on which a router asks one of another cell, or of its own, for news and for answers.
+//!
+//! Each router dials every other, and learns of that one only on the link that it has dialled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Incarnation;
+use crate::ledger::{Ledger, Outline, TokenizerId};
+use crate::model::Definition;
+use crate::quota::Used;
+use crate::{Tenant, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellRouter {
+    pub cell: Arc<str>,
+    pub region: Option<Arc<str>>,
+    /// The one that it advertises.
+    pub address: Arc<str>,
+}
+
+/// What seldom changes about a router and its cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellProfile {
+    pub router: CellRouter,
+    pub models: Vec<CellModel>,
+    /// The routers that answer it.
+    pub reaches: Vec<CellRouter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellModel {
+    pub name: Arc<str>,
+    pub definition: Definition,
+    pub tokenizer: Option<TokenizerId>,
+    /// The names under which some worker serves it now, in order.
+    pub served_as: Vec<Arc<str>>,
+}
+
+/// What changes all the time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The router has caught up, has workers, and is not stopping.
+    pub takes_requests: bool,
+    pub workers: u32,
+    /// It has lately had requests from clients.
+    pub is_in_use: bool,
+    pub course: Option<Course>,
+    /// One for each model of the profile.
+    pub queues: Vec<CellQueue>,
+    /// The other cells to which it would pass a request on.
+    pub passes_to: Vec<Arc<str>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CellQueue {
+    /// The work that waits, for each worker.
+    pub seconds: f32,
+    /// The tokens that all of them compute in a second.
+    pub pace: f32,
+}
+
+/// How many conversations a cell is to have. Its routers all follow the latest edition.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Course {
+    pub edition: u64,
+    /// Its size, against other cells'.
+    pub weight: Ramp,
+    /// The part of its conversations that it takes, from 0 to 1.
+    pub fill: Ramp,
+}
+
+/// A value that moves evenly to a target.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ramp {
+    pub value: f32,
+    pub target: f32,
+    pub left: Duration,
+}
+
+/// What tenants have lately used in the sender's whole cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellUsage {
+    pub cell: Arc<str>,
+    pub router: Incarnation,
+    /// A later count of that router's has a higher one.
+    pub serial: u64,
+    pub tenants: Vec<(Arc<str>, Used)>,
+}
+
+/// A hash that a conversation's requests have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HomeKey(pub u64);
+
+/// What a home needs in order to send a conversation elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conversation {
+    pub key: HomeKey,
+    pub is_first_turn: bool,
+}
+
+/// Names a request among those of one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u64);
+
+/// A client's request, which the first router has authenticated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// The cell that is to answer. A router of any other passes it straight there, or declines.
+    pub cell: Arc<str>,
+    pub tenant: Tenant,
+    pub path: String,
+    /// Its id and trace context.
+    pub trace: Vec<(String, String)>,
+    pub session: Option<String>,
+    pub is_codex: bool,
+    pub answer_id: u64,
+    pub last_event_id: Option<Bytes>,
+    /// The name that it asks for, after aliases.
+    pub model: Option<Arc<str>>,
+    /// `None` if it must not be sent elsewhere.
+    pub conversation: Option<Conversation>,
+    /// Its client has had the start of the answer from a cell that was then lost.
+    pub is_accepted: bool,
+    /// How much of its time has gone, counting the way there and back.
+    pub age: Duration,
+    pub body: Bytes,
+}
+
+/// Part of the reply to a [`Forwarded`] request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplyPart {
+    /// Nothing more will come. Another router may be asked.
+    Failed,
+    /// The conversation lives in that cell.
+    Elsewhere(Arc<str>),
+    /// The cell is silent or has no workers. The rest may still come.
+    InDoubt,
+    Head {
+        status: u16,
+        headers: Vec<(String, Bytes)>,
+    },
+    /// A stand-in's stream can be resumed after any of these but the last.
+    Body {
+        bytes: Bytes,
+        is_last: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCell {
+    /// The first message. A release without cells never answers it, and so is sent nothing else.
+    Hello(CellRouter, Box<Outline>),
+    /// Only what it says of tenants. Each cell defines its own models.
+    Ledger(Box<Ledger>),
+    /// A reading of the dialler's clock, for a [`FromCell::Pulse`] to echo.
+    Probe(Time),
+    /// Gets [`FromCell::Usage`] for the same tenants.
+    Usage(Box<CellUsage>),
+    /// These are too common to have one home, for so long.
+    Hot(Vec<(HomeKey, Duration)>),
+    /// Within a cell: one of its conversations has been sent to that one.
+    Spilled(HomeKey, Arc<str>),
+    /// An operator has said that this cell is gone for good.
+    Forget(Arc<str>),
+    Open(CallId, Box<Forwarded>),
+    /// The client has taken so many more bytes of a stream.
+    Taken(CallId, u32),
+    Cancel(CallId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromCell {
+    /// The first message.
+    Welcome(Box<Outline>),
+    Ledger(Box<Ledger>),
+    Profile(Arc<CellProfile>),
+    /// It follows any change to the ledger or the profile.
+    Pulse(Time, Box<Pulse>),
+    /// With the serial number of the count that it answers, if it does.
+    Usage(Option<u64>, Box<CellUsage>),
+    Reply(CallId, ReplyPart),
+}
