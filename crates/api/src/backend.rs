@@ -82,10 +82,16 @@ pub struct Request {
     /// The completion or chat for each kind of engine. Empty for a stand-in.
     pub wordings: Wordings,
     pub unread: Unread,
-    /// Only if a limit or the log needs it.
+    /// Only if a limit, the log or a trace needs it.
     pub meter: Option<Meter>,
     /// It has a meter, and only its engine can count what a stream has had so far.
     pub wants_counts: bool,
+}
+
+impl Request {
+    pub fn trace(&self) -> Option<&quillpath_trace::Trace> {
+        self.meter.as_ref()?.trace()
+    }
 }
 
 /// An answer whose first token is ready. Dropping it cancels the rest.

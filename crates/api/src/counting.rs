@@ -152,7 +152,7 @@ impl<B: Backend> Service<B> {
         bytes: Bytes,
     ) -> Result<(Arc<Served>, Counter, usize), ApiError> {
         let mut body = Body::parse(kind, bytes.clone())?;
-        let served = self.resolve_for(&body)?;
+        let served = self.resolve_for(&tenant, &body)?;
         let (model, encoder) = (&served.model, self.api.encoder(&served.model.name));
         let mut namespace = Namespace { tenant, salt: String::new() };
         suit_engines(&served, self.backend.catalog(model), &mut body, &mut namespace);

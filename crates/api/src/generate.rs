@@ -265,6 +265,7 @@ impl<B: Backend> Service<B> {
             )));
         }
         let account = room.account.clone();
+        tally.note_user(asked.user.take());
         tally.prepared(arrived, &asked.model, asked.session.take());
         let in_socket = connection.take_unread();
         Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, in_socket, account })
@@ -327,6 +328,9 @@ impl<B: Backend> Service<B> {
         let tenant = &request.namespace.tenant;
         let limits = self.api.tenants.limits(tenant);
         request.meter = tally.meter(limits.is_some());
+        if let Some(trace) = request.trace().filter(|_| request.model.is_engine()).cloned() {
+            trace.pass_on(&mut request.headers);
+        }
         let Some(limits) = limits else { return Ok(Vec::new()) };
         let Request { model, namespace, prompt, arrived, .. } = &*request;
         let uncached = self.backend.uncached_tokens(model, namespace, prompt, *arrived).await;

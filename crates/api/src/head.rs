@@ -105,8 +105,19 @@ impl Head {
     }
 
     pub fn request_id(&self) -> &str {
-        let id = self.trace.iter().find(|(name, _)| name == REQUEST_ID);
-        id.and_then(|(_, id)| id.to_str().ok()).unwrap_or_default()
+        self.traced(REQUEST_ID).unwrap_or_default()
+    }
+
+    pub fn trace_id(&self) -> Option<&str> {
+        quillpath_trace::trace_id(self.traced(TRACE_PARENT)?)
+    }
+
+    fn traced(&self, header: HeaderName) -> Option<&str> {
+        self.trace.iter().find(|(name, _)| *name == header)?.1.to_str().ok()
+    }
+
+    pub fn key_name(&self, tenants: &Tenants) -> Option<Arc<str>> {
+        tenants.key_name(self.key.as_deref()?)
     }
 
     pub fn engine_headers(&self) -> Vec<(String, String)> {

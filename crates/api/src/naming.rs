@@ -43,19 +43,42 @@ impl Api {
 }
 
 impl<B: Backend> Service<B> {
-    /// As [`Api::find`]. The only model need not be named.
-    pub(super) fn resolve(&self, name: Option<&str>) -> Result<Arc<Served>, ApiError> {
-        self.resolve_in(&self.backend.names(), name)
+    /// As [`Api::find`], among the names that `tenant` may use. The only model need not be named.
+    pub(super) fn resolve(
+        &self,
+        tenant: &Tenant,
+        name: Option<&str>,
+    ) -> Result<Arc<Served>, ApiError> {
+        self.resolve_in(&self.backend.names(), tenant, name)
     }
 
-    fn resolve_in(&self, names: &Names, name: Option<&str>) -> Result<Arc<Served>, ApiError> {
-        let missing = match name.map(|name| self.api.find(names, name)) {
-            Some(Ok(served)) => return Ok(served),
-            Some(Err(missing)) => Some(missing),
-            None if let Some(only) = names.only_model() => return Ok(only.clone()),
-            None => None,
+    fn resolve_in(
+        &self,
+        names: &Names,
+        tenant: &Tenant,
+        name: Option<&str>,
+    ) -> Result<Arc<Served>, ApiError> {
+        let found = match name {
+            Some(name) => self.api.find(names, name).map_err(Some),
+            None => names.only_model().cloned().ok_or(None),
         };
-        let models = Vec::from_iter(names.models(Standing::Lost).map(|it| &*it.name));
+        let allowed = self.api.tenants.models(tenant);
+        let allows =
+            |name: &str| allowed.as_ref().is_none_or(|all| all.iter().any(|it| it == name));
+        let meant = found.as_ref().map_or_else(|&missing| missing, |served| Some(&*served.name));
+        if let Some(allowed) = &allowed
+            && !name.into_iter().chain(meant).any(allows)
+        {
+            // The same whether or not it exists, since its name may be another tenant's secret.
+            let message = format!("this key may use only these models: {}", allowed.join(", "));
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "model_not_allowed", message));
+        }
+        let missing = match found {
+            Ok(served) => return Ok(served),
+            Err(missing) => missing,
+        };
+        let models = names.models(Standing::Lost).map(|it| &*it.name);
+        let models = Vec::from_iter(models.filter(|it| allows(it)));
         // Its workers may be yet to connect, and a 404 would tell the client not to retry.
         if models.is_empty() || !self.backend.is_ready() {
             return Err(ApiError::unavailable(NOT_JOINED));
@@ -72,21 +95,26 @@ impl<B: Backend> Service<B> {
     }
 
     /// The same for a request whose prompt is to be keyed.
-    pub(super) fn resolve_keyed(&self, name: Option<&str>) -> Result<Arc<Served>, ApiError> {
+    pub(super) fn resolve_keyed(
+        &self,
+        tenant: &Tenant,
+        name: Option<&str>,
+    ) -> Result<Arc<Served>, ApiError> {
         let names = self.backend.names();
         // With other keys, a stream that is being resumed would look like another request.
         if !names.are_keyed {
             return Err(ApiError::unavailable(NOT_JOINED));
         }
-        self.resolve_in(&names, name)
+        self.resolve_in(&names, tenant, name)
     }
 
     /// The same for a body, whose text this router must also read as the others do.
     pub(super) fn resolve_for(
         &self,
+        tenant: &Tenant,
         body: &quillpath_prompt::Body,
     ) -> Result<Arc<Served>, ApiError> {
-        let served = self.resolve_keyed(body.model.as_deref())?;
+        let served = self.resolve_keyed(tenant, body.model.as_deref())?;
         if body.needs_tokenizer() && self.backend.has_odd_tokenizer(&served.model) {
             return Err(ApiError::unavailable(
                 "this router's tokeniser is not the one that the model is defined with. Correct \

@@ -63,6 +63,7 @@ pub struct Asked {
     /// `n` for each prompt of a batch.
     pub answers: u32,
     pub session: Option<String>,
+    pub user: Option<String>,
     pub envelope: Envelope,
     /// Empty unless an engine needs it.
     pub wordings: Wordings,
@@ -215,7 +216,7 @@ impl<B: Backend> Service<B> {
         if is_codex {
             body.take_as_codex();
         }
-        let served = self.resolve_for(&body)?;
+        let served = self.resolve_for(&tenant, &body)?;
         check_tenant(&served, &tenant)?;
         let model = served.model.clone();
         let name =
@@ -253,6 +254,7 @@ impl<B: Backend> Service<B> {
             echoes_prompt,
             is_guessed,
             session,
+            user: body.user,
             envelope,
             wordings,
             misfits,

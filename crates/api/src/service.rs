@@ -200,9 +200,9 @@ impl<B: Backend> Service<B> {
     }
 
     fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
-        head.tenant()?;
+        let tenant = head.tenant()?;
         let describe = |name: &str| {
-            let served = self.resolve(Some(name))?;
+            let served = self.resolve(tenant, Some(name))?;
             let parent = (served.sense == Sense::Adapter).then_some(&served.model.name);
             let window = window(&served);
             Ok::<_, ApiError>(match head.dialect {

@@ -45,6 +45,8 @@ struct Fields<'a> {
     model: Option<String>,
     cache_salt: Option<String>,
     stream: Option<bool>,
+    #[serde(borrow)]
+    user: Option<&'a RawValue>,
     /// The rest are llama.cpp's. A negative limit is none.
     n_predict: Option<i64>,
     max_tokens: Option<i64>,
@@ -60,6 +62,7 @@ struct Read {
     prompt: Prompt,
     is_streamed: bool,
     most_output: u32,
+    user: Option<String>,
 }
 
 /// Fails if the model has engines, and all are known to lack the task.
@@ -119,7 +122,7 @@ impl<B: Backend> Service<B> {
         room.hold(3 * bytes.len() + STREAM_BYTES)?;
         let (service, body, account) = (self.clone(), bytes.clone(), room.account.clone());
         let read = move || service.read_task(task, tenant, &body);
-        let Read { served, namespace, prompt, is_streamed, most_output } = match bytes.len() {
+        let Read { served, namespace, prompt, is_streamed, most_output, user } = match bytes.len() {
             ..=LIGHT_BYTES => read()?,
             _ => account.turns.on_thread(Line::Parse, patience, read).await?,
         };
@@ -130,6 +133,7 @@ impl<B: Backend> Service<B> {
             )));
         }
         let model = served.model.clone();
+        tally.note_user(user);
         tally.prepared(arrived, &model, None);
         tally.most_output = most_output;
         // A batch may be far longer than the window, so any engine's will do.
@@ -182,7 +186,7 @@ impl<B: Backend> Service<B> {
         }
         let fields: Fields = serde_json::from_slice(body)
             .map_err(|error| ApiError::bad_request(format!("the body is not valid: {error}")))?;
-        let served = self.resolve_keyed(fields.model.as_deref())?;
+        let served = self.resolve_keyed(&tenant, fields.model.as_deref())?;
         check_tenant(&served, &tenant)?;
         check_task(self.backend.catalog(&served.model).as_deref(), task, &served.model)?;
         let mut namespace = Namespace { tenant, salt: fields.cache_salt.unwrap_or_default() };
@@ -203,6 +207,8 @@ impl<B: Backend> Service<B> {
         let limit = fields.n_predict.or(fields.max_tokens).and_then(|it| u32::try_from(it).ok());
         let most_output = if is_infill { limit.unwrap_or(u32::MAX) } else { 0 };
         let is_streamed = is_infill && fields.stream == Some(true);
-        Ok(Read { served, namespace, prompt, is_streamed, most_output })
+        let user = fields.user.filter(|it| it.get().len() <= quillpath_prompt::MAX_NAME_BYTES);
+        let user = user.and_then(|it| serde_json::from_str(it.get()).ok());
+        Ok(Read { user, served, namespace, prompt, is_streamed, most_output })
     }
 }

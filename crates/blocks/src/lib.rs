@@ -98,6 +98,7 @@ pub struct Permit {
 pub struct Found {
     /// The tokens that were loaded for the job, its slices included.
     pub loaded: TokenSources,
+    pub loaded_at: Option<quillpath_core::Time>,
     /// The tokens that the engine did not have to compute, when it last began on the job.
     pub cached: Option<u32>,
 }

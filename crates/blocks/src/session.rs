@@ -318,6 +318,7 @@ impl<H: Host> Session<'_, H> {
         let mut found = request.permit.found.lock();
         found.loaded.peer += tokens(copied);
         found.loaded.store += tokens(loaded - copied);
+        found.loaded_at = (loaded > 0).then(quillpath_node::clock::now).or(found.loaded_at);
         found.cached = Some(cached);
         self.mover.metrics.loaded(copied, loaded - copied);
     }

@@ -20,8 +20,8 @@ use crate::{BadRequest, Dialect, ToolAlias, chat_format};
 
 const MAX_STOP_STRINGS: usize = 64;
 const MAX_STOP_BYTES: usize = 1024;
-/// For a salt, a model's name and a session's id, which outlive the body.
-const MAX_NAME_BYTES: usize = 1024;
+/// For a salt, a model's name and a session's or a user's id, which outlive the body.
+pub const MAX_NAME_BYTES: usize = 1024;
 
 /// The endpoint that a body was sent to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +57,8 @@ pub struct Body {
     pub answers: u32,
     /// `prompt_cache_key`, or Anthropic's `metadata.user_id`.
     pub session: Option<String>,
+    /// `safety_identifier`, `user` or `metadata.user_id`.
+    pub user: Option<String>,
     /// For the Responses API, the tools whose calls have to be converted back.
     pub aliases: Vec<ToolAlias>,
     /// For the Responses API, the members that the response repeats, as JSON with no braces.
@@ -243,6 +245,7 @@ impl Reader<'_> {
         let option = |name| Ok(fields.read_inner(["stream_options", name], flag)?.unwrap_or(false));
         let user = || fields.get("metadata").and_then(Record::of)?.get("user_id");
         let session = fields.get("prompt_cache_key").or_else(user);
+        let user = fields.get("safety_identifier").or_else(|| fields.get("user")).or_else(user);
         Ok(Body {
             model: fields.read("model", name)?,
             stream: fields.read("stream", flag)?.unwrap_or(false),
@@ -257,6 +260,7 @@ impl Reader<'_> {
             },
             answers: choices.saturating_mul(prompts as i64).clamp(1, u32::MAX.into()) as u32,
             session: session.and_then(|session| name(session).ok()),
+            user: user.and_then(|user| name(user).ok()),
             aliases,
             echo,
             content: Arc::new(Content {

@@ -46,7 +46,7 @@ mod turns;
 mod unpooled;
 mod whole;
 
-pub use body::{Body, Kind, StreamOptions};
+pub use body::{Body, Kind, MAX_NAME_BYTES, StreamOptions};
 pub use cost::{peak_bytes, rendering_bytes};
 pub use counting::Counting;
 pub use date::Day;

@@ -7,8 +7,10 @@ mod logs;
 mod names;
 mod process;
 mod status;
+mod table;
 mod tenant;
 mod up;
+mod usage;
 
 use std::process::ExitCode;
 

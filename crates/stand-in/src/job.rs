@@ -76,6 +76,7 @@ pub struct PrefillJob {
     pub shared_to: usize,
     /// `fast` is left at zero: it is whatever remains at the end.
     pub got: TokenSources,
+    pub fetched_at: Option<Time>,
     /// The tokens that were computed for it since it arrived, by whichever job or worker.
     pub own_tokens: usize,
     /// The time that it has lost to the worker's want of CPU.
@@ -135,6 +136,7 @@ impl PrefillJob {
             planning: Planning::new(now),
             shared_to: 0,
             got: TokenSources::default(),
+            fetched_at: None,
             own_tokens: 0,
             lag: Duration::ZERO,
             passed_by: 0,

@@ -282,6 +282,7 @@ impl<K: Kernel> Worker<K> {
         }
         let reports = job.got.computed / UNREPORTED_TOKENS;
         job.note_blocks(start, piece);
+        job.fetched_at = piece.source.map(|_| now).or(job.fetched_at);
         if job.got.computed / UNREPORTED_TOKENS > reports {
             self.out.update(job.ticket, Update::Computed(job.got.computed));
         }
@@ -332,6 +333,9 @@ impl<K: Kernel> Worker<K> {
         let mut answer = Answer { seed, unsent: job.output, pin: job.pin, timing };
         let tokens = answer.take_due(now);
         let token_time = answer.timing.gap();
+        if let Some(at) = job.fetched_at {
+            self.out.update(job.ticket, Update::Fetched(now - at));
+        }
         self.out.update(job.ticket, Update::Began { sources, tokens, token_time, own });
         self.decoder.carry_on(now, job.ticket, answer, &mut self.cache);
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use quillpath_trace::Trace;
 use tokio::sync::Notify;
 
 #[derive(Clone, Default)]
@@ -12,6 +13,7 @@ pub struct Meter(Arc<Shared>);
 struct Shared {
     reading: Mutex<Reading>,
     job_closed: Notify,
+    trace: Option<Trace>,
 }
 
 #[derive(Default)]
@@ -36,6 +38,14 @@ pub struct JobMeter {
 }
 
 impl Meter {
+    pub(super) fn of(trace: Option<Trace>) -> Self {
+        Self(Arc::new(Shared { trace, ..Shared::default() }))
+    }
+
+    pub fn trace(&self) -> Option<&Trace> {
+        self.0.trace.as_ref()
+    }
+
     pub fn open_job(&self) -> JobMeter {
         let mut reading = self.0.reading.lock();
         let is_racing = reading.has_races && reading.open_jobs > 0;
@@ -76,6 +86,10 @@ impl Meter {
 impl JobMeter {
     fn job(&self) -> MappedMutexGuard<'_, Job> {
         MutexGuard::map(self.meter.0.reading.lock(), |it| &mut it.jobs[self.place])
+    }
+
+    pub fn trace(&self) -> Option<&Trace> {
+        self.meter.trace()
     }
 
     /// Replaces the job's count.

@@ -1,6 +1,7 @@
-//! Accounts for each request's work, in its tenant's limits, the metrics and the log.
+//! Accounts for each request's work, in its tenant's limits, the metrics, the log and traces.
 
 pub mod batches;
+mod entry;
 pub mod guess;
 pub mod limits;
 mod log;
@@ -14,6 +15,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quillpath_trace::Exporter;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -25,6 +27,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 pub struct Metering {
     log: Option<Arc<RequestLog>>,
+    exporter: Option<Arc<Exporter>>,
     unsettled: TaskTracker,
     /// The router has stopped waiting for its requests.
     pub closing: CancellationToken,
@@ -36,7 +39,9 @@ impl Metering {
     pub fn new(log: Option<&Path>) -> anyhow::Result<Arc<Self>> {
         let (unsettled, closing, closed) = Default::default();
         let log = log.map(RequestLog::open).transpose()?;
-        Ok(Arc::new(Self { log, unsettled, closing, closed }))
+        let version = quillpath_node::release::current().to_string();
+        let exporter = Exporter::from_environment(version)?.map(Arc::new);
+        Ok(Arc::new(Self { log, exporter, unsettled, closing, closed }))
     }
 
     pub async fn watch_log(&self) -> ! {
@@ -54,6 +59,9 @@ impl Metering {
         _ = timeout(SETTLING_TIME, self.unsettled.wait()).await;
         if let Some(log) = &self.log {
             log.close().await;
+        }
+        if let Some(exporter) = self.exporter.clone() {
+            _ = tokio::task::spawn_blocking(move || exporter.close(SETTLING_TIME)).await;
         }
     }
 }

@@ -119,7 +119,7 @@ pub struct Served<'a> {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(into = "&str")]
 pub enum Outcome {
     Answered,
     /// Refused with 429.
@@ -133,6 +133,19 @@ pub enum Outcome {
     /// The client left first.
     #[default]
     Cancelled,
+}
+
+impl From<Outcome> for &str {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Answered => "answered",
+            Outcome::Busy => "busy",
+            Outcome::NoWorker => "no_worker",
+            Outcome::Invalid => "invalid",
+            Outcome::Failed => "failed",
+            Outcome::Cancelled => "cancelled",
+        }
+    }
 }
 
 impl Outcome {

@@ -9,13 +9,14 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::quota::Measure;
 use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Tenant, Time};
-use serde::Serialize;
+use quillpath_trace::Trace;
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Metering;
 use super::batches::DoubtfulBatch;
+use super::entry::Entry;
 use super::meter::Meter;
 use super::prompt::PromptCount;
 use super::streamed::{StreamedText, has_token};
@@ -58,32 +59,13 @@ pub struct Tally {
     pub most_output: u32,
     /// When the body's last byte was read.
     arrived: Time,
-    /// Only if there is a log.
+    /// Only if there is a log or a trace.
     entry: Option<Box<Entry>>,
     /// These are held here because a tally lasts exactly as long as its request.
     pub room: Option<Reservation>,
     pub watch: Option<Watch>,
     pub permit: Option<Permit>,
     pub batch: Option<DoubtfulBatch>,
-}
-
-/// A line of the log.
-#[derive(Default, Serialize)]
-struct Entry {
-    time: String,
-    id: String,
-    tenant: String,
-    session: Option<String>,
-    endpoint: String,
-    model: Option<String>,
-    worker: Option<String>,
-    outcome: Outcome,
-    cause: Option<&'static str>,
-    prompt_tokens: TokenSources,
-    output_tokens: u32,
-    router_ms: Option<f64>,
-    first_token_ms: Option<f64>,
-    total_ms: f64,
 }
 
 fn millis_since(time: Time) -> f64 {
@@ -94,18 +76,11 @@ impl Tally {
     pub fn open<B>(service: &Service<B>, path: &str, suffix: &str, head: &Head) -> Self {
         service.observer.received();
         let metering = service.api.metering.clone();
-        // Without a valid key there is nobody to bill, and anybody could fill the disk.
-        let entry =
-            head.tenant.as_ref().ok().filter(|_| metering.log.is_some()).map(|tenant| Entry {
-                id: head.request_id().to_owned(),
-                tenant: tenant.to_string(),
-                endpoint: [path, suffix].concat(),
-                session: head.session.clone(),
-                ..Entry::default()
-            });
+        let entry = metering.entry([path, suffix], head, &service.api.tenants);
+        let meter = entry.as_ref().map(|it| Meter::of(it.trace.clone()));
         Self {
             observer: service.observer.clone(),
-            meter: entry.is_some().then(|| (Meter::default(), metering.unsettled.token())),
+            meter: meter.map(|it| (it, metering.unsettled.token())),
             metering,
             dialect: head.dialect,
             tenant: head.tenant.clone().ok(),
@@ -158,8 +133,15 @@ impl Tally {
     /// Its key may have moved to another tenant while its body came.
     fn serve_as(&mut self, tenant: &Tenant) {
         if self.tenant.as_ref().is_some_and(|it| it.as_str() != tenant.as_str()) {
-            self.entry.iter_mut().for_each(|entry| entry.tenant = tenant.to_string());
+            self.entry.iter_mut().for_each(|entry| entry.pass_to(tenant));
             self.tenant = Some(tenant.clone());
+        }
+    }
+
+    /// Takes the client's name for its own user.
+    pub fn note_user(&mut self, user: Option<String>) {
+        if let Some(entry) = &mut self.entry {
+            entry.user = user;
         }
     }
 
@@ -170,6 +152,7 @@ impl Tally {
             entry.session = entry.session.take().or(session);
             (entry.model, entry.router_ms) =
                 (Some(model.name.clone()), Some(millis_since(arrived)));
+            entry.trace.iter().for_each(Trace::prepared);
         }
     }
 
@@ -196,6 +179,7 @@ impl Tally {
         if let Some(entry) = &mut self.entry {
             entry.worker = Some(answer.worker().to_owned());
             entry.first_token_ms = Some(millis_since(self.arrived));
+            entry.trace.iter().for_each(Trace::began);
         }
     }
 
@@ -296,8 +280,7 @@ impl Tally {
     async fn write_line(&mut self, outcome: Outcome) {
         self.outcome = outcome;
         self.count_last_text();
-        let meter = self.meter(false).filter(|_| self.entry.is_some());
-        let Some((meter, log)) = meter.zip(self.metering.log.clone()) else { return };
+        let Some(meter) = self.meter(false).filter(|_| self.entry.is_some()) else { return };
         if !meter.is_settled() {
             _ = timeout(REPORT_TIME, meter.settled()).await;
         }
@@ -305,9 +288,11 @@ impl Tally {
         self.prompt.ask_engine(&meter).await;
         let prompt_tokens = self.prompt.total(&meter);
         if let Some(entry) = self.finished_entry() {
-            log.add(&Entry { prompt_tokens, ..entry });
+            self.metering.report(entry, prompt_tokens);
         }
-        log.flush().await;
+        if let Some(log) = &self.metering.log {
+            log.flush().await;
+        }
     }
 
     /// Like [`Self::record`], for a stream that ends with an error event.
@@ -346,20 +331,17 @@ impl Tally {
 
     /// All of the request's line but its prompt tokens.
     fn finished_entry(&mut self) -> Option<Entry> {
-        let entry = *self.entry.take()?;
+        let mut entry = *self.entry.take()?;
         // Clients put their users' ids in a session's name.
         let digest = |session: &str| {
             let hash = Sha256::new().chain_update(&entry.tenant).chain_update([0xff]);
             hex::encode(&hash.chain_update(session).finalize()[..8])
         };
-        Some(Entry {
-            time: format!("{:.3}", jiff::Timestamp::now()),
-            session: entry.session.as_deref().map(digest),
-            outcome: self.outcome,
-            output_tokens: self.output_tokens,
-            total_ms: millis_since(self.arrived),
-            ..entry
-        })
+        entry.session = entry.session.as_deref().map(digest);
+        entry.time = format!("{:.3}", jiff::Timestamp::now());
+        (entry.outcome, entry.output_tokens) = (self.outcome, self.output_tokens);
+        entry.total_ms = millis_since(self.arrived);
+        Some(entry)
     }
 }
 
@@ -383,14 +365,14 @@ impl Drop for Tally {
         self.close_permit();
         let Some((meter, _unsettled)) = self.meter.take() else { return };
         let mut permit = self.permit.take();
-        let line = self.finished_entry().zip(self.metering.log.clone());
+        let line = self.finished_entry().map(|entry| (entry, self.metering.clone()));
         let mut prompt = std::mem::take(&mut self.prompt);
         let settle = move |prompt_tokens: TokenSources| {
             if let Some(permit) = &mut permit {
                 permit.charge(Measure::ComputedTokens, prompt_tokens.computed.into());
             }
-            if let Some((entry, log)) = line {
-                log.add(&Entry { prompt_tokens, ..entry });
+            if let Some((entry, metering)) = line {
+                metering.report(entry, prompt_tokens);
             }
         };
         if meter.is_settled() && !prompt.needs_engine(&meter) {

@@ -30,6 +30,7 @@ const PART_BYTES: usize = 1 << 15;
 pub struct Listing {
     /// By their hash, so that the time a lookup takes says nothing about them.
     pub keys: HashMap<KeyHash, Arc<str>>,
+    pub key_names: HashMap<KeyHash, Arc<str>>,
     pub tenants: HashMap<Arc<str>, Settings>,
     pub(super) has_ids: bool,
     /// Each `id_from` whose `id_check` fits.
@@ -93,6 +94,7 @@ pub struct Settings {
     pub share: Share,
     pub limits: Limits,
     pub max_wait: Option<Duration>,
+    pub models: Option<Arc<[String]>>,
     /// A hash of `requests_ended`. A new value ends the requests whose keys have been revoked.
     pub requests_ended: Option<u64>,
 }
@@ -221,11 +223,9 @@ impl Reader<'_> {
         });
         let mut hashes = Vec::with_capacity(keys.len());
         for key in keys {
-            let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
-            let secret = secret.ok_or_else(|| {
-                fault(key, "a key must be a quoted string of ASCII characters, without spaces")
-            })?;
+            let (secret, name) = key_and_name(key)?;
             let hash = hash(secret.as_bytes());
+            listing.key_names.extend(name.map(|name| (hash, name.into())));
             hashes.push(hash);
             if listing.keys.insert(hash, tenant.clone()).is_some() {
                 return Err(fault(key, "this key is listed twice; a key names one tenant"));
@@ -243,6 +243,28 @@ impl Reader<'_> {
         place.insert(settings);
         Ok(())
     }
+}
+
+fn key_and_name<'a>(key: &'a Spanned<DeValue<'a>>) -> Result<(&'a str, Option<&'a str>), Fault> {
+    let (secret, name) = match key.get_ref() {
+        DeValue::Table(table) => {
+            let [secret, name] = ["key", "name"].map(|it| table.get(it)?.get_ref().as_str());
+            // A name goes into the log.
+            let is_safe = |(secret, name): (&str, &str)| !name.is_empty() && !name.contains(secret);
+            if table.len() != 2 || !secret.zip(name).is_some_and(is_safe) {
+                let form = r#"{ key = "KEY", name = "NAME" }"#;
+                return Err(fault(
+                    key,
+                    &format!("expected {form}, with a name that hides the key"),
+                ));
+            }
+            (secret, name)
+        }
+        other => (other.as_str(), None),
+    };
+    let unsendable =
+        || fault(key, "a key must be a quoted string of ASCII characters, without spaces");
+    Ok((secret.filter(|it| is_sendable(it)).ok_or_else(unsendable)?, name))
 }
 
 /// Only the ratios of weights have a meaning, but the scheduler's thresholds suit a weight of 1. So
@@ -307,6 +329,13 @@ fn entry<'a, T>(
                     _ => return Err(wrong("`priority` must be \"interactive\" or \"batch\"")),
                 };
             }
+            "models" => {
+                let names = value.get_ref().as_array().and_then(|list| {
+                    list.iter().map(|it| it.get_ref().as_str().map(String::from)).collect()
+                });
+                found.models =
+                    Some(names.ok_or_else(|| wrong("`models` must be a list, as in [\"MODEL\"]"))?);
+            }
             "max_wait_s" => {
                 let wait = number(value.get_ref())
                     .map(Duration::from_secs_f32)
@@ -322,7 +351,7 @@ fn entry<'a, T>(
             _ => {
                 let limits = Measure::ALL.map(Measure::setting).join(", ");
                 let problem = format!(
-                    "unknown setting; a tenant has keys, id, id_check, id_from, requests_ended, weight, priority, max_wait_s, {limits}"
+                    "unknown setting; a tenant has keys, id, id_check, id_from, requests_ended, models, weight, priority, max_wait_s, {limits}"
                 );
                 return Err(fault(setting, &problem));
             }

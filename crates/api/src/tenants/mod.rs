@@ -238,6 +238,15 @@ impl Tenants {
         self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.max_wait
     }
 
+    /// The only names of models that the tenant may use, if it is kept to some.
+    pub fn models(&self, tenant: &Tenant) -> Option<Arc<[String]>> {
+        self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.models.clone()
+    }
+
+    pub fn key_name(&self, key: &[u8]) -> Option<Arc<str>> {
+        self.file.as_ref()?.1.read().key_names.get(&hash(key)).cloned()
+    }
+
     /// `None` if the tenant has no limit at all.
     pub fn limits(&self, tenant: &Tenant) -> Option<Limits> {
         let limits = self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.limits;

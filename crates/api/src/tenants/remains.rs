@@ -87,6 +87,10 @@ impl Reader<'_> {
     }
 
     fn assign(&mut self, path: &[&str], is_table: bool) {
+        // A named key's table is a part of the list.
+        if self.entry.is_in_keys && matches!(path, ["key" | "name"]) && !is_table {
+            return;
+        }
         let name = match path {
             _ if self.is_under_own_heading => None,
             [.., name] if is_table => Some(*name),

@@ -265,7 +265,11 @@ impl RelayJob {
     }
 
     fn send_head(&self, status: u16, content_type: String, cached: u32) {
-        let sources = self.found().loaded.with_counts(self.relay.prompt_tokens, cached);
+        let found = self.found();
+        let sources = found.loaded.with_counts(self.relay.prompt_tokens, cached);
+        if let Some(at) = found.loaded_at {
+            self.router.send(self.id, Update::Fetched(quillpath_node::clock::now() - at));
+        }
         self.router.send(self.id, Update::RelayHead { status, content_type, sources });
     }
 

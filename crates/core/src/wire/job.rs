@@ -131,6 +131,9 @@ pub enum Update {
     },
     /// The job's bridge is draining, so its stream should move. It goes on meanwhile.
     Leaving,
+    /// The job got its last block from a peer or a store so long ago. It comes just before the answer
+    /// begins, and is only for the request's trace.
+    Fetched(Duration),
 }
 
 impl Update {

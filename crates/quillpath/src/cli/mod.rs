@@ -12,7 +12,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
-use crate::{demo, names, process, status, tenant, up};
+use crate::{demo, names, process, status, tenant, up, usage};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -59,6 +59,9 @@ Example:
     /// Add, list or remove tenants, or replace their keys
     #[command(subcommand, after_help = tenant::EXAMPLES)]
     Tenant(tenant::Command),
+    /// Sum request logs by tenant, key, model and day
+    #[command(after_help = usage::EXAMPLES)]
+    Usage(usage::Args),
     /// Delete one tenant's blocks from every tier and memo, disk included
     #[command(after_help = names::PURGE_EXAMPLES)]
     Purge(names::PurgeArgs),
@@ -113,6 +116,7 @@ impl Command {
             }),
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Tenant(command) => process::on_one_thread(tenant::run(command)),
+            Self::Usage(args) => usage::run(&args),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
             Self::Router(args) => process::as_router(quillpath_router::run(*args)),

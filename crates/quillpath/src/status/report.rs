@@ -9,6 +9,8 @@ use quillpath_router::admin::Status;
 use quillpath_router::metrics::{Interval, Shares, Tokens};
 use quillpath_router::monitor::{Cluster, Level, ModelStatus, NodeStatus, State};
 
+use crate::table::write_rows;
+
 /// Rows in the tables of nodes and of tenants. `--json` lists every node.
 const NODE_ROWS: usize = 20;
 const BUSIEST_ROWS: usize = 3;
@@ -237,32 +239,18 @@ fn write_tenants(f: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
     )
 }
 
-/// A longer cell sticks out. `format!` panics at a width of over 65,535.
-const WIDEST_COLUMN: usize = 200;
-
 fn write_table<const N: usize>(
     f: &mut Formatter<'_>,
     heads: [&str; N],
     rows: impl Iterator<Item = [String; N]>,
 ) -> fmt::Result {
-    let mut rows: Vec<_> = rows.map(|row| row.map(|cell| printable(&cell))).collect();
+    let mut rows = Vec::from_iter(rows);
     if rows.is_empty() {
         return Ok(());
     }
     rows.insert(0, heads.map(String::from));
-    let widths: [_; N] = std::array::from_fn(|at| {
-        rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0).min(WIDEST_COLUMN)
-    });
     writeln!(f)?;
-    for row in &rows {
-        write!(f, "{:<1$}", row[0], widths[0])?;
-        row.iter()
-            .zip(widths)
-            .skip(1)
-            .try_for_each(|(cell, width)| write!(f, "  {cell:>width$}"))?;
-        writeln!(f)?;
-    }
-    Ok(())
+    write_rows(f, 1, &rows)
 }
 
 fn date(unix: u64) -> String {

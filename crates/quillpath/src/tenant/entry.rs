@@ -2,7 +2,7 @@
 
 use quillpath_api::tenants::file::hash;
 use quillpath_core::{Fingerprint, TenantId};
-use toml_edit::{Array, Item, RawString, TableLike, Value};
+use toml_edit::{Array, InlineTable, Item, RawString, TableLike, Value};
 
 pub struct Entry<'a> {
     pub name: &'a str,
@@ -21,7 +21,11 @@ impl<'a> Entry<'a> {
     }
 
     /// In a list of several lines it gets its own, after any comment on the last key.
-    pub fn push_key(&mut self, key: &str) {
+    pub fn push_key(&mut self, key: &str, name: Option<&str>) {
+        let key = match name {
+            Some(name) => InlineTable::from_iter([("key", key), ("name", name)]).into(),
+            None => Value::from(key),
+        };
         let keys = self.keys();
         let mut tail = String::new();
         if let Some(last) = keys.iter_mut().last() {
@@ -35,7 +39,7 @@ impl<'a> Entry<'a> {
         };
         let last_prefix = keys.iter().last().map(|last| text(last.decor().prefix()));
         let indent = last_prefix.and_then(|it| it.rsplit_once('\n')).map_or("  ", |it| it.1);
-        keys.push_formatted(Value::from(key).decorated(format!("{comments}\n{indent}"), ""));
+        keys.push_formatted(key.decorated(format!("{comments}\n{indent}"), ""));
         keys.set_trailing(format!("\n{end}"));
     }
 
@@ -43,7 +47,7 @@ impl<'a> Entry<'a> {
     pub fn revoke_older(&mut self, is_revoked: impl Fn(&str) -> bool) {
         let keys = self.keys();
         for at in (0..keys.len().saturating_sub(1)).rev() {
-            if !keys.get(at).and_then(Value::as_str).is_some_and(&is_revoked) {
+            if !keys.get(at).and_then(secret).is_some_and(&is_revoked) {
                 continue;
             }
             let gone = keys.remove(at);
@@ -62,7 +66,7 @@ impl<'a> Entry<'a> {
 
     /// Ties `id` to the name and the keys as they are now.
     pub fn sign(&mut self, id: TenantId) {
-        let keys = self.keys().iter().filter_map(Value::as_str);
+        let keys = self.keys().iter().filter_map(secret);
         let mut keys = Vec::from_iter(keys.map(|key| hash(key.as_bytes())));
         if self.written_id() != Some(id) {
             self.set("id", &id.to_string());
@@ -85,6 +89,10 @@ impl<'a> Entry<'a> {
         }
         self.settings.insert(setting, new.into());
     }
+}
+
+fn secret(key: &Value) -> Option<&str> {
+    key.as_inline_table().map_or(Some(key), |named| named.get("key"))?.as_str()
 }
 
 fn text(raw: Option<&RawString>) -> &str {

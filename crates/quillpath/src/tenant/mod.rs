@@ -14,7 +14,7 @@ use clap::Subcommand;
 use quillpath_api::tenants::file::{self, Listing, some_of};
 use quillpath_api::tenants::migration::{OldCaches, Plan, id_source};
 use quillpath_api::tenants::{KEY_BYTES, KEY_PREFIX};
-use quillpath_core::{IdBasis, TenantId, TenantTag};
+use quillpath_core::{IdBasis, KeyHash, TenantId, TenantTag};
 
 use self::entry::Entry;
 use self::locked::LockedFile;
@@ -30,7 +30,13 @@ Examples:
 #[derive(Subcommand)]
 pub enum Command {
     /// Add a tenant, making the file if need be, and print its key
-    Add(Named),
+    Add {
+        #[command(flatten)]
+        tenant: Named,
+        /// What the request log calls the key
+        #[arg(long, value_name = "NAME")]
+        key_name: Option<String>,
+    },
     /// Replace a tenant's keys with a new one, and print it. The tenant keeps its cache
     Rotate(Rotation),
     /// Tie a tenant's id to the keys that you have given it by hand, so that they reach its cache
@@ -91,7 +97,10 @@ pub struct Rotation {
     /// Make no new key, and revoke all but the last one listed
     #[arg(long, conflicts_with = "only")]
     drop_old: bool,
-    /// Revoke only this key
+    /// What the request log calls the new key [default: the name of the key that it replaces]
+    #[arg(long, value_name = "NAME", conflicts_with = "drop_old")]
+    key_name: Option<String>,
+    /// Revoke only this key, or those of this name
     #[arg(long, value_name = "KEY")]
     only: Option<String>,
     /// Also end the open requests of the tenant's revoked keys
@@ -101,7 +110,7 @@ pub struct Rotation {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Add(tenant) => add(&tenant),
+        Command::Add { tenant, key_name } => add(&tenant, key_name.as_deref()),
         Command::Rotate(rotation) => rotate(&rotation),
         Command::Keep(tenant) => keep(&tenant),
         Command::Remove { tenant, routers } => remove(&tenant, &routers).await,
@@ -144,7 +153,7 @@ fn new_id() -> Result<TenantId> {
     Ok(TenantId::new(u64::from_le_bytes(random()?)))
 }
 
-fn add(Named { name, file }: &Named) -> Result<()> {
+fn add(Named { name, file }: &Named, key_name: Option<&str>) -> Result<()> {
     ensure!(
         !name.is_empty() && name.trim() == name && !name.contains(char::is_control),
         "a name must not be empty, have white space at an end or hold control characters"
@@ -156,7 +165,7 @@ fn add(Named { name, file }: &Named) -> Result<()> {
     );
     let (key, id) = (new_key()?, new_id()?);
     let text = text::add(&file.text, name, |entry| {
-        entry.push_key(&key);
+        entry.push_key(&key, key_name);
         entry.sign(id);
     })?;
     file.draft(text)?.commit()?;
@@ -181,20 +190,25 @@ fn sign(file: &LockedFile, entry: &mut Entry<'_>, id: TenantId) {
 }
 
 fn rotate(rotation: &Rotation) -> Result<()> {
-    let Rotation { tenant: Named { name, file }, keep_old, drop_old, only, end_requests } =
+    let Rotation { tenant: Named { name, file }, keep_old, drop_old, key_name, only, end_requests } =
         rotation;
     let file = LockedFile::open(&file.path)?;
     let (id, basis) = (id_in_force(&file, name)?, file.tenant(name)?.basis);
-    if let Some(key) = only {
-        let owner = file.listing.keys.get(&file::hash(key.as_bytes()));
-        ensure!(owner.is_some_and(|it| **it == *name), "--only is not one of {name:?}'s keys");
-    }
+    let name_of = |key: &KeyHash| file.listing.key_names.get(key).map(|name| &**name);
+    let is_chosen = |key: &KeyHash| {
+        only.as_deref()
+            .is_none_or(|it| file::hash(it.as_bytes()) == *key || name_of(key) == Some(it))
+    };
+    let chosen = Vec::from_iter(file.keys_of(name).into_iter().filter(is_chosen));
+    ensure!(only.is_none() || !chosen.is_empty(), "--only is not one of {name:?}'s keys");
+    let inherited = chosen.iter().map(name_of).reduce(|one, other| one.filter(|_| one == other));
+    let key_name = key_name.as_deref().or(inherited.flatten());
     let key = (!drop_old).then(new_key).transpose()?;
     let mut stale_id = None;
     let text = text::edit_one(&file.text, name, |entry| {
         stale_id = entry.written_id().filter(|&written| written != id);
-        key.iter().for_each(|key| entry.push_key(key));
-        entry.revoke_older(|old| !keep_old && only.as_deref().is_none_or(|it| it == old));
+        key.iter().for_each(|key| entry.push_key(key, key_name));
+        entry.revoke_older(|old| !keep_old && is_chosen(&file::hash(old.as_bytes())));
         if basis != IdBasis::Bare {
             sign(&file, entry, id);
         }

@@ -130,7 +130,7 @@ mod tests {
 
     fn rotated(text: &str, revoked: &[&str]) -> String {
         let rotate = |entry: &mut Entry| {
-            entry.push_key("new");
+            entry.push_key("new", None);
             entry.revoke_older(|key| revoked.contains(&key));
             entry.set("id", "7");
         };
@@ -183,7 +183,7 @@ mod tests {
             ("# a\r\n", format!("# a\n\n{entry}").replace('\n', "\r\n")),
             ("tenants = {}\n", "tenants = { \"a b\" = { keys = [\"new\"] } }\n".to_owned()),
         ] {
-            assert_eq!(add(old, "a b", |entry| entry.push_key("new")).unwrap(), new);
+            assert_eq!(add(old, "a b", |entry| entry.push_key("new", None)).unwrap(), new);
         }
     }
 

@@ -18,6 +18,7 @@ use quillpath_routing::{
     self as routing, AttemptId, Command, Demands, Head, Input, Obstacle, Output, Pool, Query,
     Route, Surroundings,
 };
+use quillpath_trace::Choice;
 use smallvec::SmallVec;
 use tokio::task::coop::cooperative;
 
@@ -154,14 +155,16 @@ impl Driver {
                 // A long backlog must not keep other tasks waiting.
                 None => cooperative(poll_fn(|task| self.poll_input(task))).await,
             };
+            let mut looked_at = None;
             if self.state.may_route(&input) {
+                looked_at = self.context.request.trace().map(|_| clock::now());
                 // Boxed, as the next is, so that an open stream carries no room for it.
                 Box::pin(self.look_around()).await;
             }
             let output = self.state.step(input, &mut self.context);
             self.context.stalled = self.context.shared.stalls.total();
             while let Some(command) = self.state.next_command() {
-                unsent = Box::pin(self.obey(command)).await.err().or(unsent);
+                unsent = Box::pin(self.obey(command, looked_at)).await.err().or(unsent);
             }
             let piece = match output {
                 None => continue,
@@ -225,7 +228,7 @@ impl Driver {
     }
 
     /// The error names an attempt whose worker left before it could start.
-    async fn obey(&mut self, command: Command) -> Result<(), AttemptId> {
+    async fn obey(&mut self, command: Command, looked_at: Option<Time>) -> Result<(), AttemptId> {
         let context = &mut self.context;
         match command {
             Command::Start(id, route) => {
@@ -236,8 +239,12 @@ impl Driver {
                 if context.tries_besides(Some(id)).computed == 0 {
                     context.ended.cached = anywhere.max(at_worker);
                 }
-                let job = context.begin(route, &self.state).await;
-                context.jobs.push((id, job.ok_or(id)?));
+                let job = context.begin(route, &self.state).await.ok_or(id)?;
+                if let Some(trace) = context.request.trace() {
+                    let took = looked_at.map_or(Duration::ZERO, |it| clock::now() - it);
+                    trace.chose(Choice { took, worker: &job.worker.name, at_worker, anywhere });
+                }
+                context.jobs.push((id, job));
             }
             // A bridge that takes a stream over goes on without them.
             Command::SendPrompt(id, _, ping) if !context.has_tokens => {
@@ -258,6 +265,8 @@ impl Driver {
             Command::Choose(id) => {
                 if self.worker.is_none() {
                     self.earlier = context.tries_besides(Some(id));
+                } else if let Some(trace) = context.request.trace() {
+                    trace.began();
                 }
                 if let Some(job) = context.job(id) {
                     self.worker.get_or_insert_with(|| job.worker.name.clone());

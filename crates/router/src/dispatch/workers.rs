@@ -237,6 +237,15 @@ impl Watcher for Workers {
                 _ = worker.jobs.lock().open.get_mut(&id).map(|job| job.set_computed(tokens));
                 return;
             }
+            Update::Fetched(ago) => {
+                _ = worker
+                    .meters
+                    .lock()
+                    .get(&id)
+                    .and_then(|it| it.trace())
+                    .map(|it| it.fetched(ago));
+                return;
+            }
             Update::Cancelled { computed } => {
                 worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.raise(computed));
             }

@@ -137,7 +137,11 @@ impl Holder {
         for output in worker.take_outputs() {
             match output {
                 // Simulated routers keep no accounts.
-                Output::Update(_, quillpath_core::wire::Update::Computed(_)) => {}
+                Output::Update(
+                    _,
+                    quillpath_core::wire::Update::Computed(_)
+                    | quillpath_core::wire::Update::Fetched(_),
+                ) => {}
                 Output::Update((Caller(router), job), update) => {
                     post.send((router / POOLS) as NodeId, Message::Update(job, update));
                 }

@@ -1,0 +1,85 @@
+//! What the log and a trace say of a request.
+
+use std::sync::Arc;
+
+use quillpath_core::Tenant;
+use quillpath_core::wire::TokenSources;
+use quillpath_trace::{Ending, Trace};
+use serde::Serialize;
+
+use super::Metering;
+use crate::Outcome;
+use crate::head::Head;
+use crate::tenants::Tenants;
+
+/// A line of the log.
+#[derive(Default, Serialize)]
+pub(super) struct Entry {
+    pub time: String,
+    id: String,
+    trace_id: Option<String>,
+    pub tenant: String,
+    key: Option<Arc<str>>,
+    pub user: Option<String>,
+    pub session: Option<String>,
+    endpoint: String,
+    pub model: Option<String>,
+    pub worker: Option<String>,
+    pub outcome: Outcome,
+    pub cause: Option<&'static str>,
+    prompt_tokens: TokenSources,
+    pub output_tokens: u32,
+    pub router_ms: Option<f64>,
+    pub first_token_ms: Option<f64>,
+    pub total_ms: f64,
+    #[serde(skip)]
+    pub trace: Option<Trace>,
+}
+
+impl Metering {
+    /// `None` unless there is a log or an exporter. Without a valid key there is nobody to bill, and
+    /// anybody could fill the disk.
+    pub(super) fn entry(&self, path: [&str; 2], head: &Head, tenants: &Tenants) -> Option<Entry> {
+        let is_wanted = self.log.is_some() || self.exporter.is_some();
+        let tenant = head.tenant.as_ref().ok().filter(|_| is_wanted)?;
+        let endpoint = path.concat();
+        let trace = self.exporter.as_ref().map(|it| it.begin(&endpoint, head.engine_headers()));
+        Some(Entry {
+            id: head.request_id().to_owned(),
+            trace_id: trace.as_ref().map(Trace::id).or_else(|| head.trace_id().map(String::from)),
+            tenant: tenant.to_string(),
+            key: head.key_name(tenants),
+            endpoint,
+            session: head.session.clone(),
+            trace,
+            ..Entry::default()
+        })
+    }
+
+    pub(super) fn report(&self, entry: Entry, prompt_tokens: TokenSources) {
+        if let Some(trace) = &entry.trace {
+            let outcome = entry.outcome.into();
+            let has_failed =
+                matches!(entry.outcome, Outcome::Busy | Outcome::NoWorker | Outcome::Failed);
+            trace.end(Ending {
+                tenant: &entry.tenant,
+                model: entry.model.as_deref(),
+                outcome,
+                error: has_failed.then(|| entry.cause.unwrap_or(outcome)),
+                cached_tokens: prompt_tokens.cached(),
+                computed_tokens: prompt_tokens.computed,
+                output_tokens: entry.output_tokens,
+            });
+        }
+        if let Some(log) = &self.log {
+            log.add(&Entry { prompt_tokens, ..entry });
+        }
+    }
+}
+
+impl Entry {
+    /// The name that its key had was the other tenant's to give.
+    pub fn pass_to(&mut self, tenant: &Tenant) {
+        (self.tenant, self.key) = (tenant.to_string(), None);
+    }
+}

@@ -1,0 +1,136 @@
+//! `quillpath usage`: sums request logs.
+
+mod lines;
+
+use std::collections::{HashMap, HashSet};
+use std::io::{ErrorKind, Write, stdout};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+
+use self::lines::{Line, Sources, Text};
+use crate::table::write_rows;
+
+pub const EXAMPLES: &str = "\
+Examples:
+  quillpath usage requests.log requests.log.1.gz
+  quillpath usage --by tenant,user --csv requests.log > usage.csv";
+
+const SUMS: [&str; 6] =
+    ["requests", "answered", "refused", "cached_tokens", "computed_tokens", "output_tokens"];
+/// Ends each name in a row's key. No UTF-8 text has it.
+const END: u8 = 0xff;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Routers' --request-log files, plain or compressed by gzip or zstd. - is standard input
+    #[arg(required = true, value_name = "FILE")]
+    logs: Vec<PathBuf>,
+    /// What has a row of its own. Days are in UTC
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "tenant,key,model,day")]
+    by: Vec<Column>,
+    /// Print CSV in place of a table
+    #[arg(long)]
+    csv: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Column {
+    Tenant,
+    Key,
+    User,
+    Model,
+    Day,
+}
+
+impl Column {
+    fn of<'a>(self, line: &'a Line<'_>) -> Option<&'a str> {
+        let text = |it: &'a Option<Text<'_>>| it.as_ref().map(|it| &*it.0);
+        match self {
+            Self::Tenant => Some(&line.tenant.0),
+            Self::Key => text(&line.key),
+            Self::User => text(&line.user),
+            Self::Model => text(&line.model),
+            Self::Day => line.day(),
+        }
+    }
+
+    fn name(&self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().to_owned()
+    }
+}
+
+fn counts(line: &Line<'_>) -> [u64; SUMS.len()] {
+    let Sources { fast, peer, store, computed } = line.prompt_tokens;
+    [
+        1,
+        (line.outcome.0 == "answered").into(),
+        matches!(&*line.outcome.0, "busy" | "no_worker").into(),
+        [fast, peer, store].map(u64::from).iter().sum(),
+        computed.into(),
+        line.output_tokens.into(),
+    ]
+}
+
+fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
+    let mut sums = HashMap::<Vec<u8>, [u64; SUMS.len()]>::new();
+    let (mut seen, mut key) = (HashSet::new(), Vec::new());
+    let mut add = |line: &Line<'_>| {
+        key.clear();
+        for column in by {
+            key.extend_from_slice(column.of(line).unwrap_or_default().as_bytes());
+            key.push(END);
+        }
+        match sums.get_mut(&key) {
+            Some(sums) => sums.iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more),
+            None => _ = sums.insert(key.clone(), counts(line)),
+        }
+    };
+    for log in logs {
+        let (path, shown) = (if log == "-" { Path::new("/dev/stdin") } else { log }, log.display());
+        let unreadable = || format!("cannot read {shown}");
+        let file = path.metadata().with_context(unreadable)?;
+        ensure!(seen.insert((file.dev(), file.ino())), "{shown} is given twice");
+        let damage = lines::read(path, &mut add).with_context(unreadable)?;
+        if let Some(first) = damage.first {
+            eprintln!("Damaged lines in {shown}: {}. The first is line {first}.", damage.lines);
+        }
+    }
+    let row = |(key, sums): (Vec<u8>, [u64; SUMS.len()])| {
+        let names = key.split(|&it| it == END).take(by.len());
+        let names = names.map(|it| String::from_utf8_lossy(it).into_owned());
+        Vec::from_iter(names.chain(sums.map(|it| it.to_string())))
+    };
+    let mut rows = Vec::from_iter(sums.into_iter().map(row));
+    rows.sort_unstable();
+    Ok(rows)
+}
+
+/// Clients choose some names, and a spreadsheet runs a cell that begins like a formula.
+fn inert(cell: &str) -> String {
+    let start = cell.trim_start().chars().next().unwrap_or(' ');
+    let is_live = "=+-@＝＋－＠".contains(start) || cell.starts_with(['\t', '\r', '\n', '\'']);
+    if is_live { format!("'{cell}") } else { cell.to_owned() }
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let mut rows = sum(args)?;
+    rows.insert(0, args.by.iter().map(Column::name).chain(SUMS.map(String::from)).collect());
+    let bytes = if args.csv {
+        // Quoted, since some spreadsheets also part cells at semicolons or tabs.
+        let mut builder = csv::WriterBuilder::new();
+        let mut out = builder.quote_style(csv::QuoteStyle::NonNumeric).from_writer(Vec::new());
+        rows.iter().try_for_each(|row| out.write_record(row.iter().map(|it| inert(it))))?;
+        out.into_inner()?
+    } else {
+        let mut text = String::new();
+        write_rows(&mut text, args.by.len(), &rows)?;
+        text.into_bytes()
+    };
+    match stdout().write_all(&bytes) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.context("cannot write to standard output"),
+    }
+}

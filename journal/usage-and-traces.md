@@ -1,0 +1,23 @@
+# Who used what, and traces
+
+**The problem.** The log gave only a tenant, so an operator could not tell whose key or user had run up a bill, and had to sum it with scripts of their own. A router passed `traceparent` on, and exported nothing.
+
+## Naming a key
+
+| Option | Verdict |
+|---|---|
+| Log a few digits of the key's hash | It needs no setting, but a short key could be guessed from the log, and nobody knows a key by its hash |
+| A second table from names to keys | Each key would be written twice, and revoking by hand would miss one |
+| **`{ key = …, name = … }` in the list of keys** | Chosen. The name goes with its key, and is no part of the tenant's id, so naming a key keeps the cache |
+
+A file with a mistake is read line by line to see which keys it still has. That reader took `key =` for another setting, and would have revoked every named key after any typo. It has a test.
+
+A tenant that is kept to some models gets the same 403 for one that does not exist, since an adapter's name can be another tenant's business.
+
+## Spans
+
+`tracing-opentelemetry` was weighed and not built. A stage is no lexical scope here, and its layer would run for each poll of a stream. The log's entry already follows a request from its head to its last byte, and exists only when wanted. So the trace lives in it, and calls the SDK directly.
+
+Only a worker knows when a fetch ended. It could export a span itself, but then thousands of workers would each need an exporter and a trusted clock. It sends one small update with the age of its last fetched block, in the same write as its first token, and only if it fetched.
+
+Both of OTLP's transports are built in. HTTP is the standard's default, and llm-d's and SMG's guides use gRPC.

@@ -1,0 +1,159 @@
+"""An operator can see who used what, and can keep a tenant to some models."""
+
+import csv
+import gzip
+import io
+import json
+
+import pytest
+from clients import quillpath
+from cluster import eventually, request
+from tenancy import cached, list_keys, send, takes, tenant
+
+PROMPT = list(range(1, 101))
+
+
+def serve(nodes):
+    router = nodes.router()
+    nodes.worker(), nodes.ready()
+    return router, nodes.folder / f"{router.name}.requests"
+
+
+def usage(*arguments):
+    done = quillpath("usage", "--csv", *arguments)
+    assert done.returncode == 0, done
+    return list(csv.reader(io.StringIO(done.stdout)))[1:], done.stderr
+
+
+def line(day="2027-01-05", outcome="answered", **fields):
+    sources = {"fast": 1, "peer": 2, "store": 4, "computed": 8}
+    usual = {"time": f"{day}T11:52:10.214Z", "tenant": "acme", "model": "coder"}
+    counts = {"outcome": outcome, "prompt_tokens": sources, "output_tokens": 16}
+    return json.dumps(usual | counts | fields).encode() + b"\n"
+
+
+def test_a_routers_log_is_summed_by_key_and_user_in_every_api(nodes):
+    first = tenant(nodes, "add", "acme", "--key-name", "laptop")
+    second = tenant(nodes, "rotate", "acme", "--keep-old", "--key-name", "ci")
+    router, log = serve(nodes)
+    for key, user in [(first, "ann"), (first, "ann"), (second, "bob")]:
+        assert send(router, key, PROMPT, 3, user=user).status == 200
+    day = json.loads(log.read_text().splitlines()[0])["time"][:10]
+    assert usage("--by", "tenant,key,user,model", log)[0] == [
+        ["acme", "ci", "bob", "stand-in", "1", "1", "0", "96", "4", "3"],
+        ["acme", "laptop", "ann", "stand-in", "2", "2", "0", "96", "104", "6"],
+    ]
+    table = [it.split() for it in quillpath("usage", log).stdout.splitlines()]
+    assert table[0][:5] == ["tenant", "key", "model", "day", "requests"]
+    assert ["acme", "laptop", "stand-in", day] in [it[:4] for it in table]
+    turns = [{"role": role, "content": "word " * 900} for role in ["user", "assistant"] * 9]
+    for count, user in [(13, "cy"), (15, "di"), (17, "ed")]:
+        named = {"messages": turns[:count], "metadata": {"user_id": user}}
+        assert send(router, first, None, path="/v1/messages", **named).status == 200
+    send(router, first, None, path="/v1/responses", input="hi", safety_identifier="flo")
+    assert [it[0] for it in usage("--by", "user", log)[0]] == [
+        "ann",
+        "bob",
+        "cy",
+        "di",
+        "ed",
+        "flo",
+    ]
+    assert first not in log.read_text()
+
+
+def test_a_named_key_keeps_its_cache_outlasts_a_typo_and_passes_its_name_on(nodes):
+    list_keys(nodes, acme=["sk-a", "sk-b", "sk-c"])
+    router, log = serve(nodes)
+    cached(router, "sk-a", PROMPT)
+    named = 'keys = [\n{ key = "sk-a", name = "one" },\n{ name = "two", key = "sk-b" },\n"sk-c"]'
+    list_keys(nodes, acme=named.replace('"sk-c"', "") + "\nweigth = 2")
+    eventually(lambda: not takes(router, "sk-c"), "the bad file to be read")
+    assert takes(router, "sk-a") and takes(router, "sk-b")
+    list_keys(nodes, acme=named)
+    key = tenant(nodes, "rotate", "acme", "--only", "two")
+    eventually(lambda: takes(router, key), "the new key")
+    assert takes(router, "sk-a") and takes(router, "sk-c") and not takes(router, "sk-b")
+    assert cached(router, key, PROMPT) == 96
+    assert json.loads(log.read_text().splitlines()[-1])["key"] == "two"
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        'keys = [{ key = "sk-secret" }]',
+        'keys = [{ key = "sk-secret", name = "my sk-secret" }]',
+        'keys = [{ key = "sk-secret", name = "a", models = [] }]',
+        'keys = ["sk-secret"]\nmodels = "coder"',
+    ],
+)
+def test_a_mistake_in_a_name_or_in_models_is_placed_and_shows_no_key(nodes, settings):
+    list_keys(nodes, acme=settings)
+    done = quillpath("tenant", "check", "--tenants", nodes.tenants)
+    assert done.returncode == 1 and "line " in done.stderr and "sk-secret" not in done.stderr
+
+
+def test_a_tenant_that_is_kept_to_some_models_neither_uses_nor_sees_others(nodes):
+    list_keys(nodes, acme='keys = ["a"]\nmodels = ["coder"]', other=["o"])
+    router = nodes.router("--model-alias", "claude=coder", "--model-alias", "gpt=secret")
+    engines = [nodes.engine(model=name) for name in ("coder", "secret")]
+    [nodes.bridge(engine) for engine in engines], nodes.ready()
+
+    def listed(key):
+        models = request(f"{router.url}/v1/models", None, {"x-api-key": key}).text
+        return {it["id"] for it in json.loads(models)["data"]}
+
+    assert listed("a") == {"coder", "claude"} and len(listed("o")) == 4
+    assert [send(router, "a", [1], model=it).status for it in ("coder", "claude")] == [200, 200]
+    chat = {"messages": [{"role": "user", "content": "hi"}]}
+    paths = ["/v1/chat/completions", "/v1/messages", "/v1/messages/count_tokens", "/tokenize"]
+    asks = [(it, chat) for it in paths]
+    asks += [(it, {"input": "hi"}) for it in ("/v1/responses", "/v1/embeddings")]
+    for path, body in asks:
+        for model in ("secret", "gpt", "missing"):
+            answer = send(router, "a", None, path=path, model=model, **body)
+            assert answer.status == 403 and "only these models: coder" in answer.body, path
+    assert not engines[1].seen and send(router, "o", [1], model="secret").status == 200
+
+
+SAVED = {
+    "plain": lambda it: it,
+    "windows": lambda it: b"\xef\xbb\xbf" + it.replace(b"\n", b"\r\n\r\n").rstrip(),
+    "gzip": lambda it: gzip.compress(it[:99]) + gzip.compress(it[99:]),
+}
+
+
+@pytest.mark.parametrize("form", SAVED)
+def test_a_log_gives_the_same_sums_however_it_was_saved(tmp_path, form):
+    log = tmp_path / "log"
+    log.write_bytes(SAVED[form](line() + line(outcome="busy") + line("2027-01-06", key="é")))
+    first = ["acme", "", "coder", "2027-01-05", "2", "1", "1", "14", "16", "32"]
+    second = ["acme", "é", "coder", "2027-01-06", "1", "1", "0", "7", "8", "16"]
+    assert usage(log) == ([first, second], "")
+
+
+def test_damaged_lines_are_counted_and_hide_no_others(tmp_path):
+    damaged = [line()[:50] + b"\n", b"\xff\n", b"x" * (3 << 20) + b"\n", line("today"), b"\0" * 99]
+    log = tmp_path / "log"
+    log.write_bytes(line() + line().join(damaged) + line() + line()[:-9])
+    [row], errors = usage(log)
+    assert row[4] == "6" and f"{log}: 6. The first is line 2." in errors
+
+
+def test_a_file_that_cannot_be_summed_is_named_and_nothing_is_printed(tmp_path):
+    good, bad = tmp_path / "good", tmp_path / "bad"
+    good.write_bytes(line())
+    files = [line().decode().encode("utf-16"), b"a,b\n1,2\n", gzip.compress(line() * 9)[:-12]]
+    for contents in files:
+        bad.write_bytes(contents)
+        done = quillpath("usage", good, bad)
+        assert done.returncode == 1 and str(bad) in done.stderr and not done.stdout
+    assert "twice" in quillpath("usage", good, good).stderr
+
+
+def test_no_name_is_a_formula_in_a_spreadsheet_or_a_command_in_a_terminal(tmp_path):
+    names, log = ["=1+1", "+a", "-2", "@b", "\t=c", " =d", "'e"], tmp_path / "log"
+    log.write_bytes(b"".join(line(user=it) for it in [*names, 'a;"b",\n\x1b[2J']))
+    rows, _ = usage("--by", "user", log)
+    assert {it[0] for it in rows} == {f"'{it}" for it in names} | {'a;"b",\n\x1b[2J'}
+    assert "\x1b" not in quillpath("usage", "--by", "user", log).stdout
