@@ -8,11 +8,12 @@ import socket
 import hpack
 import pytest
 from clients import expected
-from fleet import in_background, key, known_bug, pair, promise
+from fleet import in_background, key, pair, promise
 
-DATA, HEADERS, SETTINGS, PING, GOAWAY = 0, 1, 4, 6, 7
-END_STREAM, END_HEADERS = 1, 4
+DATA, HEADERS, SETTINGS, PING, GOAWAY, WINDOW_UPDATE = 0, 1, 4, 6, 7, 8
+END_STREAM, END_HEADERS, PADDED = 1, 4, 8
 PROMPT, TOKENS = [1, 2, 3], 50
+BODY = json.dumps({"prompt": PROMPT, "max_tokens": TOKENS, "stream": True}).encode()
 
 
 def frame(kind, flags, stream, payload=b""):
@@ -31,6 +32,7 @@ class Gateway:
     def __init__(self, link, reader):
         self.link, self.reader, self.numbers = link, reader, itertools.count(1, 2)
         self.data, self.ended, self.pongs = collections.defaultdict(bytes), set(), 0
+        self.granted = collections.Counter()
         link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0))
 
     def take_numbers(self, count):
@@ -43,6 +45,8 @@ class Gateway:
             payload = self.reader.read(int.from_bytes(header[:3]))
             promise(kind != GOAWAY, payload)
             self.pongs += kind == PING
+            if kind == WINDOW_UPDATE:
+                self.granted[stream] += int.from_bytes(payload)
             if kind == DATA:
                 self.data[stream] += payload
                 if flags & END_STREAM:
@@ -57,9 +61,8 @@ class Gateway:
 
     def begin_answer(self):
         stream = next(self.numbers)
-        body = json.dumps({"prompt": PROMPT, "max_tokens": TOKENS, "stream": True}).encode()
         self.link.sendall(frame(HEADERS, END_HEADERS, stream, head(key("acme"))))
-        self.link.sendall(frame(DATA, END_STREAM, stream, body))
+        self.link.sendall(frame(DATA, END_STREAM, stream, BODY))
         self.read_until(lambda: self.data[stream])
         return stream
 
@@ -115,13 +118,27 @@ def test_a_client_that_takes_no_resets_is_not_read_until_it_does(gateway):
         assert gateway.text_of(stream) == expected(PROMPT, TOKENS)
 
 
-@known_bug("small_late_frames_end_connection")
-def test_an_answer_outlasts_small_pieces_of_bodies_that_are_no_longer_wanted(gateway):
+@pytest.mark.parametrize(("piece", "trailers"), [(b"{", 0), (b"", 0), (b"{", 1)])
+def test_an_answer_outlasts_small_pieces_of_bodies_that_are_no_longer_wanted(
+    gateway, piece, trailers
+):
     answer, malformed = gateway.begin_answer(), head({"content-length": "x"})
     for _ in range(40):
         requests = (
-            frame(HEADERS, END_HEADERS, it, malformed) + frame(DATA, 0, it, b"{")
+            frame(HEADERS, END_HEADERS, it, malformed)
+            + frame(DATA, 0, it, piece)
+            + frame(HEADERS, END_HEADERS | END_STREAM, it) * trailers
             for it in gateway.take_numbers(100)
         )
         gateway.deliver(b"".join(requests))
     assert gateway.text_of(answer) == expected(PROMPT, TOKENS)
+
+
+def test_a_body_in_tiny_padded_pieces_is_answered_and_gets_its_windows_back(gateway):
+    [stream] = gateway.take_numbers(1)
+    pieces = [b""] * 200 + [bytes([it]) for it in BODY]
+    padded = b"".join(frame(DATA, PADDED, stream, b"\x09" + it + bytes(9)) for it in pieces)
+    gateway.deliver(frame(HEADERS, END_HEADERS, stream, head(key("acme"))) + padded)
+    gateway.read_until(lambda: gateway.granted[stream] == 10 * len(pieces))
+    gateway.deliver(frame(DATA, END_STREAM, stream))
+    assert gateway.text_of(stream) == expected(PROMPT, TOKENS)

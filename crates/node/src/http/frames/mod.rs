@@ -4,6 +4,7 @@
 //! tables in which it keeps streams and frames.
 
 mod paced;
+mod pieces;
 
 use std::collections::VecDeque;
 
@@ -181,6 +182,22 @@ fn table_update(size: u32) -> Vec<u8> {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Header {
+    length: usize,
+    kind: u8,
+    flags: u8,
+    stream: u32,
+}
+
+impl Header {
+    fn read(bytes: &[u8]) -> Option<Self> {
+        let [a, b, c, kind, flags, stream @ ..] = *bytes.first_chunk::<HEADER_BYTES>()?;
+        let length = u32::from_be_bytes([0, a, b, c]) as usize;
+        Some(Self { length, kind, flags, stream: u32::from_be_bytes(stream) & (u32::MAX >> 1) })
+    }
+}
+
 struct Frame {
     kind: u8,
     flags: u8,
@@ -210,9 +227,7 @@ impl Scanner {
                     let taken = bytes.len().min(HEADER_BYTES - self.filled);
                     self.header[self.filled..][..taken].copy_from_slice(&bytes[..taken]);
                     self.filled += taken;
-                    if let (HEADER_BYTES, [a, b, c, ..]) = (self.filled, self.header) {
-                        self.to_skip = u32::from_be_bytes([0, a, b, c]) as usize;
-                    }
+                    self.to_skip = self.whole_header().map_or(0, |it| it.length);
                     taken
                 }
                 _ if self.filled == HEADER_BYTES && self.header[3] == SETTINGS => {
@@ -225,13 +240,17 @@ impl Scanner {
                 }
             };
             bytes = &bytes[taken..];
-            if self.filled == HEADER_BYTES && self.to_skip == 0 {
+            if let (0, Some(Header { kind, flags, stream, .. })) =
+                (self.to_skip, self.whole_header())
+            {
                 self.filled = 0;
-                let [_, _, _, kind, flags, stream @ ..] = self.header;
-                let stream = u32::from_be_bytes(stream) & (u32::MAX >> 1);
                 found(Frame { kind, flags, stream, table: self.table.take() });
             }
         }
+    }
+
+    fn whole_header(&self) -> Option<Header> {
+        Header::read(&self.header[..self.filled])
     }
 
     /// What is left of the frame, if it is one of data.

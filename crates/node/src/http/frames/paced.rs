@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
+use super::pieces::Pieces;
 use super::{
     ACK, DATA, END_STREAM, Frame, HEADER_BYTES, HEADERS, PREFACE_BYTES, RST_STREAM, SETTINGS,
     Scanner, TURN_BYTES, Traffic,
@@ -21,6 +22,7 @@ const LONG_FRAME_BYTES: usize = 2048;
 pub struct Paced<'a, S> {
     socket: S,
     traffic: &'a Traffic,
+    pieces: Pieces,
     inbound: Scanner,
     outbound: Scanner,
     /// It has no memory while it is empty.
@@ -33,7 +35,7 @@ impl<'a, S> Paced<'a, S> {
     pub fn new(socket: S, traffic: &'a Traffic) -> Self {
         let inbound = Scanner { to_skip: PREFACE_BYTES, ..Scanner::default() };
         let (outbound, gathered, may_have_more) = Default::default();
-        Self { socket, traffic, inbound, outbound, gathered, may_have_more }
+        Self { socket, traffic, pieces: Pieces::new(), inbound, outbound, gathered, may_have_more }
     }
 }
 
@@ -43,7 +45,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, traffic, inbound, .. } = self.get_mut();
+        let Self { socket, traffic, pieces, inbound, .. } = self.get_mut();
         let state = &mut *traffic.state.lock();
         // The flush wakes it.
         if state.owes_too_much() {
@@ -59,8 +61,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
             bytes @ LONG_FRAME_BYTES.. => (bytes + HEADER_BYTES, 4),
             _ => (state.may_read, 1),
         };
-        let mut limited = socket.take(limit as u64);
-        let read = ready!(Pin::new(&mut limited).poll_read(cx, buffer));
+        let read = ready!(pieces.poll_read(socket.take(limit as u64), cx, buffer));
         // The connection's end waits for a turn of its own, so that a last notice is handed over.
         if buffer.filled().len() == start && state.may_read < TURN_BYTES {
             cx.waker().wake_by_ref();
@@ -115,7 +116,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
         if self.gathered.is_empty() {
             self.gathered.reserve(BUFFER_BYTES / 4);
         }
-        let Self { traffic, outbound, gathered, may_have_more, .. } = self.get_mut();
+        let Self { traffic, pieces, outbound, gathered, may_have_more, .. } = self.get_mut();
         let (mut state, before) = (traffic.state.lock(), gathered.len());
         state.is_unflushed = true;
         for slice in slices {
@@ -124,6 +125,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
                 *may_have_more = kind == DATA;
                 if matches!(kind, HEADERS | RST_STREAM) {
                     state.bodiless.remove(&stream);
+                }
+                if kind == RST_STREAM {
+                    pieces.forget(stream);
                 }
                 if kind == SETTINGS && flags & ACK != 0 {
                     let size = state.table_sizes.pop_front().flatten();
@@ -152,6 +156,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
             // `h2` flushes only between whole frames and heads.
             self.gathered.extend(state.take_continues());
         }
+        ready!(self.poll_gathered(cx))?;
+        self.gathered = self.pieces.take_refunds();
         ready!(self.poll_gathered(cx))?;
         ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
         let mut state = self.traffic.state.lock();
