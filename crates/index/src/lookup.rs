@@ -13,6 +13,10 @@ use super::holders::{Holders, WorkerId};
 use quillpath_core::wire::Slot;
 use quillpath_core::{BlockKey, CHUNK_BLOCKS};
 
+/// In chunks. It bounds what a new prompt's lookup costs. With a third of the stores lost, one hole
+/// in 6,000 is longer.
+const LONGEST_HOLE: usize = 8;
+
 /// Who holds the blocks of one prompt.
 ///
 /// It holds no lock between calls, so events go on being applied. Whatever it credits was held at
@@ -175,12 +179,10 @@ impl<'a> Lookup<'a> {
         }
     }
 
-    /// How far whole chunks in usable stores reach on from block `from`, or `from` if not at all.
-    pub fn stored_to(&self, from: u32, usable: impl Fn(Slot) -> bool) -> u32 {
-        let first = from as usize / CHUNK_BLOCKS;
+    fn is_stored(&self, chunk: usize, usable: impl Fn(Slot) -> bool) -> bool {
         let count = self.keys.len() / CHUNK_BLOCKS;
         let known = self.stores.get_or_init(|| vec![Cell::new(Stores::Unknown); count].into());
-        let is_stored = |&(chunk, known): &(usize, &Cell<Stores>)| match known.get() {
+        known.get(chunk).is_some_and(|known| match known.get() {
             Stores::None => false,
             Stores::Include(store) if usable(store) => true,
             _ => {
@@ -190,9 +192,24 @@ impl<'a> Lookup<'a> {
                     usable(store)
                 })
             }
-        };
-        let chunks = known.iter().enumerate().skip(first).take_while(is_stored).count();
+        })
+    }
+
+    /// How far whole chunks in usable stores reach on from block `from`, or `from` if not at all.
+    pub fn stored_to(&self, from: u32, usable: impl Fn(Slot) -> bool) -> u32 {
+        let first = from as usize / CHUNK_BLOCKS;
+        let chunks = (first..).take_while(|&chunk| self.is_stored(chunk, &usable)).count();
         from.max(((first + chunks) * CHUNK_BLOCKS) as u32)
+    }
+
+    /// The runs of whole chunks in usable stores that follow the chunk of block `hole`.
+    pub fn stored_past(&self, hole: u32, usable: impl Fn(Slot) -> bool) -> Vec<Range<u32>> {
+        let after = |hole: u32| {
+            let mut chunks = (hole as usize / CHUNK_BLOCKS + 1..).take(LONGEST_HOLE);
+            let start = (chunks.find(|&it| self.is_stored(it, &usable))? * CHUNK_BLOCKS) as u32;
+            Some(start..self.stored_to(start, &usable))
+        };
+        std::iter::successors(after(hole), |run| after(run.end)).collect()
     }
 
     /// Each usable store's runs of whole chunks, in blocks, ordered by slot and position.

@@ -208,6 +208,7 @@ fn stores_are_credited_by_whole_chunks_that_need_not_start_the_prompt() {
         [10, 320, 320, 325]
     );
     assert_eq!(lookup.stored_to(100, |slot| slot == Slot(1)), 192);
+    assert_eq!(lookup.stored_past(10, |slot| slot == Slot(1)), [64..192, 256..320]);
     assert_eq!(
         lookup.store_ranges(|_| true),
         [(Slot(1), 64..192), (Slot(1), 256..320), (Slot(2), 128..256)]

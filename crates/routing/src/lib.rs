@@ -318,7 +318,7 @@ impl Pool {
             true => 0,
             false => self.history.lock().computed(query.now, query.keys),
         };
-        Survey { shared_to, is_of_engines: true, ..survey }
+        Survey { shared_to, past_holes: 0, is_of_engines: true, ..survey }
     }
 
     fn book_copy(&self, source: Slot, blocks: u32) {

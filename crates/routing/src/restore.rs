@@ -23,7 +23,8 @@ impl Pool {
         plan: &mut Plan,
     ) -> u32 {
         let from = (chosen.tokens.fast / BLOCK_TOKENS as u32).max(plan.peer_to);
-        if plan.store_to > from && paces.peer > paces.store && self.catalog().is_none() {
+        let reads = plan.store_to > from || !plan.past_holes.is_empty();
+        if reads && paces.peer > paces.store && self.catalog().is_none() {
             plan.relays = self.relays(query, chosen.slot);
         }
         from

@@ -1,5 +1,7 @@
 //! Where in the fleet one prompt's blocks are, or are about to be.
 
+use std::ops::Range;
+
 use super::Query;
 use super::endpoints::Endpoints;
 use super::in_flight::Producer;
@@ -16,6 +18,8 @@ pub(super) struct Survey {
     pub peer_to: u32,
     /// How far the store reaches on from there.
     pub store_to: u32,
+    /// The blocks that it holds beyond holes.
+    pub past_holes: u32,
     /// How far a cache behind the engines may reach.
     pub shared_to: u32,
     /// Engines pass on only what they hold, and not what they are still computing.
@@ -24,10 +28,10 @@ pub(super) struct Survey {
 
 impl Survey {
     pub fn new(query: &Query<'_>, holders: Vec<(Slot, u32)>, producers: Vec<Producer>) -> Self {
-        let (peer_to, store_to, shared_to, is_of_engines) = Default::default();
-        let mut survey = Self { holders, producers, peer_to, store_to, shared_to, is_of_engines };
-        survey.peer_to = survey.sources().map(|(_, to)| to).max().unwrap_or(0);
-        survey.store_to = query.stored_to(survey.peer_to);
+        let (peer_to, store_to, past_holes, shared_to, is_of_engines) = Default::default();
+        let mut survey =
+            Self { holders, producers, peer_to, store_to, past_holes, shared_to, is_of_engines };
+        survey.shun(query, |_| false);
         survey
     }
 
@@ -36,11 +40,22 @@ impl Survey {
         let others = self.sources().filter(|&(slot, _)| !is_shunned(slot));
         self.peer_to = others.map(|(_, to)| to).max().unwrap_or(0);
         self.store_to = query.stored_to(self.peer_to);
+        self.past_holes =
+            self.runs_past(query, self.store_to).iter().map(|it| it.end - it.start).sum();
+    }
+
+    /// An engine loads only a prefix, so nothing beyond a hole is of use to it.
+    fn runs_past(&self, query: &Query<'_>, hole: u32) -> Vec<Range<u32>> {
+        if self.is_of_engines {
+            return Vec::new();
+        }
+        query.lookup.stored_past(hole, |slot| query.is_credited(slot))
     }
 
     /// The tokens that no node holds or is computing.
     pub fn uncached_tokens(&self, query: &Query<'_>) -> u32 {
-        query.tokens as u32 - self.store_to.max(self.peer_to) * BLOCK_TOKENS as u32
+        query.tokens as u32
+            - (self.store_to.max(self.peer_to) + self.past_holes) * BLOCK_TOKENS as u32
     }
 
     pub fn sources(&self) -> impl Iterator<Item = (Slot, u32)> {
@@ -69,8 +84,10 @@ impl Survey {
             if self.peer_to < peer_to + CHUNK_BLOCKS as u32 { self.shared_to } else { 0 };
         let store_to =
             if paces.store > 0.0 { query.stored_to(peer_to).max(shared_to) } else { peer_to };
-        let [fast, peer, store] =
-            [own, peer_to - own, store_to - peer_to].map(|blocks| blocks * BLOCK_TOKENS as u32);
+        let past_holes =
+            if paces.store > 0.0 && store_to == self.store_to { self.past_holes } else { 0 };
+        let [fast, peer, store] = [own, peer_to - own, store_to - peer_to + past_holes]
+            .map(|blocks| blocks * BLOCK_TOKENS as u32);
         TokenSources { fast, peer, store, computed: query.tokens as u32 - fast - peer - store }
     }
 
@@ -106,14 +123,17 @@ impl Survey {
                 best = (seconds, Some((slot, source, reach)));
             }
         }
+        let from_store = |from| {
+            let store_to = query.stored_to(from);
+            Plan { store_to, past_holes: self.runs_past(query, store_to), ..Plan::default() }
+        };
         match best {
             (seconds, Some((slot, source, peer_to)))
                 if paces.peer > 0.0 && seconds < rest_s(own) =>
             {
-                let store_to = query.stored_to(peer_to);
-                (Plan { peer: Some(source), peer_to, store_to, relays: Vec::new() }, Some(slot))
+                (Plan { peer: Some(source), peer_to, ..from_store(peer_to) }, Some(slot))
             }
-            _ => (Plan { store_to: query.stored_to(own), ..Plan::default() }, None),
+            _ => (from_store(own), None),
         }
     }
 }

@@ -342,7 +342,9 @@ impl PrefillJob {
     pub fn blocks_to_copy(&self) -> (usize, usize) {
         let from = self.position().max(self.shared_to);
         let until = |to: u32| (to as usize).min(self.end()).saturating_sub(from);
-        let planned = |peer: usize| (peer, until(self.plan.store_to).saturating_sub(peer));
+        let later: usize =
+            self.plan.past_holes.iter().map(|it| (until(it.start)..until(it.end)).len()).sum();
+        let planned = |peer: usize| (peer, until(self.plan.store_to).saturating_sub(peer) + later);
         match &self.fetch {
             None => planned(until(self.plan.peer_to)),
             Some(Fetch::Peer(fetch)) => {

@@ -113,8 +113,7 @@ impl PrefillJob {
             fetch.set_lag(self.planning.peer_lag);
             return Fetch::Peer(fetch);
         }
-        let credit = (self.plan.store_to as usize, std::mem::take(&mut self.plan.relays));
-        let mut fetch = StoreFetch::new(now, from..self.end(), credit, sources, out);
+        let mut fetch = StoreFetch::new(now, from..self.end(), &mut self.plan, sources, out);
         self.staging.ranges().for_each(|blocks| fetch.got(blocks));
         Fetch::Store(fetch.into())
     }

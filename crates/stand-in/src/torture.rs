@@ -172,6 +172,7 @@ fn step() -> impl Strategy<Value = Step> {
             peer_to,
             store_to,
             relays: (0..peer_to as usize % 4).map(member).collect(),
+            past_holes: (0..store_to % 3).map(|it| it * 192 + 128..it * 192 + 256).collect(),
         })
     };
     let priorities = [Priority::Accepted, Priority::Interactive, Priority::Batch];

@@ -1,5 +1,6 @@
 //! One request's messages between a router and a worker.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -209,6 +210,9 @@ pub struct Plan {
     pub store_to: u32,
     /// Peers that may read the store for the worker, the least busy first.
     pub relays: Vec<Member>,
+    /// What the store holds beyond a hole at `store_to`, in whole chunks and in order.
+    #[serde(default)]
+    pub past_holes: Vec<Range<u32>>,
 }
 
 /// The conditions on which a worker may take a job.

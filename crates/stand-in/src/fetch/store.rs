@@ -2,7 +2,8 @@
 //!
 //! Chunks are asked for a window at a time, and may arrive in any order. Those that a router
 //! credits are read from the far end backwards, so that the lane can work towards them from the
-//! held prefix. The store may have later ones too, which are read forwards and go first.
+//! held prefix. The store may have later ones too, which are read forwards and go first. A hole
+//! can be computed only from all that comes before it, so a context with holes is read forwards.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use super::{Arrival, Delays, SILENCE, Source, Sources, keys_from};
 use crate::outbox::{Outbox, Output};
 use crate::pace::time_for;
-use quillpath_core::wire::{ChunkRead, FetchId, HomedRead, Member, RelayTerms, ToPeer};
+use quillpath_core::wire::{ChunkRead, FetchId, HomedRead, Member, Plan, RelayTerms, ToPeer};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Span, Time};
 
 /// The store's head start in a race against recomputing is a quarter of the recompute, but at least
@@ -51,6 +52,8 @@ struct Chunk {
     state: State,
     /// A relay did not deliver it, so it is read directly.
     is_direct: bool,
+    /// A router credits some store with it.
+    is_credited: bool,
 }
 
 impl Chunk {
@@ -85,7 +88,7 @@ pub struct StoreFetch {
     /// The position of `chunks[0]`'s first block.
     base: usize,
     chunks: Vec<Chunk>,
-    /// A router credits the store with so many of them.
+    /// A router credits the store with so many of them, but for holes.
     credited: usize,
     /// Even those are read forwards, since something waits for the first of them.
     is_in_order: bool,
@@ -113,10 +116,16 @@ impl StoreFetch {
     pub fn new(
         now: Time,
         wanted: Range<usize>,
-        (stored_to, relays): (usize, Vec<Member>),
+        plan: &mut Plan,
         sources: &Sources<'_>,
         out: &mut Outbox,
     ) -> Self {
+        let relays = std::mem::take(&mut plan.relays);
+        let stored_to = plan.past_holes.last().map_or(plan.store_to, |it| it.end) as usize;
+        let is_credited = |start: usize| {
+            start + CHUNK_BLOCKS <= plan.store_to as usize
+                || plan.past_holes.iter().any(|it| it.contains(&(start as u32)))
+        };
         let base = wanted.start / CHUNK_BLOCKS * CHUNK_BLOCKS;
         let recompute = |blocks: usize| time_for(blocks * BLOCK_TOKENS, sources.paces.compute);
         let head_start = (recompute(wanted.len()) / 4).clamp(LEAST_HEAD_START, SILENCE);
@@ -128,14 +137,16 @@ impl StoreFetch {
             lacking: bits(start, &wanted),
             skip: 0,
             state: if is_hopeless { State::Spent } else { State::Unasked },
-            is_direct: start + CHUNK_BLOCKS > stored_to,
+            is_direct: !is_credited(start),
+            is_credited: is_credited(start) && start + CHUNK_BLOCKS <= wanted.end,
         };
+        let chunks: Vec<_> = (base..wanted.end).step_by(CHUNK_BLOCKS).map(chunk).collect();
         Self {
             id: out.fetch_id(),
             base,
-            chunks: (base..wanted.end).step_by(CHUNK_BLOCKS).map(chunk).collect(),
+            is_in_order: chunks.iter().take(credited).any(|it| !it.is_credited),
+            chunks,
             credited,
-            is_in_order: false,
             head_start,
             reach: stored_to.clamp(wanted.start, wanted.end),
             is_silent: false,
@@ -156,10 +167,10 @@ impl StoreFetch {
 
     /// The blocks that the link is expected to bring.
     pub fn expected_blocks(&self) -> usize {
-        let expected = |(index, chunk): (usize, &Chunk)| {
-            if index < self.credited && !self.is_silent { chunk.coming() } else { chunk.waiting() }
+        let expected = |chunk: &Chunk| {
+            if chunk.is_credited && !self.is_silent { chunk.coming() } else { chunk.waiting() }
         };
-        self.chunks.iter().enumerate().map(|it| expected(it).count_ones() as usize).sum()
+        self.chunks.iter().map(|it| expected(it).count_ones() as usize).sum()
     }
 
     pub fn is_credited(&self, position: usize) -> bool {
@@ -274,12 +285,12 @@ impl StoreFetch {
         relay: Option<FetchId>,
     ) -> HomedRead {
         let chunk = &mut self.chunks[index];
-        let skip = chunk.lacking.trailing_zeros() as usize;
+        let (skip, is_credited) = (chunk.lacking.trailing_zeros() as usize, chunk.is_credited);
         (chunk.skip, chunk.state) = (skip, State::Asked { at, relay });
         let chunk = self.base / CHUNK_BLOCKS + index;
         let keys = keys_from(span, chunk);
         let keys = &keys[..keys.len().min(CHUNK_BLOCKS)];
-        HomedRead(keys[0].short_hash(), ChunkRead::new(chunk, keys, skip, index < self.credited))
+        HomedRead(keys[0].short_hash(), ChunkRead::new(chunk, keys, skip, is_credited))
     }
 
     fn oldest_relayed(&self) -> Option<(Time, FetchId)> {

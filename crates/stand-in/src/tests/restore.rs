@@ -39,6 +39,21 @@ fn reads_that_a_store_leaves_unanswered_as_it_exits_go_to_the_others() {
 }
 
 #[test]
+fn relays_read_past_a_hole_while_the_lane_computes_it() {
+    let context = prompt(&[(1, CONTEXT)]);
+    let ask = |past_holes| {
+        let mut fleet = stored();
+        let key = Namespace::new("acme", "").root(&model()).chain(&context).nth(191).unwrap();
+        let lost = fleet.store.catalog.locate(&wire::ChunkName::Last(key.short_hash()));
+        fleet.store.catalog.discard(lost[0].run);
+        fleet.ask(1, &context, 0, Plan { store_to: 128, past_holes, ..through(&[2, 3, 4]) })
+    };
+    let (unplanned, _) = ask(Vec::new());
+    let (planned, sources) = ask(vec![192..640, 640..CONTEXT / 16]);
+    assert!(planned < 0.55 && unplanned > 0.9, "{planned} {unplanned} {sources:?}");
+}
+
+#[test]
 fn an_idle_lane_computes_the_start_of_a_context_that_would_be_late() {
     let (wait, sources) = stored().ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[]));
     assert_near(wait, CONTEXT as f32 / 90_000.0);
