@@ -66,7 +66,14 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             ToStore::Secret(_) | ToStore::Greet { .. } => {}
             ToStore::Keep { chunks, .. } => _ = restored.keep(chunks),
             ToStore::Provisional(chunk) => _ = restored.write_provisional(chunk),
-            ToStore::Write { chunk, .. } => {
+            ToStore::OfferCopies { chunks, in_use, .. } => {
+                _ = restored.offer_copies(chunks, *in_use);
+            }
+            ToStore::Copy { chunk, in_use: false } => {
+                _ = Catalog::write_copy(false)(&mut restored, chunk);
+                assert_eq!(restored.evicted_blocks(), before.evicted);
+            }
+            ToStore::Write { chunk, .. } | ToStore::Copy { chunk, .. } => {
                 given = chunk.blocks();
                 let run = restored.write(chunk).ok().and_then(|written| written.added);
                 added = run.and_then(|it| restored.whole(it)).map_or(0, |it| it.blocks.len());

@@ -180,6 +180,19 @@ impl Eviction {
         false
     }
 
+    /// Puts a run before all others in the order of eviction.
+    pub fn make_oldest(&mut self, slot: u32) {
+        self.dequeue(slot);
+        let entry = &mut self.entries[slot];
+        let queue = &mut self.accounts[entry.account as usize].queues[usize::from(entry.reused)];
+        let newer = std::mem::replace(&mut queue.oldest, slot);
+        (entry.used, entry.newer, entry.older) = (0, newer, NONE);
+        match self.entries.get_mut(newer) {
+            Some(entry) => entry.older = slot,
+            None => queue.newest = slot,
+        }
+    }
+
     pub fn remove(&mut self, slot: u32) {
         self.unlink(slot);
         let account = self.entries[slot].account as usize;
@@ -291,14 +304,19 @@ impl Eviction {
     }
 
     fn unlink(&mut self, slot: u32) {
-        let Entry { account, newer, older, reused, .. } = self.entries[slot];
+        let Entry { account, reused, .. } = self.entries[slot];
         let (account, blocks) = (&mut self.accounts[account as usize], self.entries[slot].blocks());
         account.runs -= 1;
         account.blocks -= blocks;
         account.reused_blocks -= blocks * u64::from(reused);
         self.blocks -= blocks;
         self.reused_blocks -= blocks * u64::from(reused);
-        let queue = &mut account.queues[usize::from(reused)];
+        self.dequeue(slot);
+    }
+
+    fn dequeue(&mut self, slot: u32) {
+        let Entry { account, newer, older, reused, .. } = self.entries[slot];
+        let queue = &mut self.accounts[account as usize].queues[usize::from(reused)];
         match self.entries.get_mut(newer) {
             Some(entry) => entry.older = older,
             None => queue.newest = older,

@@ -33,6 +33,13 @@ impl InMemory {
                 _ = self.write(&chunk, Catalog::write_provisional);
                 Vec::new()
             }
+            ToStore::OfferCopies { id, chunks, in_use } => {
+                vec![FromStore::Held { id, blocks: self.catalog.offer_copies(&chunks, in_use) }]
+            }
+            ToStore::Copy { chunk, in_use } => {
+                _ = self.write(&chunk, Catalog::write_copy(in_use));
+                Vec::new()
+            }
             ToStore::Write { id, chunk } => match self.write(&chunk, Catalog::write) {
                 Err(Rejected::Detached { held }) => {
                     vec![FromStore::Held { id, blocks: vec![held] }]

@@ -19,7 +19,7 @@ mod runs;
 mod tests;
 
 pub use catalog::{
-    Admit, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
+    Admit, Arrival, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
 };
 pub use head::{Filed, Fingerprint, Head, Origin, Place, Size};
 pub use in_memory::InMemory;

@@ -23,7 +23,7 @@ const NOWHERE: Place = Place { segment: NONE, offset: NONE };
 pub struct RunId(pub u64);
 
 /// Points to a run, and safely outlives it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RunRef {
     pub id: RunId,
     pub(super) slot: u32,

@@ -346,9 +346,9 @@ fn a_full_store_evicts_none_of_its_own_blocks_while_it_has_provisional_ones() {
 #[test]
 fn a_provisional_file_goes_first_even_behind_other_copies() {
     let mut catalog = Catalog::new(1_000_000);
-    for (number, is_provisional) in [(0, false), (1, true)] {
+    for (number, arrival) in [(0, crate::Arrival::FromWorker), (1, crate::Arrival::Provisional)] {
         let file = Filed { number: number.into(), bytes: 100 };
-        catalog.write_filed(&write(&chain(&[number], 1), 0, 0), file, is_provisional).unwrap();
+        catalog.write_filed(&write(&chain(&[number], 1), 0, 0), file, arrival).unwrap();
     }
     lend(&mut catalog, 10..11);
     catalog.evict_file();
@@ -489,4 +489,38 @@ fn one_tenants_short_writes_take_nothing_of_anothers_share() {
     (1_000..21_000).for_each(|seed| _ = write("short", seed, 1));
     assert!(catalog.evicted_blocks() > 0);
     assert!(quiet.iter().all(|keys| catalog.count(keys) == 64));
+}
+
+#[test]
+fn an_idle_copy_takes_only_free_room_and_is_the_first_to_go() {
+    let mut catalog = Catalog::new(40);
+    let chains: Vec<_> = (0..7).map(|n| chain(&[n], 10)).collect();
+    let put = |catalog: &mut Catalog, admit: Admit, n: usize| {
+        admit(catalog, &write(&chains[n], 0, 10)).map(drop)
+    };
+    let holdings = |catalog: &Catalog| Vec::from_iter(chains.iter().map(|it| held(catalog, it)));
+    (0..2).for_each(|n| put(&mut catalog, Catalog::write, n).unwrap());
+    (2..4).for_each(|n| put(&mut catalog, Catalog::write_copy(false), n).unwrap());
+    assert_eq!(put(&mut catalog, Catalog::write_copy(false), 4), Err(Rejected::Full));
+    let offer = |n: usize| [ChunkOffer { name: read(&chains[n], 0).name, label: REUSED }];
+    catalog.offer_copies(&offer(3), false);
+    put(&mut catalog, Catalog::write, 5).unwrap();
+    assert_eq!(holdings(&catalog), [10, 10, 10, 0, 0, 10, 0]);
+    catalog.offer_copies(&offer(2), true);
+    put(&mut catalog, Catalog::write_copy(true), 6).unwrap();
+    assert_eq!(holdings(&catalog), [0, 10, 10, 0, 0, 10, 10]);
+}
+
+#[test]
+fn only_workers_uses_are_passed_on() {
+    let (mut catalog, keys) = (Catalog::new(100), chain(&[1], 20));
+    let offer = [ChunkOffer { name: read(&keys, 0).name, label: REUSED }];
+    catalog.take_used();
+    Catalog::write_copy(true)(&mut catalog, &write(&keys[..10], 0, 10)).unwrap();
+    catalog.offer_copies(&offer, true);
+    assert_eq!(catalog.take_used(), []);
+    let run = catalog.write(&write(&keys, 10, 10)).unwrap().added.unwrap();
+    catalog.read(&read(&keys, 0));
+    catalog.offer_in_use(&offer);
+    assert_eq!(catalog.take_used(), [run; 3]);
 }

@@ -1,5 +1,7 @@
 //! Which store a chunk belongs on.
 
+use std::cmp::Reverse;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ShortHash;
@@ -22,7 +24,20 @@ impl Placement {
     }
 
     pub fn home(&self, first: ShortHash) -> Option<&Member> {
-        self.stores.iter().max_by_key(|store| xxh3_64_with_seed(store.name.as_bytes(), first.0))
+        self.stores.iter().max_by_key(|store| rank(store, first))
+    }
+
+    /// The stores that keep `copies` of a chunk, its home first. Each is the one that would be home
+    /// if the machines of those before it were lost. Only when every machine has one do they share.
+    pub fn keepers(&self, first: ShortHash, copies: usize) -> Vec<&Member> {
+        let mut keepers: Vec<&Member> = Vec::new();
+        for _ in 0..copies.min(self.stores.len()) {
+            let sharers = |store| keepers.iter().filter(|it| machine(it) == machine(store)).count();
+            let others = self.stores.iter().filter(|store| !keepers.contains(store));
+            let next = others.max_by_key(|store| (Reverse(sharers(store)), rank(store, first)));
+            keepers.extend(next);
+        }
+        keepers
     }
 
     pub fn stores(&self) -> &[Member] {
@@ -49,5 +64,32 @@ impl Placement {
             }
         }
         groups
+    }
+}
+
+fn rank(store: &Member, first: ShortHash) -> u64 {
+    xxh3_64_with_seed(store.name.as_bytes(), first.0)
+}
+
+fn machine(store: &Member) -> &str {
+    store.address.rsplit_once(':').map_or("", |(host, _)| host)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_lies_where_readers_go_once_its_homes_machine_is_lost() {
+        let store =
+            |n| Member { name: format!("s{n}").into(), address: format!("h{}:{n}", n / 2).into() };
+        let placement = Placement::new((0..6).map(store).collect());
+        for first in (0..200).map(ShortHash) {
+            let keepers = placement.keepers(first, 2);
+            let lost = placement.stores().iter().filter(|it| machine(it) == machine(keepers[0]));
+            let after = placement.without(&Vec::from_iter(lost.cloned()));
+            assert_eq!(keepers, [placement.home(first).unwrap(), after.home(first).unwrap()]);
+            assert_eq!(placement.keepers(first, 9).len(), 6);
+        }
     }
 }

@@ -78,6 +78,9 @@ impl<K: Kernel> Worker<K> {
         for job in &mut self.jobs {
             if let Some(Fetch::Store(fetch)) = &mut job.fetch {
                 fetch.sent(now, (id, Source::Store), chunk, &records, &mut self.delays);
+                if !records.is_empty() {
+                    fetch.copy_found(id, chunk, &mut self.out);
+                }
             }
         }
     }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use parking_lot::Condvar;
-use quillpath_catalog::{Extract, Filed, Written};
+use quillpath_catalog::{Arrival, Extract, Filed, Written};
 use quillpath_core::chain::Layout;
 use quillpath_core::wire::{BlockName, ChunkRead, ChunkWrite, ToBulk};
 use rustix::io::Errno;
@@ -33,10 +33,16 @@ impl Shard {
             ToBulk::Read { blocks, record_bytes } => self.send_files(link, &blocks, record_bytes),
             ToBulk::Write { block, record_bytes, is_provisional } => {
                 let fill = |file: &File| link.receive_file(file, record_bytes as usize);
-                self.receive_file(&block, record_bytes, is_provisional, fill)
+                let arrival =
+                    if is_provisional { Arrival::Provisional } else { Arrival::FromWorker };
+                self.receive_file(&block, record_bytes, arrival, fill)
+            }
+            ToBulk::WriteCopy { block, record_bytes, in_use } => {
+                let fill = |file: &File| link.receive_file(file, record_bytes as usize);
+                self.receive_file(&block, record_bytes, Arrival::of_copy(in_use), fill)
             }
             ToBulk::Lend { block, record_bytes } => {
-                self.receive_file(&block, record_bytes, false, |file| {
+                self.receive_file(&block, record_bytes, Arrival::FromWorker, |file| {
                     link.receive_file(file, (record_bytes as usize).saturating_sub(DIGEST_BYTES))?;
                     link.send_bytes(&[1])?;
                     link.receive_file(file, DIGEST_BYTES.min(record_bytes as usize))
@@ -115,7 +121,7 @@ impl Shard {
         &self,
         block: &ChunkWrite,
         bytes: u32,
-        is_provisional: bool,
+        arrival: Arrival,
         fill: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
         let Some(_place) = self.gate.enter() else {
@@ -144,7 +150,7 @@ impl Shard {
         drop(state);
 
         let received = (spare.map_or_else(
-            || self.make_disk(bytes, arriving, self.folder.free()?, is_provisional),
+            || self.make_disk(bytes, arriving, self.folder.free()?, !arrival.may_evict()),
             |_| Ok(()),
         ))
         .and_then(|()| self.folder.files.open_to_write(file))
@@ -154,12 +160,14 @@ impl Shard {
             fill(&opened)?;
             owner.map_or(Ok(()), |_| write_tag(&opened, Unused { file, owner }))
         })
-        .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
+        .and_then(|()| {
+            if arrival == Arrival::FromWorker { self.await_parent(block) } else { Ok(()) }
+        });
         let spared = self.update(|state| {
             let at = state.arriving.iter().position(|it| it.file == file);
             state.arriving.swap_remove(at.expect("this write is among them"));
             self.note_seed(state, block);
-            if received.is_err() || !self.admit_file(state, block, file, is_provisional) {
+            if received.is_err() || !self.admit_file(state, block, file, arrival) {
                 // Lent memory that was read too late may have held any tenant's bytes.
                 let owner = owner.filter(|_| received.is_ok());
                 state.pending.unused.push_back(Unused { file, owner });
@@ -205,12 +213,12 @@ impl Shard {
         bytes: u32,
         arriving: Free,
         free: Free,
-        is_provisional: bool,
+        needs_free_room: bool,
     ) -> io::Result<()> {
         let full = || io::Error::from(ErrorKind::StorageFull);
         let lacks_bytes = free.bytes < self.room.spare() + arriving.bytes;
         let lacks_inodes = free.inodes < SPARE_INODES + arriving.inodes;
-        if is_provisional && (lacks_bytes || lacks_inodes) {
+        if needs_free_room && (lacks_bytes || lacks_inodes) {
             return Err(full());
         }
         // What is evicted from the log becomes free disk only when its segment is cleaned. So if
@@ -254,11 +262,11 @@ impl Shard {
         state: &mut State,
         block: &ChunkWrite,
         file: Filed,
-        is_provisional: bool,
+        arrival: Arrival,
     ) -> bool {
         let admitted = match self.refusal(state, block.label.owner) {
             Some(refusals) => Err(Some(refusals)),
-            None => (state.catalog.write_filed(block, file, is_provisional))
+            None => (state.catalog.write_filed(block, file, arrival))
                 .map_err(|why| self.metrics.rejections(why)),
         };
         match admitted {

@@ -150,7 +150,7 @@ impl Leaving<'_> {
                 ancestors.filter(|it| arrived.contains(&it.run.id) && seen.insert(it.run.id)),
             );
         }
-        runs.sort_by_key(|listed| Reverse(listed.last_use));
+        runs.sort_by_key(|listed| (Reverse(listed.last_use), listed.run));
         runs
     }
 }

@@ -6,6 +6,7 @@
 pub mod backup;
 mod bulk;
 mod cleaning;
+mod copies;
 mod files;
 mod folder;
 mod gate;
@@ -16,6 +17,7 @@ mod log;
 mod metrics;
 mod migrate;
 mod owners;
+mod parcel;
 mod peers;
 mod pending;
 mod purging;
@@ -42,6 +44,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Role;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+pub use self::copies::Copies;
 use self::peers::Peers;
 use self::room::available_disk;
 pub use self::room::{blocks_in, default_blocks, disk_bytes, disk_for_each};
@@ -84,6 +87,9 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     pub default_blocks: Option<u64>,
 
+    #[command(flatten)]
+    pub copies: Copies,
+
     /// Let a purge of any tenant erase all converted blocks that name no tenant
     #[arg(long)]
     pub purge_unowned: bool,
@@ -104,7 +110,7 @@ impl Args {
         // A size in bytes says nothing of the memory that as many small blocks would take.
         let max_runs = self.store_bytes.map_or(usize::MAX, |_| memory / 2 / RUN_MEMORY);
         let (is_exact, purges_unowned) = (chosen.is_some(), self.purge_unowned);
-        Ok(Settings { blocks, max_runs, is_exact, purges_unowned })
+        Ok(Settings { blocks, max_runs, is_exact, purges_unowned, copies: self.copies })
     }
 
     /// The longest that the store takes to end after SIGTERM, and a little more.

@@ -33,6 +33,8 @@ pub struct Metrics {
     pub missed_evicted_blocks: Counter,
     pub found_elsewhere: Counter,
     pub handed_over_blocks: Counter,
+    pub copied_bytes: Counter,
+    pub uncopied_runs: Gauge,
     pub new_bytes: Counter,
     pub moved_bytes: Counter,
     pub dropped_retired: Counter,
@@ -127,6 +129,12 @@ impl Metrics {
                 registry,
                 "handed_over_blocks",
                 "Blocks sent to the store that they belong on",
+            ),
+            copied_bytes: plain(registry, "copied_bytes", "Bytes sent to stores that keep copies"),
+            uncopied_runs: plain(
+                registry,
+                "uncopied_runs",
+                "Runs that wait to be offered to a store that keeps copies",
             ),
             new_bytes: plain(registry, "disk_new_bytes", "Bytes written to disk for new blocks"),
             moved_bytes: plain(

@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_catalog::Arrival;
+use quillpath_core::placement::Placement;
 use quillpath_core::wire::{
     ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Member, ToStore,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout;
 
 use quillpath_node::clock;
@@ -51,6 +53,8 @@ pub struct Peers {
     pub stores: watch::Receiver<Vec<Member>>,
     links: Arc<Dialler<ToStore, FromStore>>,
     pub bulk: Arc<BulkPool>,
+    /// Some store may lack copies: its link has ended, or they could not be sent.
+    pub in_doubt: Notify,
     waiting: Mutex<Waiting>,
     requests: AtomicU64,
     /// When these stores were last on the list.
@@ -79,9 +83,9 @@ impl Peers {
                 peers.upgrade().inspect(|peers| peers.heard(store, reply));
             };
             let links = Dialler::new(network.clone(), MAX_LINKS, Box::new(on_reply));
-            let (waiting, requests, departed) = Default::default();
+            let (in_doubt, waiting, requests, departed) = Default::default();
             let bulk = BulkPool::new(network).into();
-            Self { name: name.into(), stores, links, bulk, waiting, requests, departed }
+            Self { name: name.into(), stores, links, bulk, in_doubt, waiting, requests, departed }
         })
     }
 
@@ -91,7 +95,10 @@ impl Peers {
             Some(reply @ (FromStore::Records { id, .. } | FromStore::Held { id, .. })) => {
                 waiting.get(&id).map(|(_, replies)| replies.send(reply));
             }
-            None => waiting.retain(|_, (asked, _)| asked != store),
+            None => {
+                waiting.retain(|_, (asked, _)| asked != store);
+                self.in_doubt.notify_one();
+            }
         }
     }
 
@@ -101,6 +108,15 @@ impl Peers {
 
     pub fn others(&self) -> Vec<Member> {
         self.stores.borrow().iter().filter(|store| store.name != self.name).cloned().collect()
+    }
+
+    /// Where chunks belong, counting this store even if routers do not list it just now.
+    pub fn placement(&self) -> Placement {
+        let mut stores = self.stores.borrow().clone();
+        if stores.iter().all(|store| store.name != self.name) {
+            stores.push(Member { name: self.name.clone(), address: "".into() });
+        }
+        Placement::new(stores)
     }
 
     /// Notes that the list has changed from `before`.
@@ -166,6 +182,17 @@ impl Peers {
         self.count(store, chunks.len(), request).await.ok()
     }
 
+    /// Like [`Self::offer`], for a store that keeps copies.
+    pub async fn offer_copies(
+        &self,
+        store: &Member,
+        chunks: &[ChunkOffer],
+        in_use: bool,
+    ) -> Result<Vec<u8>, NoOffer> {
+        let request = |id| ToStore::OfferCopies { id, chunks: chunks.to_vec(), in_use };
+        self.count(store, chunks.len(), request).await
+    }
+
     async fn count(
         &self,
         store: &Member,
@@ -180,7 +207,11 @@ impl Peers {
         }
     }
 
-    pub fn write(&self, store: &Member, write: ChunkWrite) {
-        self.links.send(clock::now(), store.clone(), ToStore::Provisional(write));
+    pub fn write(&self, store: &Member, chunk: ChunkWrite, arrival: Arrival) {
+        let message = match arrival {
+            Arrival::Provisional => ToStore::Provisional(chunk),
+            _ => ToStore::Copy { chunk, in_use: arrival.may_evict() },
+        };
+        self.links.send(clock::now(), store.clone(), message);
     }
 }

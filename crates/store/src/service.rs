@@ -11,10 +11,11 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use super::copies::Copier;
 use super::peers::Peers;
 use super::reader::{Reply, nothing};
 use super::shard::{MAX_QUEUED_BYTES, Shard, State};
-use super::twins::Twins;
+use super::twins::{Twins, extend};
 use super::{handover, leaving};
 use quillpath_node::link::{Listener, Receiver, Sender};
 
@@ -49,6 +50,7 @@ impl Service {
             tokio::select! {
                 () = stop => {}
                 () = handover::rebalance(&self.shard, &self.peers) => {}
+                () = Copier::new(&self.shard, &self.peers).run() => {}
             }
             self.is_leaving.store(true, Ordering::Relaxed);
             if !limit.is_zero() {
@@ -93,7 +95,8 @@ impl Service {
                 twins.inspect(|it| it.redirect_reads(shard, &mut chunks));
                 self.search(id, shard.read(id, chunks, reply), reply);
             }
-            ToStore::Find { id, chunks } => {
+            ToStore::Find { id, mut chunks } => {
+                twins.inspect(|it| it.redirect_reads(shard, &mut chunks));
                 shard.read(id, chunks, reply).iter().for_each(|it| reply(nothing(id, it.chunk)));
             }
             ToStore::Offer { id, mut chunks } => {
@@ -101,24 +104,39 @@ impl Service {
                 reply(FromStore::Held { id, blocks: shard.offer_in_use(&chunks) });
             }
             ToStore::HandOver { id, chunks } => {
-                // Workers' writes keep most of the queue.
-                let takes =
-                    self.is_open_once(|it| it.pending.bytes() <= MAX_QUEUED_BYTES / 4).await;
-                // Trouble with the disk may pass, so it is met with silence, and the other asks again.
-                if takes || self.is_leaving.load(Ordering::Relaxed) {
-                    let blocks = if takes { shard.offer(&chunks) } else { Vec::new() };
-                    reply(FromStore::Held { id, blocks });
-                }
+                self.answer_offer(id, reply, || shard.offer(&chunks, false)).await;
+            }
+            ToStore::OfferCopies { id, chunks, in_use } => {
+                let count = || {
+                    let mut counts = shard.offer(&chunks, in_use);
+                    shard.decline_gone(&chunks, &mut counts);
+                    counts
+                };
+                self.answer_offer(id, reply, count).await;
             }
             ToStore::Keep { id, home, chunks } => {
                 reply(FromStore::Held { id, blocks: self.keep(&home, &chunks).await });
             }
-            ToStore::Provisional(_) if !shard.state.lock().takes_copies => {}
+            ToStore::Provisional(_) | ToStore::Copy { in_use: false, .. }
+                if !shard.state.lock().takes_copies => {}
             ToStore::Provisional(chunk) => _ = shard.write(chunk, Catalog::write_provisional),
+            // A store cannot check records, so a copy replaces none.
+            ToStore::Copy { chunk, in_use } => extend(shard, &chunk, Catalog::write_copy(in_use)),
             ToStore::Write { id, chunk } => match twins {
                 Some(twins) => twins.write(shard, id, chunk, reply),
                 None => shard.write_for_worker(id, chunk, reply),
             },
+        }
+    }
+
+    /// Answers another store's offer, once there is room for the writes.
+    async fn answer_offer(&self, id: FetchId, reply: &Reply, count: impl FnOnce() -> Vec<u8>) {
+        // Workers' writes keep most of the queue.
+        let takes = self.is_open_once(|it| it.pending.bytes() <= MAX_QUEUED_BYTES / 4).await;
+        // Trouble with the disk may pass, so it is met with silence, and the other asks again.
+        if takes || self.is_leaving.load(Ordering::Relaxed) {
+            let blocks = if takes { count() } else { Vec::new() };
+            reply(FromStore::Held { id, blocks });
         }
     }
 

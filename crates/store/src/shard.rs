@@ -19,11 +19,12 @@ use quillpath_catalog::{Admit, Catalog, Rejected, RunId, RunRef};
 use quillpath_core::Seeds;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event, Remains, Stock};
-use quillpath_core::{BlockKey, Owner};
-use tokio::sync::Notify;
+use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event, Member, Remains, Stock};
+use quillpath_core::{BlockKey, CHUNK_BLOCKS, Owner, ShortHash};
+use tokio::sync::{Notify, mpsc};
 
 use super::bulk::PARENT_WAIT;
+use super::copies::Copies;
 use super::files::Unused;
 use super::folder::Folder;
 use super::gate::Gate;
@@ -42,6 +43,12 @@ pub(super) const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// Keeps a whole chunk's records well within a frame.
 const MAX_RECORD_BYTES: usize = 64 << 10;
 
+/// Routers' orders past this many are dropped.
+const MAX_COPY_ORDERS: usize = 4_096;
+
+/// Runs that a router wants on a store of another cell.
+type CopyOrder = (Member, Vec<RunRef>);
+
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub blocks: u64,
@@ -50,6 +57,7 @@ pub struct Settings {
     pub is_exact: bool,
     /// Any purge also wipes the blocks that name no tenant.
     pub purges_unowned: bool,
+    pub copies: Copies,
 }
 
 pub struct Shard {
@@ -67,6 +75,8 @@ pub struct Shard {
     /// For reading and writing engines' files.
     pub(super) gate: Gate,
     pub(super) reads: (flume::Sender<Option<ReadTask>>, flume::Receiver<Option<ReadTask>>),
+    pub(super) copy_orders:
+        (mpsc::Sender<CopyOrder>, tokio::sync::Mutex<mpsc::Receiver<CopyOrder>>),
     pub(super) metrics: Metrics,
     changed: Box<dyn Fn() + Send + Sync>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -143,6 +153,7 @@ impl Shard {
         changed: Box<dyn Fn() + Send + Sync>,
     ) -> Result<Arc<Self>> {
         let room = Room::new(settings.blocks, model);
+        let (order, orders) = mpsc::channel(MAX_COPY_ORDERS);
         Ok(Arc::new(Self {
             settings,
             folder: Arc::new(Folder::open(data, room)?),
@@ -169,6 +180,7 @@ impl Shard {
             room,
             gate: Gate::new(),
             reads: flume::bounded(reader::MAX_QUEUED_JOBS),
+            copy_orders: (order, orders.into()),
             metrics: Metrics::new(registry),
             changed,
             threads: Mutex::default(),
@@ -217,9 +229,16 @@ impl Shard {
         self.state.lock().catalog.ranges(prompt)
     }
 
-    /// How many leading blocks of each chunk are held.
-    pub(super) fn offer(&self, chunks: &[ChunkOffer]) -> Vec<u8> {
-        self.update(|state| state.catalog.offer(chunks))
+    /// Tells another store how many leading blocks of each chunk are held.
+    pub(super) fn offer(&self, chunks: &[ChunkOffer], in_use: bool) -> Vec<u8> {
+        self.update(|state| state.catalog.offer_copies(chunks, in_use))
+    }
+
+    /// Raises the counts of tenants that are gone to the most, so that nothing of theirs is sent.
+    pub(super) fn decline_gone(&self, chunks: &[ChunkOffer], counts: &mut [u8]) {
+        let gone = self.state.lock().gone.clone();
+        let unwanted = chunks.iter().zip(counts).filter(|(it, _)| gone.covers(it.label.owner));
+        unwanted.for_each(|(_, count)| *count = CHUNK_BLOCKS as u8);
     }
 
     /// The same for a worker, which has used them.
@@ -353,6 +372,12 @@ impl Holder for Shard {
 
     fn stock(&self) -> Vec<Stock> {
         Shard::stock(self)
+    }
+
+    fn copy(&self, to: Member, chunks: &[ShortHash]) {
+        let runs =
+            |&last: &ShortHash| Vec::from_iter(self.state.lock().catalog.runs_ending_with(last));
+        _ = self.copy_orders.0.try_send((to, chunks.iter().flat_map(runs).collect()));
     }
 
     fn retire(&self, retired: &Retired) {

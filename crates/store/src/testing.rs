@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 pub use super::tag::TAG_BYTES;
-use super::{Peers, Service, Settings, Shard, blocks_in};
+use super::{Copies, Peers, Service, Settings, Shard, blocks_in};
 use quillpath_node::link::{LinkArgs, Network};
 use quillpath_node::uplink::Holder;
 
@@ -29,13 +29,18 @@ impl Node {
         links: &LinkArgs,
         name: &str,
         data: PathBuf,
-        bytes: u64,
+        (bytes, copies): (u64, u8),
         stores: watch::Receiver<Vec<Member>>,
     ) -> Self {
         let (network, model) = (Network::new(links).unwrap(), ModelSpec::light("m"));
         let blocks = blocks_in(bytes, &model);
-        let settings =
-            Settings { blocks, max_runs: usize::MAX, is_exact: true, purges_unowned: false };
+        let settings = Settings {
+            blocks,
+            max_runs: usize::MAX,
+            is_exact: true,
+            purges_unowned: false,
+            copies: Copies::of(copies),
+        };
         let shard = Shard::open(&data, settings, &model, &mut <_>::default(), || ()).unwrap();
         let service = Service::new(shard.clone(), Peers::new(&network, name, stores));
         let (listener, (stop, stopped)) = (network.listen().await.unwrap(), oneshot::channel());

@@ -40,7 +40,13 @@ impl Drop for Store {
 }
 
 fn sized(blocks: u64) -> Settings {
-    Settings { blocks, max_runs: usize::MAX, is_exact: true, purges_unowned: false }
+    Settings {
+        blocks,
+        max_runs: usize::MAX,
+        is_exact: true,
+        purges_unowned: false,
+        copies: crate::Copies::of(1),
+    }
 }
 
 fn wait_until(mut is_done: impl FnMut() -> bool) {
@@ -185,7 +191,7 @@ fn a_prompts_later_chunks_are_evicted_first() {
     let store = Store::open(dir.path(), 192);
     keys.chunks(64).for_each(|keys| store.write(keys));
     let offer = |keys| ChunkOffer { name: read(keys, 0).name, label: Label::default() };
-    store.0.offer(&keys.chunks(64).map(offer).collect::<Vec<_>>());
+    store.0.offer_in_use(&keys.chunks(64).map(offer).collect::<Vec<_>>());
     store.write(&chunk(2, 1, 64));
     assert_eq!(store.held(&keys), 128);
 }
@@ -493,7 +499,7 @@ fn a_purge_wipes_its_tenant_from_disk_and_no_other_even_after_a_restart() {
         store.write_for("globex", other);
         store.settle();
         for (tenant, keys) in [("acme", named_purged), ("globex", named_other)] {
-            store.0.offer(&[ChunkOffer { name: read(keys, 0).name, label: label(tenant) }]);
+            store.0.offer_in_use(&[ChunkOffer { name: read(keys, 0).name, label: label(tenant) }]);
         }
         if restarts {
             drop(store);

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use quillpath_catalog::{Catalog, Extract};
+use quillpath_catalog::{Admit, Catalog, Extract};
 use quillpath_core::DIGEST_BYTES;
 use quillpath_core::ShortHash;
 use quillpath_core::wire::{
@@ -83,7 +83,7 @@ impl Twins {
         shard.inspect(&read, move |old| {
             if old.len() < met * size {
                 // What is damaged has been given up by now, and what is only slow stays.
-                extend(&this, &write);
+                extend(&this, &write, Catalog::write);
             } else if has_other_digests(&old, &write.records, size) {
                 self.write_twin(&this, id, write.clone(), &reply);
             } else {
@@ -93,7 +93,7 @@ impl Twins {
     }
 
     fn write_twin(self, shard: &Shard, id: FetchId, write: ChunkWrite, reply: &Reply) {
-        extend(shard, &write);
+        extend(shard, &write, Catalog::write);
         let twin =
             ChunkWrite { keys: self.keys(&write.keys), last: self.last(write.last), ..write };
         shard.write_for_worker(id, twin, reply);
@@ -109,11 +109,11 @@ impl Shard {
 }
 
 /// Writes only the blocks that are not held.
-fn extend(shard: &Shard, write: &ChunkWrite) {
+pub(super) fn extend(shard: &Shard, write: &ChunkWrite, admit: Admit) {
     let held = shard.state.lock().catalog.count(&write.keys);
     if let Some(met) = held.checked_sub(write.skip.into()).filter(|&met| met < write.blocks()) {
         let records = write.records.slice(met * (write.records.len() / write.blocks())..);
-        shard.write(ChunkWrite { skip: held as u8, records, ..write.clone() }, Catalog::write);
+        shard.write(ChunkWrite { skip: held as u8, records, ..write.clone() }, admit);
     }
 }
 

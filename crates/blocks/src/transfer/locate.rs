@@ -1,7 +1,7 @@
 //! Finding the stores that hold a chain's blocks.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quillpath_core::chain::Chain;
 use quillpath_core::placement::Placement;
@@ -11,6 +11,11 @@ use super::{SILENCE, Transfer, in_parallel};
 
 /// The stores that are asked at once for chunks that are not at home.
 const SEARCH_WIDTH: usize = 32;
+/// For this long, readers ask a store that was silent only for what no other has. By then, routers
+/// no longer list one that has died.
+const DOUBT: Duration = Duration::from_secs(5);
+/// The others get this long to show their copies, even if a silent home has used up the time.
+const LAST_CHANCE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
@@ -57,6 +62,8 @@ impl Transfer {
     ) -> Vec<Located> {
         let listed = self.stores.borrow().iter().filter(|it| !lost.contains(it)).cloned().collect();
         let placement = Placement::new(listed);
+        let doubted = if blocks.start < credited { self.doubted(&placement) } else { Vec::new() };
+        let placement = placement.without(&doubted);
         let homes = placement.group(chain.chunks(blocks), |chunk| chain.home(chunk.start));
         let ask =
             |(store, chunks): (Member, Vec<_>)| self.ask(&store, chain, &chunks, purpose, deadline);
@@ -64,8 +71,13 @@ impl Transfer {
         found.sort_unstable_by_key(|it| it.wanted.start);
         let silent = found.iter().filter(|it| it.held_to.is_none()).map(|it| it.store.clone());
         let silent: Vec<_> = silent.collect();
-        let is_sought = |it: &Located| it.held().end < it.wanted.end.min(credited);
-        for stores in placement.stores().chunks(SEARCH_WIDTH) {
+        let is_sought = |it: &Located| {
+            it.held().end < it.wanted.end.min(credited)
+                || it.held_to.is_none() && credited > 0 && it.wanted.start <= credited
+        };
+        let deadline =
+            if silent.is_empty() { deadline } else { deadline.max(Instant::now() + LAST_CHANCE) };
+        for stores in placement.stores().chunks(SEARCH_WIDTH).chain(doubted.chunks(SEARCH_WIDTH)) {
             let sought: Vec<_> = found.iter().filter(|it| is_sought(it)).collect();
             let ask = |store: &Member| {
                 let strays = sought.iter().filter(|it| it.store != *store);
@@ -81,6 +93,14 @@ impl Transfer {
             }
         }
         found
+    }
+
+    /// The stores that were lately silent, unless all were.
+    fn doubted(&self, placement: &Placement) -> Vec<Member> {
+        let (silent, stores) = (self.silent.lock(), placement.stores());
+        let is_doubted = |it: &&Member| silent.get(*it).is_some_and(|at| at.elapsed() < DOUBT);
+        let doubted: Vec<_> = stores.iter().filter(is_doubted).cloned().collect();
+        if doubted.len() < stores.len() { doubted } else { Vec::new() }
     }
 
     fn ask(
@@ -99,6 +119,10 @@ impl Transfer {
             link.send(&request)?;
             link.receive::<Vec<u8>>()
         });
+        let mut silent = self.silent.lock();
+        silent.retain(|other, at| other != store && at.elapsed() < DOUBT);
+        silent.extend(counts.is_err().then(|| (store.clone(), Instant::now())));
+        drop(silent);
         let counts = counts.unwrap_or_default();
         let located = |(at, wanted): (usize, &Range<usize>)| Located {
             wanted: wanted.clone(),

@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use quillpath_core::chain::Chain;
 use quillpath_core::wire::{Member, SecretId, ToBulk};
 use tokio::sync::watch;
@@ -81,6 +82,8 @@ pub struct Transfer {
     network: Network,
     links: BulkPool,
     stores: watch::Receiver<Vec<Member>>,
+    /// When these stores last left a question unanswered.
+    silent: Mutex<HashMap<Member, Instant>>,
     sealer: Sealer,
     speeds: [Speed; 3],
     pacer: Pacer,
@@ -95,8 +98,17 @@ impl Transfer {
         block_secret: &[u8],
     ) -> Arc<Self> {
         let (links, sealer) = (BulkPool::new(network), Sealer::new(block_secret));
-        let (speeds, pacer, reads) = Default::default();
-        Arc::new(Self { network: network.clone(), links, stores, sealer, speeds, pacer, reads })
+        let (silent, speeds, pacer, reads) = Default::default();
+        Arc::new(Self {
+            network: network.clone(),
+            links,
+            stores,
+            silent,
+            sealer,
+            speeds,
+            pacer,
+            reads,
+        })
     }
 
     pub fn secret_id(&self) -> SecretId {

@@ -8,7 +8,7 @@
 //! The disk does not say which runs are provisional, so a restart may find more than the size. That
 //! *excess* is the store's own, and only new blocks push it out.
 
-use super::{Catalog, Path, blocks_in};
+use super::{Arrival, Catalog, Path, blocks_in};
 use crate::Filed;
 use crate::eviction::Claim;
 use quillpath_core::wire::ChunkOffer;
@@ -42,9 +42,19 @@ impl Catalog {
     }
 
     /// The tenth beyond the size is disk that only the log has to spare, so files get none of it.
-    pub(super) fn has_room_for_copy(&self, blocks: usize, file: Option<Filed>) -> bool {
+    pub(super) fn has_room_for(
+        &self,
+        arrival: Arrival,
+        blocks: usize,
+        file: Option<Filed>,
+    ) -> bool {
         let weight = self.weight(blocks, file);
-        !self.overflows(weight, 1) && (file.is_none() || self.blocks() + weight <= self.capacity)
+        let fits = match arrival {
+            Arrival::FromWorker | Arrival::UsedCopy => return true,
+            Arrival::Provisional => file.is_none() || self.blocks() + weight <= self.capacity,
+            Arrival::IdleCopy => self.blocks() + weight <= self.size,
+        };
+        fits && !self.overflows(weight, 1)
     }
 
     /// Makes room for blocks that have just been written, so that none of the store's own goes while

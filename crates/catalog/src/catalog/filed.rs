@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use super::{Catalog, Extract, Rejected, Written};
+use super::{Arrival, Catalog, Extract, Rejected, Written};
 use crate::eviction::MAX_WEIGHT;
 use crate::{Filed, RunRef};
 use quillpath_core::BlockKey;
@@ -54,13 +54,13 @@ impl Catalog {
         &mut self,
         write: &ChunkWrite,
         file: Filed,
-        is_provisional: bool,
+        arrival: Arrival,
     ) -> Result<Written, Rejected> {
         // It would evict everything, and then itself.
         if self.weight_of_file(file.bytes) > self.size {
             return Err(Rejected::Full);
         }
-        self.admit(write, Some(file), is_provisional)
+        self.admit(write, Some(file), arrival)
     }
 
     /// The run of an engine's block. This is not a use.

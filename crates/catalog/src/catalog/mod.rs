@@ -1,6 +1,7 @@
 //! Matching, admission and removal for one store.
 
 mod capacity;
+mod copies;
 mod filed;
 mod restore;
 
@@ -63,7 +64,29 @@ pub enum Rejected {
     Full,
 }
 
-/// [`Catalog::write`] or [`Catalog::write_provisional`].
+/// How blocks come to a store, which decides what they may evict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    FromWorker,
+    /// From a store that is leaving, or that they do not belong on.
+    Provisional,
+    /// A copy of blocks that a worker has just written or used.
+    UsedCopy,
+    /// A copy of blocks that may be older than all that is here.
+    IdleCopy,
+}
+
+impl Arrival {
+    pub fn of_copy(in_use: bool) -> Self {
+        if in_use { Self::UsedCopy } else { Self::IdleCopy }
+    }
+
+    pub fn may_evict(self) -> bool {
+        matches!(self, Self::FromWorker | Self::UsedCopy)
+    }
+}
+
+/// [`Catalog::write`] or another of its kind.
 pub type Admit = fn(&mut Catalog, &ChunkWrite) -> Result<Written, Rejected>;
 
 /// A run that has gone, and the disk that it leaves.
@@ -82,7 +105,7 @@ pub struct Listed {
     pub run: RunRef,
     /// The short hash of the chunk's first key.
     pub chunk: ShortHash,
-    /// Higher for a later use, and so for a parent than for its children.
+    /// Higher for a later use, and so no lower for a parent than for its children.
     pub last_use: u64,
     pub blocks: u8,
 }
@@ -126,6 +149,8 @@ pub struct Catalog {
     events: Vec<Event>,
     removed: Vec<Removed>,
     labelled: Vec<RunRef>,
+    /// Absent until [`Self::take_used`] is first called.
+    used: Option<Vec<RunRef>>,
 }
 
 impl Catalog {
@@ -151,6 +176,7 @@ impl Catalog {
             events: Vec::new(),
             removed: Vec::new(),
             labelled: Vec::new(),
+            used: None,
         }
     }
 
@@ -257,8 +283,8 @@ impl Catalog {
 
     /// An offer from a worker. Unlike another store's, it shows that the blocks are in use.
     pub fn offer_in_use(&mut self, chunks: &[ChunkOffer]) -> Vec<u8> {
-        if !self.provisional.is_empty() {
-            chunks.iter().for_each(|chunk| self.adopt_in_use(&self.path(&chunk.name)));
+        if !self.provisional.is_empty() || self.used.is_some() {
+            chunks.iter().for_each(|chunk| self.note_use(&self.path(&chunk.name)));
         }
         self.offer(chunks)
     }
@@ -267,7 +293,7 @@ impl Catalog {
     pub fn read(&mut self, read: &ChunkRead) -> Vec<Extract> {
         let path = self.path(&read.name);
         self.touch(&path, Label { owner: None, reused: true });
-        self.adopt_in_use(&path);
+        self.note_use(&path);
         if let ChunkName::Keys(keys) = &read.name {
             let held = blocks_in(&path);
             let evicted_to = held + self.ghosts.count(&keys[held..]);
@@ -278,19 +304,19 @@ impl Catalog {
     }
 
     pub fn write(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
-        self.admit(write, None, false)
+        self.admit(write, None, Arrival::FromWorker)
     }
 
     /// A write from another store. It evicts nothing.
     pub fn write_provisional(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
-        self.admit(write, None, true)
+        self.admit(write, None, Arrival::Provisional)
     }
 
     fn admit(
         &mut self,
         write: &ChunkWrite,
         file: Option<Filed>,
-        is_provisional: bool,
+        arrival: Arrival,
     ) -> Result<Written, Rejected> {
         let ChunkWrite { mut label, last, ref keys, skip, .. } = *write;
         let (given, bytes) = (write.blocks(), file.map_or(write.records.len(), |_| 0));
@@ -298,7 +324,7 @@ impl Catalog {
             return Err(Rejected::Malformed);
         }
         let record_bytes = u32::try_from(bytes / given).map_err(|_| Rejected::Malformed)?;
-        if is_provisional && !self.has_room_for_copy(given, file) {
+        if !self.has_room_for(arrival, given, file) {
             return Err(Rejected::Full);
         }
         let path = self.path_of_keys(keys);
@@ -312,15 +338,15 @@ impl Catalog {
         let misplaced = same_end.filter(|&slot| file.or(self.files.of(slot)).is_none());
         if let Some(wrong) = wrong_size.or(misplaced) {
             self.remove(wrong);
-            return self.admit(write, file, is_provisional);
+            return self.admit(write, file, arrival);
         }
         if held < skip.into() {
             return Err(Rejected::Detached { held: held as u8 });
         }
         self.found_overlaps |= same_end.is_some();
         let replaced = self.extracts(&path, skip);
-        let was_missed = !is_provisional && self.ghosts.count(&keys[held..]) > 0;
-        label.reused |= was_missed;
+        let was_missed = arrival.may_evict() && self.ghosts.count(&keys[held..]) > 0;
+        label.reused = was_missed || label.reused && arrival != Arrival::IdleCopy;
         let added = keys.get(held).map(|&first| {
             let parent = path.last().map(|&(slot, _)| slot);
             let origin = parent.map_or(Origin::Chunk(write.first), |parent| Origin::Branch {
@@ -342,7 +368,16 @@ impl Catalog {
             self.link(slot, parent);
             self.runs.reference(slot)
         });
+        if arrival == Arrival::IdleCopy {
+            self.adopt_path(&path);
+            added.inspect(|run| self.eviction.make_oldest(run.slot));
+            return Ok(Written { replaced, added });
+        }
         self.touch(&path, label);
+        if arrival == Arrival::FromWorker {
+            self.note_used_run(added.map(|run| run.slot).or(path.last().map(|it| it.0)));
+        }
+        let is_provisional = arrival == Arrival::Provisional;
         if added.is_none() && !is_provisional {
             self.adopt_in_use(&path);
         }
@@ -586,6 +621,10 @@ impl Catalog {
     pub fn ancestors(&self, run: RunRef) -> impl Iterator<Item = Listed> + '_ {
         let parent = self.runs.get(run).and_then(Run::parent);
         parent.into_iter().flat_map(|it| self.runs.lineage(it)).map(|slot| self.listed(slot))
+    }
+
+    pub fn describe(&self, run: RunRef) -> Option<Listed> {
+        self.runs.get(run).map(|_| self.listed(run.slot))
     }
 
     fn listed(&self, slot: u32) -> Listed {

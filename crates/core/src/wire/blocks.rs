@@ -177,7 +177,7 @@ pub enum ToStore {
     Offer { id: FetchId, chunks: Vec<ChunkOffer> },
     /// There is no reply, unless it skips more than the store holds. Then it counts as an offer.
     Write { id: FetchId, chunk: ChunkWrite },
-    /// A read from another store, which is not passed on again.
+    /// A read that is not passed on to other stores.
     Find { id: FetchId, chunks: Vec<ChunkRead> },
     /// An offer from another store. The reply waits until there is room for the writes, and has no
     /// counts at all if this store cannot take them.
@@ -191,6 +191,11 @@ pub enum ToStore {
     Secret(SecretId),
     /// Only the store of this name replies, with no counts.
     Greet { id: FetchId, name: Arc<str> },
+    /// Like `HandOver`, for chunks that this store is to keep as well. If they are `in_use`, it
+    /// counts as a use of those that are held.
+    OfferCopies { id: FetchId, chunks: Vec<ChunkOffer>, in_use: bool },
+    /// The write that follows. Unless it is `in_use`, it takes only free room. There is no reply.
+    Copy { chunk: ChunkWrite, in_use: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,4 +39,6 @@ pub enum ToBulk {
     Damaged(BlockName),
     /// Asks a peer for blocks, which need not be consecutive. The reply is as to a `Read`.
     Copy { node: Arc<str>, blocks: Chain },
+    /// A `Write` from another store, on the terms of [`ToStore::Copy`](super::ToStore::Copy).
+    WriteCopy { block: ChunkWrite, record_bytes: u32, in_use: bool },
 }

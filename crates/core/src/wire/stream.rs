@@ -321,4 +321,10 @@ pub enum FromRouter {
     /// The other bridges of the group that have lately spoken to this router.
     Mates(Vec<Mate>),
     Cell(super::FromCell),
+    /// Has a store copy the chunks that end with these blocks to a store of another cell.
+    Copy {
+        to: Member,
+        #[serde(with = "packed")]
+        chunks: Vec<ShortHash>,
+    },
 }

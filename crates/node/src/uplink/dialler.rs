@@ -430,6 +430,7 @@ impl Dialler {
                 FromRouter::Ledger(news) => {
                     self.note(&news.sent_by_clock(receiver.peer().ahead_ms), sender)
                 }
+                FromRouter::Copy { to, chunks } => self.holder.copy(to, &chunks),
                 FromRouter::TakeStock => {
                     let stock = self.holder.stock();
                     let parts = Vec::from_iter(stock.chunks(STOCK_PART).map(<[_]>::to_vec));

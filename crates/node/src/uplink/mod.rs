@@ -12,12 +12,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::Time;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
     Event, FleetSize, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock,
     ToRouter, Update,
 };
+use quillpath_core::{ShortHash, Time};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -64,6 +64,9 @@ pub trait Holder: Send + Sync + 'static {
     fn remains(&self) -> Remains {
         Remains::Nothing
     }
+
+    /// Has a store copy the chunks that end with these blocks to one of another cell.
+    fn copy(&self, _to: Member, _chunks: &[ShortHash]) {}
 
     /// What it has on disk. A name may come several times.
     fn stock(&self) -> Vec<Stock> {

@@ -88,6 +88,9 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = store_size, conflicts_with = "store_blocks")]
     pub store_bytes: Option<u64>,
 
+    #[command(flatten)]
+    pub copies: quillpath_store::Copies,
+
     /// Paces each request's output [default: decoding is free]
     #[arg(long, value_name = "X", value_parser = positive)]
     pub decode_tokens_per_s: Option<f32>,

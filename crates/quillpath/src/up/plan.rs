@@ -179,7 +179,11 @@ fn role_flags(
             argv.optional("model", Some(&args.model.model).filter(|it| *it != DEFAULT_NAME));
             &args.bridge_arg
         }
-        Role::Store => &args.store_arg,
+        Role::Store => {
+            argv.flag("store-copies", args.copies.store_copies);
+            argv.flag("copy-bytes-per-s", args.copies.copy_bytes_per_s);
+            &args.store_arg
+        }
     };
     argv.0.extend_from_slice(extra);
     Ok(argv)

@@ -2,6 +2,7 @@
 
 mod delay;
 mod peer;
+mod silence;
 mod store;
 
 use std::time::Duration;

@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::silence::{Doubts, LATE};
 use super::{Arrival, Delays, SILENCE, Source, Sources, keys_from};
 use crate::outbox::{Outbox, Output};
 use crate::pace::time_for;
+use quillpath_core::placement::Placement;
 use quillpath_core::wire::{ChunkRead, FetchId, HomedRead, Member, Plan, RelayTerms, ToPeer};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Span, Time};
 
@@ -102,6 +104,9 @@ pub struct StoreFetch {
     relays: Vec<Relay>,
     /// The stores that went while it was reading. Routers may still list them.
     lost: Vec<Member>,
+    doubts: Doubts,
+    /// The reads that were sent up to this time have been answered or found late.
+    checked_to: Time,
     record_bytes: usize,
 }
 
@@ -153,6 +158,8 @@ impl StoreFetch {
             heard: now,
             relays: relays.into_iter().map(|peer| Relay { id: out.fetch_id(), peer }).collect(),
             lost: Vec::new(),
+            doubts: Doubts::default(),
+            checked_to: Time::ZERO,
             record_bytes: sources.record_bytes,
         }
     }
@@ -229,12 +236,57 @@ impl StoreFetch {
         let reads: Vec<_> = reads.collect();
         let staying = (!self.lost.is_empty()).then(|| sources.placement.without(&self.lost));
         let staying = staying.filter(|it| !it.is_empty());
-        out.read(staying.as_ref().unwrap_or(sources.placement), self.id, reads);
+        let placement = staying.as_ref().unwrap_or(sources.placement);
+        out.read(placement, self.id, reads);
+        let late = sources.delays.store.patience(now, LATE);
+        let next_check = self.doubt_late_stores(now, late, span, placement, out);
         if let Some(terms) = terms {
             (0..self.relays.len().min(RELAYS))
                 .for_each(|it| self.ask_relay(now, span, it, terms, out));
         }
-        self.oldest_relayed().map(|(at, _)| at + patience)
+        self.oldest_relayed().map(|(at, _)| at + patience).into_iter().chain(next_check).min()
+    }
+
+    /// Returns when the next read will be `late`.
+    fn doubt_late_stores(
+        &mut self,
+        now: Time,
+        late: Duration,
+        span: &Span,
+        placement: &Placement,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        placement.stores().get(1)?;
+        let (checked_to, mut next) = (self.checked_to, None::<Time>);
+        for (number, chunk) in (self.base / CHUNK_BLOCKS..).zip(&self.chunks) {
+            match chunk.state {
+                State::Asked { at, .. } if !chunk.is_credited || at <= checked_to => {}
+                State::Asked { at, relay: None } if at + late <= now => {
+                    self.checked_to = self.checked_to.max(at);
+                    self.doubts.raise(
+                        number,
+                        &keys_from(span, number)[..CHUNK_BLOCKS],
+                        placement,
+                        out,
+                    );
+                }
+                State::Asked { at, relay: None } => {
+                    next = next.into_iter().chain([at + late]).min()
+                }
+                _ => {}
+            }
+        }
+        next
+    }
+
+    /// Takes a store's word that it has a copy of a chunk. It ignores any other reply.
+    pub fn copy_found(&mut self, id: FetchId, chunk: u32, out: &mut Outbox) {
+        if let Some(store) = self.doubts.about(id).cloned()
+            && let Some(index) = self.index_of(chunk as usize * CHUNK_BLOCKS)
+            && matches!(self.chunks[index].state, State::Asked { .. })
+        {
+            self.store_lost(&store, out);
+        }
     }
 
     /// Of the next `window` of some chunks to be read directly, those to ask for now.

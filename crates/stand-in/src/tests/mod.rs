@@ -24,6 +24,8 @@ enum StoreMood {
     Silent,
     /// Serves valid records, but each under the key before its own.
     Swapping,
+    /// Shows no sign of having copies.
+    FindsNothing,
 }
 
 struct Request {
@@ -179,6 +181,7 @@ impl Fleet {
                 self.workers[to.0 as usize].handle_peer_reply(now, reply)
             }
             Output::ToStore(store, _) if *store.name == *"exited" => {}
+            Output::ToStore(_, ToStore::Find { .. }) if self.mood == StoreMood::FindsNothing => {}
             Output::ToStore(_, request) if self.mood != StoreMood::Silent => {
                 for reply in self.serve(request) {
                     self.workers[from].handle_store_reply(now, reply);

@@ -31,11 +31,21 @@ fn reads_that_a_store_leaves_unanswered_as_it_exits_go_to_the_others() {
         let mut fleet = Fleet::warm(2, &context);
         fleet.workers[1].set_stores(vec![member("exited"), member("store")]);
         let id = fleet.send(1, "acme", &context, 0, Plan { store_to: 1024, ..Plan::default() });
+        fleet.mood = StoreMood::FindsNothing;
         fleet.run_for(Duration::from_millis(30));
         hear(&mut fleet.workers[1]);
         let (wait, sources) = fleet.outcome(id);
         assert!(sources.computed == 0 && wait < 0.26, "{wait} {sources:?}");
     }
+}
+
+#[test]
+fn a_read_turns_to_the_copies_of_a_store_that_is_silent() {
+    let context = prompt(&[(1, 16_384)]);
+    let mut fleet = Fleet::warm(2, &context);
+    fleet.workers[1].set_stores(vec![member("exited"), member("store")]);
+    let (wait, sources) = fleet.ask(1, &context, 0, Plan { store_to: 1024, ..Plan::default() });
+    assert!(sources.computed == 0 && wait < 0.26, "{wait} {sources:?}");
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::io::Write;
 use fastrand::Rng;
 use quillpath_catalog::Filed;
 
+use quillpath_catalog::Arrival;
+
 use super::losses::{Stepped, has};
 use super::*;
 use crate::tag::Untagged;
@@ -16,7 +18,7 @@ impl Stepped {
     pub fn save(&self, tenant: &str, family: u32) {
         let block = ChunkWrite::new(label(tenant), &chunk(family, 0, 1), 0, Bytes::new());
         let fill = |mut file: &fs::File| file.write_all(&[7; FILE_BYTES as usize]);
-        self.store.0.receive_file(&block, FILE_BYTES, false, fill).unwrap();
+        self.store.0.receive_file(&block, FILE_BYTES, Arrival::FromWorker, fill).unwrap();
     }
 
     pub fn files(&self) -> Vec<Filed> {

@@ -6,6 +6,8 @@ use std::io::{Read, Write};
 
 use fastrand::Rng;
 
+use quillpath_catalog::Arrival;
+
 use super::headless::engine_files;
 use super::losses::{Stepped, contents};
 use super::*;
@@ -161,7 +163,7 @@ impl Run {
             };
             let write = ChunkWrite::new(label, &keys[..=block], block as u8, Bytes::new());
             let store = &self.node().store;
-            let saved = store.0.receive_file(&write, bytes.len() as u32, false, fill);
+            let saved = store.0.receive_file(&write, bytes.len() as u32, Arrival::FromWorker, fill);
             assert_eq!((saved.is_err(), store.held(&keys)), (fails, block + usize::from(!fails)));
             self.expect(if self.is_roomy() { |it| it.held } else { |_| 0 }, "a save");
         }

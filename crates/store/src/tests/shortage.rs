@@ -2,6 +2,8 @@
 
 use quillpath_catalog::Filed;
 
+use quillpath_catalog::Arrival;
+
 use super::*;
 use crate::folder::Free;
 
@@ -11,7 +13,7 @@ fn add_file(store: &Store, family: u32) -> Filed {
     let (files, keys) = (&store.0.folder.files, chunk(family, 0, 8));
     let (file, write) = (files.name(BYTES), ChunkWrite::new(label("t"), &keys, 0, Bytes::new()));
     files.open_to_write(file).unwrap();
-    store.0.update(|state| state.catalog.write_filed(&write, file, false)).unwrap();
+    store.0.update(|state| state.catalog.write_filed(&write, file, Arrival::FromWorker)).unwrap();
     file
 }
 
@@ -42,7 +44,10 @@ fn copies_of_files_stay_within_the_size() {
     (0..30).for_each(|family| _ = add_file(&store, family));
     let copy = ChunkWrite::new(label("t"), &chunk(30, 0, 8), 0, Bytes::new());
     let file = store.0.folder.files.name(BYTES);
-    store.0.update(|state| state.catalog.write_filed(&copy, file, true)).unwrap_err();
+    store
+        .0
+        .update(|state| state.catalog.write_filed(&copy, file, Arrival::Provisional))
+        .unwrap_err();
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What has a tag and no head holds up no purge, and goes only with its tenant or for room.
 
+use quillpath_catalog::Arrival;
+
 use super::headless::{SPOILS, backup, copy, engine_files, purge_beside};
 use super::losses::{Stepped, has};
 use super::*;
@@ -101,7 +103,7 @@ fn save_large(store: &Store, family: u32, files: usize) -> std::io::Result<()> {
     (0..files).try_for_each(|at| {
         let block = ChunkWrite::new(label("acme"), &keys[..=at], at as u8, Bytes::new());
         let fill = |mut file: &fs::File| std::io::Write::write_all(&mut file, &bytes);
-        store.0.receive_file(&block, LARGE_BYTES as u32, false, fill)
+        store.0.receive_file(&block, LARGE_BYTES as u32, Arrival::FromWorker, fill)
     })
 }
 
@@ -190,7 +192,11 @@ fn a_file_that_a_kill_has_cut_short_may_be_any_tenants_so_any_purge_erases_it() 
         copy(&engine_files(from.path()), from.path(), dir.path());
         Ok(())
     };
-    Stepped::open(from.path(), 100_000).store.0.receive_file(&block, 4_096, false, half).unwrap();
+    Stepped::open(from.path(), 100_000)
+        .store
+        .0
+        .receive_file(&block, 4_096, Arrival::FromWorker, half)
+        .unwrap();
     let mut node = Stepped::open(dir.path(), 100_000);
     node.store.purge("globex");
     assert!(node.work() && engine_files(dir.path()).is_empty());

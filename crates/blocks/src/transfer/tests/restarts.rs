@@ -150,7 +150,7 @@ fn a_folder_of_files_that_is_away_costs_no_block() {
     assert_eq!(read_all(&client, &prompts), [4; 2]);
 }
 
-fn purge(store: &Node, tenant: &str) {
+pub fn purge(store: &Node, tenant: &str) {
     let mut ledger = Ledger::default();
     ledger.purge(tenant);
     store.holder().retire(&ledger.retired());

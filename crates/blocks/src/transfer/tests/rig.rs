@@ -84,6 +84,8 @@ pub fn read(transfer: &Transfer, chain: &Chain) -> usize {
 pub struct Rig {
     pub runtime: Runtime,
     pub stores: watch::Sender<Vec<Member>>,
+    /// That of the stores which are started next.
+    pub copies: u8,
     links: LinkArgs,
     folder: TempDir,
 }
@@ -93,7 +95,7 @@ impl Rig {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let (stores, folder) = (watch::Sender::default(), TempDir::new().unwrap());
-        Self { runtime: runtime.unwrap(), stores, links: LinkArgs::default(), folder }
+        Self { runtime: runtime.unwrap(), stores, copies: 1, links: LinkArgs::default(), folder }
     }
 
     pub fn with_tls() -> Self {
@@ -129,7 +131,8 @@ impl Rig {
     /// Starts a store with room for so many engine blocks, and lists it.
     pub fn store(&self, name: &str, blocks: usize) -> Node {
         let (bytes, stores) = (blocks * (BLOCK_BYTES + 8_400), self.stores.subscribe());
-        let start = Node::start(&self.links, name, self.data(name), bytes as u64, stores);
+        let start =
+            Node::start(&self.links, name, self.data(name), (bytes as u64, self.copies), stores);
         let node = self.runtime.block_on(start);
         self.list(node.member.clone());
         node
