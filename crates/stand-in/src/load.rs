@@ -3,7 +3,7 @@
 use super::job::PrefillJob;
 use super::{Kernel, Worker};
 use quillpath_core::scheduler::{Backlog, Claim, Demand, Occupancy, SHORT_TOKENS, Standing, Work};
-use quillpath_core::wire::{Load, Paces, Shortage, TokenSources};
+use quillpath_core::wire::{Effort, Load, Paces, Shortage, TokenSources};
 use quillpath_core::{BLOCK_TOKENS, ShortHash, Time};
 
 /// The most jobs that may wait for their first token, and the most answers in progress.
@@ -52,6 +52,15 @@ impl<K: Kernel> Worker<K> {
     pub(super) fn measured_paces(&self, now: Time) -> Paces {
         let efficiency = self.efficiency.share(now).min(self.decoder.efficiency.share(now));
         self.delays.slow(now, Paces { compute: self.paces.compute * efficiency, ..self.paces })
+    }
+
+    /// Work takes longer than its pace says if the worker is short of CPU.
+    fn effort(&self, now: Time) -> Effort {
+        Effort::new(
+            self.lane.busy.share(now) / self.efficiency.share(now),
+            self.inbound.busy.share(now).max(self.outbound.link.busy.share(now)),
+            1.0 - self.decoder.efficiency.share(now),
+        )
     }
 
     fn memory(&self) -> Occupancy {
@@ -114,6 +123,7 @@ impl<K: Kernel> Worker<K> {
             stalled: false,
             offer: None,
             engine_use: None,
+            effort: self.effort(now),
         }
     }
 }

@@ -17,7 +17,7 @@ const MAX_FEEDS: usize = 256;
 
 #[derive(Default)]
 pub struct Outbound {
-    link: Paced<Output>,
+    pub link: Paced<Output>,
     pub feeds: Vec<Feed>,
     pub relay: Relay,
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quillpath_core::Time;
+use quillpath_core::wire::Timesheet;
 
 /// The most that idle time earns. It lets a late timer catch up without losing throughput.
 const CREDIT: Duration = Duration::from_millis(10);
@@ -12,11 +13,12 @@ const CREDIT: Duration = Duration::from_millis(10);
 pub struct Paced<T> {
     free_at: Time,
     work: Option<T>,
+    pub busy: Timesheet,
 }
 
 impl<T> Default for Paced<T> {
     fn default() -> Self {
-        Self { free_at: Time::ZERO, work: None }
+        Self { free_at: Time::ZERO, work: None, busy: Timesheet::default() }
     }
 }
 
@@ -31,6 +33,7 @@ impl<T> Paced<T> {
         let start = self.free_at.max(now - CREDIT);
         let unused = start - self.free_at;
         self.free_at = start + time_for(tokens, tokens_per_s);
+        self.busy.add(now, self.free_at - start);
         self.work = Some(work);
         unused
     }

@@ -44,6 +44,8 @@ pub(super) struct Outbox<'a> {
     stepped: Option<Time>,
     /// Jobs were waiting for the engine then.
     is_awaited: bool,
+    /// The messages since then.
+    unheard: u32,
     /// The job's own time at the last keep-alive.
     own: Duration,
 }
@@ -70,6 +72,7 @@ impl<'a> Outbox<'a> {
             last_said,
             stepped,
             is_awaited: false,
+            unheard: 0,
             own,
         }
     }
@@ -172,6 +175,7 @@ impl<'a> Outbox<'a> {
     /// Notes a message, which shows that the prompt is computed.
     pub fn step(&mut self, now: Time) {
         let job = self.job;
+        self.unheard += 1;
         match self.stepped {
             Some(last) if now - last < STEP_INTERVAL => return,
             Some(_) => {}
@@ -187,7 +191,7 @@ impl<'a> Outbox<'a> {
         self.stepped = Some(now);
         let mut state = job.bridge.state.lock();
         state.pulse.stepped(now);
-        state.queue.heard(now, job.ticket);
+        state.queue.heard(now, job.ticket, take(&mut self.unheard));
         self.is_awaited = !state.turns.is_empty();
         let is_leaving = state.is_stopping || state.is_resting;
         drop(state);

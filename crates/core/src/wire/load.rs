@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Rank, packed};
+use super::{Effort, Rank, packed};
 use crate::offer::Offer;
 use crate::scheduler::{Backlog, Claim, Occupancy, SHORT_TOKENS};
 use crate::{BLOCK_TOKENS, BlockKey, ShortHash};
@@ -93,6 +93,8 @@ pub struct Load {
     /// What a bridge's engine serves.
     pub offer: Option<Arc<Offer>>,
     pub engine: Option<Bridged>,
+    #[serde(default)]
+    pub effort: Effort,
 }
 
 /// What only a bridge has to report, so that a stand-in's reports do not grow with it.

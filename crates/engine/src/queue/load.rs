@@ -129,6 +129,7 @@ impl Queue {
         Load {
             in_flight: long.map(prefix).collect(),
             stalled: self.is_stalled,
+            effort: self.exertion.effort(now),
             ..self.backlog(now)
         }
     }

@@ -5,6 +5,7 @@
 //! rest to the [order](scheduler::next) that workers use too. A turn is a whole request, or a
 //! [slice](slicing) of a cold prompt.
 
+mod effort;
 mod job;
 mod learning;
 mod load;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 
+use self::effort::Exertion;
 pub use self::job::Entry;
 use self::job::{Answer, Form, Hidden, QueuedJob, Running};
 pub use self::progress::{Advice, WHOLE_PATIENCE};
@@ -82,6 +84,7 @@ pub struct Queue {
     /// The compute that short jobs have lately asked for.
     short_work: Meter,
     speed: Speed,
+    exertion: Exertion,
     slicing: Slicing,
     seats: Seats,
     shared: SharedTier,
@@ -395,11 +398,6 @@ impl Queue {
     /// A stream's first token has come.
     pub fn began(&mut self, now: Time, ticket: Ticket) {
         self.begin_answer(now, ticket, true);
-    }
-
-    /// It has had another.
-    pub fn heard(&mut self, now: Time, ticket: Ticket) {
-        self.answers.entry(ticket).and_modify(|answer| answer.heard = now);
     }
 
     fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {

@@ -279,7 +279,7 @@ impl Run {
             }
             if request.is_streamed || it.steps == 0 {
                 self.pulse.stepped(at(now));
-                self.queue.heard(at(now), request.ticket);
+                self.queue.heard(at(now), request.ticket, 1);
             }
             if it.steps == 0 {
                 let usage = Counts { prompt: PROMPT, cached: None };

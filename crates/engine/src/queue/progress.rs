@@ -318,6 +318,7 @@ impl Queue {
 
     /// Counts the time since the last call as their own for the jobs that are being computed.
     pub(super) fn accrue(&mut self, now: Time) {
+        self.note_effort(self.accrued, now);
         let (passed, is_computing) =
             (now - std::mem::replace(&mut self.accrued, now), self.computing());
         for (&ticket, job) in &mut self.jobs {
