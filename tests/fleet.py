@@ -61,6 +61,24 @@ def in_background(work, *arguments):
     return thread
 
 
+@contextlib.contextmanager
+def repeating(*sends):
+    """Each is called again and again on a thread of its own."""
+    over = threading.Event()
+
+    def repeat(send):
+        while not over.is_set():
+            send()
+
+    threads = [in_background(repeat, send) for send in sends]
+    try:
+        yield
+    finally:
+        over.set()
+        for thread in threads:
+            thread.join()
+
+
 @dataclass
 class Answer:
     """What a client saw of a request. Times are in seconds since it was sent."""

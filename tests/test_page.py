@@ -1,20 +1,18 @@
 """The live page, in a real browser."""
 
-import contextlib
 import itertools
 import json
 import os
 import re
 import shutil
 import signal
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import KEYS, bearer, complete, prompt_of, quillpath
 from cluster import eventually, request, up
-from fleet import ask, in_background
+from fleet import ask, in_background, repeating
 from playwright.sync_api import expect, sync_playwright
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
@@ -267,24 +265,6 @@ def test_details_stay_open_and_text_stays_selected_through_refreshes(browser, ro
         expect(page.locator("#heat-detail")).to_contain_text("worker-1 at")
         expect(page.locator("#streams")).to_be_visible()
         assert page.evaluate("document.documentElement.scrollWidth") == size["width"]
-
-
-@contextlib.contextmanager
-def repeating(*sends):
-    """Each is called again and again on a thread of its own."""
-    over = threading.Event()
-
-    def repeat(send):
-        while not over.is_set():
-            send()
-
-    threads = [in_background(repeat, send) for send in sends]
-    try:
-        yield
-    finally:
-        over.set()
-        for thread in threads:
-            thread.join()
 
 
 def test_a_fleet_whose_clients_time_out_is_not_called_healthy(page, nodes):

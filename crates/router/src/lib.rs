@@ -82,7 +82,8 @@ pub async fn run(args: Args) -> Result<()> {
         tokio::task::spawn_blocking(move || memos.retire(&retired));
     }));
     let mut registry = quillpath_node::admin::registry();
-    let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
+    let metrics = Metrics::new(clock::now());
+    let dispatcher = Arc::new(Dispatcher::new(directory.clone(), metrics.clone(), &mut registry));
     directory.start(network.clone(), dispatcher.workers()).await?;
     if let Some(cells) = &cells {
         let dispatcher = dispatcher.clone();
@@ -99,7 +100,6 @@ pub async fn run(args: Args) -> Result<()> {
     let usage_file = data.as_deref().map(|folder| quotas.restore(folder, named)).transpose()?;
     tokio::spawn(quotas.clone().link(network.clone(), peers));
 
-    let metrics = Metrics::new(clock::now());
     let monitor = Monitor::new(
         &args.node.name,
         network,

@@ -106,11 +106,18 @@ fn write_traffic(
     Cluster { recent, in_flight, held, .. }: &Cluster,
 ) -> fmt::Result {
     let requests = recent.requests;
-    let [answered, refused, failed, rejected] =
-        [requests.answered, requests.refused(), requests.failed, requests.invalid]
-            .map(|n| rate(n, recent));
-    let text =
-        format!("{answered} answered, {refused} refused, {failed} failed, {rejected} rejected");
+    let [answered, refused, failed, rejected, cancelled] = [
+        requests.answered,
+        requests.refused(),
+        requests.failed,
+        requests.invalid,
+        requests.cancelled,
+    ]
+    .map(|n| rate(n, recent));
+    let text = format!(
+        "{answered} answered, {refused} refused, {failed} failed, {rejected} rejected, \
+         {cancelled} cancelled"
+    );
     line(f, "Requests/s", text)?;
     line(f, "Open now", format!("{in_flight}, of which {held} are held at routers' doors"))?;
     if !recent.refusals.is_empty() {
@@ -133,6 +140,14 @@ fn write_model(f: &mut Formatter<'_>, model: &ModelStatus, recent: &Interval) ->
     let demand =
         model.demand.labelled().map(|(name, share)| format!("{name} {:.0}%", 100.0 * share));
     line(f, "Saturation", format!("{:.0}% ({})", 100.0 * model.saturation, demand.join(", ")))?;
+    if model.abandoned_share > 0.0 {
+        let share = 100.0 * model.abandoned_share;
+        line(
+            f,
+            "Abandoned",
+            format!("{share:.1}% of compute, for clients that left with no token"),
+        )?;
+    }
     let tokens = &model.prompt_tokens;
     if tokens.computed > 0 {
         let (speed, share) =
@@ -218,6 +233,7 @@ fn write_tenants(f: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
             uses(&tenant.share_last_minute),
             format!("{:.1}", tenant.requests_per_second),
             format!("{:.1}", tenant.refused_per_second),
+            format!("{:.1}", tenant.cancelled_per_second),
             tenant.open_requests.to_string(),
             time(tenant.queued_seconds),
             cached(&tenant.recent_prompt_tokens),
@@ -231,6 +247,7 @@ fn write_tenants(f: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
             "Share (60 s)",
             "Requests/s",
             "Refused/s",
+            "Cancelled/s",
             "Open now",
             "Queued now",
             "Cached",

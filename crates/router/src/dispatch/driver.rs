@@ -286,6 +286,15 @@ impl Driver {
     }
 }
 
+impl Drop for Driver {
+    fn drop(&mut self) {
+        if self.worker.is_none() {
+            let Context { jobs, request, .. } = &mut self.context;
+            jobs.drain(..).for_each(|(_, job)| job.abandon(&request.namespace.tenant));
+        }
+    }
+}
+
 fn refusal(cause: routing::Refusal) -> Refusal {
     use routing::Refusal::{Broken, Harmful, Held, Late, Shed, Unread};
     let busy = |kind, excess_s: f32| Refusal {

@@ -32,6 +32,7 @@ use self::driver::Driver;
 use self::models::Model;
 use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
+use super::metrics::Metrics;
 use quillpath_api::{Backend, Refusal, RefusalKind, Request};
 use quillpath_directory::{Directory, Watcher};
 use quillpath_node::{clock, cores};
@@ -86,9 +87,9 @@ impl Shared {
 }
 
 impl Dispatcher {
-    pub fn new(directory: Arc<Directory>, registry: &mut Registry) -> Self {
+    pub fn new(directory: Arc<Directory>, metrics: Arc<Metrics>, registry: &mut Registry) -> Self {
         let (attempt_errors, prompts_resent) = Default::default();
-        let workers = Arc::new(Workers::new(directory.ledger()));
+        let workers = Arc::new(Workers::new(directory.ledger(), metrics));
         let shared = Shared {
             directory,
             workers,

@@ -13,7 +13,7 @@ use quillpath_core::names::Report;
 use quillpath_core::offer::Manner;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Incarnation, JobId, Load, Member, Order, Update};
-use quillpath_core::{TenantTag, Time};
+use quillpath_core::{Tenant, TenantTag, Time};
 use quillpath_index::stream::Leases;
 use quillpath_routing::Errand;
 
@@ -21,6 +21,7 @@ use super::inbox::{self, Inbox, News, Updates};
 use super::models::{Model, Models};
 use super::naming::Naming;
 use super::relinking::{Beat, Patience, Verdict};
+use crate::metrics::Metrics;
 use quillpath_api::{Exchange, JobMeter, Request};
 use quillpath_directory::{LinkEnd, Watcher, WorkerLink};
 use quillpath_node::clock;
@@ -42,6 +43,8 @@ pub struct Worker {
 struct Jobs {
     link: Option<WorkerLink>,
     open: HashMap<JobId, Inbox>,
+    /// Those whose clients left before a first token, until the worker says what they cost.
+    abandoned: HashMap<JobId, Tenant>,
     beat: Beat,
     /// It runs while there is no link.
     patience: Patience,
@@ -76,6 +79,7 @@ impl Worker {
         let jobs = &mut *self.jobs.lock();
         jobs.link = None;
         // Nothing more will be heard of those that were cancelled.
+        jobs.abandoned.clear();
         self.meters.lock().retain(|id, _| jobs.open.contains_key(id));
         self.model.spec.is_engine() && !jobs.open.is_empty()
     }
@@ -108,13 +112,14 @@ pub struct Workers {
     /// Bridges that have jobs and no link, by name.
     absent: Mutex<HashMap<Arc<str>, Arc<Worker>>>,
     jobs_begun: AtomicU64,
+    metrics: Arc<Metrics>,
 }
 
 impl Workers {
-    pub fn new(ledger: &SharedLedger) -> Self {
+    pub fn new(ledger: &SharedLedger, metrics: Arc<Metrics>) -> Self {
         let (models, naming) = (Models::new(ledger.clone()), Naming::new(ledger.clone()));
         let (by_slot, absent, jobs_begun) = Default::default();
-        Self { models, naming, by_slot, absent, jobs_begun }
+        Self { models, naming, by_slot, absent, jobs_begun, metrics }
     }
 
     /// Sends the order that starts a job, unless the slot no longer holds a worker of `model`.
@@ -248,6 +253,8 @@ impl Watcher for Workers {
             }
             Update::Cancelled { computed } => {
                 worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.raise(computed));
+                let tenant = worker.jobs.lock().abandoned.remove(&id);
+                tenant.inspect(|it| self.metrics.abandoned(it, &worker.model.spec, computed));
             }
             Update::Began { sources, .. } => {
                 worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.set(sources.computed));
@@ -312,6 +319,14 @@ impl OpenJob {
     /// Lets go of a job that its worker has ended.
     pub fn forget(mut self) {
         self.is_over = true;
+    }
+
+    /// Cancels it, and has the metrics count what was computed for it.
+    pub fn abandon(self, tenant: &Tenant) {
+        let mut jobs = self.worker.jobs.lock();
+        if jobs.link.is_some() && jobs.open.contains_key(&self.id) {
+            jobs.abandoned.insert(self.id, tenant.clone());
+        }
     }
 
     pub fn ping(&self, ping: Option<Time>) {

@@ -93,6 +93,11 @@ pub struct ModelCounts {
     /// Those of the cancelled whose clients had waited long, and in vain, for a first token.
     #[serde(default)]
     pub timed_out: u64,
+    /// All those that had no token, and the prompt tokens that were computed for them.
+    #[serde(default)]
+    pub abandoned: u64,
+    #[serde(default)]
+    pub abandoned_tokens: u64,
     pub prompt_tokens: Tokens,
     pub computed_tokens: Misses,
     /// Computed tokens, by the number of cached tokens that came before them.
@@ -158,6 +163,8 @@ impl Counts {
             let ours = slot(&mut self.models, name);
             ours.requests += theirs.requests;
             ours.timed_out += theirs.timed_out;
+            ours.abandoned += theirs.abandoned;
+            ours.abandoned_tokens += theirs.abandoned_tokens;
             ours.prompt_tokens += theirs.prompt_tokens;
             ours.computed_tokens += theirs.computed_tokens;
             theirs.breaks.iter().for_each(|(&at, n)| *ours.breaks.entry(at).or_default() += n);

@@ -45,6 +45,11 @@ impl Metrics {
                 series.map(move |(cause, n)| ([("model", name), ("cause", cause)], n))
             }),
         )?;
+        scrape.counters(
+            "abandoned_tokens",
+            "Prompt tokens that were computed for clients that left before a first token",
+            models().map(|(name, counts)| ([("model", name)], counts.abandoned_tokens)),
+        )?;
         scrape.counter("output_tokens", "Tokens sent to clients", totals.output_tokens)?;
         scrape.histogram(
             "time_to_first_token_seconds",
@@ -76,11 +81,17 @@ impl Metrics {
                 series.map(move |(source, n)| ([("tenant", name), ("source", source)], n))
             }),
         )?;
+        scrape.counters(
+            "tenant_abandoned_tokens",
+            "Abandoned tokens of the heaviest tenants",
+            tenants().map(|(name, tenant)| ([("tenant", name)], tenant.abandoned_tokens)),
+        )?;
         scrape.gauges(
             "tenant_fleet_ratio",
             "The share of the fleet that a tenant has used through this router in the last minute",
             tenants().flat_map(|(name, tenant)| {
                 let series = tenant.share_last_minute.labelled().into_iter();
+                let series = series.filter(|(of, _)| *of != "decoding");
                 series.map(move |(of, n)| ([("tenant", name), ("resource", of)], f64::from(n)))
             }),
         )

@@ -17,6 +17,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::PROMISED_WAIT;
+use quillpath_core::model::ModelSpec;
 use quillpath_core::{Tenant, Time};
 use serde::{Deserialize, Serialize};
 
@@ -157,6 +158,15 @@ impl Metrics {
         self.explainer.lock().hear(now, sightings);
     }
 
+    /// A worker had computed so many tokens for a request whose client left before its answer began.
+    pub fn abandoned(&self, tenant: &Tenant, model: &Arc<ModelSpec>, tokens: u32) {
+        let (Live { counts, tenants, .. }, tokens) = (&mut *self.live.lock(), u64::from(tokens));
+        slot(&mut counts.models, &model.name).abandoned_tokens += tokens;
+        let tenant = tenants.of(tenant.as_str());
+        tenant.totals.abandoned_tokens += tokens;
+        tenant.of(model).tokens.computed += tokens;
+    }
+
     /// Everything since the router started, and the requests in flight.
     fn totals(&self) -> (Counts, u64) {
         let past = self.past.lock();
@@ -251,6 +261,7 @@ impl Observer for Metrics {
             let model = slot(&mut counts.models, &job.model.name);
             model.requests.count(outcome);
             model.timed_out += u64::from(has_timed_out(job, fleets));
+            model.abandoned += u64::from(job.left_after.and(job.unseen_tokens).is_some());
             let used = tenant.of(&job.model);
             used.open_requests -= 1;
             used.open_tokens -= job.prompt.tokens as u64;

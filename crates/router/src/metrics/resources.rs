@@ -1,4 +1,4 @@
-//! The four things that a model's workers run out of.
+//! The things that a model's workers run out of.
 
 use std::ops::AddAssign;
 
@@ -15,12 +15,21 @@ pub struct Shares {
     pub links: f32,
     pub memory: f32,
     pub seats: f32,
+    /// It is known only for a model as a whole.
+    #[serde(default)]
+    pub decoding: f32,
 }
 
 impl Shares {
-    pub fn labelled(&self) -> [(&'static str, f32); 4] {
-        let Self { compute, links, memory, seats } = *self;
-        [("compute", compute), ("links", links), ("memory", memory), ("seats", seats)]
+    pub fn labelled(&self) -> [(&'static str, f32); 5] {
+        let Self { compute, links, memory, seats, decoding } = *self;
+        [
+            ("compute", compute),
+            ("decoding", decoding),
+            ("links", links),
+            ("memory", memory),
+            ("seats", seats),
+        ]
     }
 
     /// The resource of which the share is largest.
@@ -29,8 +38,9 @@ impl Shares {
     }
 
     pub fn times(self, factor: f32) -> Self {
-        let [compute, links, memory, seats] = self.labelled().map(|(_, share)| share * factor);
-        Self { compute, links, memory, seats }
+        let [compute, decoding, links, memory, seats] =
+            self.labelled().map(|(_, share)| share * factor);
+        Self { compute, links, memory, seats, decoding }
     }
 }
 
@@ -40,6 +50,7 @@ impl AddAssign for Shares {
         self.links += other.links;
         self.memory += other.memory;
         self.seats += other.seats;
+        self.decoding += other.decoding;
     }
 }
 

@@ -21,6 +21,8 @@ pub struct TenantTraffic {
     pub name: String,
     pub requests_per_second: f32,
     pub refused_per_second: f32,
+    #[serde(default)]
+    pub cancelled_per_second: f32,
     pub open_requests: u64,
     /// Compute time that waits at workers. It is known only for the cluster as a whole.
     pub queued_seconds: f32,
@@ -33,7 +35,12 @@ pub struct TenantTraffic {
     /// About so many of those were computed because they had been evicted.
     #[serde(default)]
     pub recent_evicted_tokens: u64,
-    /// These three are since the router started.
+    /// Computed besides those, for requests whose clients left before a first token.
+    #[serde(default)]
+    pub recent_abandoned_tokens: u64,
+    /// The rest are since the router started.
+    #[serde(default)]
+    pub abandoned_tokens: u64,
     pub requests: Requests,
     pub prompt_tokens: Tokens,
     pub slowest_first_token_seconds: f32,
@@ -48,12 +55,15 @@ impl TenantTraffic {
     pub fn join(&mut self, other: &Self) {
         self.requests_per_second += other.requests_per_second;
         self.refused_per_second += other.refused_per_second;
+        self.cancelled_per_second += other.cancelled_per_second;
         self.open_requests += other.open_requests;
         self.share += other.share;
         self.share_last_minute += other.share_last_minute;
         self.recent_prompt_tokens += other.recent_prompt_tokens;
         self.recent_evicted_tokens += other.recent_evicted_tokens;
+        self.recent_abandoned_tokens += other.recent_abandoned_tokens;
         self.add(&Totals {
+            abandoned_tokens: other.abandoned_tokens,
             requests: other.requests,
             prompt_tokens: other.prompt_tokens,
             slowest_first_token_seconds: other.slowest_first_token_seconds,
@@ -63,6 +73,7 @@ impl TenantTraffic {
     fn add(&mut self, totals: &Totals) {
         self.requests += totals.requests;
         self.prompt_tokens += totals.prompt_tokens;
+        self.abandoned_tokens += totals.abandoned_tokens;
         self.slowest_first_token_seconds =
             self.slowest_first_token_seconds.max(totals.slowest_first_token_seconds);
     }
@@ -91,6 +102,7 @@ pub(super) struct Use {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Totals {
     pub requests: Requests,
+    pub abandoned_tokens: u64,
     pub prompt_tokens: Tokens,
     pub slowest_first_token_seconds: f32,
 }
@@ -168,6 +180,8 @@ struct Second {
     used: Shares,
     ended: u32,
     refused: u32,
+    cancelled: u32,
+    abandoned_tokens: u64,
     prompt_tokens: Tokens,
     evicted_tokens: u64,
 }
@@ -187,12 +201,15 @@ impl Record {
         self.seconds.drain(..expired);
         let (mut recent, mut minute) = (Shares::default(), Shares::default());
         let (mut ended, mut refused, mut tokens, mut evicted) = (0, 0, Tokens::default(), 0);
+        let (mut cancelled, mut abandoned) = (0, 0);
         for second in &self.seconds {
             minute += second.used;
             if now - second.sample < RECENT_SAMPLES {
                 recent += second.used;
                 ended += second.ended;
                 refused += second.refused;
+                cancelled += second.cancelled;
+                abandoned += second.abandoned_tokens;
                 tokens += second.prompt_tokens;
                 evicted += second.evicted_tokens;
             }
@@ -202,6 +219,8 @@ impl Record {
         traffic.share_last_minute = minute.times(1.0 / minute_s);
         traffic.requests_per_second = ended as f32 / recent_s;
         traffic.refused_per_second = refused as f32 / recent_s;
+        traffic.cancelled_per_second = cancelled as f32 / recent_s;
+        traffic.recent_abandoned_tokens = abandoned;
         traffic.recent_prompt_tokens = tokens;
         traffic.recent_evicted_tokens = evicted;
     }
@@ -237,6 +256,8 @@ impl Records {
                 used: share.times(seconds),
                 ended: totals.requests.total() as u32,
                 refused: totals.requests.refused() as u32,
+                cancelled: totals.requests.cancelled as u32,
+                abandoned_tokens: totals.abandoned_tokens,
                 prompt_tokens: totals.prompt_tokens,
                 evicted_tokens,
             });

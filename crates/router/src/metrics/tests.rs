@@ -191,7 +191,7 @@ fn a_heavy_tenant_shows_however_late_and_rare_among_any_number() {
     assert_eq!(router.metrics.traffic(0).tenant_count, MAX_TENANTS);
     let text = router.scrape();
     assert!(text.contains("quillpath_requests_total{outcome=\"answered\"} 10000\n"), "{text}");
-    assert_eq!(text.matches("{tenant=").count(), 75 * 14);
+    assert_eq!(text.matches("{tenant=").count(), 75 * 15);
 
     router.answer(&router.job("rare", 1, 100_000), "w", 0);
     crowd(&mut router);

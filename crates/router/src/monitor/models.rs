@@ -2,13 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::NodeStatus;
+use super::{NodeStatus, State};
 use crate::metrics::{Capacity, Misses, ModelCounts, Requests, Shares, Tokens};
 
 /// Queued work counts as the load that would clear it in this long, which is the longest wait.
 pub(super) const CLEARING_S: f32 = 10.0;
 /// What unserved requests would have cost is a guess, so they at most double the figure.
 const MOST_UNMET: f32 = 2.0;
+/// In a fleet that is this full, any client that leaves before its first token has timed out.
+const FULL: f32 = 0.9;
+/// Decoding is full when answers lose this much of their time, and so run at a third of their pace.
+const MOST_SLOWED: f32 = 2.0 / 3.0;
 const LISTED_BREAKS: usize = 3;
 
 /// One model in the last ten seconds, through all routers.
@@ -24,6 +28,9 @@ pub struct ModelStatus {
     /// Those of the cancelled whose clients had waited long, and in vain, for a first token.
     #[serde(default)]
     pub timed_out: u64,
+    /// The part of its workers' compute that went to clients that left before a first token.
+    #[serde(default)]
+    pub abandoned_share: f32,
     pub prompt_tokens: Tokens,
     pub computed_tokens: Misses,
     /// Where computing most often began.
@@ -39,6 +46,34 @@ pub struct Break {
     pub computed_tokens: u64,
 }
 
+/// What the `workers` do and have queued. They say so themselves, but those that have just gone
+/// cannot, so it is no less than the work of the answers that have `begun`.
+fn demand<'a>(
+    workers: impl Iterator<Item = &'a NodeStatus>,
+    begun: Shares,
+    capacity: Capacity,
+) -> Shares {
+    let (mut done, mut waiting) = (Shares::default(), Shares::default());
+    // The work of one that drains is about to fall to the others.
+    let working = workers.filter(|it| it.state.takes_requests() || it.state == State::Draining);
+    for load in working.filter_map(|worker| worker.load) {
+        done.compute += load.computing_share;
+        done.links += load.copying_share;
+        waiting += Shares {
+            compute: load.queued_seconds / CLEARING_S,
+            decoding: load.slowed_share / MOST_SLOWED,
+            links: load.copying_seconds / CLEARING_S,
+            memory: load.memory_share,
+            seats: load.seat_share,
+        };
+    }
+    let [done, mut demand] =
+        [done, waiting].map(|it| it.times(1.0 / capacity.workers.max(1) as f32));
+    demand.compute += done.compute.max(begun.compute);
+    demand.links += done.links.max(begun.links);
+    demand
+}
+
 impl ModelStatus {
     /// `counts` are of so many `seconds`.
     pub(super) fn new(
@@ -47,30 +82,24 @@ impl ModelStatus {
         capacity: Capacity,
         nodes: &[NodeStatus],
     ) -> Self {
-        let mut demand = capacity.of_work(&counts.prompt_tokens, seconds);
-        let is_ours = |it: &&NodeStatus| it.model.as_deref() == Some(name);
-        let workers = nodes.iter().filter(is_ours).filter(|it| it.state.takes_requests());
-        for load in workers.filter_map(|worker| worker.load) {
-            let waiting = Shares {
-                compute: load.queued_seconds / CLEARING_S,
-                links: load.copying_seconds / CLEARING_S,
-                memory: load.memory_share,
-                seats: load.seat_share,
-            };
-            demand += waiting.times(1.0 / capacity.workers.max(1) as f32);
-        }
+        let workers = nodes.iter().filter(|it| it.model.as_deref() == Some(name));
+        let demand = demand(workers, capacity.of_work(&counts.prompt_tokens, seconds), capacity);
+        let is_full = demand.dominant().1 >= FULL;
+        let timed_out = counts.timed_out.max(if is_full { counts.abandoned } else { 0 });
         let requests = counts.requests;
-        let unserved = requests.refused() + counts.timed_out;
+        let unserved = requests.refused() + timed_out;
         let unmet = unserved as f32 / (requests.total() - unserved).max(1) as f32;
         let demand = demand.times((1.0 + unmet).min(MOST_UNMET));
         let is_stranded = capacity.workers == 0 && requests.refused() > 0;
+        let abandoned = Tokens { computed: counts.abandoned_tokens, ..Tokens::default() };
         let breaks = counts.worst_breaks(LISTED_BREAKS).into_iter().filter(|it| it.1 > 0);
         Self {
             name: name.to_owned(),
             workers: capacity.workers,
             is_lost: false,
             requests,
-            timed_out: counts.timed_out,
+            timed_out,
+            abandoned_share: capacity.of_work(&abandoned, seconds).compute,
             prompt_tokens: counts.prompt_tokens,
             computed_tokens: counts.computed_tokens,
             breaks: breaks

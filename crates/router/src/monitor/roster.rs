@@ -97,6 +97,14 @@ pub struct WorkerLoad {
     pub memory_share: f32,
     pub seat_share: f32,
     pub draining: bool,
+    /// The parts of the last ten seconds in which it computed prompts, in which the busier of its
+    /// links carried blocks, and that its answers lost against the pace of one alone.
+    #[serde(default)]
+    pub computing_share: f32,
+    #[serde(default)]
+    pub copying_share: f32,
+    #[serde(default)]
+    pub slowed_share: f32,
 }
 
 impl WorkerLoad {
@@ -111,6 +119,9 @@ impl WorkerLoad {
             memory_share,
             seat_share,
             draining: load.draining,
+            computing_share: load.effort.compute(),
+            copying_share: load.effort.links(),
+            slowed_share: load.effort.slowed(),
         }
     }
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{Member, Paces};
+use quillpath_core::wire::{Effort, Member, Paces};
 
 use quillpath_core::scheduler::{Standing, Work};
 
@@ -183,6 +183,18 @@ fn saturation_follows_the_fullest_resource_and_passes_one_under_overload() {
     assert_eq!(model(Load::default(), requests(100, 50), 150_000).saturation, 1.5);
     let decoding = Load { engine_use: Some([0.3, 0.9]), ..Load::default() };
     assert_eq!(model(decoding, requests(100, 0), 1000).demand.dominant(), ("seats", 0.9));
+}
+
+#[test]
+fn saturation_counts_what_workers_do_even_if_no_answer_begins() {
+    let fullest = |effort| {
+        let (of, share) =
+            model(Load { effort, ..Load::default() }, Requests::default(), 0).demand.dominant();
+        (of, (100.0 * share).round())
+    };
+    assert_eq!(fullest(Effort::new(0.8, 0.1, 0.0)), ("compute", 80.0));
+    assert_eq!(fullest(Effort::new(0.2, 0.5, 0.0)), ("links", 50.0));
+    assert_eq!(fullest(Effort::new(0.2, 0.0, 0.6)), ("decoding", 90.0));
 }
 
 #[test]

@@ -9,7 +9,13 @@ export const refused = (requests) => requests.busy + requests.no_worker;
 export const rate = (count, { seconds }) => (seconds ? count / seconds : 0);
 export const cached = (tokens) => percent(total(tokens) - tokens.computed, total(tokens));
 
-const OUTCOMES = { answered: (it) => it.answered, refused, failed: (it) => it.failed, rejected: (it) => it.invalid };
+const OUTCOMES = {
+  answered: (it) => it.answered,
+  refused,
+  failed: (it) => it.failed,
+  rejected: (it) => it.invalid,
+  cancelled: (it) => it.cancelled,
+};
 const MISSES = ["never_seen", "evicted", "lost_with_node", "rendered_differently", "held_elsewhere"];
 const REFUSALS = {
   queues: "The workers' queues are full. See Saturation.",
@@ -79,6 +85,19 @@ function showModels({ models, recent }) {
   fill("saturation", ...models.flatMap(gauges), element("p", "quiet", advice));
 }
 
+const fact = (label, name, text) => element("p", "", `${label}: `, element("b", "", name), `, ${text}.`);
+
+function showCancelled({ recent, models, tenants }) {
+  const wasteful = models.filter((it) => it.abandoned_share > 0);
+  if (!recent.requests.cancelled && !wasteful.length) return fill("cancelled", element("p", "quiet", "None in the last 10 s."));
+  const cost = (it) => fact("Compute spent with no token sent", percent(it.abandoned_share, 1), `of ${it.name}`);
+  const [most] = tenants.toSorted((a, b) =>
+    b.recent_abandoned_tokens - a.recent_abandoned_tokens || b.cancelled_per_second - a.cancelled_per_second);
+  const blame = (it) => fact("Cancels most", it.name,
+    `${short(it.cancelled_per_second)} requests and ${short(rate(it.recent_abandoned_tokens, recent))} computed tokens a second`);
+  fill("cancelled", ...wasteful.map(cost), ...(most?.cancelled_per_second ? [blame(most)] : []));
+}
+
 function showRefusals({ recent, tenants, in_flight, held, cache_loss: loss }) {
   figures("door-figures", [[short(in_flight), "open now"], [short(held), "of them held at routers' doors"]]);
   const causes = Object.entries(recent.refusals).sort((a, b) => b[1] - a[1]);
@@ -90,7 +109,6 @@ function showRefusals({ recent, tenants, in_flight, held, cache_loss: loss }) {
   if (!all) return fill("refusals", element("p", "quiet", "None in the last 10 s."));
   const [most] = tenants.toSorted((a, b) => b.refused_per_second - a.refused_per_second);
   const [heaviest] = tenants.toSorted((a, b) => dominant(b.share)[1] - dominant(a.share)[1]);
-  const fact = (label, name, text) => element("p", "", `${label}: `, element("b", "", name), `, ${text}.`);
   if (most?.refused_per_second) lines.push(fact("Refused most", most.name, `${short(most.refused_per_second)}/s`));
   // After a loss of cache the largest tenant is the heaviest, though it sends what it always did.
   if (loss) lines.push(fact("Lost cache", words(loss.cause), `${percent(loss.share, 1)} of compute is spent again`));
@@ -108,15 +126,16 @@ function showTenants({ tenants }) {
     describe(tenant.share_last_minute),
     tenant.requests_per_second.toFixed(1),
     element("span", tenant.refused_per_second ? "bad" : "", tenant.refused_per_second.toFixed(1)),
+    tenant.cancelled_per_second.toFixed(1),
     whole(tenant.open_requests),
     time(tenant.queued_seconds),
     cached(tenant.recent_prompt_tokens),
   ];
-  const heads = ["Tenant", "Share", "Share (60 s)", "Requests/s", "Refused/s", "Open now", "Queued now", "Cached"];
+  const heads = ["Tenant", "Share", "Share (60 s)", "Requests/s", "Refused/s", "Cancelled/s", "Open now", "Queued now", "Cached"];
   table("tenants", heads, tenants.map(row), "None yet.");
   suggest("tenant-names", tenants.map(({ name }) => name).sort());
 }
 
 export function showTraffic({ cluster }) {
-  for (const show of [showRates, showModels, showRefusals, showTenants]) show(cluster);
+  for (const show of [showRates, showModels, showRefusals, showCancelled, showTenants]) show(cluster);
 }

@@ -1,0 +1,61 @@
+"""The figure that an autoscaler follows comes from what workers do."""
+
+import itertools
+
+import pytest
+from clients import prompt_of, quillpath
+from cluster import eventually
+from fleet import ask, metric, repeating
+
+
+def status(router):
+    return router.call("/status").json()
+
+
+@pytest.mark.parametrize("kind", ["stand-in", "engine"])
+def test_a_fleet_that_computes_for_clients_who_give_up_is_full_and_unwell(nodes, kind):
+    nodes.list_tenants("hasty", "calm")
+    router, seeds = nodes.router(), itertools.count()
+    nodes.bridge(nodes.engine(pace=15_000)) if kind == "engine" else nodes.worker()
+    nodes.ready()
+    assert ask(router, [1] * 40, "calm").status == 200
+
+    def give_up():
+        ask(router, prompt_of(next(seeds), 24_000), "hasty", stream=True, timeout=1)
+
+    def is_shown():
+        return metric(router, "health") > 0 and metric(router, "saturation") >= 0.9
+
+    with repeating(give_up, give_up):
+        eventually(is_shown, "the figures")
+        eventually(lambda: metric(router, "abandoned_tokens_total") > 50_000, "the cost")
+        assert "of compute, for clients that" in quillpath("status", "--admin", router.admin).stdout
+    tenants = status(router)["cluster"]["tenants"]
+    costs = [
+        (it["name"], it["abandoned_tokens"] > 0, it["cancelled_per_second"] > 0) for it in tenants
+    ]
+    assert costs == [("hasty", True, True), ("calm", False, False)]
+    if kind == "stand-in":
+        computed = 'worker_tokens_total{source="computed"}'
+
+        def counted_share():
+            return metric(router, "abandoned_tokens_total") / metric(nodes["worker-0"], computed)
+
+        eventually(lambda: 0.9 < counted_share() <= 1, "the worker's own count")
+
+
+def test_streams_that_slow_each_other_down_fill_an_engine(nodes):
+    router, engine = nodes.router(), nodes.engine(token_time=0.02)
+    nodes.bridge(engine)
+    nodes.ready()
+
+    def stream(tokens):
+        assert ask(router, [1] * 40, max_tokens=tokens, stream=True).is_whole
+
+    stream(100)
+    decoding = 'resource_saturation{model="coder",resource="decoding"}'
+    assert metric(router, decoding) == 0
+    engine.token_time = 0.2
+    with repeating(*[lambda: stream(10)] * 4):
+        eventually(lambda: metric(router, decoding) > 0.7, "the streams to count")
+        assert metric(router, "saturation") > 0.7
