@@ -99,6 +99,11 @@ pub trait Answer: Send + 'static {
     /// The name of the worker that began the answer.
     fn worker(&self) -> &str;
 
+    /// The version of its weights, if it names one.
+    fn version(&self) -> Option<&str> {
+        None
+    }
+
     fn sources(&self) -> TokenSources;
 
     fn credit(&self) -> Credit {

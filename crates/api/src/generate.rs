@@ -29,7 +29,7 @@ use super::answer::translate::{Asking, Translated};
 use super::body::{self, Reply};
 use super::error::{ApiError, BAD_IMAGE};
 use super::format::{Shape, Sink, Usage};
-use super::head::{Head, header_value};
+use super::head::{Head, VERSION, header_value};
 use super::metering::batches::DoubtfulBatch;
 use super::metering::limits;
 use super::metering::streamed::StreamedText;
@@ -167,7 +167,7 @@ impl<B: Backend> Service<B> {
                 }
             },
         };
-        response.headers_mut().extend(headers.into_iter().chain(standing));
+        response.headers_mut().extend(headers.chain(standing));
         response
     }
 
@@ -494,9 +494,13 @@ async fn engine_failure(
     }
 }
 
-pub fn source_headers(answer: &impl Answer) -> [(HeaderName, HeaderValue); 2] {
+pub fn source_headers<A: Answer>(
+    answer: &A,
+) -> impl Iterator<Item = (HeaderName, HeaderValue)> + use<A> {
     let TokenSources { fast, peer, store, computed } =
         answer.earlier_tries().recount(answer.sources());
     let sources = format!("fast={fast},peer={peer},store={store},computed={computed}");
     [(WORKER, header_value(answer.worker().to_owned())), (TOKENS, header_value(sources))]
+        .into_iter()
+        .chain(answer.version().map(|name| (VERSION, header_value(name.to_owned()))))
 }

@@ -17,6 +17,7 @@ const TRACE_STATE: HeaderName = HeaderName::from_static("tracestate");
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Codex names its front end here, as in `codex_exec` or `Codex Desktop`.
 const ORIGINATOR: HeaderName = HeaderName::from_static("originator");
+pub const VERSION: HeaderName = HeaderName::from_static("x-quillpath-version");
 const API_KEY: HeaderName = HeaderName::from_static("x-api-key");
 const ANTHROPIC_VERSION: HeaderName = HeaderName::from_static("anthropic-version");
 /// Where Anthropic's SDKs look for the request's id.
@@ -36,6 +37,8 @@ pub struct Head {
     pub answer_id: u64,
     pub session: Option<String>,
     pub is_codex: bool,
+    /// The only version of the weights that may answer.
+    pub version: Option<String>,
 }
 
 /// A request may wait for a worker, and the router may only then hear what it has missed.
@@ -88,6 +91,7 @@ impl Head {
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
             answer_id,
+            version: given(VERSION).map(|name| String::from_utf8_lossy(name).into()),
             is_codex: (given(ORIGINATOR).and_then(|name| name.get(.."codex".len())))
                 .is_some_and(|start| start.eq_ignore_ascii_case(b"codex")),
             session: (SESSION_HEADERS.iter())

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use hyper::StatusCode;
-use quillpath_core::Tenant;
 use quillpath_core::catalog::Barred;
 use quillpath_core::ledger::Sense;
-use quillpath_core::names::{Names, Served, Standing};
+use quillpath_core::names::{Names, Needs, Served, Standing, Wish};
+use quillpath_core::{Namespace, Tenant};
 
 use super::error::ApiError;
+use super::head::{Head, VERSION};
 use super::service::Service;
 use super::{Api, Backend};
 
@@ -21,6 +22,23 @@ pub fn check_tenant(served: &Served, tenant: &Tenant) -> Result<(), ApiError> {
         return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
     }
     Ok(())
+}
+
+/// Fails if the client asks for a version of the weights that the name does not have.
+pub fn needs(
+    served: &Served,
+    head: &Head,
+    wish: Wish,
+    namespace: &Namespace,
+) -> Result<Needs, ApiError> {
+    let Some(version) = &head.version else { return Ok(served.needs(wish, namespace)) };
+    served.needs_of_version(version, wish, namespace).map_err(|others| {
+        let others = if others.is_empty() { "none".into() } else { others.join(", ") };
+        ApiError::bad_request(format!(
+            "{VERSION} asks for `{version:.200}`, but `{}` has these versions: {others}",
+            served.name
+        ))
+    })
 }
 
 impl Api {

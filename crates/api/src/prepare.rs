@@ -22,7 +22,7 @@ use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
 use super::metering::limits;
-use super::naming::check_tenant;
+use super::naming::{check_tenant, needs};
 use super::service::Service;
 use super::tasks::check_task;
 use super::wording::{self, Misfits, Wordings};
@@ -186,7 +186,7 @@ impl<B: Backend> Service<B> {
             false => pending.finish()?,
         };
         drop(bytes);
-        if asked.model.is_engine() {
+        if asked.model.is_engine() || head.version.is_some() {
             let opening = || prompt.keys().iter().take(OPENING_BLOCKS).next_back();
             let named = head.session.as_deref().map(|name| TenantTag::of(name).0);
             let known = named.or(asked.conversation);
@@ -197,7 +197,7 @@ impl<B: Backend> Service<B> {
                 answer_tokens: asked.max_tokens.or(usual_tokens).or(self.api.answer_room),
                 session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
             };
-            asked.needs = asked.served.needs(wish, &asked.namespace);
+            asked.needs = needs(&asked.served, head, wish, &asked.namespace)?;
             let (misfits, tenant) = (std::mem::take(&mut asked.misfits), &asked.namespace.tenant);
             asked.wordings.narrow(misfits, &asked.served, tenant, &mut asked.needs)?;
         }

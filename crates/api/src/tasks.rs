@@ -28,7 +28,7 @@ use super::error::ApiError;
 use super::generate::source_headers;
 use super::head::Head;
 use super::metering::tally::Tally;
-use super::naming::{NOT_JOINED, check_tenant};
+use super::naming::{NOT_JOINED, check_tenant, needs};
 use super::prepare::Received;
 use super::service::Service;
 use super::{Backend, Request, Unread, Wordings};
@@ -138,7 +138,7 @@ impl<B: Backend> Service<B> {
         tally.most_output = most_output;
         // A batch may be far longer than the window, so any engine's will do.
         let mut needs =
-            served.needs(Wish { answer_tokens: Some(0), ..Wish::default() }, &namespace);
+            needs(&served, head, Wish { answer_tokens: Some(0), ..Wish::default() }, &namespace)?;
         needs.task = task;
         let likely_tokens = account.usual_answer_tokens().min(most_output);
         let reserved = if is_streamed { STREAM_BYTES } else { 0 };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::Shares;
 use crate::task::Tasks;
 use crate::{Namespace, Tenant};
 
@@ -111,8 +112,10 @@ impl Offer {
         }
     }
 
-    pub fn share(&self) -> Option<(&str, u8)> {
-        self.version.as_deref().zip(self.session_percent)
+    /// An operator's `shares` overrule its own.
+    pub fn share(&self, shares: Option<&Shares>) -> Option<(&str, u8)> {
+        let version = self.version.as_deref()?;
+        Some((version, shares.and_then(|it| it.get(version).copied()).or(self.session_percent)?))
     }
 
     pub fn keeps_apart(&self, Namespace { tenant, salt }: &Namespace) -> bool {

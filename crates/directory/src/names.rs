@@ -82,8 +82,13 @@ impl Directory {
         let spec = self.members.lock().vetting.offer_of(worker)?.clone();
         info!("`{}` now stands for {}", spec.name, spec.definition());
         self.set_meaning(&spec, Ledger::define);
+        Some((spec, self.receipt().await))
+    }
+
+    /// For all that the ledger has now.
+    pub async fn receipt(&self) -> Receipt {
         let Confirmations { confirmed, pending, is_saved, .. } = self.confirmations().await;
-        Some((spec, Receipt { confirmed: confirmed.len(), pending, durable: is_saved }))
+        Receipt { confirmed: confirmed.len(), pending, durable: is_saved }
     }
 
     /// Waits for the nodes to act on all that the ledger has now.

@@ -6,6 +6,7 @@ mod demo;
 mod logs;
 mod names;
 mod process;
+mod share;
 mod status;
 mod table;
 mod tenant;

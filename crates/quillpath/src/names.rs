@@ -110,7 +110,7 @@ pub async fn redefine(RedefineArgs { like, routers }: RedefineArgs) -> anyhow::R
     check(&receipt)
 }
 
-async fn ask<T: DeserializeOwned>(
+pub async fn ask<T: DeserializeOwned>(
     routers: &RouterArgs,
     path: &str,
     body: &impl Serialize,
@@ -148,7 +148,7 @@ fn print_count(Receipt { confirmed, .. }: &Receipt) {
     );
 }
 
-fn check(Receipt { pending, durable, .. }: &Receipt) -> anyhow::Result<()> {
+pub fn check(Receipt { pending, durable, .. }: &Receipt) -> anyhow::Result<()> {
     ensure!(pending.is_empty(), "not yet confirmed by {}", pending.join(", "));
     ensure!(*durable, "it is on no disk: the router has no usable --data folder");
     Ok(())

@@ -24,6 +24,7 @@ pub(super) struct Entry {
     pub session: Option<String>,
     endpoint: String,
     pub model: Option<String>,
+    pub version: Option<String>,
     pub worker: Option<String>,
     pub outcome: Outcome,
     pub cause: Option<&'static str>,

@@ -47,6 +47,8 @@ impl Observer for () {}
 pub struct Dispatched {
     pub tenant: Tenant,
     pub model: Arc<ModelSpec>,
+    /// Of the weights that answer it or, until some do, of the only ones that may.
+    pub version: Option<Box<str>>,
     pub prompt: Summary,
     /// When its last byte was read.
     pub arrived: Time,
@@ -58,6 +60,8 @@ pub struct Dispatched {
     pub unseen_tokens: Option<u32>,
     /// How long its client had waited, if it left before the answer began.
     pub left_after: Option<Duration>,
+    /// From its first token to its end, if the first was seen.
+    pub streamed_for: Option<Duration>,
 }
 
 /// What metrics need of a prompt, which a long answer must not keep in memory.
@@ -85,6 +89,8 @@ impl Dispatched {
             arrived: *arrived,
             max_wait: request.max_wait,
             left_after: None,
+            streamed_for: None,
+            version: request.needs.version().map(Box::from),
             shows_first_token: !output.is_empty() && is_seen,
             unseen_tokens: (!output.is_empty()).then_some(if is_seen { 0 } else { likely_tokens }),
         }

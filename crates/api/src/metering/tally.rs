@@ -42,7 +42,7 @@ pub struct Tally {
     dialect: Dialect,
     tenant: Option<Tenant>,
     job: Option<Dispatched>,
-    has_begun: bool,
+    began: Option<Time>,
     /// Kept until an engine has given its own counts.
     unserved: Option<Start>,
     pub outcome: Outcome,
@@ -85,7 +85,7 @@ impl Tally {
             dialect: head.dialect,
             tenant: head.tenant.clone().ok(),
             job: None,
-            has_begun: false,
+            began: None,
             unserved: None,
             outcome: Outcome::Cancelled,
             prompt: PromptCount::default(),
@@ -167,11 +167,13 @@ impl Tally {
     pub fn began(&mut self, answer: &impl Answer) {
         let (prompt, sources) = (&mut self.prompt, answer.sources());
         (prompt.sources, prompt.announced) = (sources, sources.computed);
-        (prompt.earlier, self.has_begun) = (answer.earlier_tries(), true);
+        let start = Start::of(answer);
+        (prompt.earlier, self.began) = (answer.earlier_tries(), Some(start.at));
         self.charge_prompt();
-        if let Some(job) = &self.job {
+        if let Some(job) = &mut self.job {
+            job.version = answer.version().map(Box::from);
             self.prompt.is_predicted = job.model.is_engine();
-            self.observer.began(job, self.unserved.insert(Start::of(answer)));
+            self.observer.began(job, self.unserved.insert(start));
             if !self.prompt.is_predicted {
                 self.served();
             }
@@ -341,6 +343,7 @@ impl Tally {
         entry.time = format!("{:.3}", jiff::Timestamp::now());
         (entry.outcome, entry.output_tokens) = (self.outcome, self.output_tokens);
         entry.total_ms = millis_since(self.arrived);
+        entry.version = self.job.as_ref().and_then(|job| job.version.as_deref().map(String::from));
         Some(entry)
     }
 }
@@ -356,8 +359,11 @@ impl Drop for Tally {
         if !was_refused {
             self.served();
         }
-        if self.outcome == Outcome::Cancelled && !self.has_begun {
-            self.job.iter_mut().for_each(|job| job.left_after = Some(clock::now() - job.arrived));
+        if let Some(job) = &mut self.job {
+            let has_left = self.outcome == Outcome::Cancelled && self.began.is_none();
+            job.left_after = has_left.then(|| clock::now() - job.arrived);
+            job.streamed_for =
+                self.began.filter(|_| job.shows_first_token).map(|at| clock::now() - at);
         }
         let (tenant, job) = (self.tenant.as_ref(), self.job.as_ref());
         self.observer.ended(tenant, job, self.outcome, self.output_tokens);

@@ -34,6 +34,9 @@ pub struct Traits {
     pub cannot_force_calls: bool,
     #[serde(default)]
     pub reasoning: Reasoning,
+    /// The version of the weights, whether or not it has a share.
+    #[serde(default)]
+    pub weights: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use self::book::Book;
 pub use self::claims::{Claim, Claimed, Claims};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
-pub use self::models::{Models, TokenizerId};
+pub use self::models::{Models, Shares, TokenizerId};
 pub use self::outline::Outline;
 pub use self::retired::Retired;
 use self::roster::Roster;

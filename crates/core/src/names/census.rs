@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::lots::{self, Lots};
 use super::{Names, Reach, Served, Standing};
-use crate::ledger::{Ledger, Listing, Presence, Sense, Sighting, Traits};
+use crate::ledger::{Ledger, Listing, Presence, Sense, Shares, Sighting, Traits};
 use crate::model::{KeySeed, ModelSpec};
 use crate::offer::Offer;
 use crate::wire::Load;
@@ -79,6 +79,7 @@ struct Worker {
     /// A hash of its name, or of its engine if that may pass to a worker of another name.
     id: u32,
     spec: Arc<ModelSpec>,
+    shares: Option<Arc<Shares>>,
     report: Report,
     is_leaving: bool,
     silent_ticks: u32,
@@ -108,7 +109,7 @@ impl Worker {
     }
 
     fn version(&self) -> Version {
-        let share = self.report.offer.as_deref().and_then(Offer::share);
+        let share = self.report.offer.as_deref().and_then(|it| it.share(self.shares.as_deref()));
         (self.spec.name.clone(), share.map(|(version, _)| version.to_owned()))
     }
 
@@ -119,21 +120,25 @@ impl Worker {
             aliases.chain(it.adapters.iter().map(|name| (&**name, Sense::Adapter)))
         });
         let names = [(model, Sense::Own)].into_iter().chain(others);
-        names.map(move |(name, sense)| ((model, name), Traits::of(sense, offer)))
+        names.map(move |(name, sense)| {
+            ((model, name), Traits::of(sense, offer, self.shares.as_deref()))
+        })
     }
 }
 
 impl Traits {
-    pub(super) fn of(sense: Sense, offer: Option<&Offer>) -> Self {
+    pub(super) fn of(sense: Sense, offer: Option<&Offer>, shares: Option<&Shares>) -> Self {
+        let share = offer.and_then(|it| it.share(shares));
         Self {
             sense,
             window: offer.and_then(|it| it.window),
-            share: offer.and_then(Offer::share).map(|(version, percent)| (version.into(), percent)),
+            share: share.map(|(version, percent)| (version.into(), percent)),
             only_tenant: offer.and_then(|it| it.only_tenant.clone()),
             ignores_salts: offer.is_some_and(|it| it.ignores_salts),
             kind: offer.map(|it| it.kind).unwrap_or_default(),
             cannot_force_calls: offer.is_some_and(|it| it.cannot_force_calls),
             reasoning: offer.map(|it| it.reasoning).unwrap_or_default(),
+            weights: offer.and_then(|it| it.version.clone()),
         }
     }
 }
@@ -195,6 +200,8 @@ pub struct Census {
     workers: HashMap<Slot, Worker>,
     /// Each as it was before it closed or changed its offer, since the last review.
     gone: Vec<(Worker, Presence)>,
+    /// What operators had set at the last review, by model.
+    shares: BTreeMap<Arc<str>, Arc<Shares>>,
     /// The models of which a worker has ever been linked.
     met: BTreeSet<String>,
     /// That of every worker, since it follows from the cluster secret.
@@ -225,7 +232,9 @@ impl Census {
         self.key_seed = Some(spec.key_seed);
         let (report, is_leaving, silent_ticks, open_ticks, down_ticks) = Default::default();
         let id = TenantTag::of(&name).0 as u32;
-        let worker = Worker { id, spec, report, is_leaving, silent_ticks, open_ticks, down_ticks };
+        let shares = self.shares.get(&*spec.name).cloned();
+        let worker =
+            Worker { id, spec, shares, report, is_leaving, silent_ticks, open_ticks, down_ticks };
         self.workers.insert(slot, worker);
     }
 
@@ -318,6 +327,18 @@ impl Census {
         }
     }
 
+    /// A new share takes effect as if the version's bridges had been started again with it.
+    fn take_shares(&mut self, ledger: &Ledger) {
+        if std::mem::replace(&mut self.shares, ledger.shares()) == self.shares {
+            return;
+        }
+        for worker in self.workers.values_mut() {
+            let was_linked = self.linked.contains(&worker.version());
+            worker.shares = self.shares.get(&*worker.spec.name).cloned();
+            self.linked.extend(was_linked.then(|| worker.version()));
+        }
+    }
+
     /// Until a name is defined its workers count as closed. Then only those that fit it count.
     fn claims(&self, ledger: &Ledger) -> Claims<'_> {
         let mut alike = HashMap::default();
@@ -351,6 +372,7 @@ impl Census {
     /// whenever the ledger says otherwise. So routers that reach different workers soon fall quiet.
     /// None gives up workers that are said to be here, without first letting the others object.
     pub fn review(&mut self, ledger: &Ledger, now: Time) -> Vec<Relisting> {
+        self.take_shares(ledger);
         let (gone, mut missed) = (std::mem::take(&mut self.gone), HashMap::default());
         let departures = gone.iter().flat_map(|(worker, presence)| {
             worker.offers().map(move |offered| (offered, (worker.id, *presence)))
@@ -393,6 +415,11 @@ impl Census {
             let fresh = claimed.keys().filter(|it| it.share.is_some() && !is_known(it));
             let (fresh, mut sightings) = (Vec::from_iter(fresh.cloned()), BTreeSet::new());
             for mut it in old.sightings.iter().cloned() {
+                // A version is most likely to be rolled back while its engines hang.
+                let set = |version: &str| self.shares.get(model)?.get(version).copied();
+                let weights = it.traits.weights.as_deref();
+                it.traits.share =
+                    weights.map(String::from).zip(weights.and_then(set)).or(it.traits.share);
                 let departure = departures.get(&(key, it.traits.clone()));
                 if let Some(mut claim) = claimed.remove(&it.traits) {
                     // Unless this router has seen the others go, they may be beyond its reach.
@@ -526,6 +553,7 @@ impl Census {
         let first = workers.keys().next().map_or(Sense::Adapter, |it| it.sense);
         let sense = if is_own { Sense::Own } else { first };
         let workers = workers.into_iter().filter(|(it, _)| it.sense == sense).collect();
-        Served { name: name.into(), model, sense, standing, workers, lots: Arc::default() }
+        let shares = self.shares.get(&*model.name).cloned();
+        Served { name: name.into(), model, sense, standing, workers, lots: Arc::default(), shares }
     }
 }

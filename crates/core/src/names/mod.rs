@@ -8,6 +8,7 @@ mod lots;
 mod needs;
 #[cfg(test)]
 mod tests;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 pub use self::census::{Census, Relisting, Report};
 pub use self::needs::{Needs, Wish};
 use crate::Tenant;
-use crate::ledger::{Sense, Traits};
+use crate::ledger::{Sense, Shares, Traits};
 use crate::model::ModelSpec;
 use crate::offer::admits;
 
@@ -37,6 +38,7 @@ pub struct Served {
     pub standing: Standing,
     workers: Vec<(Traits, Reach)>,
     lots: Arc<lots::Lots>,
+    shares: Option<Arc<Shares>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,8 +76,9 @@ impl Names {
             model: model.into(),
             sense: Sense::Own,
             standing: Standing::Present,
-            workers: vec![(Traits::of(Sense::Own, None), Reach::Open)],
+            workers: vec![(Traits::of(Sense::Own, None, None), Reach::Open)],
             lots: Arc::default(),
+            shares: None,
         }))
     }
 

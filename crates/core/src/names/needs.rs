@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Names, Reach, Served, lots};
-use crate::ledger::{Sense, Traits};
+use crate::ledger::{Sense, Shares, Traits};
 use crate::offer::{Manner, Offer};
 use crate::task::Task;
 use crate::{Namespace, Tenant, TenantTag};
@@ -41,6 +41,8 @@ pub struct Needs {
     pub namespace: Option<Namespace>,
     /// The engines for which it has a body, if the router has written those.
     pub manners: Option<Vec<Manner>>,
+    /// The version that its client has asked for.
+    asked: Option<String>,
     wish: Wish,
     is_pressed: bool,
     fit: Fit,
@@ -53,6 +55,9 @@ pub struct Needs {
 struct Fit {
     /// The version that its session falls to, or `Some(None)` for any that sets no share.
     version: Option<Option<String>>,
+    /// The version of all the engines that could then answer, if they have one.
+    weights: Option<String>,
+    shares: Option<Arc<Shares>>,
     /// Another version could answer, should that one be silent for too long.
     has_fallback: bool,
     least_window: u32,
@@ -60,13 +65,14 @@ struct Fit {
 
 impl Needs {
     pub fn are_met_by(&self, offer: &Offer) -> bool {
-        let version = offer.share().map(|(version, _)| version);
+        let version = offer.share(self.fit.shares.as_deref()).map(|(version, _)| version);
         !offer.unserved.contains(self.task)
             && self.alias.as_ref().is_none_or(|name| offer.aliases.contains(name))
             && self.adapter.as_ref().is_none_or(|name| offer.adapters.contains(name))
             && self.namespace.as_ref().is_none_or(|namespace| offer.keeps_apart(namespace))
             && self.manners.as_ref().is_none_or(|all| all.contains(&offer.manner()))
             && self.fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
+            && (self.asked.is_none() || self.asked == offer.version)
             && offer.has_window(self.fit.least_window)
             && self.begun_on.as_ref().is_none_or(|first| {
                 offer.continues_streams
@@ -78,6 +84,11 @@ impl Needs {
     pub fn keep_to(&mut self, offer: Arc<Offer>) {
         self.fit = Fit { least_window: self.fit.least_window, ..Fit::default() };
         self.begun_on.get_or_insert(offer);
+    }
+
+    /// The version of the weights that is to answer, if only one can.
+    pub fn version(&self) -> Option<&str> {
+        self.fit.weights.as_deref()
     }
 
     /// Whether it will have an engine before its deadline, even if it finds none now.
@@ -111,8 +122,9 @@ impl Traits {
         }
     }
 
-    fn takes_salt_of(&self, kept_apart: Option<&Namespace>) -> bool {
-        !self.ignores_salts || kept_apart.is_none_or(|it| it.salt.is_empty())
+    fn may_serve(&self, Needs { namespace, asked, .. }: &Needs) -> bool {
+        (!self.ignores_salts || namespace.as_ref().is_none_or(|it| it.salt.is_empty()))
+            && (asked.is_none() || *asked == self.weights)
     }
 
     fn has_window(&self, tokens: u32) -> bool {
@@ -136,8 +148,7 @@ impl Names {
             && (served.sense, &*served.model.name) == (sense, model)
         {
             needs.is_pressed |= time_left <= LAST_MOMENT;
-            needs.fit =
-                served.choose(needs.wish, needs.is_pressed, tenant, needs.namespace.as_ref());
+            needs.fit = served.choose(needs, tenant);
         }
     }
 }
@@ -151,11 +162,21 @@ impl Served {
     }
 
     pub fn needs(&self, wish: Wish, namespace: &Namespace) -> Needs {
+        self.needs_within(None, wish, namespace)
+    }
+
+    pub(super) fn needs_within(
+        &self,
+        asked: Option<String>,
+        wish: Wish,
+        namespace: &Namespace,
+    ) -> Needs {
         let tenant = &namespace.tenant;
         let takes_salts = self.workers_for(tenant).any(|(it, _)| !it.ignores_salts);
         let namespace = takes_salts.then_some(namespace);
         let named = |sense| (self.sense == sense).then(|| self.name.to_string());
-        Needs {
+        let needs = Needs {
+            asked,
             task: Task::Generate,
             alias: named(Sense::Alias),
             adapter: named(Sense::Adapter),
@@ -164,8 +185,9 @@ impl Served {
             wish,
             is_pressed: false,
             begun_on: None,
-            fit: self.choose(wish, false, tenant, namespace),
-        }
+            fit: Fit::default(),
+        };
+        Needs { fit: self.choose(&needs, tenant), ..needs }
     }
 
     pub fn manners(&self, tenant: &Tenant) -> BTreeSet<Manner> {
@@ -177,7 +199,7 @@ impl Served {
         let Fit { version, least_window, .. } = &needs.fit;
         self.workers_for(tenant).any(|(it, _)| {
             it.manner() == manner
-                && it.takes_salt_of(needs.namespace.as_ref())
+                && it.may_serve(needs)
                 && version.as_ref().is_none_or(|wanted| wanted.as_deref() == it.version())
                 && it.has_window(*least_window)
         })
@@ -185,14 +207,9 @@ impl Served {
 
     /// The version and the window. Engines that are out of reach count too, so that a request
     /// waits for them rather than getting a lesser engine's refusal, or part of an answer.
-    fn choose(
-        &self,
-        wish: Wish,
-        is_pressed: bool,
-        tenant: &Tenant,
-        kept_apart: Option<&Namespace>,
-    ) -> Fit {
-        let workers = self.workers_for(tenant).filter(|(it, _)| it.takes_salt_of(kept_apart));
+    fn choose(&self, needs: &Needs, tenant: &Tenant) -> Fit {
+        let Needs { wish, is_pressed, .. } = *needs;
+        let workers = self.workers_for(tenant).filter(|(it, _)| it.may_serve(needs));
         // A prompt that fits no window goes where none is known, or to a largest for the refusal.
         let largest = workers.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
         let has_unknown = workers.clone().any(|(it, _)| it.window.is_none());
@@ -204,6 +221,7 @@ impl Served {
             .filter_map(|(it, reach)| Some((it.share.as_ref()?, *reach > Reach::Closed)));
         let has_others = workers.clone().any(|(it, _)| it.share.is_none());
         let drawn = lots::draw(lots::percentages(shares), has_others, &self.lots, wish.session);
+        let drawn = drawn.filter(|_| needs.asked.is_none());
         let is_live = |least: Reach, drawn: Option<&str>| {
             let own = || workers.clone().filter(|(it, _)| it.version() == drawn);
             own().any(|(_, reach)| *reach >= least) && own().any(|(it, _)| it.has_window(window))
@@ -218,10 +236,15 @@ impl Served {
         let has_fallback = other.is_some() && stays && !is_pressed;
 
         let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
-        let ours = workers.filter(|(it, _)| is_ours(it)).filter_map(|(it, _)| it.window);
+        let ours = workers.filter(|(it, _)| is_ours(it));
+        let is_any_up = ours.clone().any(|(_, reach)| *reach > Reach::Closed);
+        let likely = ours.clone().filter(|(_, reach)| *reach > Reach::Closed || !is_any_up);
+        let mut named = likely.map(|(it, _)| &it.weights);
+        let weights = named.next().filter(|&first| named.all(|it| it == first)).cloned().flatten();
+        let ours = ours.filter_map(|(it, _)| it.window);
         let least_window = window.max(wish.window(wish.room(), ours.max().unwrap_or(0)));
         let version = version.map(|version| version.map(str::to_owned));
-        Fit { version, has_fallback, least_window }
+        Fit { version, weights, shares: self.shares.clone(), has_fallback, least_window }
     }
 }
 

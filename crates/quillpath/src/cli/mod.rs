@@ -12,7 +12,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
-use crate::{demo, names, process, status, tenant, up, usage};
+use crate::{demo, names, process, share, status, tenant, up, usage};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -68,6 +68,9 @@ Example:
     /// Change what a model's name stands for
     #[command(after_help = names::REDEFINE_EXAMPLES)]
     Redefine(names::RedefineArgs),
+    /// Divide a model's sessions among the versions of its weights
+    #[command(after_help = share::EXAMPLES)]
+    Share(share::Args),
     /// Run a router, which serves clients and picks a worker for each request
     #[command(after_help = "\
 Example:
@@ -119,6 +122,7 @@ impl Command {
             Self::Usage(args) => usage::run(&args),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
+            Self::Share(args) => process::on_one_thread(share::run(args)),
             Self::Router(args) => process::as_router(quillpath_router::run(*args)),
             Self::Worker(args) => process::on_one_thread(quillpath_worker::run(*args)),
             Self::StoreSecret { cluster_secret_file } => {

@@ -165,7 +165,22 @@ fn write_model(f: &mut Formatter<'_>, model: &ModelStatus, recent: &Interval) ->
         });
         line(f, "Breaks after", breaks.collect::<Vec<_>>().join(", "))?;
     }
-    Ok(())
+    let rows = model.versions.iter().map(|it| {
+        let all = it.requests.total();
+        [
+            if it.name.is_empty() { "(unnamed)".into() } else { it.name.clone() },
+            it.percent.map_or("the rest".into(), |percent| format!("{percent}%")),
+            all.to_string(),
+            percent(it.requests.failed, all),
+            percent(it.requests.refused(), all),
+            it.first_token_seconds.map_or("-".into(), |wait| time(wait.p99)),
+            it.between_tokens_seconds.map_or("-".into(), time),
+            cached(&it.prompt_tokens),
+        ]
+    });
+    let heads =
+        ["Weights", "Sessions", "Requests (60 s)", "Failed", "Refused", "p99", "A token", "Cached"];
+    write_table(f, heads, rows)
 }
 
 fn write_routers(f: &mut Formatter<'_>, status: &Status) -> fmt::Result {

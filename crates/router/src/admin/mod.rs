@@ -3,6 +3,7 @@
 mod cells;
 mod explain;
 mod names;
+mod shares;
 mod status;
 
 use std::fmt;
@@ -24,6 +25,7 @@ use quillpath_core::{BlockKey, Namespace};
 
 pub use cells::{Forget, Steer};
 pub use names::{Leftovers, Prune, Purge, Purged, Redefine, Redefined, Remove};
+pub use shares::{Share, Shared};
 pub use status::{IndexStatus, Status};
 
 use super::metrics::Metrics;

@@ -8,7 +8,7 @@ use std::task::{self, Poll};
 use std::time::{Duration, SystemTime};
 
 use quillpath_core::PROMISED_WAIT;
-use quillpath_core::offer::Manner;
+use quillpath_core::offer::Offer;
 use quillpath_core::wire::{
     EarlierTries, EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources,
 };
@@ -60,7 +60,7 @@ struct Context {
     /// Of the attempts that have ended.
     ended: EarlierTries,
     /// That of the engine which gives the answer.
-    manner: Option<Manner>,
+    offer: Option<Arc<Offer>>,
     has_tokens: bool,
 }
 
@@ -127,7 +127,7 @@ impl Driver {
             stalled,
             jobs: SmallVec::new(),
             ended: EarlierTries::default(),
-            manner: None,
+            offer: None,
             has_tokens: true,
         };
         let mut driver = Self {
@@ -271,7 +271,7 @@ impl Driver {
                 if let Some(job) = context.job(id) {
                     self.worker.get_or_insert_with(|| job.worker.name.clone());
                     self.exchange = job.exchange.take();
-                    context.manner = job.manner;
+                    context.offer = job.offer.clone();
                 }
             }
             Command::Cancel(id) => drop(context.take_job(id)),
@@ -324,7 +324,7 @@ impl Context {
         let Request { prompt, wordings, .. } = &mut self.request;
         if can_move {
             *prompt = prompt.without_tokens().into();
-            wordings.keep_for(self.manner);
+            wordings.keep_for(self.offer.as_deref().map(Offer::manner));
         } else {
             *prompt = Prompt::from_tokens(BlockKey([0; 16]), Vec::new()).into();
             *wordings = Wordings::default();
@@ -351,10 +351,10 @@ impl Context {
         let wording = request.wordings.for_engine(manner);
         let order = self.order(route, state, wording).await?;
         let mut job = shared.workers.begin(slot, model, order, request)?;
-        let window = offer.and_then(|it| it.window);
+        let window = offer.as_ref().and_then(|it| it.window);
         let bodiless = wording.map(|it| Wording { body: Default::default(), ..it.clone() });
         job.exchange = bodiless.map(|wording| Exchange { wording, window }.into());
-        job.manner = manner;
+        job.offer = offer;
         job.ping(ping);
         Some(job)
     }
@@ -427,6 +427,10 @@ impl Context {
 impl Answer for Driver {
     fn worker(&self) -> &str {
         self.worker.as_deref().unwrap_or_default()
+    }
+
+    fn version(&self) -> Option<&str> {
+        self.context.offer.as_ref()?.version.as_deref()
     }
 
     fn sources(&self) -> TokenSources {

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Report;
-use quillpath_core::offer::Manner;
+use quillpath_core::offer::Offer;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Incarnation, JobId, Load, Member, Order, Update};
 use quillpath_core::{Tenant, TenantTag, Time};
@@ -153,7 +153,7 @@ impl Workers {
             in_line,
             is_over: false,
             exchange: None,
-            manner: None,
+            offer: None,
         })
     }
 
@@ -312,7 +312,7 @@ pub struct OpenJob {
     /// The worker has already forgotten the job.
     is_over: bool,
     pub exchange: Option<Box<Exchange>>,
-    pub manner: Option<Manner>,
+    pub offer: Option<Arc<Offer>>,
 }
 
 impl OpenJob {

@@ -6,6 +6,7 @@ use std::ops::AddAssign;
 use quillpath_core::wire::TokenSources;
 use serde::{Deserialize, Serialize};
 
+use super::Versions;
 use super::waits::{Quantiles, Waits};
 use quillpath_api::Outcome;
 
@@ -130,6 +131,9 @@ pub struct Counts {
     /// First tokens that came later than is promised.
     pub late: u64,
     pub models: BTreeMap<String, ModelCounts>,
+    /// Other routers are told only [the last minute's](super::Sample::versions).
+    #[serde(skip)]
+    pub versions: Versions,
 }
 
 /// Like `entry().or_default()`, but copies the key only if it is new.
@@ -158,6 +162,7 @@ impl Counts {
         self.output_tokens += other.output_tokens;
         self.first_token.add(&other.first_token);
         self.late += other.late;
+        self.versions.add(&other.versions);
         other.refusals.iter().for_each(|(cause, count)| *slot(&mut self.refusals, cause) += count);
         for (name, theirs) in &other.models {
             let ours = slot(&mut self.models, name);

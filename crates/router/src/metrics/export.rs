@@ -62,6 +62,7 @@ impl Metrics {
             "Prompts of up to 45,000 tokens whose first token took over 10 s",
             totals.late,
         )?;
+        totals.versions.export(scrape)?;
 
         let tenants = notable(self.tenants(), LABELLED_TENANTS);
         let tenants = || tenants.iter().map(|tenant| (tenant.name.as_str(), tenant));

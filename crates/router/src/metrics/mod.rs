@@ -7,6 +7,7 @@ mod resources;
 mod tenants;
 #[cfg(test)]
 mod tests;
+mod versions;
 mod waits;
 
 use std::collections::VecDeque;
@@ -25,12 +26,13 @@ pub use counts::{Counts, Interval, Misses, ModelCounts, Requests, Tokens};
 pub use misses::{Losses, NodeTag, Sighting};
 pub use resources::{Capacity, Shares};
 pub use tenants::{TenantTraffic, notable};
+pub use versions::Versions;
 pub use waits::Quantiles;
 
 use counts::slot;
 use misses::{Explainer, Trace};
 use quillpath_api::{Dispatched, Observer, Outcome, RefusalKind, Served, Start};
-use tenants::{Accounts, Records};
+use tenants::{Accounts, MINUTE_SAMPLES, Records};
 
 /// How often [`Metrics::sample`] is called.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -90,6 +92,9 @@ pub struct Sample {
     pub latest: Counts,
     pub recent: Counts,
     pub sightings: Vec<Sighting>,
+    /// In the last minute, since a canary gets few requests.
+    #[serde(default)]
+    pub versions: Versions,
 }
 
 /// The requests that one router has served.
@@ -150,7 +155,9 @@ impl Metrics {
             past.samples.pop_front();
         }
         let (up_seconds, recent) = (past.totals.seconds, past.recent());
-        Sample { up_seconds, in_flight, latest, recent, sightings: explainer.take_news() }
+        let mut versions = Versions::default();
+        past.samples.iter().rev().take(MINUTE_SAMPLES).for_each(|it| versions.add(&it.versions));
+        Sample { up_seconds, versions, in_flight, latest, recent, sightings: explainer.take_news() }
     }
 
     /// Notes the chunks that another router has had served.
@@ -222,6 +229,7 @@ impl Observer for Metrics {
         if job.shows_first_token {
             let wait = start.at - job.arrived;
             counts.first_token.count(wait.as_secs_f64());
+            counts.versions.of(job).first_token.count(wait.as_secs_f64());
             counts.late += u64::from(job.prompt.tokens <= SMALL_PROMPT && wait > job.max_wait);
             let slowest = &mut tenant.totals.slowest_first_token_seconds;
             *slowest = slowest.max(wait.as_secs_f32());
@@ -234,6 +242,7 @@ impl Observer for Metrics {
         let mut live = self.live.lock();
         slot(&mut live.counts.models, &job.model.name).prompt_tokens += tokens;
         live.tenants.of(job.tenant.as_str()).totals.prompt_tokens += tokens;
+        live.counts.versions.of(job).prompt_tokens += tokens;
         if live.traces.len() < MAX_TRACES {
             live.traces.push(trace);
         }
@@ -258,6 +267,13 @@ impl Observer for Metrics {
         let tenant = tenants.of(tenant.as_str());
         tenant.totals.requests.count(outcome);
         if let Some(job) = job {
+            let version = counts.versions.of(job);
+            version.requests.count(outcome);
+            if let Some(time) =
+                job.streamed_for.filter(|_| output > 1 && outcome != Outcome::Failed)
+            {
+                version.between_tokens.count(time.as_secs_f64() / f64::from(output - 1));
+            }
             let model = slot(&mut counts.models, &job.model.name);
             model.requests.count(outcome);
             model.timed_out += u64::from(has_timed_out(job, fleets));

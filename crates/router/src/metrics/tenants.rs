@@ -13,7 +13,7 @@ use super::{Capacity, RECENT_SAMPLES, Requests, Shares, Tokens};
 /// Without a tenants file any key makes a tenant. Each sample keeps only so many, the heaviest.
 pub(super) const MAX_TENANTS: usize = 4096;
 /// The longer window, in which a tenant of rare and heavy requests shows between them.
-const MINUTE_SAMPLES: usize = 60;
+pub(super) const MINUTE_SAMPLES: usize = 60;
 
 /// What one tenant does. Rates are over the last ten seconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

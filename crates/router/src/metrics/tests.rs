@@ -57,6 +57,8 @@ impl Router {
             shows_first_token: true,
             unseen_tokens: Some(0),
             left_after: None,
+            streamed_for: None,
+            version: None,
         }
     }
 

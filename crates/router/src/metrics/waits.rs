@@ -51,6 +51,11 @@ impl Waits {
         lower as f32
     }
 
+    pub fn mean(&self) -> Option<f32> {
+        let all: u64 = self.counts.iter().sum();
+        (all > 0).then(|| (self.seconds / all as f64) as f32)
+    }
+
     pub fn quantiles(&self) -> Option<Quantiles> {
         let all = self.counts.iter().sum::<u64>() as f64;
         let [p50, p90, p99] =

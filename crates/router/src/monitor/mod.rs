@@ -12,6 +12,7 @@ mod pins;
 mod roster;
 #[cfg(test)]
 mod tests;
+mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -35,9 +36,11 @@ pub use self::peers::RouterStatus;
 use self::peers::{Outbox, Peers, Summary};
 use self::roster::Roster;
 pub use self::roster::{NodeStatus, State, WorkerLoad};
+pub use self::versions::VersionStatus;
 use super::admin::Inspect;
 use super::metrics::{
-    Capacity, Counts, HISTORY_SAMPLES, Interval, Metrics, SAMPLE_INTERVAL, TenantTraffic, notable,
+    Capacity, Counts, HISTORY_SAMPLES, Interval, Metrics, SAMPLE_INTERVAL, TenantTraffic, Versions,
+    notable,
 };
 use quillpath_api::Api;
 use quillpath_directory::Directory;
@@ -238,8 +241,10 @@ impl Monitor {
         let loads = self.dispatcher.loads().into_iter().collect();
         let fleets: BTreeMap<_, _> = self.survey(roster, now, &loads).into_iter().collect();
         let (mut recent, mut tenants) = (Counts::default(), HashMap::<_, TenantTraffic>::default());
+        let mut versions = Versions::default();
         for Summary { sample, tenants: theirs, .. } in peers.answering(now.time) {
             recent.join(&sample.recent);
+            versions.add(&sample.versions);
             for tenant in theirs {
                 let sum = tenants.entry(&tenant.name).and_modify(|sum| sum.join(tenant));
                 sum.or_insert_with(|| tenant.clone());
@@ -253,8 +258,10 @@ impl Monitor {
         let model = |(name, capacity): (String, Capacity)| {
             let counts = recent.models.get(&name).cloned().unwrap_or_default();
             let is_lost = served.get(&name).is_some_and(|it| it.standing == Standing::Lost);
+            let versions = served.get(&name).map(|it| VersionStatus::all_of(it, &versions, &nodes));
             ModelStatus {
                 is_lost,
+                versions: versions.unwrap_or_default(),
                 ..ModelStatus::new(&name, (&counts, recent.seconds), capacity, &nodes)
             }
         };

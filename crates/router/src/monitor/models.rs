@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{NodeStatus, State};
+use super::{NodeStatus, State, VersionStatus};
 use crate::metrics::{Capacity, Misses, ModelCounts, Requests, Shares, Tokens};
 
 /// Queued work counts as the load that would clear it in this long, which is the longest wait.
@@ -38,6 +38,8 @@ pub struct ModelStatus {
     /// Demand over capacity for each resource, and for the one that is fullest.
     pub demand: Shares,
     pub saturation: f32,
+    #[serde(default)]
+    pub versions: Vec<VersionStatus>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -97,6 +99,7 @@ impl ModelStatus {
             name: name.to_owned(),
             workers: capacity.workers,
             is_lost: false,
+            versions: Vec::new(),
             requests,
             timed_out,
             abandoned_share: capacity.of_work(&abandoned, seconds).compute,

@@ -71,6 +71,9 @@ pub struct NodeStatus {
     /// `worker` (bridges too) or `store`.
     pub role: String,
     pub model: Option<String>,
+    /// The version of the model's weights, if it names one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weights: Option<String>,
     pub address: Arc<str>,
     pub version: String,
     pub state: State,
@@ -190,6 +193,7 @@ impl Roster {
                 name: node.member.name,
                 role: role.into(),
                 model,
+                weights: load.and_then(|it| it.offer.as_ref()?.version.clone()),
                 address: node.member.address,
                 version: node.release.to_string(),
                 state,

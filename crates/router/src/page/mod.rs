@@ -5,13 +5,14 @@ use axum::http::header;
 use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("page.css")),
     ("/page.js", SCRIPT, include_str!("page.js")),
     ("/draw.js", SCRIPT, include_str!("draw.js")),
     ("/traffic.js", SCRIPT, include_str!("traffic.js")),
     ("/nodes.js", SCRIPT, include_str!("nodes.js")),
+    ("/versions.js", SCRIPT, include_str!("versions.js")),
     ("/explain.js", SCRIPT, include_str!("explain.js")),
 ];
 

@@ -4,6 +4,7 @@ import { $, clock, element, fill, suggest } from "./draw.js";
 import { explain } from "./explain.js";
 import { showNodes } from "./nodes.js";
 import { showTraffic } from "./traffic.js";
+import { showVersions } from "./versions.js";
 
 const POLL_MS = 1000;
 
@@ -43,6 +44,7 @@ function show() {
   $("model-field").hidden = status.models.length < 2;
   showTraffic(status);
   showNodes(status);
+  showVersions(status);
 }
 
 async function refresh() {

@@ -54,7 +54,13 @@ impl Model {
             _ => return None,
         };
         let dating = Some(Dating { overrules: Some(rival.origin), ..ours });
-        Some(Self { origin, dating, names: rival.names.clone(), ..*self })
+        Some(Self {
+            origin,
+            dating,
+            names: rival.names.clone(),
+            shares: rival.shares.clone(),
+            ..*self
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the ledger says of models: what each name stands for, and which other names it has.
 
 mod dating;
+mod shares;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -9,6 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::dating::Dating;
+use self::shares::Share;
+pub use self::shares::Shares;
 use super::table::{Entry, Table, merge, news};
 use super::{Ledger, Listing, after};
 use crate::model::{Definition, ModelSpec};
@@ -28,6 +31,8 @@ struct Model {
     names: Table<Listing>,
     #[serde(default)]
     dating: Option<Dating>,
+    #[serde(default)]
+    shares: Table<Share>,
 }
 
 /// With the time, in milliseconds.
@@ -45,7 +50,14 @@ pub struct TokenizerId(pub u64);
 impl Model {
     fn new(origin: Origin, spec: &ModelSpec, dating: Dating) -> Self {
         let (definition, dating) = (spec.definition(), Some(dating));
-        Self { origin, definition, tokenizer: None, names: Table::new(), dating }
+        Self {
+            origin,
+            definition,
+            tokenizer: None,
+            names: Table::new(),
+            dating,
+            shares: Table::new(),
+        }
     }
 
     /// The greater one wins.
@@ -55,8 +67,9 @@ impl Model {
 
     /// An engine may have thousands of adapters, so only the names that have changed are passed on.
     fn news_for(&self, known: &Self) -> Option<Self> {
-        let names = news(&self.names, &known.names);
-        (self.meaning() > known.meaning() || !names.is_empty()).then_some(Self { names, ..*self })
+        let (names, shares) = (news(&self.names, &known.names), news(&self.shares, &known.shares));
+        let is_news = self.meaning() > known.meaning() || !names.is_empty() || !shares.is_empty();
+        is_news.then_some(Self { names, shares, ..*self })
     }
 }
 
@@ -67,6 +80,7 @@ impl Entry for Model {
         }
         (self.origin, self.definition, self.tokenizer) = self.meaning().max(other.meaning());
         merge(&mut self.names, &other.names);
+        merge(&mut self.shares, &other.shares);
     }
 }
 

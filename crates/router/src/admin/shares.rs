@@ -1,0 +1,83 @@
+//! `POST /shares`: how a model's sessions are divided among the versions of its weights.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quillpath_core::names::Standing;
+use serde::{Deserialize, Serialize};
+
+use super::Parts;
+use quillpath_directory::Receipt;
+use quillpath_node::admin::Failure;
+use quillpath_node::ledger::unix_time;
+
+/// By version.
+pub type Percents = BTreeMap<String, Option<u8>>;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Share {
+    /// The only model need not be named.
+    pub model: Option<String>,
+    /// None leaves a version's share to its bridges again.
+    pub percents: Percents,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Shared {
+    pub model: String,
+    /// Of all its versions. Those with none take the rest together.
+    pub percents: Percents,
+    #[serde(flatten)]
+    pub receipt: Receipt,
+}
+
+fn choose_from<'a>(problem: &str, names: impl Iterator<Item = &'a str>) -> Failure {
+    Failure::bad_request(format!("{problem}; choose from: {:?}", Vec::from_iter(names)))
+}
+
+impl Parts {
+    pub(super) async fn share(&self, body: Bytes) -> Result<Shared, Failure> {
+        let Share { model, percents } =
+            serde_json::from_slice(&body).map_err(Failure::bad_request)?;
+        let names = self.dispatcher.names();
+        let models = || names.models(Standing::Away);
+        let served = match &model {
+            Some(name) => models().find(|it| *it.name == **name),
+            None => names.only_model(),
+        };
+        let served =
+            served.ok_or_else(|| choose_from("name a model", models().map(|it| &*it.name)))?;
+        let (model, mut versions) = (served.name.to_string(), served.versions());
+        let earlier = self.directory.ledger().get().shares().remove(&*model).unwrap_or_default();
+        for (version, &percent) in &percents {
+            if !versions.contains_key(&**version) && !earlier.contains_key(&**version) {
+                let problem =
+                    format!("no bridge of `{model}` has --weights-version {version:.128}");
+                return Err(choose_from(&problem, versions.into_keys()));
+            }
+            versions.insert(version, percent);
+        }
+        let sum = |all: BTreeMap<_, Option<u8>>| all.into_values().flatten().map(u32::from).sum();
+        // Bridges' flags may ask for too much, and that must not prevent a rollback.
+        let total: u32 = sum(versions);
+        if total > sum(served.versions()).max(100) || percents.values().any(|it| *it > Some(100)) {
+            return Err(Failure::bad_request(format!(
+                "the shares would add up to {total}%; lower another in the same command"
+            )));
+        }
+        for (version, percent) in &percents {
+            tracing::info!(model, version, percent, "setting a version's share");
+        }
+        self.directory.ledger().change(|ledger| {
+            percents
+                .iter()
+                .for_each(|(it, &share)| ledger.set_share(&model, it, share, unix_time()));
+        });
+        // This deals the sessions out, so that the receipt covers that too.
+        let names = self.dispatcher.names();
+        let versions = names.get(&model).into_iter().flat_map(|it| it.versions());
+        let percents = versions.map(|(name, percent)| (name.to_owned(), percent)).collect();
+        Ok(Shared { model, percents, receipt: self.directory.receipt().await })
+    }
+}
