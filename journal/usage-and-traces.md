@@ -14,6 +14,11 @@ A file with a mistake is read line by line to see which keys it still has. That 
 
 A tenant that is kept to some models gets the same 403 for one that does not exist, since an adapter's name can be another tenant's business.
 
+## Summing the log
+
+One thread parses each line with serde, borrowing its text. Ten million made-up lines (4.1 GB, giving 27,000 rows) took 31 s through a pipe, and 24 s of CPU, in a debug build on one busy core.
+That took 36 MB, as a million lines did. The aim was a minute, so no threads were added.
+
 ## Spans
 
 `tracing-opentelemetry` was weighed and not built. A stage is no lexical scope here, and its layer would run for each poll of a stream. The log's entry already follows a request from its head to its last byte, and exists only when wanted. So the trace lives in it, and calls the SDK directly.
@@ -21,3 +26,4 @@ A tenant that is kept to some models gets the same 403 for one that does not exi
 Only a worker knows when a fetch ended. It could export a span itself, but then thousands of workers would each need an exporter and a trusted clock. It sends one small update with the age of its last fetched block, in the same write as its first token, and only if it fetched.
 
 Both of OTLP's transports are built in. HTTP is the standard's default, and llm-d's and SMG's guides use gRPC.
+Phoenix 20.26 received every span over each, and read the `gen_ai` attributes as a model's name and token counts.

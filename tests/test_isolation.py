@@ -148,7 +148,7 @@ def test_any_flag_of_sglangs_may_add_a_store_unless_it_is_known_not_to(nodes, fl
     info["launch_command"] = f"--model-path coder {flag}"
     router, bridge = serve(nodes, nodes.engine(owner="sglang", server_info=lambda: info))
     assert statuses(router) == [200, 403]
-    assert flag.split("=")[0] in bridge.log()
+    assert bridge.says(flag.split("=")[0])
 
 
 @pytest.mark.parametrize("is_backed", [True, None], ids=["announced", "silent"])
@@ -156,7 +156,7 @@ def test_any_flag_of_sglangs_may_add_a_store_unless_it_is_known_not_to(nodes, fl
 def test_an_engine_that_may_be_backed_serves_one_tenant_unless_trusted(nodes, owner, is_backed):
     router, bridge = serve(nodes, nodes.engine(owner=owner, is_backed=is_backed))
     assert statuses(router) == [200, 403]
-    assert "--trust-engine-cache" in bridge.log()
+    assert bridge.says("--trust-engine-cache")
     bridge.restart("--trust-engine-cache")
     eventually(lambda: statuses(router) == [200, 200], "both tenants to be served")
 
@@ -234,7 +234,8 @@ def test_a_prompt_that_an_engines_error_quotes_is_not_logged(nodes):
 
     router, bridge = serve(nodes, nodes.engine(on_request=quote))
     assert "hunter2" in ask(router, "password: hunter2", "acme").body
-    assert "the engine answered 500" in bridge.log()
+    assert bridge.says("the engine answered 500")
+    router.stop(), bridge.stop()
     assert "hunter2" not in bridge.log() + router.log()
 
 
@@ -271,7 +272,7 @@ def test_the_events_port_is_not_opened_beyond_loopback(nodes):
     # No machine has this address, so nothing is exposed even if the check is missing.
     bridge = nodes.bridge(nodes.engine(), "--engine-events=tcp://192.0.2.1:5557", "--bind-events")
     assert bridge.process.wait(30) != 0
-    assert "beyond loopback" in bridge.log()
+    assert bridge.says("beyond loopback")
 
 
 def test_bodies_with_many_fields_do_not_hold_up_a_bridge(nodes):

@@ -79,7 +79,7 @@ def test_bad_engines_are_named_and_hold_up_no_other(nodes):
         (nobody, "awaited", "refused"),
     ]:
         assert found[address]["state"] == state and words in found[address]["problem"]
-        assert any(address in line and words in line for line in bridge.log().splitlines())
+        assert bridge.says(address, words)
     frozen.thawed.set()
     await_serving(router, bridge, frozen)
 
@@ -92,7 +92,7 @@ def test_an_engine_that_cannot_have_its_events_port_ends_no_other(nodes):
     flags += ["--engine-replay=" + ",".join(f"tcp://{it.replay}" for it in engines)]
     bridge = bridge_of(nodes, *engines, flags=flags)
     await_serving(router, bridge, engines[1])
-    assert f"cannot serve {url(engines[0])}: cannot bind" in bridge.log()
+    assert bridge.says(f"cannot serve {url(engines[0])}: cannot bind")
 
 
 def test_requests_go_on_while_an_engine_dies_and_returns_with_another_model(nodes, pool):

@@ -56,7 +56,7 @@ def test_a_bridge_does_not_join_with_an_engine_that_serves_nothing(nodes):
         lambda: "serves no completions" in bridge.log() or "cannot try" in bridge.log(),
         "its reason",
     )
-    assert "serves no completions" in bridge.log() and status_of(f"{bridge.admin}/ready") == 503
+    assert bridge.says("serves no completions") and status_of(f"{bridge.admin}/ready") == 503
     assert bridge.name not in router.call("/status").text
 
 

@@ -40,7 +40,7 @@ def test_a_store_keeps_its_blocks_when_it_trades_the_whole_secret_for_its_part(n
     )
     nodes.ready()
     prompt = prompt_of(1, 4096)
-    assert ask(router, prompt).status == 200 and "store-secret" in store.log()
+    assert ask(router, prompt).status == 200 and store.says("store-secret")
     eventually(lambda: store.holders("default", prompt), "the blocks to be stored")
     store.restart("--cluster-secret-file", part)
     nodes.ready()

@@ -62,6 +62,18 @@ def test_a_routers_log_is_summed_by_key_and_user_in_every_api(nodes):
     assert first not in log.read_text()
 
 
+def test_load_sends_with_named_keys(nodes):
+    tenant(nodes, "add", "acme", "--key-name", "laptop")
+    router, log = serve(nodes)
+    trace = nodes.folder / "trace"
+    trace.write_text(
+        '{"timestamp": 0, "tenant": "acme", "segments": [[1, 99]], "output_length": 1}'
+    )
+    flags = ["--url", router.url, "--workers=1", "--profile=light", "--tenants", nodes.tenants]
+    assert quillpath("load", "--trace", trace, *flags).returncode == 0
+    assert usage("--by", "key", log)[0][0][0] == "laptop"
+
+
 def test_a_named_key_keeps_its_cache_outlasts_a_typo_and_passes_its_name_on(nodes):
     list_keys(nodes, acme=["sk-a", "sk-b", "sk-c"])
     router, log = serve(nodes)

@@ -33,7 +33,14 @@ struct TenantsFile {
 
 #[derive(Deserialize)]
 struct Keys {
-    keys: Vec<String>,
+    keys: Vec<Key>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Key {
+    Plain(String),
+    Named { key: String },
 }
 
 impl Accounts {
@@ -83,7 +90,7 @@ fn read(path: &Path) -> anyhow::Result<Vec<Account>> {
     })?;
     let mut accounts = Vec::new();
     for (name, Keys { keys }) in file.tenants {
-        if let Some(key) = keys.first() {
+        if let Some(Key::Plain(key) | Key::Named { key }) = keys.first() {
             accounts
                 .push(Account { tenant: Tenant::new(&name), authorization: Some(bearer(key)?) });
         }
