@@ -17,7 +17,7 @@ in beside it for its last 20 s, and the client left after 37 s. Its blocks were 
 
 ## Options
 
-These are single runs of 800 sessions of one trace, on pinned cores that builds shared. The ideal router of the [ceiling](../docs/benchmarks/peers.md#what-a-perfect-router-would-hold) has 5.2% late.
+These are single runs of 800 sessions of one trace, on pinned cores that builds shared. The ideal router of the [ceiling](results/peers.md#what-a-perfect-router-would-hold) has 5.2% late.
 
 | Design | Late turns | Extra wait at p99 | Refused |
 |---|--:|--:|--:|
