@@ -381,6 +381,8 @@ impl Bridge {
             unserved,
             continues_streams: true,
             ignores_prompt_ids: self.engine.ignores_prompt_ids(),
+            role: None,
+            weights: 0,
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);
@@ -493,7 +495,7 @@ impl Holder for Bridge {
                 router.send(id, Update::Cancelled { computed });
             }
             Order::Run(_) => router.send(id, Update::Failed),
-            Order::Plan(_) | Order::Claim(_) => {}
+            Order::Plan(_) | Order::Claim(_) | Order::Ticket(_) => {}
         }
     }
 

@@ -28,6 +28,28 @@ impl EngineKind {
     }
 }
 
+/// An engine's part in a fleet that splits prefill from decoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum EngineRole {
+    Prefill,
+    Decode,
+}
+
+impl EngineRole {
+    pub fn name(self) -> &'static str {
+        ["prefill", "decode"][self as usize]
+    }
+}
+
+impl std::str::FromStr for EngineRole {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let role = [Self::Prefill, Self::Decode].into_iter().find(|it| it.name() == text);
+        role.ok_or("expected prefill or decode")
+    }
+}
+
 /// Where an engine leaves its model's reasoning. With no parser for it, that is in the answer's text.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -94,6 +116,11 @@ pub struct Offer {
     /// its start. This is only for advice.
     #[serde(default)]
     pub ignores_prompt_ids: bool,
+    #[serde(default)]
+    pub role: Option<EngineRole>,
+    /// With a role, a hash of its version, or else of its model's path.
+    #[serde(default)]
+    pub weights: u64,
 }
 
 /// The `only_tenant` of an engine that goes to whoever comes first.
@@ -110,6 +137,16 @@ impl Offer {
             cannot_force_calls: self.cannot_force_calls,
             reasoning: self.reasoning,
         }
+    }
+
+    /// Whether both make the same blocks of a request, so that one can decode from the other's.
+    pub fn pairs_with(&self, other: &Self) -> bool {
+        (self.weights, self.manner()) == (other.weights, other.manner())
+    }
+
+    /// Whether it can answer only together with an engine of the other role.
+    pub fn needs_partner(&self) -> bool {
+        self.role.is_some() && self.kind.is_sglang()
     }
 
     /// An operator's `shares` overrule its own.

@@ -317,6 +317,7 @@ impl Rig {
         let asks_for_stream = memchr::memmem::find(&body, br#""stream":true"#).is_some();
         let id = JobId(self.ids.fetch_add(1, Ordering::Relaxed));
         let relay = Relay {
+            leg: Default::default(),
             namespace: namespace.clone(),
             path: "/v1/completions".into(),
             headers: Vec::new(),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::frame::MAX_FRAME_BYTES;
-use super::{EarlierTries, Load, Member, packed};
+use super::{EarlierTries, KvTicket, Leg, Load, Member, packed};
 use crate::model::OutputToken;
 use crate::scheduler::{Claim, Standing};
 use crate::{BLOCK_TOKENS, Namespace, ShortHash, Span};
@@ -37,6 +37,9 @@ pub enum Order {
     Cancel,
     /// Belongs to no job, whatever its id. It lapses unless it is repeated.
     Claim(Claim),
+    /// Answers [`Update::NeedTicket`], with none if it has grown stale. A bridge that does not have
+    /// the job frees the ticket's blocks.
+    Ticket(Option<Box<KvTicket>>),
 }
 
 impl Order {
@@ -46,7 +49,7 @@ impl Order {
             Self::Run(job) => size_of_val(&job.prompt.tokens[..]),
             Self::Relay(relay) => Relay::weight(relay.body.len(), relay.short_hashes.len()),
             Self::Tokens(tokens) => size_of_val(&tokens[..]),
-            Self::Plan(_) | Self::Cancel | Self::Claim(_) => 0,
+            Self::Plan(_) | Self::Cancel | Self::Claim(_) | Self::Ticket(_) => 0,
         }
     }
 }
@@ -135,6 +138,13 @@ pub enum Update {
     /// The job got its last block from a peer or a store so long ago. It comes just before the answer
     /// begins, and is only for the request's trace.
     Fetched(Duration),
+    /// A decoder may now be asked. The job goes on for as long as that may need this engine, and
+    /// then ends with an empty [`Update::RelayEnd`].
+    Prefilled(Box<KvTicket>),
+    /// The request cannot be split, so one engine must do all of it. The job is over.
+    Unsplit,
+    /// The job is about to go to its engine.
+    NeedTicket,
 }
 
 impl Update {
@@ -144,14 +154,14 @@ impl Update {
     pub fn is_numbered(&self) -> bool {
         use Update::{Computed, NeedTokens, RelayBody, RelayHead, RelayUsage};
         matches!(self, NeedTokens | Computed(_) | RelayHead { .. } | RelayBody(_) | RelayUsage(_))
-            || matches!(self, Self::RelayTraced { .. })
+            || matches!(self, Self::RelayTraced { .. } | Self::Prefilled(_) | Self::NeedTicket)
             || self.is_last()
     }
 
     /// Whether it ends a bridge's job.
     pub fn is_last(&self) -> bool {
-        use Update::{Declined, EngineError, Failed, Refused, RelayEnd};
-        matches!(self, Refused(_) | RelayEnd(_) | EngineError(_) | Declined(_) | Failed)
+        use Update::{Declined, EngineError, Failed, Refused, RelayEnd, Unsplit};
+        matches!(self, Refused(_) | RelayEnd(_) | EngineError(_) | Declined(_) | Failed | Unsplit)
     }
 
     /// The bytes of an engine's response that it carries.
@@ -283,6 +293,8 @@ pub struct Relay {
     /// How long a stream's event may wait to leave with others. The first and the last do not wait.
     #[serde(default)]
     pub batch: Duration,
+    #[serde(default)]
+    pub leg: Leg,
 }
 
 impl Relay {

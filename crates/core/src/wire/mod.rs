@@ -42,6 +42,7 @@ mod group;
 mod job;
 mod load;
 pub mod packed;
+mod split;
 mod stream;
 mod tries;
 
@@ -54,6 +55,7 @@ pub use greeting::*;
 pub use group::*;
 pub use job::*;
 pub use load::*;
+pub use split::*;
 pub use stream::*;
 pub use tries::*;
 

@@ -395,6 +395,7 @@ impl Context {
                 earlier: self.tries_besides(None),
                 wants_trail: true,
                 trail: state.trail(),
+                leg: Default::default(),
                 batch: self.request.batch,
             })));
         }
