@@ -1,6 +1,7 @@
 //! One request's way through the queue to the engine.
 
 use std::mem::take;
+use std::ops::ControlFlow::{Break, Continue};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,6 +70,8 @@ pub struct RelayJob {
     pub came: Time,
     pub ticket: Ticket,
     pub stamp: Stamp,
+    /// The tokens of its prompt that the engine held when it came.
+    pub held: u32,
     /// When its prefix was last served, if its credit rests on that.
     pub relied_on: Option<Stamp>,
     pub permit: Option<Arc<Permit>>,
@@ -286,6 +289,8 @@ impl RelayJob {
             return Ok(refusal);
         } else if only_counts {
             return self.relay_tokens(request.body).await;
+        } else if let Some(last) = self.object_to_split(&request.body).await? {
+            return Ok(last);
         }
         {
             let mut state = self.bridge.state.lock();
@@ -298,7 +303,7 @@ impl RelayJob {
             let message = "SGLang ranks without a salt; reserve this engine with --tenant";
             return Ok(self.reject(403, message));
         }
-        let forecast = match task {
+        let mut forecast = match task {
             Some(Task::Detokenize) => Forecast::default(),
             _ => self.take_turns(inbox, salt.as_deref(), &request).await?,
         };
@@ -308,6 +313,10 @@ impl RelayJob {
         if !self.relay.trail.is_empty() {
             return Box::pin(self.relay_moved(&headers, body, forecast, request)).await;
         }
+        let body = match self.play_role(&headers, body, &mut forecast).await? {
+            Continue(body) => body,
+            Break(last) => return Ok(last),
+        };
         let converted = (is_vllm && is_converted).then(|| body.clone());
         let mut response = send(body).await?;
         if let Some(body) = converted.filter(|_| response.status() == StatusCode::BAD_REQUEST) {
@@ -353,7 +362,8 @@ impl RelayJob {
         request: &Outgoing,
     ) -> anyhow::Result<Forecast> {
         let window = self.bridge.state.lock().listing.window;
-        let is_streamed = request.stream && self.relay.client_streams;
+        // A prefiller's reply shows its first token, as a stream would.
+        let is_streamed = request.stream && self.relay.client_streams || self.is_prefill();
         let is_truncated = request.truncates(self.relay.prompt_tokens, window);
         let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
         let (bridge, mut sliced, mut earlier) = (&self.bridge, 0, None);
@@ -415,7 +425,8 @@ impl RelayJob {
             let state = self.bridge.state.lock();
             // Slices would be wasted on the wrong tokens, or on a prompt that cannot hit them or is
             // to be rejected.
-            let agrees = state.agrees_on(&self.relay) && self.relay.can_hit;
+            let agrees =
+                state.agrees_on(&self.relay) && self.relay.can_hit && state.listing.role.is_none();
             let fits = state.listing.window.is_none_or(|most| *prompt_tokens < most);
             agrees && fits && adapter.is_none() && state.queue.would_slice(now(), self.ticket)
         };

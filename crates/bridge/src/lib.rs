@@ -68,6 +68,11 @@ pub struct Args {
     #[command(flatten)]
     pub pods: PodArgs,
 
+    /// The part that vLLM plays in split requests. In --engines, prefill+URL and decode+URL say the
+    /// same of one entry. SGLang tells its own
+    #[arg(long, value_name = "prefill|decode")]
+    pub engine_role: Option<quillpath_core::offer::EngineRole>,
+
     /// Divide the engines with the other bridges of this group, and take over a lost one's. Give
     /// them all the same flags, apart from --name
     #[arg(long, value_name = "NAME", value_parser = node_name)]

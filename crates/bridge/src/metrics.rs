@@ -24,6 +24,10 @@ pub struct Metrics {
     pub engine_errors: Counter,
     pub continued: Counter,
     pub uncontinued: Counter,
+    pub tickets_given: Counter,
+    pub tickets_used: Counter,
+    pub tickets_released: Counter,
+    pub tickets_missing: Counter,
     pub moves: BlockMetrics,
     output: Counter,
     relayed: Counter,
@@ -38,7 +42,7 @@ pub struct Metrics {
 impl Metrics {
     pub fn ended(&self, last: &Update) {
         match last {
-            Update::Refused(_) | Update::Declined(_) => self.refused.inc(),
+            Update::Refused(_) | Update::Declined(_) | Update::Unsplit => self.refused.inc(),
             Update::Failed | Update::EngineError(_) => self.failed.inc(),
             _ => self.relayed.inc(),
         };
@@ -89,6 +93,10 @@ fn read(post: &Post) -> Vec<(&'static str, &'static str, Reading)> {
     };
     let loaded = [("peer", &moves.from_peers), ("store", &moves.from_stores)];
     let requests = [("relayed", &it.relayed), ("refused", &it.refused), ("failed", &it.failed)];
+    let tickets = [
+        ("given", &it.tickets_given), ("used", &it.tickets_used),
+        ("released", &it.tickets_released), ("missing", &it.tickets_missing),
+    ];
     let mismatches = Vec::from_iter(Cause::ALL.map(Cause::label).into_iter().zip(&it.mismatches));
     let alarms = Cause::ALL.map(|cause| {
         (("cause", cause.label()), any(&|it| it.alarm.raised() == Some(cause)).into())
@@ -111,6 +119,7 @@ fn read(post: &Post) -> Vec<(&'static str, &'static str, Reading)> {
         ("replayed_batches", "Event batches that only replay brought", count(&it.replayed_batches)),
         ("engine_restarts", "Restarts of the engine that probes found", count(&it.restarts)),
         ("event_losses", "Gaps in events that replay could not fill", count(&it.losses)),
+        ("tickets", "Tickets of split requests", counts("outcome", &tickets)),
         ("slices", "Prefixes of cold prompts that were computed ahead", count(&it.slices)),
         ("client_errors", "Requests that the engine found invalid", count(&it.client_errors)),
         ("engine_errors", "Requests on which the engine failed", count(&it.engine_errors)),

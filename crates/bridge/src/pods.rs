@@ -39,6 +39,15 @@ pub struct PodArgs {
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub engine_port: u16,
 
+    /// The label whose value, prefill or decode, is a pod's --engine-role
+    #[arg(
+        long,
+        value_name = "KEY",
+        default_value = "quillpath/role",
+        requires = "engine_selector"
+    )]
+    pub engine_role_label: String,
+
     /// Their namespace [default: the bridge's own, or that of --kubeconfig]
     #[arg(long, value_name = "NAME", value_parser = namespace, requires = "engine_selector")]
     pub engine_namespace: Option<String>,
@@ -88,12 +97,13 @@ struct Living {
 }
 
 impl Living {
-    fn of(Pod { metadata, status, .. }: Pod, port: u16) -> Option<Self> {
+    fn of(Pod { metadata, status, .. }: Pod, port: u16, role_label: &str) -> Option<Self> {
         let status = status.filter(|it| !matches!(&*it.phase, "Succeeded" | "Failed"));
         let status = status.filter(|_| metadata.deletion_timestamp.is_none())?;
+        let role = metadata.labels.and_then(|it| it.get(role_label)?.parse().ok());
         let id = PodId { name: metadata.name?, uid: metadata.uid? };
         Some(Self {
-            target: Target::of_pod(id, status.ip.parse::<IpAddr>().ok()?, port),
+            target: Target::of_pod(id, status.ip.parse::<IpAddr>().ok()?, port, role),
             created: metadata.creation_timestamp.map(|it| it.0),
             is_ready: status
                 .conditions
@@ -113,7 +123,7 @@ struct Known {
 }
 
 impl Known {
-    fn apply(&mut self, event: Event<Pod>, port: u16) {
+    fn apply(&mut self, event: Event<Pod>, port: u16, role_label: &str) {
         let (pods, pod, is_gone) = match event {
             Event::Init => return self.listed.clear(),
             Event::InitDone => return self.current = Some(std::mem::take(&mut self.listed)),
@@ -122,7 +132,7 @@ impl Known {
             Event::Delete(pod) => (self.current.get_or_insert_default(), pod, true),
         };
         let uid = pod.metadata.uid.clone().unwrap_or_default();
-        match Living::of(pod, port).filter(|_| !is_gone) {
+        match Living::of(pod, port, role_label).filter(|_| !is_gone) {
             Some(living) => pods.insert(uid, living),
             None => pods.remove(&uid),
         };
@@ -154,10 +164,10 @@ impl PodArgs {
         let api = Api::<Pod>::namespaced_with(client, &namespace, &kind);
         let watch = watcher::Config::default().labels(selector).timeout(WATCH_S);
         let events = despite_outages(watcher::watcher(api, watch).boxed(), pods.clone());
-        let (port, mut known, mut was_empty) = (self.engine_port, Known::default(), false);
+        let (args, mut known, mut was_empty) = (self.clone(), Known::default(), false);
         let mut apply = move |events: Vec<anyhow::Result<Event<Pod>>>| {
             for event in events {
-                known.apply(event?, port);
+                known.apply(event?, args.engine_port, &args.engine_role_label);
             }
             let roll = known.roll();
             let is_empty = roll.as_ref().is_some_and(Roll::is_empty);
@@ -241,7 +251,7 @@ mod tests {
     }
 
     fn after(known: &mut Known, events: Vec<Event<Pod>>) -> Option<Vec<String>> {
-        events.into_iter().for_each(|event| known.apply(event, 8000));
+        events.into_iter().for_each(|event| known.apply(event, 8000, "role"));
         let describe = |it: Target| format!("{} {it}", it.pod.as_ref().unwrap().uid);
         Some(known.roll()?.into_keys().map(describe).collect())
     }

@@ -11,6 +11,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt};
 use hyper::Uri;
 use quillpath_core::address::check_port;
+use quillpath_core::offer::EngineRole;
 use tokio::net::lookup_host;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,11 +50,12 @@ pub struct Target {
     prefix: String,
     /// Another pod is another engine, even with the same name and address.
     pub(crate) pod: Option<PodId>,
+    pub(crate) role: Option<EngineRole>,
 }
 
 impl Target {
-    pub(crate) fn of_pod(pod: PodId, ip: IpAddr, port: u16) -> Self {
-        Self { host: host_of(ip), port, prefix: String::new(), pod: Some(pod) }
+    pub(crate) fn of_pod(pod: PodId, ip: IpAddr, port: u16, role: Option<EngineRole>) -> Self {
+        Self { host: host_of(ip), port, prefix: String::new(), pod: Some(pod), role }
     }
 
     /// The same for every bridge that has it.
@@ -107,6 +109,7 @@ impl FromStr for Target {
             port: authority.port_u16().unwrap_or(80),
             prefix: url.path().trim_end_matches('/').trim_end_matches("/v1").to_owned(),
             pod: None,
+            role: None,
         })
     }
 }
@@ -123,15 +126,20 @@ impl FromStr for Source {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        match text.trim().strip_prefix("dns+") {
-            Some(url) => url.parse().map(Self::Dns),
-            None => text.trim().parse().map(Self::One),
-        }
+        let text = text.trim();
+        let named = text.split_once('+').and_then(|(role, rest)| Some((role.parse().ok()?, rest)));
+        let (role, text) = named.map_or((None, text), |(role, rest)| (Some(role), rest));
+        Ok(match text.strip_prefix("dns+") {
+            Some(url) => Self::Dns(Target { role, ..url.parse()? }),
+            None => Self::One(Target { role, ..text.parse()? }),
+        })
     }
 }
 
 impl fmt::Display for Source {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self::One(target) | Self::Dns(target)) = self;
+        target.role.map_or(Ok(()), |role| write!(f, "{}+", role.name()))?;
         match self {
             Self::One(target) => target.fmt(f),
             Self::Dns(target) => write!(f, "dns+{target}"),

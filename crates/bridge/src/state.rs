@@ -8,7 +8,7 @@ use quillpath_core::ledger::{Claimed, Ledger, Retired};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::task::{Task, Tasks};
-use quillpath_core::wire::{Bridged, Event, JobId, Load, Order, Plan, Relay, Remains, Update};
+use quillpath_core::wire::{Bridged, Event, JobId, Leg, Load, Order, Plan, Relay, Remains, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
 use quillpath_core::{Seeds, TenantId, Time};
 use quillpath_engine::{
@@ -16,6 +16,7 @@ use quillpath_engine::{
     Turn,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Args;
 use super::blocks::Mover;
@@ -23,7 +24,7 @@ use super::deeds::Deeds;
 use super::engine::{Engine, Listing};
 use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
-use super::relay::CountTurns;
+use super::relay::{CountTurns, Unused};
 use super::salt_check::Planted;
 use super::tries::Tries;
 use quillpath_node::clock::now;
@@ -84,6 +85,8 @@ pub struct State {
     pub inherited_passing: Option<bool>,
     /// Every run of the engine has said that no cache lies behind it.
     pub was_never_backed: bool,
+    /// This run has not shown that it lacks a KV connector.
+    pub may_have_connector: bool,
     /// The shortest of the trials' prompts that this run of the engine has refused for its length.
     pub refused_tokens: Option<u32>,
     /// A trial's prompt that has hit, by which an engine without events shows that it has forgotten.
@@ -121,6 +124,7 @@ pub struct State {
 pub struct Handle {
     _wanted: oneshot::Sender<()>,
     tokens: Option<oneshot::Sender<Vec<u32>>>,
+    pub kv_ticket: Option<oneshot::Sender<Unused>>,
     /// The uncached prompt tokens that the engine has been sent.
     pub computed: u32,
 }
@@ -149,6 +153,7 @@ impl State {
             keeps_sessions_until: Time::ZERO,
             inherited_passing: None,
             was_never_backed: true,
+            may_have_connector: true,
             refused_tokens: None,
             keepsake: None,
             keepsake_age: Default::default(),
@@ -363,6 +368,8 @@ impl Bridge {
         if self.engine.task != Task::Generate {
             unserved.insert(Task::Generate);
         }
+        let role = self.role(&state);
+        let weights = self.args.weights_version.as_ref().unwrap_or(&state.listing.weights);
         let offer = Offer {
             kind,
             window,
@@ -381,8 +388,8 @@ impl Bridge {
             unserved,
             continues_streams: true,
             ignores_prompt_ids: self.engine.ignores_prompt_ids(),
-            role: None,
-            weights: 0,
+            role,
+            weights: role.map_or(0, |_| xxh3_64(weights.as_bytes())),
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);
@@ -433,6 +440,8 @@ impl Bridge {
             terms: relay.terms,
             time_left: relay.time_left,
         };
+        let held = entry.cached;
+        let entry = if relay.leg == Leg::Decode { entry.prefilled() } else { entry };
         let has_weights =
             relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));
         let is_open = self.takes_jobs(&state) && has_weights;
@@ -447,7 +456,8 @@ impl Bridge {
         state.admitted += 1;
         state.keepsake_age.1 += u64::from(relay.prompt_tokens);
         state.turns.insert(ticket, give_turn);
-        let handle = Handle { _wanted: wanted, tokens: Some(give_tokens), computed: 0 };
+        let handle =
+            Handle { _wanted: wanted, tokens: Some(give_tokens), kv_ticket: None, computed: 0 };
         state.jobs.insert((router.id(), id), handle);
         let stamp = state.mirror.admit(&relay.short_hashes);
         if relied_on.is_some() && !state.mirror.shares_blocks() {
@@ -456,7 +466,8 @@ impl Bridge {
         drop(state);
         let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
         let came = now();
-        let job = RelayJob { bridge, router, id, came, ticket, stamp, relied_on, permit, relay };
+        let job =
+            RelayJob { bridge, router, id, came, ticket, stamp, held, relied_on, permit, relay };
         tokio::spawn(async move {
             tokio::select! {
                 () = job.run(Inbox { turns, tokens }) => {}
@@ -495,7 +506,13 @@ impl Holder for Bridge {
                 router.send(id, Update::Cancelled { computed });
             }
             Order::Run(_) => router.send(id, Update::Failed),
-            Order::Plan(_) | Order::Claim(_) | Order::Ticket(_) => {}
+            Order::Ticket(ticket) => {
+                let bridge = self.this.upgrade().expect("the bridge is in use");
+                let (unused, mut state) = (Unused { bridge, ticket }, self.state.lock());
+                let job = state.jobs.get_mut(&(router.id(), id));
+                job.and_then(|job| job.kv_ticket.take()?.send(unused).ok());
+            }
+            Order::Plan(_) | Order::Claim(_) => {}
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::claim::PRICE_S;
 use super::endpoints::{Endpoint, Unacknowledged};
 use super::score::{JOINING_S, level_engines, reading_s};
+use super::sides::Scope;
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
 use crate::admission::{Cost, Network, Ticket};
@@ -14,7 +15,7 @@ use quillpath_core::DEADLINE;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::{Claim, Demand, Estimate, Priority, SHORT_TOKENS, Standing};
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{InFlightPrefix, Load, Paces, Plan, Rank, Terms};
+use quillpath_core::wire::{InFlightPrefix, Leg, Load, Paces, Plan, Rank, Terms};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, TenantTag, Time};
 use quillpath_index::stream::Leases;
 
@@ -71,6 +72,7 @@ pub struct Search<'a> {
     pub lender: Option<Slot>,
     pub failed: &'a [Slot],
     pub needs: Option<&'a Needs>,
+    pub scope: Option<Scope<'a>>,
 }
 
 impl Search<'_> {
@@ -131,11 +133,17 @@ impl Pool {
             let Common { slots, rng, claim, .. } = &mut *self.common.lock();
             (rng.fork(), Arc::clone(slots), claim.get(query.now))
         };
-        let mut survey = self.survey(query, search.rank, rng.u64(..));
+        let slots = search.scope.map_or(slots, |it| it.side.slots.clone());
+        let mut survey = self.survey(query, &search, rng.u64(..));
         if !search.failed.is_empty() && !survey.is_of_engines {
             survey.shun(query, |slot| search.failed.contains(&slot) && search.lender != Some(slot));
         }
         Choice { pool: self, query, survey, search, slots, rng, claim }
+    }
+
+    /// The workers that a search would begin with.
+    pub(super) fn weigh(&self, query: &Query<'_>, search: Search<'_>) -> Vec<Candidate> {
+        self.begin_choice(query, search).candidates()
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
@@ -214,7 +222,7 @@ impl Pool {
     /// The work in flight that routing would credit, and the candidates, best first.
     pub fn explain(&self, query: &Query<'_>) -> (Vec<(Slot, Range<u32>)>, Vec<Candidate>) {
         let search = Search { rank: Rank(u64::MAX), is_choosy: true, ..Search::default() };
-        let mut candidates = self.begin_choice(query, search).candidates();
+        let mut candidates = self.weigh(query, search);
         candidates.sort_by(Candidate::order);
         let producers =
             self.in_flight.deepest(query.keys, usize::MAX, 0, |slot, _| query.is_credited(slot));
@@ -247,7 +255,10 @@ impl Choice<'_> {
         }
         if pool.catalog().is_some() {
             level_engines(&mut candidates, &mut self.rng);
-            pool.popularity.lock().reprice(query, &self.survey, &mut candidates, search.is_first);
+            if !search.is_prefilled() {
+                let popularity = &mut pool.popularity.lock();
+                popularity.reprice(query, &self.survey, &mut candidates, search.is_first);
+            }
         } else if !search.is_placed
             && !candidates.iter().any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))
         {
@@ -390,14 +401,17 @@ impl Choice<'_> {
         self.pool.endpoints.read(slot, |endpoint| {
             let is_able = endpoint.load.offer.as_ref().is_none_or(|offer| {
                 let suits = |it: &Needs| it.are_met_by(offer);
-                offer.serves(query.tenant) && search.needs.is_none_or(suits)
+                offer.serves(query.tenant)
+                    && search.needs.is_none_or(suits)
+                    && search.scope.is_none_or(|it| (it.suits)(offer))
             });
             let load = (is_able && endpoint.is_open()).then_some(&endpoint.load)?;
             // Workers tend to fail together.
             let has_failed = search.failed.contains(&slot)
                 || !search.failed.is_empty() && !query.leases.is_fresh(slot, query.now);
             let is_suspect = has_failed || load.stalled || query.now < endpoint.suspect_until;
-            let demand = demand(load);
+            let mut demand = demand(load);
+            demand.tokens = search.work(demand.tokens);
             let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
             candidate.jitter = query.leases.jitter(slot, query.now);
             let own = self.claim.filter(|&(claimed, _)| claimed == slot).map(|(_, claim)| claim);
@@ -468,6 +482,7 @@ impl Choice<'_> {
             terms,
             compute_from,
             ping: None,
+            leg: Leg::Whole,
         })
     }
 }

@@ -12,6 +12,7 @@ mod popularity;
 mod request;
 mod restore;
 mod score;
+mod sides;
 mod stalls;
 mod starvation;
 mod survey;
@@ -50,7 +51,7 @@ use crate::admission::{Door, MOST_DISTANCE};
 use quillpath_core::catalog::Catalog;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Load, Member, Outline, Plan, Rank, Shortage, Terms};
+use quillpath_core::wire::{Leg, Load, Member, Outline, Plan, Rank, Shortage, Terms};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Span, Tenant, Time};
 use quillpath_index::Lookup;
 use quillpath_index::stream::Leases;
@@ -113,6 +114,7 @@ pub struct Route {
     pub compute_from: u32,
     /// Send this ping after the order, and tell [`Pool::pong`] of the answer.
     pub ping: Option<Time>,
+    pub leg: Leg,
 }
 
 impl Route {
@@ -292,7 +294,7 @@ impl Pool {
     /// A new plan for a job that has `held` blocks, if a job of lower rank has begun on the rest.
     pub fn replan(&self, query: &Query<'_>, (slot, held): (Slot, u32), rank: Rank) -> Option<Plan> {
         let spin = self.common.lock().rng.u64(..);
-        let survey = self.survey(query, rank, spin);
+        let survey = self.survey(query, &Search { rank, ..Search::default() }, spin);
         let is_worth_it = survey.peer_to as usize >= held as usize + CHUNK_BLOCKS;
         let paces =
             self.endpoints.read(slot, |endpoint| is_worth_it.then_some(endpoint.load.paces))?;
@@ -303,13 +305,15 @@ impl Pool {
 
     /// The tokens of a prompt that no node holds or is computing.
     pub fn uncached_tokens(&self, query: &Query<'_>) -> u32 {
-        self.survey(query, Rank(u64::MAX), 0).uncached_tokens(query)
+        self.survey(query, &Search { rank: Rank(u64::MAX), ..Search::default() }, 0)
+            .uncached_tokens(query)
     }
 
     /// `spin` picks among sources of equal depth.
-    fn survey(&self, query: &Query<'_>, rank: Rank, spin: u64) -> Survey {
-        let holders = query.lookup.deepest(SOURCES, spin, |slot| query.is_credited(slot));
-        let usable = |slot, other| other < rank && query.is_credited(slot);
+    fn survey(&self, query: &Query<'_>, search: &Search<'_>, spin: u64) -> Survey {
+        let counts = |slot| search.covers(slot) && query.is_credited(slot);
+        let holders = query.lookup.deepest(SOURCES, spin, counts);
+        let usable = |slot, other| other < search.rank && counts(slot);
         let producers = self.in_flight.deepest(query.keys, SOURCES, spin, usable);
         let survey = Survey::new(query, holders, producers);
         let Some(catalog) = self.catalog() else { return survey };

@@ -5,13 +5,18 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
+use super::sides::Sides;
 use quillpath_core::catalog::Catalog;
+use quillpath_core::offer::EngineRole;
 use quillpath_core::wire::Load;
 use quillpath_core::wire::Slot;
 
+type Entries = HashMap<Slot, (Catalog, Option<EngineRole>)>;
+
 #[derive(Default)]
 pub(super) struct Offers {
-    by_slot: RwLock<HashMap<Slot, Catalog>>,
+    by_slot: RwLock<Entries>,
+    sides: RwLock<Option<Arc<Sides>>>,
     catalog: RwLock<Option<Arc<Catalog>>>,
 }
 
@@ -20,8 +25,14 @@ impl Offers {
         self.catalog.read().clone()
     }
 
+    pub fn sides(&self) -> Option<Arc<Sides>> {
+        self.sides.read().clone()
+    }
+
     pub fn report(&self, slot: Slot, load: &Load) {
-        let Some(entry) = load.offer.as_deref().map(Catalog::of) else { return };
+        let Some(entry) = load.offer.as_deref().map(|it| (Catalog::of(it), it.role)) else {
+            return;
+        };
         if self.by_slot.read().get(&slot) != Some(&entry) {
             let mut offers = self.by_slot.write();
             offers.insert(slot, entry);
@@ -37,7 +48,9 @@ impl Offers {
         }
     }
 
-    fn add_up(&self, offers: &HashMap<Slot, Catalog>) {
-        *self.catalog.write() = Some(Catalog::sum(offers.values()).into());
+    fn add_up(&self, offers: &Entries) {
+        *self.catalog.write() = Some(Catalog::sum(offers.values().map(|it| &it.0)).into());
+        *self.sides.write() =
+            Sides::of(offers.iter().map(|(&slot, it)| (slot, it.1))).map(Arc::new);
     }
 }

@@ -38,7 +38,7 @@ impl<K: Kernel> Worker<K> {
                 self.abandon(now, ticket..=ticket);
             }
             (Order::Relay(_), _) => self.fail(now, ticket),
-            (Order::Run(_), _) | (Order::Tokens(_) | Order::Plan(_), None) => {}
+            (Order::Run(_) | Order::Ticket(_), _) | (Order::Tokens(_) | Order::Plan(_), None) => {}
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use quillpath_core::offer::{EngineKind, Reasoning};
+use quillpath_core::offer::{EngineKind, EngineRole, Reasoning};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -36,6 +36,9 @@ pub struct Listing {
     /// SGLang says that its answers leave their hits out.
     pub hides_hits: bool,
     pub reasoning: Reasoning,
+    /// The role that SGLang was started in, and where decoders find it.
+    pub role: Option<EngineRole>,
+    pub bootstrap_port: Option<u16>,
     /// SGLang has refused an adapter because it takes none.
     pub(super) has_no_lora: bool,
 }
@@ -82,6 +85,10 @@ impl Card {
         let (root, its_root) = (&self.rest["root"], &model.rest["root"]);
         self.id == model.id || root == its_root && (runs_one || root.is_string())
     }
+}
+
+pub(super) fn role_in(settings: &Value) -> Option<EngineRole> {
+    settings["disaggregation_mode"].as_str()?.parse().ok()
 }
 
 impl Listing {
@@ -155,6 +162,8 @@ impl Listing {
             let longest = number("/max_req_input_len").or(by_window);
             self.cuts_prompts_at = longest.map(|it| it.saturating_sub(SGLANG_UNCOUNTED));
         }
+        self.role = role_in(settings);
+        self.bootstrap_port = number("/disaggregation_bootstrap_port").map(|it: u32| it as u16);
         self.hides_hits = settings["enable_cache_report"] == false;
         self.slots = number("/total_slots");
         self.cannot_force_calls = settings["chat_template_caps"]["supports_tool_calls"] == false;

@@ -26,7 +26,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use memchr::memmem;
 use parking_lot::Mutex;
-use quillpath_core::offer::EngineKind;
+use quillpath_core::offer::{EngineKind, EngineRole};
 use quillpath_core::task::Task;
 use quillpath_engine::Gauges;
 use serde_json::Value;
@@ -90,6 +90,8 @@ pub struct Engine {
     has_no_lora: Arc<AtomicBool>,
     /// It has shown that it renders chats without answering them.
     renders: Arc<AtomicBool>,
+    /// It is one side of a split SGLang, and answers only a request that names the other.
+    needs_room: Arc<AtomicBool>,
     end_token: Arc<Mutex<EndToken>>,
     habits: Arc<Mutex<rendering::Habits>>,
     sampling: Arc<Mutex<Arc<OnceCell<sampling::Sampling>>>>,
@@ -115,6 +117,7 @@ impl Engine {
             has_ranks: Arc::default(),
             has_no_lora: Arc::default(),
             renders: Arc::default(),
+            needs_room: Arc::default(),
             end_token: Arc::default(),
             habits: Arc::default(),
             sampling: Arc::default(),
@@ -214,7 +217,13 @@ impl Engine {
             EngineKind::Vllm | EngineKind::Other => return Ok(Value::Null),
         };
         let reply = self.ask(Method::GET, path, Bytes::new()).await?;
-        Ok(serde_json::from_slice(&reply).unwrap_or_default())
+        let settings: Value = serde_json::from_slice(&reply).unwrap_or_default();
+        // From 1.0 a prefiller gives one token by itself, and caches that prompt.
+        let is_old = settings["version"].as_str().is_some_and(|it| it.starts_with("0."));
+        let needs_room =
+            listing::role_in(&settings).is_some_and(|it| is_old || it == EngineRole::Decode);
+        self.needs_room.store(needs_room, Relaxed);
+        Ok(settings)
     }
 
     /// Each rank's load. There is none if the engine does not report it.
@@ -271,6 +280,9 @@ impl Engine {
 
     async fn complete(&self, body: Prefill<'_>) -> anyhow::Result<Option<u32>> {
         let body = match self.task {
+            Task::Generate if self.needs_room.load(Relaxed) => {
+                quillpath_split::sglang::alone(&serde_json::to_vec(&body)?)?
+            }
             Task::Generate => serde_json::to_vec(&body)?.into(),
             task => tasks::request(task, body.model, body.cache_salt, body.prompt),
         };

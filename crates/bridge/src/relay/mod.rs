@@ -5,6 +5,7 @@ mod cut;
 mod moved;
 mod outbox;
 mod running;
+mod split;
 mod sse;
 mod stream;
 mod tasks;
@@ -27,6 +28,7 @@ use self::calls::UnknownEnding;
 pub use self::calls::{CallWatch, Evidence};
 pub use self::outbox::next_multiple;
 pub use self::running::RunningCounts;
+pub use self::split::Unused;
 pub use self::sse::{Event, Events};
 pub use self::tokens::CountTurns;
 pub use self::truncation::Truncation;
@@ -51,6 +53,8 @@ pub struct Forecast {
     pub at_first_try: Option<u32>,
     /// The engine is to compute only part of it, so the router's keys and count do not describe it.
     pub is_truncated: bool,
+    /// Another engine computes it, and `cached` is what that one held.
+    pub is_prefilled: bool,
 }
 
 /// What is kept of an engine's usage, without the message that held it.
@@ -87,7 +91,7 @@ impl RelayJob {
             Err(error) if error.is::<TooLong>() || error.is::<UnknownEnding>() => {
                 return Ok(self.reject(400, &error.to_string()));
             }
-            body => body?,
+            body => self.hide_ticket(body?),
         };
         let correct = self.may_hit_own_work(forecast).then(|| self.corrector(forecast));
         let reading = work_on(body, move |body| {
@@ -190,6 +194,9 @@ impl RelayJob {
 
     /// Learns from a finished answer. Returns its hits, if the engine counts them.
     fn review(&self, usage: Option<&Counted>, forecast: Forecast) -> Option<u32> {
+        if forecast.is_prefilled {
+            return self.review_decoding(usage);
+        }
         let (relay, metrics) = (&self.relay, &self.bridge.metrics);
         let loaded = self.found().loaded.cached();
         let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };

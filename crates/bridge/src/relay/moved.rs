@@ -1,5 +1,6 @@
 //! Going on with a stream that another engine began. [`quillpath_splice`] decides how.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -202,7 +203,7 @@ impl RelayJob {
         &self,
         headers: &[(String, String)],
         body: Bytes,
-        forecast: Forecast,
+        mut forecast: Forecast,
         mut outgoing: Outgoing,
     ) -> Result<Update> {
         let (kind, metrics) = (self.bridge.state.lock().listing.kind, &self.bridge.metrics);
@@ -214,7 +215,12 @@ impl RelayJob {
         let caller = Caller { job: self, kind, headers };
         let trail = match outgoing.tracing.map(|it| Trail::read(&self.relay.trail, it)) {
             Some(Ok(trail)) if !trail.has_begun() => {
-                return self.relay_stream(caller.send(body).await?, forecast, outgoing).await;
+                return match self.play_role(headers, body, &mut forecast).await? {
+                    Continue(body) => {
+                        self.relay_stream(caller.send(body).await?, forecast, outgoing).await
+                    }
+                    Break(last) => Ok(last),
+                };
             }
             Some(Ok(trail)) if trail.has_weights(&self.weights()) => trail,
             Some(Ok(_)) => return give_up("it has other weights, or lacks --weights-version"),
@@ -225,6 +231,10 @@ impl RelayJob {
         let mut planner = Planner::new(trail, request, prompt, caller);
         let mut outbox = Outbox::new(self, "text/event-stream".into(), forecast);
         while let Some((plan, body)) = planner.next().await {
+            let body = match self.play_role(headers, body, &mut forecast).await? {
+                Continue(body) => body,
+                Break(last) => return Ok(last),
+            };
             let (response, is_forced) = (caller.send(body).await?, plan.is_forced());
             let (status, mut events) = (response.status(), Events::new(response));
             let trial = match status.is_success() {

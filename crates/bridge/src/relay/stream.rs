@@ -202,6 +202,7 @@ impl<'a> Stream<'a> {
             self.release_last_chunk(None);
             return Ok(Some(Ending::Error(status, data)));
         }
+        data = job.hide_ticket(data);
         if let Some((seam, _)) = self.seam.as_deref_mut() {
             data = seam.mend(data);
         }

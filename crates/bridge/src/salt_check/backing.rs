@@ -89,7 +89,8 @@ mod tests {
         let plain = "--model-path m --tp=2 --random-seed -1 --speculative-num-steps 3";
         assert_eq!(doubt(plain), None);
         let others = "--enable-lmcache --enable-lm --radix-cache-backend --enable-flexkv --config \
-            --enable-hierarchical-cache --hicache-storage-backend --disaggregation-mode \
+            --enable-hierarchical-cache --hicache-storage-backend \
+            --disaggregation-decode-enable-offload-kvcache \
             --enable-unified-cache-external-linker --forward-hooks --not-yet-invented";
         for flag in others.split_whitespace() {
             for spelt in [flag.to_owned(), format!("{flag}=a"), format!("'{flag}=a b'")] {

@@ -128,6 +128,11 @@ impl Bridge {
         let is_trusted = self.args.trust_engine_cache;
         let doubt = if is_trusted { told.unwrap_or(Some(Doubt::Silent)) } else { told? };
         self.state.lock().was_never_backed &= doubt.is_none();
+        let had_connector =
+            std::mem::replace(&mut self.state.lock().may_have_connector, doubt.is_some());
+        if had_connector && self.given_role().is_some() && self.role(&self.state.lock()).is_none() {
+            tracing::warn!("the engine is not set up to split requests, so its role is ignored");
+        }
         let doubt = doubt.filter(|_| !is_trusted);
         let relies_on_salt = doubt.is_some() && self.args.weights_version.is_some();
         self.change(|state| state.isolation.rely_on_salt(relies_on_salt));

@@ -29,6 +29,12 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// The same request, if another engine computes all of its prompt but the last token.
+    pub fn prefilled(self) -> Self {
+        let cached = self.prompt_tokens.saturating_sub(1);
+        Self { cached, cached_anywhere: 0, chunk_hashes: Vec::new(), ..self }
+    }
+
     /// The tokens that the engine holds, given that it has the first `known`.
     pub(super) fn held_from(&self, known: u32, holds: impl Fn(ShortHash) -> bool) -> u32 {
         let ahead = self.chunk_hashes.iter().skip((known / CHUNK_TOKENS) as usize);

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::{
-    EarlierTries, EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources,
+    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 use quillpath_prompt::Prompt;
@@ -59,6 +59,8 @@ struct Context {
     jobs: SmallVec<[(AttemptId, OpenJob); 1]>,
     /// Of the attempts that have ended.
     ended: EarlierTries,
+    /// Of those before its prefiller's, while it is with a decoder. The two count as one try.
+    before_prefill: Option<EarlierTries>,
     /// That of the engine which gives the answer.
     offer: Option<Arc<Offer>>,
     has_tokens: bool,
@@ -128,6 +130,7 @@ impl Driver {
             jobs: SmallVec::new(),
             ended: EarlierTries::default(),
             offer: None,
+            before_prefill: None,
             has_tokens: true,
         };
         let mut driver = Self {
@@ -235,9 +238,14 @@ impl Driver {
                 let [at_worker, anywhere] =
                     [route.held, route.held_anywhere.max(route.plan.store_to)]
                         .map(|blocks| blocks * BLOCK_TOKENS as u32);
-                self.credit = Credit { at_worker, anywhere };
-                if context.tries_besides(Some(id)).computed == 0 {
-                    context.ended.cached = anywhere.max(at_worker);
+                if route.leg == Leg::Decode {
+                    context.before_prefill = Some(context.tries_besides(self.state.source()));
+                } else {
+                    context.before_prefill = None;
+                    self.credit = Credit { at_worker, anywhere };
+                    if context.tries_besides(Some(id)).computed == 0 {
+                        context.ended.cached = anywhere.max(at_worker);
+                    }
                 }
                 let job = context.begin(route, &self.state).await.ok_or(id)?;
                 if let Some(trace) = context.request.trace() {
@@ -262,6 +270,10 @@ impl Driver {
                 }
             }
             Command::SendPlan(id, plan) => _ = context.job(id).map(|it| it.send(Order::Plan(plan))),
+            Command::SendTicket(id, ticket) => {
+                _ = context.job(id).map(|it| it.send(Order::Ticket(ticket)))
+            }
+            Command::Release(slot, ticket) => context.shared.workers.release(slot, ticket),
             Command::Choose(id) => {
                 if self.worker.is_none() {
                     self.earlier = context.tries_besides(Some(id));
@@ -291,6 +303,9 @@ impl Drop for Driver {
         if self.worker.is_none() {
             let Context { jobs, request, .. } = &mut self.context;
             jobs.drain(..).for_each(|(_, job)| job.abandon(&request.namespace.tenant));
+        }
+        if let Some((slot, ticket)) = self.state.unused_ticket() {
+            self.context.shared.workers.release(slot, ticket);
         }
     }
 }
@@ -340,7 +355,8 @@ impl Context {
 
     fn tries_besides(&self, id: Option<AttemptId>) -> EarlierTries {
         let open = self.jobs.iter().filter(|it| Some(it.0) != id).map(|it| it.1.updates.computed());
-        EarlierTries { computed: open.fold(self.ended.computed, u32::saturating_add), ..self.ended }
+        let computed = open.fold(self.ended.computed, u32::saturating_add);
+        self.before_prefill.unwrap_or(EarlierTries { computed, ..self.ended })
     }
 
     /// None if the worker has left since it was chosen.
@@ -395,7 +411,7 @@ impl Context {
                 earlier: self.tries_besides(None),
                 wants_trail: true,
                 trail: state.trail(),
-                leg: Default::default(),
+                leg: route.leg,
                 batch: self.request.batch,
             })));
         }

@@ -12,7 +12,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Report;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Incarnation, JobId, Load, Member, Order, Update};
+use quillpath_core::wire::{Incarnation, JobId, KvTicket, Load, Member, Order, Update};
 use quillpath_core::{Tenant, TenantTag, Time};
 use quillpath_index::stream::Leases;
 use quillpath_routing::Errand;
@@ -155,6 +155,13 @@ impl Workers {
             exchange: None,
             offer: None,
         })
+    }
+
+    /// Has a decoder's bridge free a ticket's blocks, by sending it for a job that nobody has.
+    pub fn release(&self, slot: Slot, ticket: Box<KvTicket>) {
+        if let Some(link) = self.get(slot).and_then(|worker| worker.link()) {
+            link.send(JobId(u64::MAX), Order::Ticket(Some(ticket)));
+        }
     }
 
     /// Ends the jobs of bridges that have not linked again in time. Call at every tick.

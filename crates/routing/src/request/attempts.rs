@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::Route;
 use quillpath_core::Time;
-use quillpath_core::wire::{Plan, Slot};
+use quillpath_core::wire::{KvTicket, Leg, Plan, Slot};
 
 /// Names one attempt among those of one request. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,9 @@ pub enum Command {
     /// Send the worker the prompt from this block on, and then any ping.
     SendPrompt(AttemptId, usize, Option<Time>),
     SendPlan(AttemptId, Plan),
+    SendTicket(AttemptId, Option<Box<KvTicket>>),
+    /// Have this worker free the blocks of a ticket that will not be used.
+    Release(Slot, Box<KvTicket>),
     /// What the client gets comes from this attempt, beginning with this step's output.
     Choose(AttemptId),
     /// Its worker may still have the job.
@@ -69,6 +72,8 @@ pub(super) enum Fate {
 pub(super) struct Attempt {
     pub id: AttemptId,
     pub slot: Slot,
+    pub leg: Leg,
+    pub started: Time,
     pub heard: Time,
     /// The block from which the worker wants the prompt, while that waits for the window.
     pub owed_from: Option<usize>,
@@ -124,6 +129,8 @@ pub(super) struct Attempts {
     pub lead: Option<Attempt>,
     /// The one that an engine's stream is [moving](super::moving) from.
     pub parked: Option<Attempt>,
+    /// The prefiller, while its request is [with a decoder](super::splitting).
+    pub source: Option<Attempt>,
     /// Oldest first.
     spares: Vec<Attempt>,
     chosen: Option<AttemptId>,
@@ -178,6 +185,8 @@ impl Attempts {
         self.lead = Some(Attempt {
             id,
             slot: route.slot,
+            leg: route.leg,
+            started: at,
             heard: at,
             owed_from: None,
             is_doubted: false,
@@ -249,7 +258,18 @@ impl Attempts {
         self.parked.take().into_iter().for_each(|it| self.cancel(it));
     }
 
+    pub fn cancel_source(&mut self) {
+        self.source.take().into_iter().for_each(|it| self.cancel(it));
+    }
+
+    /// Makes the source the lead again, and cancels any other lead.
+    pub fn return_to_source(&mut self) {
+        let decoder = std::mem::replace(&mut self.lead, self.source.take());
+        decoder.into_iter().for_each(|it| self.cancel(it));
+    }
+
     pub fn cancel_all(&mut self) {
+        self.cancel_source();
         self.cancel_parked();
         self.lead.take().into_iter().for_each(|it| self.cancel(it));
         self.cancel_spares();
@@ -268,6 +288,7 @@ impl Attempts {
     /// The answer is complete, so the lead's worker has ended the job.
     pub fn finish(&mut self) {
         self.commands.extend(self.lead.take().map(|it| Command::Forget(it.id)));
+        self.cancel_source();
         self.cancel_parked();
         self.cancel_spares();
     }

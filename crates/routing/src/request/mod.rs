@@ -16,6 +16,7 @@ mod lagging;
 mod moving;
 mod pauses;
 mod placing;
+mod splitting;
 
 pub use quillpath_core::{DEADLINE, PROMISED_WAIT};
 use std::ops::Range;
@@ -28,6 +29,7 @@ use self::attempts::{Attempt, Attempts, Fate};
 pub use self::attempts::{AttemptError, AttemptId, Command};
 use self::lagging::Trail;
 use self::moving::Journey;
+use self::splitting::Split;
 use super::{Obstacle, Pool, Query};
 use crate::admission::{Share, Ticket};
 use quillpath_core::model::OutputToken;
@@ -182,6 +184,7 @@ pub struct Request {
     full: Option<Slot>,
     trail: Trail,
     journey: Journey,
+    split: Split,
     is_stranded: bool,
     usage: Option<EngineUsage>,
 }
@@ -210,6 +213,7 @@ impl Request {
             full,
             trail: Trail::default(),
             journey: Journey::default(),
+            split: Split::default(),
             is_stranded,
             usage,
         }
@@ -280,7 +284,7 @@ impl Request {
         use Update::{Began, Progress, RelayBody, RelayEnd, RelayHead, RelayUsage, Tokens};
         match input {
             Input::Relinked(..) => false,
-            Input::Update(_, Update::RelayTraced { .. }) => false,
+            Input::Update(_, Update::RelayTraced { .. } | Update::NeedTicket) => false,
             Input::Update(_, Progress(_) | Began { .. } | Tokens(_)) => false,
             Input::Update(_, RelayHead { .. } | RelayBody(_) | RelayUsage(_) | RelayEnd(_)) => {
                 false
@@ -294,7 +298,9 @@ impl Request {
 
     #[must_use]
     pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Option<Output> {
-        let output = match self.react(input, router) {
+        let output = self.react(input, router);
+        self.settle_split();
+        let output = match output {
             Some(Output::Refuse(cause)) if self.is_movable() && cause != Refusal::Unread => {
                 Output::Refuse(Refusal::Broken)
             }
@@ -323,7 +329,7 @@ impl Request {
         Some(output)
     }
 
-    fn react(&mut self, input: Input, router: &mut impl Surroundings) -> Option<Output> {
+    fn react(&mut self, mut input: Input, router: &mut impl Surroundings) -> Option<Output> {
         let now = router.now();
         // The worker could not have answered while an order was on its way to it.
         if let Some(lead) = &mut self.attempts.lead
@@ -332,6 +338,12 @@ impl Request {
             lead.heard = lead.heard.max(moved_at);
         }
         self.note_stall(router.stall(now), router);
+        if self.split.concerns(&input) {
+            input = match self.follow_split(input, router) {
+                Ok(output) => return output,
+                Err(input) => input,
+            };
+        }
         if let Some(id) = input.attempt().filter(|&id| !self.attempts.is_lead(id)) {
             self.take_from_spare(now, id, &input);
             self.attempts.is_lead(id).then_some(())?;

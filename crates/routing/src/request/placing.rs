@@ -7,10 +7,12 @@ use super::{
     Attempt, AttemptError, Demands, Fate, MAX_FAULTS, Output, Refusal, Request, SILENCE,
     Surroundings,
 };
+use crate::sides::Pairing;
 use crate::{Candidate, Obstacle, Search};
 use quillpath_core::Time;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::{Priority, Standing};
+use quillpath_core::wire::Leg;
 
 /// So many hand-backs are tried again at once, and only for the wait that was predicted.
 const CHOOSY_REFUSALS: u32 = 2;
@@ -113,12 +115,20 @@ impl Request {
             lender: self.attempts.lead.as_ref().filter(|it| !it.is_doubted).map(|it| it.slot),
             failed: &self.failed,
             needs: needs.as_ref(),
+            scope: None,
         };
+        let is_moving = self.is_movable();
         let route = router.query(|pool, query| {
             let is_patient = share.priority == Priority::Batch || !extra_wait.is_zero();
             let enter = || pool.door.enter(now, query.tenant.tag(), share.weight, is_patient);
-            let route =
-                pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)?;
+            let (ticket, is_wanted) = (&*self.ticket.get_or_insert_with(enter), &is_wanted);
+            let route = match pool.offers.sides().as_deref() {
+                None => pool.route(query, search, ticket, is_wanted)?,
+                Some(sides) => {
+                    let pairing = Pairing { pool, sides, query, search, ticket, is_wanted };
+                    self.split.route(pairing, is_moving)?
+                }
+            };
             self.journey.offer = pool.catalog().and_then(|_| pool.offer(route.slot));
             // An engine is sent all of it.
             let from = pool.catalog().map_or(route.compute_from as usize, |_| 0);
@@ -133,7 +143,7 @@ impl Request {
         }
         let (delivered_by, is_engine, route) = route?;
         self.obstacle = None;
-        let is_hidden = is_engine && !self.demands.is_streamed;
+        let is_hidden = is_engine && !self.demands.is_streamed && route.leg != Leg::Prefill;
         Ok(Booking { route, at: now, delivered_by, is_hidden })
     }
 

@@ -83,7 +83,7 @@ impl Driver {
                 Command::Choose(id) => self.chosen.push(self.open[place(id)]),
                 Command::Cancel(id) => self.cancelled.push(self.open.remove(place(id))),
                 Command::Forget(id) => _ = self.open.remove(place(id)),
-                Command::Count(_) => {}
+                Command::Count(_) | Command::SendTicket(..) | Command::Release(..) => {}
             }
         }
         action

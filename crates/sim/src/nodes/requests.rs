@@ -275,7 +275,7 @@ impl Requests {
                     }
                 }
                 Command::Count(_) => self.attempt_errors += 1,
-                Command::Choose(_) => {}
+                Command::Choose(_) | Command::SendTicket(..) | Command::Release(..) => {}
             }
         }
     }

@@ -1,0 +1,240 @@
+//! A job's part in a request that is split between a prefiller and a decoder.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use hyper::Method;
+use quillpath_core::offer::{EngineKind, EngineRole};
+use quillpath_core::task::Task;
+use quillpath_core::wire::{KvTicket, Leg, Update};
+use quillpath_engine::Counts;
+use quillpath_node::clock::now;
+use quillpath_splice::has_media;
+use quillpath_split::{sglang, vllm, with_ticket};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::{Counted, Forecast, refer};
+use crate::Bridge;
+use crate::body::Usage;
+use crate::ending::Choices;
+use crate::engine::read_whole;
+use crate::health::CALL_TIMEOUT;
+use crate::job::{RelayJob, work_on};
+use crate::state::State;
+
+/// How long a router may take to send a ticket, while its job keeps a seat.
+const TICKET_WAIT: Duration = Duration::from_secs(2);
+/// A prefiller's job outlasts its ticket by so much, so that its router hears of a failure during
+/// the copy.
+const COPY_TIME: Duration = Duration::from_secs(3);
+
+/// A ticket that no engine has been given. Dropping it frees its blocks.
+pub struct Unused {
+    pub bridge: Arc<Bridge>,
+    pub ticket: Option<Box<KvTicket>>,
+}
+
+impl Drop for Unused {
+    fn drop(&mut self) {
+        let Some(ticket) = self.ticket.take().filter(|it| it.is_ready) else { return };
+        let bridge = self.bridge.clone();
+        bridge.metrics.tickets_released.inc();
+        tokio::spawn(async move {
+            let body = vllm::release(&ticket.fields);
+            timeout(CALL_TIMEOUT, bridge.engine.ask(Method::POST, "/v1/completions", body)).await
+        });
+    }
+}
+
+impl Bridge {
+    /// SGLang tells its role. vLLM tells only if it has no connector, and then can have none.
+    pub(crate) fn role(&self, state: &State) -> Option<EngineRole> {
+        let given = self.given_role().filter(|_| state.may_have_connector);
+        state.listing.role.or(given.filter(|_| state.listing.kind == EngineKind::Vllm))
+    }
+
+    pub(crate) fn given_role(&self) -> Option<EngineRole> {
+        self.engine.target.role.or(self.args.engine_role)
+    }
+}
+
+impl RelayJob {
+    /// A prefiller does any other task itself.
+    pub(crate) fn is_prefill(&self) -> bool {
+        self.relay.leg == Leg::Prefill && Task::at(&self.relay.path).is_none()
+    }
+
+    fn is_on_sglang(&self) -> bool {
+        self.bridge.state.lock().listing.kind.is_sglang()
+    }
+
+    pub(super) fn hide_ticket(&self, json: Bytes) -> Bytes {
+        if self.bridge.given_role().is_some() { vllm::hide_ticket(json) } else { json }
+    }
+
+    /// The last update of a prefiller's job, if its request cannot be split.
+    pub(crate) async fn object_to_split(&self, body: &Bytes) -> Result<Option<Update>> {
+        Ok(if !self.is_prefill() {
+            None
+        } else if self.is_on_sglang() {
+            work_on(body.clone(), |it| sglang::objection(&it)).await?.map(|it| self.reject(400, it))
+        } else {
+            // Each engine would fetch the media itself, and might not get the same.
+            let can_split = work_on(body.clone(), |it| !has_media(&it) && vllm::can_split(&it));
+            (!can_split.await?).then_some(Update::Unsplit)
+        })
+    }
+
+    /// Called when the request is due at the engine. Gives the body to send, or else the job's last
+    /// update.
+    pub(crate) async fn play_role(
+        &self,
+        headers: &[(String, String)],
+        body: Bytes,
+        forecast: &mut Forecast,
+    ) -> Result<ControlFlow<Update, Bytes>> {
+        // Boxed, so that no other job carries room for them.
+        Ok(match self.relay.leg {
+            Leg::Decode => Box::pin(self.add_ticket(body, forecast)).await?,
+            _ if !self.is_prefill() => Continue(body),
+            _ if self.is_on_sglang() => {
+                Break(Box::pin(self.prefill_beside(headers, body, *forecast)).await?)
+            }
+            _ => Break(Box::pin(self.prefill_ahead(headers, body, *forecast)).await?),
+        })
+    }
+
+    /// Learns from a prefiller's reply, and returns the tokens that hit.
+    fn review_prefill(&self, reply: &[u8], forecast: Forecast) -> u32 {
+        let own = self.bridge.change(|state| {
+            state.queue.began(now(), self.ticket);
+            state.queue.own_time(now(), self.ticket)
+        });
+        self.router.send(self.id, Update::Progress(own));
+        let usage = Usage::find(reply).as_ref().map(Counted::of);
+        self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast))
+    }
+
+    fn send_ticket(&self, ticket: KvTicket) {
+        self.bridge.metrics.tickets_given.inc();
+        self.router.send(self.id, Update::Prefilled(ticket.into()));
+    }
+
+    async fn prefill_ahead(
+        &self,
+        headers: &[(String, String)],
+        body: Bytes,
+        forecast: Forecast,
+    ) -> Result<Update> {
+        let Self { bridge, relay, .. } = self;
+        let mut prefill = work_on(body, |it| vllm::Prefill::new(&it)).await??;
+        let (sent, body) = (now(), std::mem::take(&mut prefill.body));
+        let response = bridge.engine.send(Method::POST, &relay.path, headers, body).await?;
+        match response.status().as_u16() {
+            200 => {}
+            // The client is owed the verdict on its own request, not on this one.
+            400 | 422 => return Ok(Update::Unsplit),
+            _ => return self.relay_error(response).await,
+        }
+        let reply = read_whole(response.into_body()).await?;
+        // The reply may have lain unread for as long as the bridge stood still.
+        bridge.refresh();
+        let issued = if bridge.state.lock().pulse.woke_at() > sent { sent } else { now() };
+        if Choices::default().read(&reply).is_err() {
+            return Ok(self.aborted());
+        }
+        let cached = self.saving(forecast)(self.review_prefill(&reply, forecast));
+        let Some((fields, life)) = prefill.ticket(&reply) else {
+            if (bridge.metrics.tickets_missing.inc() + 1).is_power_of_two() {
+                tracing::warn!("the prefiller gave no ticket; it needs vLLM's NixlConnector");
+            }
+            return Ok(Update::Unsplit);
+        };
+        let life = (issued - self.came) + life;
+        self.send_ticket(KvTicket { fields, life, is_ready: true, cached });
+        bridge.change(|state| state.queue.leave(now(), self.ticket));
+        sleep(self.came + life + COPY_TIME - now()).await;
+        Ok(Update::RelayEnd(Bytes::new()))
+    }
+
+    async fn prefill_beside(
+        &self,
+        headers: &[(String, String)],
+        body: Bytes,
+        forecast: Forecast,
+    ) -> Result<Update> {
+        let engine = &self.bridge.engine;
+        let port = self.bridge.state.lock().listing.bootstrap_port;
+        let (host, port) = (engine.target.host.clone(), port.context("it has no bootstrap port")?);
+        let room = sglang::Room { host, port, rank: engine.rank, lot: fastrand::u64(..) };
+        let (body, fields) = work_on(body, move |it| room.open(&it)).await??;
+        let life = (now() - self.came) + sglang::TICKET_LIFE;
+        let cached = self.saving(forecast)(forecast.cached);
+        self.send_ticket(KvTicket { fields, life, is_ready: false, cached });
+        let response = engine.send(Method::POST, &self.relay.path, headers, body).await?;
+        if !response.status().is_success() {
+            return self.relay_error(response).await;
+        }
+        let reply = read_whole(response.into_body()).await?;
+        if Choices::default().read(&reply).is_err() {
+            return Ok(self.aborted());
+        }
+        self.review_prefill(&reply, forecast);
+        Ok(Update::RelayEnd(Bytes::new()))
+    }
+
+    /// The ticket is fetched only now, so that it cannot grow stale in this bridge's queue.
+    async fn add_ticket(
+        &self,
+        body: Bytes,
+        forecast: &mut Forecast,
+    ) -> Result<ControlFlow<Update, Bytes>> {
+        let (bridge, asked, (give, given)) = (&self.bridge, now(), oneshot::channel());
+        if let Some(job) = bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
+            job.kv_ticket = Some(give);
+        }
+        self.router.send(self.id, Update::NeedTicket);
+        if let Ok(Ok(mut unused)) = timeout(TICKET_WAIT, given).await
+            && let Some(fields) = unused.ticket.as_ref().map(|it| it.fields.clone())
+            && let Ok(body) = work_on(body.clone(), move |it| with_ticket(&it, &fields)).await?
+            && let Some(ticket) = unused.ticket.take_if(|it| now() - asked < it.life)
+        {
+            bridge.metrics.tickets_used.inc();
+            // The engine reports the prefiller's hits, which include any slices of this prompt.
+            let (cached, at_first_try) = (ticket.cached, ticket.is_ready.then_some(ticket.cached));
+            *forecast = Forecast { cached, at_first_try, is_prefilled: true, ..*forecast };
+            return Ok(Continue(body));
+        }
+        bridge.metrics.tickets_missing.inc();
+        if self.is_on_sglang() {
+            return Ok(Break(match self.relay.trail.is_empty() {
+                true => self.hand_back(),
+                false => refer(502, "the engine did not repeat what the client has"),
+            }));
+        }
+        *forecast = Forecast { cached: self.held, at_first_try: None, ..*forecast };
+        bridge.change(|state| state.queue.starts_from(now(), self.ticket, self.held));
+        Ok(Continue(body))
+    }
+
+    /// Learns from a decoder's answer, whose hits are the prefiller's and say nothing of this engine.
+    pub(super) fn review_decoding(&self, usage: Option<&Counted>) -> Option<u32> {
+        let ours = Counts { prompt: self.relay.prompt_tokens, cached: Some(self.held) };
+        self.bridge.change(|state| {
+            state.pulse.stepped(now());
+            let (usage, hashes) = (usage?, &self.relay.short_hashes);
+            let uncounted = Counts { cached: None, ..usage.counts };
+            // Unless its events say otherwise, a decoder of SGLang's keeps no prompts.
+            if !state.listing.kind.is_sglang() {
+                state.mirror.answered(hashes, self.stamp, uncounted.computed(ours));
+            }
+            state.queue.finished(now(), self.ticket, uncounted, usage.completion_tokens);
+            self.bridge.metrics.answered(ours, uncounted, usage.completion_tokens);
+            state.hits(usage.counts.cached)
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! How engines are asked to split prefill from decoding. It only reads and writes their JSON.
+//!
+//! [`vllm`] computes the prompt first, and its reply is the ticket. For [`sglang`] a bridge makes the
+//! ticket up, and both engines work at once.
+
+pub mod sglang;
+pub mod vllm;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Value, from_slice, from_str};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A decoder takes any blocks for those of its own prompt. So a ticket has a hash of the prefiller's
+/// under this name, over the fields that bridges may write.
+const SEAL: &str = "prompt_hash";
+const SEALED: [&str; 4] = ["prompt", "messages", "chat_template_kwargs", "reasoning_effort"];
+
+/// A JSON object whose values stay as they were written.
+struct Fields<'a>(BTreeMap<String, &'a RawValue>);
+
+impl<'a> Fields<'a> {
+    fn read(json: &'a [u8]) -> Result<Self> {
+        Ok(Self(from_slice(json)?))
+    }
+
+    fn text(&self, name: &str) -> &'a str {
+        self.0.get(name).map_or("null", |it| it.get())
+    }
+
+    /// Engines take other spellings too, which count as set.
+    fn is_set(&self, name: &str, default: &str) -> bool {
+        ![default, "null"].contains(&self.text(name))
+    }
+
+    fn has_several_answers(&self) -> bool {
+        self.is_set("n", "1") || self.is_set("use_beam_search", "false")
+    }
+
+    fn is_batch(&self) -> bool {
+        let prompt = self.text("prompt");
+        prompt.strip_prefix('[').is_some_and(|it| it.trim_start().starts_with(['[', '"']))
+            && from_str::<Vec<&RawValue>>(prompt).is_ok_and(|it| it.len() > 1)
+    }
+
+    fn seal(&self) -> u64 {
+        SEALED.iter().fold(0, |hash, name| xxh3_64_with_seed(self.text(name).as_bytes(), hash))
+    }
+
+    /// The body without some of its fields, and with those of another object.
+    fn write(mut self, without: &[&str], with: Self) -> Result<Bytes> {
+        self.0.retain(|name, _| !without.contains(&&**name));
+        let merged;
+        let mut all: BTreeMap<_, &RawValue> = with.0;
+        // The plug-in's permit shares this field.
+        if let Some((own, added)) = self.0.get(vllm::PARAMS).zip(all.get_mut(vllm::PARAMS)) {
+            let mut both = Fields::read(own.get().as_bytes())?.0;
+            both.extend(Fields::read(added.get().as_bytes())?.0);
+            merged = to_raw_value(&both)?;
+            *added = &merged;
+        }
+        self.0.into_iter().for_each(|(name, value)| _ = all.entry(name).or_insert(value));
+        Ok(serde_json::to_vec(&all)?.into())
+    }
+}
+
+fn sealed(mut fields: Value, seal: u64) -> Bytes {
+    fields[SEAL] = seal.into();
+    fields.to_string().into()
+}
+
+/// The decoder's request.
+pub fn with_ticket(body: &[u8], ticket: &[u8]) -> Result<Bytes> {
+    let (body, mut ticket) = (Fields::read(body)?, Fields::read(ticket)?);
+    ensure!(ticket.text(SEAL).parse() == Ok(body.seal()), "the ticket is for another prompt");
+    ticket.0.remove(SEAL);
+    body.write(&[], ticket)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use serde_json::json;
+
+    use super::*;
+
+    fn bytes(value: Value) -> Bytes {
+        value.to_string().into()
+    }
+
+    fn value(json: &[u8]) -> Value {
+        from_slice(json).unwrap()
+    }
+
+    #[test]
+    fn a_ticket_goes_whole_to_its_own_prompt_and_to_no_other() {
+        let body = json!({"prompt": "a", "stream": true, "kv_transfer_params": {"quillpath": 7}});
+        let prefill = vllm::Prefill::new(&bytes(body.clone())).unwrap();
+        let asked = json!({"quillpath": 7, "do_remote_decode": true, "do_remote_prefill": false});
+        let sent = json!({"prompt": "a", "max_tokens": 1, "kv_transfer_params": asked});
+        assert_eq!(value(&prefill.body), sent);
+
+        let mut given = json!({"do_remote_prefill": true, "remote_block_ids": [[1]], "novel": 1,
+            "remote_lease_extension": 4});
+        let (ticket, life) = prefill.ticket(&bytes(json!({"kv_transfer_params": given}))).unwrap();
+        assert_eq!(life, Duration::from_secs(3));
+        given["quillpath"] = 7.into();
+        let decoded = value(&with_ticket(&bytes(body), &ticket).unwrap());
+        assert_eq!(decoded, json!({"prompt": "a", "stream": true, "kv_transfer_params": given}));
+        assert!(with_ticket(br#"{"prompt":"b"}"#, &ticket).is_err());
+        assert!(prefill.ticket(br#"{"kv_transfer_params":null}"#).is_none());
+    }
+
+    #[test]
+    fn vllm_splits_only_one_answer_to_one_whole_prompt() {
+        let can_split = |body| vllm::can_split(&bytes(body));
+        assert!(can_split(json!({"prompt": [1, 2], "n": 1, "echo": false, "logprobs": 2})));
+        assert!(can_split(json!({"prompt": ["a"], "prompt_logprobs": null})));
+        let others = json!([{"n": 2}, {"n": "2"}, {"prompt": [[1], [2]]}, {"prompt": ["a", "b"]},
+            {"echo": true}, {"prompt_logprobs": 0}, {"truncate_prompt_tokens": -1}]);
+        others.as_array().unwrap().iter().for_each(|it| assert!(!can_split(it.clone()), "{it}"));
+    }
+
+    #[test]
+    fn only_an_engines_own_ticket_is_hidden() {
+        let reply = |ticket| {
+            let text = r#""kv_transfer_params":{"a":1}"#;
+            bytes(json!({"choices": [{"text": text}], "kv_transfer_params": ticket, "usage": {}}))
+        };
+        assert_eq!(vllm::hide_ticket(reply(json!({"remote_host": "}"}))), reply(Value::Null));
+        assert_eq!(vllm::hide_ticket(reply(Value::Null)), reply(Value::Null));
+    }
+
+    #[test]
+    fn both_sides_of_sglang_get_one_room() {
+        let body = bytes(json!({"prompt": "a", "stream": true, "max_tokens": 9}));
+        let room = sglang::Room { host: "[::1]".into(), port: 8998, rank: Some(2), lot: u64::MAX };
+        let (prefill, ticket) = room.open(&body).unwrap();
+        let mut decode = value(&with_ticket(&body, &ticket).unwrap());
+        assert!(decode["bootstrap_room"].is_i64() && decode["disagg_prefill_dp_rank"] == 2);
+        decode.as_object_mut().unwrap().remove("stream");
+        assert_eq!(value(&prefill), decode);
+    }
+}

@@ -1,0 +1,72 @@
+//! vLLM's NIXL connector. The prefiller pins a prompt's blocks until a decoder has read them, or
+//! their lease ends. Before 0.36, a decoder that comes later reads whatever has replaced them.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use memchr::memmem;
+use serde_json::value::RawValue;
+use serde_json::{Deserializer, Value, from_slice, from_str, json};
+
+use super::{Fields, sealed};
+
+pub(super) const PARAMS: &str = "kv_transfer_params";
+const ASK: &[u8] = br#"{"max_tokens":1,
+    "kv_transfer_params":{"do_remote_decode":true,"do_remote_prefill":false}}"#;
+const OF_THE_ANSWER: [&str; 5] =
+    ["max_completion_tokens", "min_tokens", "stream", "stream_options", "stop"];
+/// The default of `kv_lease_duration`. Newer tickets give two thirds of the engine's own.
+const LEASE_S: f64 = 30.0;
+
+/// Several answers or prompts would each use the one ticket. A decoder has no log probabilities for
+/// what it did not compute, and a cut prompt depends on the answer's limit.
+pub fn can_split(body: &[u8]) -> bool {
+    Fields::read(body).is_ok_and(|body| {
+        let needs_prompt = ["echo", "prompt_logprobs", "truncate_prompt_tokens"];
+        !body.has_several_answers()
+            && !body.is_batch()
+            && !needs_prompt.iter().any(|name| body.is_set(name, "false"))
+    })
+}
+
+/// The prefiller's request.
+pub struct Prefill {
+    pub body: Bytes,
+    seal: u64,
+}
+
+impl Prefill {
+    pub fn new(body: &[u8]) -> Result<Self> {
+        let body = Fields::read(body)?;
+        Ok(Self { seal: body.seal(), body: body.write(&OF_THE_ANSWER, Fields::read(ASK)?)? })
+    }
+
+    /// The ticket in its reply, and how long that may wait. The other half of the lease is for the
+    /// decoder to read the request and begin to renew it.
+    pub fn ticket(&self, reply: &[u8]) -> Option<(Bytes, Duration)> {
+        let params: Value = from_str(Fields::read(reply).ok()?.text(PARAMS)).ok()?;
+        let lease_s = params["remote_lease_extension"].as_f64().map_or(LEASE_S, |it| 1.5 * it);
+        let life = Duration::from_secs_f64(lease_s.clamp(0.0, LEASE_S) / 2.0);
+        (params["do_remote_prefill"] == true && params["remote_block_ids"].is_array())
+            .then(|| (sealed(json!({PARAMS: params}), self.seal), life))
+    }
+}
+
+/// A completion that frees a ticket's blocks. A decoder tells the prefiller of any request that it
+/// rejects, and it rejects this one for its model.
+pub fn release(ticket: &[u8]) -> Bytes {
+    let ticket: Value = from_slice(ticket).unwrap_or_default();
+    json!({"model": "quillpath:release", "prompt": [1], PARAMS: ticket[PARAMS]}).to_string().into()
+}
+
+/// Takes out of a response, or an event of one, the ticket that a decoder gives for a next turn under
+/// `bidirectional_kv_xfer`.
+pub fn hide_ticket(json: Bytes) -> Bytes {
+    const OPENING: &[u8] = br#""kv_transfer_params":{"#;
+    let Some(at) = memmem::rfind(&json, OPENING) else { return json };
+    let (before, rest) = json.split_at(at + OPENING.len() - 1);
+    let ticket = Deserializer::from_slice(rest).into_iter::<&RawValue>().next();
+    let length = ticket.and_then(Result::ok).map_or(rest.len(), |it| it.get().len());
+    [before, b"null", &rest[length..]].concat().into()
+}
