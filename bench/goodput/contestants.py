@@ -29,6 +29,7 @@ DOUBLED = ["--tokens-per-s=38600", "--attention-ns=0.485"]
 BATCHING |= {f"{form}-2x": flags + DOUBLED for form, flags in BATCHING.items()}
 # These move blocks at a stand-in's paces: through their bridges, or else to and from the stores.
 BATCHING |= {f"{form}-store": flags for form, flags in BATCHING.items()}
+BATCHING["batching-nixl"] = ["--nixl"]
 # An engine's block takes a file of its own, and so far more of a store than these few bytes need.
 ENGINE_STORE_BYTES = 8 << 30
 
@@ -51,7 +52,9 @@ class Fleet:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self.folder, self.workers = folder, workers
         # Settings that take the place of a peer's usual ones, each as NAME=VALUE.
-        self.overrides = overrides
+        self.overrides = [it for it in overrides if not it.startswith("prefillers=")]
+        # So many engines only prefill, and the others then only decode.
+        self.prefillers = int(dict(it.partition("=")[::2] for it in overrides).get("prefillers", 0))
         self.log = (folder / "log").open("w")
         # The processes that make routing decisions.
         self.router_pids: list[int] = []
@@ -63,6 +66,9 @@ class Fleet:
         self.replays = [f"tcp://{local(6000 + n)}" for n in range(workers)]
         self.secret = folder / "secret"
         self.secret.write_text(secrets.token_hex(16))
+
+    def role(self, engine: int) -> str:
+        return "prefill" if engine < self.prefillers else "decode"
 
     def spawn(self, *argv: object, **variables: str) -> int:
         environment = {**os.environ, "HOME": str(self.folder), **variables}
@@ -162,6 +168,8 @@ def bridged(fleet: Fleet) -> None:
     for n, url in enumerate(fleet.engines):
         sockets = ["--engine-events", fleet.events[n], "--engine-replay", fleet.replays[n]]
         flags = ["--engine", url, *sockets, f"--routers={local(7000)}"]
+        if fleet.prefillers:
+            flags += [f"--engine-role={fleet.role(n)}", "--trust-engine-cache"]
         if fleet.moves_blocks:
             flags += [f"--engine-socket={fleet.folder}/b{n}.sock", "--test-hooks"]
             flags += [f"--block-secret-file={fleet.secret}"]
@@ -203,6 +211,9 @@ def gateway(fleet: Fleet, peer: str, *flags: object) -> None:
     module = f"{peer.removesuffix('-0.2').replace('-', '_')}.launch_router"
     listen = ["--host=127.0.0.1", "--port=8000", "--prometheus-host=127.0.0.1"]
     workers = ["--worker-startup-check-interval=1", "--worker-urls", *fleet.engines]
+    if fleet.prefillers:
+        roles = (f"--{fleet.role(n)} {url}" for n, url in enumerate(fleet.engines))
+        workers[1:] = ["--pd-disaggregation", *" ".join(roles).split()]
     # A retry would compute a prompt twice, and a breaker would take out a merely busy engine.
     plain = ["--disable-retries", "--disable-circuit-breaker"]
     flags += tuple(f"--{it}" for it in fleet.overrides)

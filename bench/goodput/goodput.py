@@ -200,19 +200,23 @@ def parse_arguments() -> argparse.Namespace:
     return args
 
 
+def prepare(routers: list[str]) -> None:
+    if "QUILLPATH_BIN" not in os.environ:
+        for package in ["-p quillpath", "--manifest-path bench/stock/Cargo.toml"]:
+            build = f"cargo build --release --target-dir target {package}"
+            subprocess.run(build.split(), cwd=cluster.ROOT, check=True)
+    for package in {named(name).package for name in routers} - {""}:
+        peers.python(package)
+
+
 def main() -> None:
     args = parse_arguments()
     if args.show:
         report([json.loads(line) for path in args.show for line in path.read_text().splitlines()])
         return
-    if "QUILLPATH_BIN" not in os.environ:
-        for package in ["-p quillpath", "--manifest-path bench/stock/Cargo.toml"]:
-            build = f"cargo build --release --target-dir target {package}"
-            subprocess.run(build.split(), cwd=cluster.ROOT, check=True)
+    prepare(args.routers)
     if args.baseline:
         os.environ["QUILLPATH_BASELINE_BIN"] = os.path.abspath(args.baseline)
-    for package in {named(name).package for name in args.routers} - {""}:
-        peers.python(package)
 
     # In each round, every router meets the same seed.
     first = [

@@ -61,8 +61,14 @@ class Program:
 
 class Fleet:
     def __init__(
-        self, commands: list[list[str]], logs: Path, stack: contextlib.ExitStack, stores: int = 0
+        self,
+        commands: list[list[str]],
+        logs: Path,
+        stack: contextlib.ExitStack,
+        stores: int = 0,
+        flags: list[list[str]] | None = None,
     ) -> None:
+        """`flags` has more for each engine's bridge."""
         self.logs, self.stack = logs, stack
         self.listen = f"127.0.0.1:{free_port()}"
         self.url, self.admin = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
@@ -76,7 +82,7 @@ class Fleet:
         entries = (f'tenants.{n}.keys = ["{k}"]\ntenants.{n}.id = "{n}"\n' for n, k in KEYS.items())
         self.tenants.write_text("".join(entries))
         for number, command in enumerate(commands):
-            self.add_engine(f"engine-{number}", command)
+            self.add_engine(f"engine-{number}", command, flags[number] if flags else [])
         for engine in self.engines.values():
             engine.await_ready()
         self.direct = [engine.ready.removesuffix("/health") for engine in self.engines.values()]
@@ -88,14 +94,14 @@ class Fleet:
         argv = [binary(), "store", f"--routers={self.listen}", f"--data={self.logs / name}", *flags]
         return self.run(argv, name, f"http://{admin}/ready")
 
-    def add_engine(self, name: str, command: list[str]) -> None:
+    def add_engine(self, name: str, command: list[str], more: list[str]) -> None:
         ports = {field: free_port() for field in ("{port}", "{events}", "{replay}")}
         plugin = self.logs / f"{name}.sock" if "{socket}" in "".join(command) else None
         for field, value in {**ports, "{socket}": plugin}.items():
             command = [word.replace(field, str(value)) for word in command]
         url, admin = f"http://127.0.0.1:{ports['{port}']}", f"127.0.0.1:{free_port()}"
         self.engines[name] = self.run(command, name, f"{url}/health")
-        flags = [f"--name={name}", f"--engine={url}", f"--admin={admin}"]
+        flags = [f"--name={name}", f"--engine={url}", f"--admin={admin}", *more]
         if self.has_events:
             flags += [f"--engine-events=tcp://127.0.0.1:{ports['{events}']}", "--bind-events"]
             flags += [f"--engine-replay=tcp://127.0.0.1:{ports['{replay}']}"]
@@ -112,12 +118,12 @@ class Fleet:
         return program
 
     @contextlib.contextmanager
-    def routed(self, tokenizer: Path | None) -> Iterator[None]:
+    def routed(self, tokenizer: Path | None, *more: str) -> Iterator[None]:
         addresses = {"http": self.url, "admin": self.admin, "listen": self.listen}
         flags = [f"--{name}={it.removeprefix('http://')}" for name, it in addresses.items()]
         flags += [f"--tenants={self.tenants}", *([f"--tokenizer={tokenizer}"] if tokenizer else [])]
         flags += [f"--request-log={self.logs / 'requests.jsonl'}"]
-        argv = [binary(), "router", "--name=router", *flags]
+        argv = [binary(), "router", "--name=router", *flags, *more]
         self.router = self.run(argv, "router", f"{self.url}/health")
         self.await_ready()
         yield

@@ -133,6 +133,8 @@ async fn complete<B: Backend>(
     let has_ids = body.stream && extras.return_token_ids == Some(true);
     let prompt_ids = has_ids.then(|| serde_json::to_string(&tokens).ok()).flatten();
     let done = ids::split_answer(&mut tokens);
+let gives_ticket = extras.kv_transfer_params["do_remote_decode"] == true;
+let remote_cached = extras.kv_transfer_params["remote_prefill_cached_tokens"].as_u64();
     let mut answer = Answer {
         job: api.backend.start(
             &body.cache_salt,
@@ -145,6 +147,7 @@ async fn complete<B: Backend>(
         is_chat: kind == Kind::Chat,
         prompt,
         cached: 0,
+remote_cached,
         wanted,
         left: wanted,
         prompt_ids,
@@ -157,6 +160,10 @@ async fn complete<B: Backend>(
         }
         let mut message = answer.message(Some(answer.choice(&text, "message", true)), "");
         message["usage"] = answer.usage();
+        if gives_ticket {
+            message["kv_transfer_params"] = json!({"do_remote_prefill": true,
+                "remote_block_ids": [[0]], "remote_prefill_cached_tokens": answer.cached});
+        }
         return Ok(Json(message).into_response());
     }
     let wants_usage = body.stream_options.include_usage;
@@ -179,6 +186,8 @@ struct Answer<J> {
     is_chat: bool,
     prompt: usize,
     cached: u32,
+    /// A decoder reports its prefiller's hits.
+ remote_cached: Option<u64>,
     wanted: u32,
     left: u32,
     /// Only if ids were asked for: the prompt's until they are sent, and the next token's place.
@@ -247,7 +256,7 @@ impl<J: Tokens> Answer<J> {
             "prompt_tokens": self.prompt,
             "completion_tokens": self.wanted,
             "total_tokens": self.prompt + self.wanted as usize,
-            "prompt_tokens_details": {"cached_tokens": self.cached},
+            "prompt_tokens_details": {"cached_tokens": self.remote_cached.unwrap_or(self.cached.into())},
         })
     }
 }

@@ -61,6 +61,7 @@ struct Engine {
     scheduler: Mutex<Scheduler>,
     arrivals: std::sync::mpsc::Sender<Request>,
     speed: Mutex<f64>,
+    has_nixl: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -73,6 +74,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         scheduler: Scheduler::new(args.model.spec(), args.limits, connector).into(),
         arrivals,
         speed: 1.0.into(),
+has_nixl: args.connector.nixl,
     });
     let (stepper, publisher) = (engine.clone(), args.sockets.publisher()?);
     std::thread::spawn(move || stepper.take_steps(&arrived, &publisher));
@@ -139,8 +141,8 @@ impl Engine {
                 1.0 - pool.available() as f64 / self.limits.blocks as f64,
             ),
             ("generation_tokens_total", "counter", counts.generated as f64),
-            // Its connector's blocks are named by their salt, so bridges need not know of them.
-            ("external_prefix_cache_queries_total", "counter", 0.0),
+            // Other connectors' blocks are named by their salt, so bridges need not know of them.
+            ("external_prefix_cache_queries_total", "counter", self.has_nixl.into()),
             ("num_preemptions_total", "counter", counts.preemptions as f64),
         ] {
             _ = writeln!(text, "# TYPE vllm:{name} {kind}\nvllm:{name}{{{labels}}} {value}");

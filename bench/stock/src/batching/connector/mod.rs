@@ -4,6 +4,7 @@
 //! stand-in's paces stand for the whole move, and copies within the machine take no time.
 
 mod bridge;
+mod nixl;
 mod store;
 
 use std::path::PathBuf;
@@ -33,6 +34,10 @@ pub struct Args {
     /// Read and write blocks at the Quillpath stores with these --listen addresses, with no bridge
     #[arg(long, value_delimiter = ',')]
     stores: Vec<String>,
+
+    /// Take the blocks of a request that has a ticket in the time of a copy, and not of computing
+    #[arg(long, conflicts_with_all = ["stores", "bridge_socket"])]
+    pub nixl: bool,
 
     #[command(flatten)]
     link: LinkArgs,
@@ -68,6 +73,7 @@ impl Args {
             let bridge = bridge::Bridge::new(path.clone(), page_bytes, blocks / PAGE_BLOCKS);
             return Ok((Some(Box::new(bridge.context("cannot make shared memory")?)), None));
         }
+if self.nixl { return Ok((Some(Box::new(nixl::Nixl::new(model.clone()))), None)); }
         if self.stores.is_empty() {
             return Ok((None, None));
         }
