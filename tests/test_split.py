@@ -1,0 +1,217 @@
+"""Requests whose prompts one engine computes, and whose answers another writes."""
+
+import contextlib
+import json
+import time
+from types import SimpleNamespace
+
+import pytest
+from clients import prompt_of
+from cluster import eventually, up
+from engine import words
+from fleet import ask, credit, in_background, metric
+from pairs import Exchange, Paired, SpellingPair
+
+both = pytest.mark.parametrize("owner", ["vllm", "sglang"])
+STREAM = {"stream": True, "stream_options": {"include_usage": True}}
+ANSWER = "".join(words(4))
+
+
+@pytest.fixture
+def split(nodes):
+    exchange = Exchange()
+
+    def start(prefillers=1, decoders=1, kind=Paired, flags=(), **settings):
+        rig = SimpleNamespace(router=nodes.router(), exchange=exchange)
+        rig.prefillers, rig.decoders = (
+            [nodes.engine(kind, role=role, exchange=exchange, **settings) for _ in range(count)]
+            for role, count in (("prefill", prefillers), ("decode", decoders))
+        )
+        for engine in rig.prefillers + rig.decoders:
+            engine.bridge = nodes.bridge(engine, *flags)
+        nodes.ready()
+        eventually(lambda: len(weighed(rig.router)) == prefillers + decoders, "every engine")
+        return rig
+
+    yield start
+    assert not exchange.breaches
+
+
+def weighed(router):
+    question = {"tenant": "default", "model": "coder", "prompt": [1]}
+    return router.call("/explain", question).json().get("candidates", [])
+
+
+def usage_of(answer):
+    assert answer.is_whole, answer.body
+    return (answer.events[-2][2] if answer.events else json.loads(answer.body))["usage"]
+
+
+def hits_of(answer):
+    return usage_of(answer)["prompt_tokens_details"]["cached_tokens"]
+
+
+def waiting(engines):
+    return eventually(lambda: next((it for it in engines if it.waits), None), "an engine to wait")
+
+
+@both
+def test_every_api_is_split_and_no_client_sees_or_gives_a_ticket(split, owner):
+    rig = split(owner=owner)
+    forged = {"kv_transfer_params": {"remote_request_id": "theirs"}, "bootstrap_room": 7}
+    for stream in (False, True):
+        for path, name, more in [
+            ("completions", "prompt", forged),
+            ("chat/completions", "messages", forged),
+            ("messages", "messages", {"max_tokens": 4}),
+            ("responses", "input", {}),
+        ]:
+            text, before = f"{stream} {path} {prompt_of(1, 400)}", len(rig.exchange.used)
+            body = {name: [{"role": "user", "content": text}] if name == "messages" else text}
+            answer = ask(
+                rig.router, path=f"/v1/{path}", model="coder", stream=stream, **body | more
+            )
+            assert answer.status == 200 and "w3" in answer.body, answer.body
+            assert not any(it in answer.body for it in ("remote_", "bootstrap", "for the client"))
+            assert len(rig.exchange.used) == before + 1
+    eventually(lambda: not rig.exchange.pinned, "all blocks to be free")
+
+
+@both
+def test_usage_and_charges_are_the_prefillers_and_tenants_stay_apart(nodes, split, owner):
+    nodes.list_tenants("acme", "globex", "default")
+    rig, opening = split(prefillers=2, owner=owner), prompt_of(1, 3200)
+    first = ask(rig.router, opening, "acme")
+    prefillers = {it.bridge.name for it in rig.prefillers}
+    eventually(lambda: prefillers & credit(rig.router, opening, "acme").keys(), "credit")
+    second = ask(rig.router, opening + prompt_of(2, 3000), "acme", **STREAM)
+    stranger = ask(rig.router, opening, "globex", **STREAM)
+    assert [hits_of(it) for it in (first, second, stranger)] == [0, 3200, 0]
+    assert second.headers["x-quillpath-tokens"] == "fast=3200,peer=0,store=0,computed=3000"
+    assert (second.worker, usage_of(second)["completion_tokens"]) == ("bridge-2", 4)
+    eventually(lambda: len(nodes.logged(rig.router)) == 3, "the log")
+    assert sorted(it["computed_tokens"] for it in nodes.logged(rig.router)) == [3000, 3200, 3200]
+
+
+def test_vllm_stays_on_one_engine_when_a_split_would_not_pay_or_cannot_be_made(split):
+    rig, prompt = split(decoders=2), prompt_of(1, 4000)
+    home = ask(rig.router, prompt).worker
+    eventually(lambda: credit(rig.router, prompt).get(home), "the decoder's credit")
+    turn = ask(rig.router, prompt + prompt_of(2, 200))
+    assert (turn.worker, hits_of(turn)) == (home, 4000)
+    for seed, fields in enumerate([{"n": 2}, {"echo": True}], 3):
+        assert ask(rig.router, prompt_of(seed, 4000), **fields).text == ANSWER
+    assert len(rig.prefillers[0].seen) == 1
+
+    for decoder in rig.decoders:
+        decoder.is_unpaired = True
+    assert ask(rig.router, prompt_of(5, 4000)).text == ANSWER
+    for decoder in rig.decoders:
+        decoder.bridge.stop()
+    assert ask(rig.router, prompt_of(6, 4000)).worker == "bridge-0"
+
+
+def test_sglang_refuses_what_would_hang_and_waits_for_a_long_prompt(split):
+    rig = split(owner="sglang")
+    refusal = ask(rig.router, [1, 2], n=2)
+    assert refusal.status == 400 and "`n` must be 1" in refusal.body
+    rig.prefillers[0].pace = 10_000
+    assert ask(rig.router, prompt_of(1, 25_000), **STREAM).text == ANSWER
+    assert len(rig.exchange.used) == 1
+
+
+@both
+def test_when_either_side_fails_the_other_is_cancelled_and_both_begin_again(split, owner):
+    rig = split(prefillers=2, decoders=2, owner=owner)
+    held = rig.decoders if owner == "vllm" else rig.prefillers
+    for seed, side in enumerate((rig.prefillers, rig.decoders)):
+        for engine in held:
+            engine.go.clear()
+        asking = in_background(ask, rig.router, prompt_of(seed, 1000))
+        eventually(lambda: any(it.is_met for it in [*rig.exchange.pinned.values()]), "both sides")
+        (blocks,), decoder = rig.exchange.pinned.values(), waiting(rig.decoders)
+        if side is rig.prefillers:
+            blocks.prefiller.thawed.clear()
+        else:
+            decoder.bridge.kill()
+        eventually(lambda n=seed: len(rig.exchange.used) == 2 * n + 2, "a second ticket")
+        eventually(lambda: sum(len(it.waits) for it in rig.decoders) == 1, "one request to be left")
+        for engine in held:
+            engine.go.set()
+        assert asking.result().text == ANSWER
+        if owner == "vllm":
+            # Only its lease frees a ticket that a decoder may have been reading.
+            rig.exchange.pinned.clear()
+        eventually(lambda: not rig.exchange.pinned, "the prefiller to be cancelled")
+
+
+@both
+def test_a_client_that_leaves_while_it_waits_for_a_seat_frees_both_sides(split, owner):
+    rig = split(owner=owner, flags=["--engine-seats=1"])
+    with seat_taken(rig):
+        assert ask(rig.router, prompt_of(1, 1000), timeout=2).status is None
+        eventually(lambda: len(rig.prefillers[0].seen) == 2, "the prefill")
+        eventually(lambda: not rig.exchange.pinned, "its blocks to be free", seconds=10)
+    assert len(rig.decoders[0].seen) == 1
+
+
+@contextlib.contextmanager
+def seat_taken(rig):
+    state = SimpleNamespace(has_begun=False, is_over=False)
+
+    def on_event(_):
+        state.has_begun = True
+        return state.is_over
+
+    long = {"max_tokens": 3000, "stream": True, "on_event": on_event}
+    answering = in_background(lambda: ask(rig.router, prompt_of(9, 1000), **long))
+    eventually(lambda: state.has_begun, "the long answer")
+    yield
+    state.is_over = True
+    answering.result()
+
+
+def test_a_ticket_that_grows_stale_in_a_queue_is_freed_and_the_decoder_computes(split):
+    rig = split(flags=["--engine-seats=1"])
+    with seat_taken(rig):
+        rig.prefillers[0].lease_s = 0.5
+        asking = in_background(ask, rig.router, prompt_of(1, 1000))
+        (blocks,) = eventually(lambda: list(rig.exchange.pinned.values()), "a ticket")
+        eventually(lambda: time.monotonic() > blocks.expires, "its lease to end")
+    assert (asking.result().text, hits_of(asking.result())) == (ANSWER, 0)
+    eventually(lambda: not rig.exchange.pinned, "its blocks to be free")
+    assert metric(rig.decoders[0].bridge, 'bridge_tickets_total{outcome="released"') == 1
+
+
+@both
+def test_a_split_stream_moves_to_another_decoder(split, owner):
+    script, cuts = " ".join(map(str, range(1000, 1010))), [9]
+    cut = {"on_token": lambda _, __, tokens: cuts and tokens >= cuts[0] and cuts.pop()}
+    rig = split(decoders=2, kind=SpellingPair, owner=owner, scripts=[script], **cut)
+    chat = {"messages": [{"role": "user", "content": str(prompt_of(1, 400))}], "temperature": 0}
+    completion = {"prompt": "system: a secret\nassistant: "}
+    for body in (chat, completion):
+        cuts[:] = [9]
+        answer = ask(rig.router, model="coder", max_tokens=200, **body, **STREAM)
+        assert (answer.text, answer.is_whole, cuts) == (script, True, [])
+    assert len(rig.exchange.used) == (4 if owner == "sglang" else 1)
+
+
+def test_up_takes_roles_but_not_for_an_engine_without_a_connector(nodes):
+    exchange = Exchange()
+    engines = [nodes.engine(Paired, exchange=exchange, is_backed=it) for it in (True, True, False)]
+    roles = zip(("prefill", "decode", "decode"), engines, strict=True)
+    with up("--engines", ",".join(f"{role}+http://{it.address}" for role, it in roles)) as cluster:
+        router = cluster.routers[0]
+
+        def roles():
+            return sorted(
+                it["engine_role"] or ""
+                for it in router.call("/status").json()["nodes"]
+                if it["role"] != "router"
+            )
+
+        eventually(lambda: roles() == ["", "decode", "prefill"], "the roles")
+        engines[2].stop()
+        assert ask(router, prompt_of(1, 1000)).text == ANSWER
+    assert (len(exchange.used), exchange.breaches) == (1, [])
