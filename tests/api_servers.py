@@ -151,8 +151,8 @@ class Scripted(ApiServer):
             self.history.append((kind, old | fields | {"spec": {}, "metadata": metadata}))
             self.changed.notify_all()
 
-    def add(self, name, host, is_ready=True, app="vllm"):
-        metadata = {"uid": str(uuid.uuid4()), "labels": {"app": app}}
+    def add(self, name, host, is_ready=True, app="vllm", labels=()):
+        metadata = {"uid": str(uuid.uuid4()), "labels": dict(labels, app=app)}
         metadata["creationTimestamp"] = time.strftime("%FT%TZ", time.gmtime())
         self.record("ADDED", name, metadata, status=status(host, is_ready))
 
@@ -248,9 +248,11 @@ class Real(ApiServer):
     def pod(self, method, path, body=None):
         self.call(method, f"/api/v1/namespaces/{NAMESPACE}/pods{path}", body)
 
-    def add(self, name, host, is_ready=True, app="vllm"):
+    def add(self, name, host, is_ready=True, app="vllm", labels=()):
         spec = {"nodeName": "node", "containers": [{"name": "engine", "image": "engine"}]}
-        self.pod("POST", "", {"metadata": {"name": name, "labels": {"app": app}}, "spec": spec})
+        self.pod(
+            "POST", "", {"metadata": {"name": name, "labels": dict(labels, app=app)}, "spec": spec}
+        )
         self.set_status(name, host, is_ready)
 
     def set_status(self, name, host, is_ready):

@@ -6,11 +6,13 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from api_servers import api_server
 from clients import prompt_of
 from cluster import eventually, up
 from engine import words
-from fleet import ask, credit, in_background, metric
+from fleet import ask, credit, metric, own_host
 from pairs import Exchange, Paired, SpellingPair
+from test_pods import EVENTS, PORT, REPLAY, bridge_of
 
 both = pytest.mark.parametrize("owner", ["vllm", "sglang"])
 STREAM = {"stream": True, "stream_options": {"include_usage": True}}
@@ -90,7 +92,11 @@ def test_usage_and_charges_are_the_prefillers_and_tenants_stay_apart(nodes, spli
     assert second.headers["x-quillpath-tokens"] == "fast=3200,peer=0,store=0,computed=3000"
     assert (second.worker, usage_of(second)["completion_tokens"]) == ("bridge-2", 4)
     eventually(lambda: len(nodes.logged(rig.router)) == 3, "the log")
-    assert sorted(it["computed_tokens"] for it in nodes.logged(rig.router)) == [3000, 3200, 3200]
+    assert sorted(it["prompt_tokens"]["computed"] for it in nodes.logged(rig.router)) == [
+        3000,
+        3200,
+        3200,
+    ]
 
 
 def test_vllm_stays_on_one_engine_when_a_split_would_not_pay_or_cannot_be_made(split):
@@ -121,13 +127,13 @@ def test_sglang_refuses_what_would_hang_and_waits_for_a_long_prompt(split):
 
 
 @both
-def test_when_either_side_fails_the_other_is_cancelled_and_both_begin_again(split, owner):
+def test_when_either_side_fails_the_other_is_cancelled_and_both_begin_again(split, pool, owner):
     rig = split(prefillers=2, decoders=2, owner=owner)
     held = rig.decoders if owner == "vllm" else rig.prefillers
     for seed, side in enumerate((rig.prefillers, rig.decoders)):
         for engine in held:
             engine.go.clear()
-        asking = in_background(ask, rig.router, prompt_of(seed, 1000))
+        asking = pool.submit(ask, rig.router, prompt_of(seed, 1000))
         eventually(lambda: any(it.is_met for it in [*rig.exchange.pinned.values()]), "both sides")
         (blocks,), decoder = rig.exchange.pinned.values(), waiting(rig.decoders)
         if side is rig.prefillers:
@@ -146,9 +152,19 @@ def test_when_either_side_fails_the_other_is_cancelled_and_both_begin_again(spli
 
 
 @both
-def test_a_client_that_leaves_while_it_waits_for_a_seat_frees_both_sides(split, owner):
+def test_a_request_leaves_a_prefiller_whose_scheduler_hangs(split, owner):
+    rig, prompt = split(prefillers=2, owner=owner), prompt_of(1, 2000)
+    ask(rig.router, prompt)
+    (home,) = (it for it in rig.prefillers if it.seen)
+    eventually(lambda: credit(rig.router, prompt).get(home.bridge.name), "its credit")
+    home.ranks[0].awake.clear()
+    assert ask(rig.router, prompt + prompt_of(2, 2000)).text == ANSWER
+
+
+@both
+def test_a_client_that_leaves_while_it_waits_for_a_seat_frees_both_sides(split, pool, owner):
     rig = split(owner=owner, flags=["--engine-seats=1"])
-    with seat_taken(rig):
+    with seat_taken(rig, pool):
         assert ask(rig.router, prompt_of(1, 1000), timeout=2).status is None
         eventually(lambda: len(rig.prefillers[0].seen) == 2, "the prefill")
         eventually(lambda: not rig.exchange.pinned, "its blocks to be free", seconds=10)
@@ -156,7 +172,7 @@ def test_a_client_that_leaves_while_it_waits_for_a_seat_frees_both_sides(split, 
 
 
 @contextlib.contextmanager
-def seat_taken(rig):
+def seat_taken(rig, pool):
     state = SimpleNamespace(has_begun=False, is_over=False)
 
     def on_event(_):
@@ -164,18 +180,18 @@ def seat_taken(rig):
         return state.is_over
 
     long = {"max_tokens": 3000, "stream": True, "on_event": on_event}
-    answering = in_background(lambda: ask(rig.router, prompt_of(9, 1000), **long))
+    answering = pool.submit(lambda: ask(rig.router, prompt_of(9, 1000), **long))
     eventually(lambda: state.has_begun, "the long answer")
     yield
     state.is_over = True
     answering.result()
 
 
-def test_a_ticket_that_grows_stale_in_a_queue_is_freed_and_the_decoder_computes(split):
+def test_a_ticket_that_grows_stale_in_a_queue_is_freed_and_the_decoder_computes(split, pool):
     rig = split(flags=["--engine-seats=1"])
-    with seat_taken(rig):
+    with seat_taken(rig, pool):
         rig.prefillers[0].lease_s = 0.5
-        asking = in_background(ask, rig.router, prompt_of(1, 1000))
+        asking = pool.submit(ask, rig.router, prompt_of(1, 1000))
         (blocks,) = eventually(lambda: list(rig.exchange.pinned.values()), "a ticket")
         eventually(lambda: time.monotonic() > blocks.expires, "its lease to end")
     assert (asking.result().text, hits_of(asking.result())) == (ANSWER, 0)
@@ -197,21 +213,30 @@ def test_a_split_stream_moves_to_another_decoder(split, owner):
     assert len(rig.exchange.used) == (4 if owner == "sglang" else 1)
 
 
+def await_roles(router, *roles):
+    def shown():
+        nodes = router.call("/status").json()["nodes"]
+        return sorted(it["engine_role"] or "none" for it in nodes if it["state"] == "live")
+
+    eventually(lambda: shown() == sorted(roles), "the roles")
+    eventually(lambda: len(weighed(router)) == len(roles), "every engine")
+
+
 def test_up_takes_roles_but_not_for_an_engine_without_a_connector(nodes):
-    exchange = Exchange()
-    engines = [nodes.engine(Paired, exchange=exchange, is_backed=it) for it in (True, True, False)]
+    engines = [nodes.engine(is_backed=it) for it in (True, True, False)]
     roles = zip(("prefill", "decode", "decode"), engines, strict=True)
     with up("--engines", ",".join(f"{role}+http://{it.address}" for role, it in roles)) as cluster:
-        router = cluster.routers[0]
+        await_roles(cluster.routers[0], "prefill", "decode", "none")
 
-        def roles():
-            return sorted(
-                it["engine_role"] or ""
-                for it in router.call("/status").json()["nodes"]
-                if it["role"] != "router"
-            )
 
-        eventually(lambda: roles() == ["", "decode", "prefill"], "the roles")
-        engines[2].stop()
-        assert ask(router, prompt_of(1, 1000)).text == ANSWER
+def test_a_pods_label_gives_its_role(nodes):
+    router, api, exchange = nodes.router(), api_server(nodes), Exchange()
+    for role in ("prefill", "decode"):
+        host = own_host()
+        engine = Paired(*(f"{host}:{it}" for it in (PORT, EVENTS, REPLAY)), exchange=exchange)
+        nodes.callback(engine.start().stop)
+        api.add(role, host, labels={"quillpath/role": role})
+    bridge_of(nodes, api, "--trust-engine-cache")
+    await_roles(router.answers("/ready"), "prefill", "decode")
+    assert ask(router, prompt_of(1, 1000)).text == ANSWER
     assert (len(exchange.used), exchange.breaches) == (1, [])

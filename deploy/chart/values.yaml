@@ -15,6 +15,7 @@ engines:
   eventsPort: 0 # The ports of --kv-events-config, such as 5557 and 5657. 0 is none
   replayPort: 0
   seats: 0 # vLLM's --max-num-seqs. With 0 the bridges count them
+  roleLabel: "" # The pods' label that says prefill or decode. The default is quillpath/role
   keySecret: "" # A Secret whose api-key is the engines' API key
   tenant: "" # Serve only this tenant, as llama.cpp needs
   tenantId: "" # Needed with tenants.existingSecret: what `quillpath tenant list` prints

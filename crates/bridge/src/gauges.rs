@@ -20,12 +20,21 @@ pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
         max_running_requests: Option<u32>,
         max_total_num_tokens: Option<u64>,
         token_usage: f32,
+        #[serde(default)]
+        disaggregation: serde_json::Value,
     }
+    // These wait for the other side of a split, and not for a seat.
+    const HANDOVERS: [&str; 3] = [
+        "prefill_bootstrap_queue_reqs",
+        "prefill_inflight_queue_reqs",
+        "decode_transfer_queue_reqs",
+    ];
     let ranks = serde_json::from_slice::<Reply>(json).unwrap_or_default().loads;
     let gauges = |rank: &Rank| Gauges {
         running: rank.num_running_reqs,
         waiting: rank.num_waiting_reqs,
-        deferred: 0,
+        deferred: HANDOVERS.iter().filter_map(|it| rank.disaggregation[it].as_u64()).sum::<u64>()
+            as u32,
         max_running: rank.max_running_requests,
         memory_tokens: rank.max_total_num_tokens,
         memory_share: rank.token_usage,

@@ -383,7 +383,13 @@ impl RelayJob {
                     let own = bridge.state.lock().queue.own_time(now(), self.ticket);
                     self.router.send(self.id, Update::Progress(own));
                 }
-                return Ok(Forecast { cached, sliced, at_first_try, is_truncated });
+                return Ok(Forecast {
+                    cached,
+                    sliced,
+                    at_first_try,
+                    is_truncated,
+                    is_prefilled: false,
+                });
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
             self.note_computed(sliced + to.saturating_sub(cached));

@@ -135,7 +135,8 @@ impl Pairing<'_> {
             }
         }
 
-        // No blocks are pinned for a request that no decoder could take.
+        // No blocks are pinned for a request that no decoder could take. Nor does one that
+        // waits for a seat leave for a prefiller, only to come back.
         let mut partners = Vec::from_iter(decoders.iter().filter_map(|it| {
             let offer = pool.offer(it.slot)?;
             (offer.needs_partner() || may_split && !it.is_suspect).then_some((it, offer))
@@ -144,7 +145,7 @@ impl Pairing<'_> {
             true => Obstacle::NoWorker,
             false => Obstacle::Workers { excess_s: 0.0 },
         });
-        partners.retain(|(it, _)| it.estimate.has_room);
+        partners.retain(|(it, _)| it.estimate.has_room && (self.is_wanted)(it));
         let partner_of = |offer: &Offer| partners.iter().find(|it| it.1.pairs_with(offer));
         if !partners.is_empty() {
             let is_forced = partners.iter().any(|it| it.1.needs_partner());

@@ -63,10 +63,14 @@ pub fn release(ticket: &[u8]) -> Bytes {
 /// Takes out of a response, or an event of one, the ticket that a decoder gives for a next turn under
 /// `bidirectional_kv_xfer`.
 pub fn hide_ticket(json: Bytes) -> Bytes {
-    const OPENING: &[u8] = br#""kv_transfer_params":{"#;
-    let Some(at) = memmem::rfind(&json, OPENING) else { return json };
-    let (before, rest) = json.split_at(at + OPENING.len() - 1);
-    let ticket = Deserializer::from_slice(rest).into_iter::<&RawValue>().next();
-    let length = ticket.and_then(Result::ok).map_or(rest.len(), |it| it.get().len());
-    [before, b"null", &rest[length..]].concat().into()
+    const NAME: &[u8] = br#""kv_transfer_params":"#;
+    let Some(at) = memmem::rfind(&json, NAME) else { return json };
+    let (before, rest) = json.split_at(at + NAME.len());
+    let mut values = Deserializer::from_slice(rest).into_iter::<&RawValue>();
+    match values.next() {
+        Some(Ok(ticket)) if ticket.get().starts_with('{') => {
+            [before, b"null", &rest[values.byte_offset()..]].concat().into()
+        }
+        _ => json,
+    }
 }

@@ -15,6 +15,7 @@
 {{- with $pool.eventsPort }}{{ $args = append $args (print "--engine-events=tcp://{host}:" (int .)) }}{{ end }}
 {{- with $pool.replayPort }}{{ $args = append $args (print "--engine-replay=tcp://{host}:" (int .)) }}{{ end }}
 {{- with $pool.seats }}{{ $args = append $args (print "--engine-seats=" (int .)) }}{{ end }}
+{{- with $pool.roleLabel }}{{ $args = append $args (print "--engine-role-label=" .) }}{{ end }}
 {{- if $pool.keySecret }}{{ $args = append $args "--engine-key-file=/secrets/api-key" }}{{ end }}
 {{- $tenant := list (include "quillpath.tenantOf" (list $ $pool)) $pool.tenantId $pool.group | compact | join " " }}
 ---

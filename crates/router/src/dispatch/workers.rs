@@ -160,7 +160,7 @@ impl Workers {
     /// Has a decoder's bridge free a ticket's blocks, by sending it for a job that nobody has.
     pub fn release(&self, slot: Slot, ticket: Box<KvTicket>) {
         if let Some(link) = self.get(slot).and_then(|worker| worker.link()) {
-            link.send(JobId(u64::MAX), Order::Ticket(Some(ticket)));
+            _ = link.send(JobId(u64::MAX), Order::Ticket(Some(ticket)));
         }
     }
 

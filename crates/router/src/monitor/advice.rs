@@ -1,6 +1,6 @@
 //! The one setting that would gain a cluster of engines most.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use quillpath_api::RefusalKind;
 use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::task::Task;
@@ -49,7 +49,18 @@ fn advise(cluster: &Cluster, engines: &[Advised]) -> Option<String> {
         .any(|kind| cluster.recent.refusals.contains_key(kind.name()));
     let has_settings =
         |it: &Advised| it.offer.kind == EngineKind::Vllm || it.offer.kind.is_sglang();
-    if is_late && !engines.is_empty() {
+    let roles =
+        HashSet::from_iter(engines.iter().map(|it| it.offer).filter(|it| it.role.is_some()));
+    let is_unpaired = |it: &Advised| {
+        it.offer.role.is_some()
+            && !roles.iter().any(|other| other.role != it.offer.role && other.pairs_with(it.offer))
+    };
+    if let Some(Advised { name, .. }) = first(&is_unpaired) {
+        Some(format!(
+            "Give the engine of {name} one of the other role, with the same parsers and the same \
+             model path or --weights-version, so that they can split requests."
+        ))
+    } else if is_late && !engines.is_empty() {
         Some("Give routers a longer --max-wait-s, so that requests wait for busy engines.".into())
     } else if let Some(Advised { name, .. }) = first(&|it| it.offer.ignores_prompt_ids) {
         Some(format!(

@@ -74,6 +74,9 @@ pub struct NodeStatus {
     /// The version of the model's weights, if it names one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weights: Option<String>,
+    /// `prefill` or `decode`, for an engine that splits requests.
+    #[serde(default)]
+    pub engine_role: Option<String>,
     pub address: Arc<str>,
     pub version: String,
     pub state: State,
@@ -194,6 +197,7 @@ impl Roster {
                 role: role.into(),
                 model,
                 weights: load.and_then(|it| it.offer.as_ref()?.version.clone()),
+                engine_role: load.and_then(|it| Some(it.offer.as_ref()?.role?.name().into())),
                 address: node.member.address,
                 version: node.release.to_string(),
                 state,

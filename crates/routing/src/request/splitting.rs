@@ -5,6 +5,7 @@
 //! decoder is cancelled and it fails as the lead. If the decoder that has the ticket is left, the
 //! source is cancelled, and the request begins again.
 
+use std::mem::swap;
 use std::sync::Arc;
 
 use super::{
@@ -222,12 +223,16 @@ impl Request {
     ) {
         let is_taken = self.split.handover.as_ref().is_some_and(|it| it.taker.is_some());
         let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
-        if is_taken
-            && !is_spent
-            && has_stalled(slot, router)
-            && self.leave(AttemptError::Slow, Fate::Ends, router, |it| !it.is_suspect)
-        {
+        if !is_taken || is_spent || !has_stalled(slot, router) {
+            return;
+        }
+        // It is left as the lead, so that nothing is held against the decoder.
+        swap(&mut self.attempts.lead, &mut self.attempts.source);
+        if self.leave(AttemptError::Slow, Fate::Ends, router, |it| !it.is_suspect) {
             self.faults.extend(may_be_cause.then_some(slot));
+            self.drop_source();
+        } else {
+            swap(&mut self.attempts.lead, &mut self.attempts.source);
         }
     }
 
