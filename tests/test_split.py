@@ -189,14 +189,16 @@ def seat_taken(rig, pool):
 
 def test_a_ticket_that_grows_stale_in_a_queue_is_freed_and_the_decoder_computes(split, pool):
     rig = split(flags=["--engine-seats=1"])
+    bridge = rig.decoders[0].bridge
     with seat_taken(rig, pool):
         rig.prefillers[0].lease_s = 0.5
         asking = pool.submit(ask, rig.router, prompt_of(1, 1000))
-        (blocks,) = eventually(lambda: list(rig.exchange.pinned.values()), "a ticket")
-        eventually(lambda: time.monotonic() > blocks.expires, "its lease to end")
+        eventually(lambda: metric(bridge, "bridge_requests_open") == 2, "it to reach the decoder")
+        expiries = [it.expires for it in [*rig.exchange.pinned.values()]]
+        eventually(lambda: time.monotonic() > max(expiries, default=0), "its lease to end")
     assert (asking.result().text, hits_of(asking.result())) == (ANSWER, 0)
     eventually(lambda: not rig.exchange.pinned, "its blocks to be free")
-    assert metric(rig.decoders[0].bridge, 'bridge_tickets_total{outcome="released"') == 1
+    assert metric(bridge, 'bridge_tickets_total{outcome="missing"') == 1
 
 
 @both

@@ -48,7 +48,7 @@ def agents(rng: random.Random) -> Iterator[Segments]:
 WORKLOADS = {"documents": documents, "agents": agents}
 
 
-def run(case: str, fleet: str, seed: int, args: argparse.Namespace) -> Result:
+def run(args: argparse.Namespace, case: str, fleet: str, seed: int) -> Result:
     workload, rate, prefillers = case.split("/")
     rng, at_ms, lines = random.Random(seed), 0.0, []
     for segments in WORKLOADS[workload](rng):
@@ -91,7 +91,7 @@ def main() -> None:
     seeds = range(args.seed, args.seed + args.repeats)
     runs = [(case, fleet, seed) for seed in seeds for case in args.cases for fleet in args.fleets]
     with ThreadPoolExecutor(args.jobs) as pool:
-        results = list(pool.map(lambda it: run(*it, args), runs))
+        results = list(pool.map(lambda it: run(args, *it), runs))
     results.sort(key=lambda it: (args.cases.index(it["case"]), args.fleets.index(it["fleet"])))
     print("Medians (and the worst): seconds, percentages, requests, and times the new tokens")
     print(" " * 32 + "".join(f"{it:>16}" for it in COLUMNS))

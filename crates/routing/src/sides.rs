@@ -8,6 +8,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 
 use super::admission::Ticket;
+use super::endpoints::Endpoint;
 use super::{Candidate, Obstacle, Pool, Query, Route, Search};
 use quillpath_core::offer::{EngineRole, Offer};
 use quillpath_core::scheduler::SHORT_TOKENS;
@@ -161,7 +162,15 @@ impl Pairing<'_> {
             return Ok((route, partner));
         }
 
-        let side = if sound().next().is_some() { &sides.answering } else { &sides.all };
+        // A prefiller answers if the decoders have failed, but not if they are only full.
+        let is_only_full = |slot| {
+            let works = |it: &Endpoint| Some(!it.load.stalled && it.suspect_until <= query.now);
+            pool.endpoints.read(slot, works) == Some(true)
+        };
+        let has_decoder = decoders
+            .iter()
+            .any(|it| !it.is_suspect || search.lender == Some(it.slot) && is_only_full(it.slot));
+        let side = if has_decoder { &sides.answering } else { &sides.all };
         match self.route((side, Leg::Whole), &works_alone, &|_| true) {
             Err(Obstacle::NoWorker) => Ok((split?, None)),
             whole => Ok((whole?, None)),
