@@ -347,6 +347,95 @@ def test_after_a_routers_pause_both_pages_show_both_routers_and_their_traffic(br
             expect(rates).to_have_text([re.compile("[1-9]")] * 2, timeout=2000)
 
 
+def test_a_routers_stop_is_no_outage_and_its_last_requests_still_count(page, nodes):
+    stopped, other = nodes.router(), nodes.router()
+    nodes.bridge(nodes.engine())
+    nodes.ready()
+    page.goto(stopped.admin)
+    expect(page.locator("#routers td[data-label=State]")).to_have_text(["live"] * 2)
+    began = time.monotonic()
+    assert [ask(stopped, [1], max_tokens=1).status for _ in range(10)] == [200] * 10
+    stopped.stop()
+    expect(page.locator("#problems")).to_contain_text(f"may well be serving: ask {other.name}")
+    expect(page.locator(".outage")).to_have_count(0)
+
+    def once_it_has_left():
+        cluster = other.call("/status").json()["cluster"]
+        return cluster["routers"][0]["state"] == "left" and cluster["recent"]["requests"]
+
+    answered = eventually(once_it_has_left, "the news")["answered"]
+    assert answered == 10 or time.monotonic() - began > 9
+
+
+def test_a_tenants_own_limit_is_not_blamed_on_the_heaviest(page, nodes):
+    nodes.list_tenants("heavy", limited="requests_per_minute = 1")
+    router = nodes.router()
+    nodes.bridge(nodes.engine())
+    nodes.ready()
+    page.goto(router.admin)
+
+    def send():
+        [ask(router, prompt_of(time.time(), 500), it) for it in ("heavy", "limited")]
+
+    with repeating(send):
+        expect(page.locator("#refusals")).to_contain_text("Refused most: limited")
+        expect(page.locator("#tenants")).to_contain_text("heavy")
+        assert "Heaviest" not in page.text_content("#refusals")
+
+
+def test_a_fall_in_hits_that_doubles_the_compute_stands_out(page, router):
+    status = incident(router)
+    cluster = status["cluster"]
+
+    def second(computed):
+        tokens = {"fast": 1000 - computed, "peer": 0, "store": 0, "computed": computed}
+        return cluster["recent"] | {"prompt_tokens": tokens}
+
+    history = [second(1000), *[second(15)] * 100, *[second(30)] * 10]
+    cluster |= {"recent": second(30), "history": history}
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    page.goto(router.admin)
+    expect(page.locator("#hits-figures")).to_contain_text("3%computed")
+    heights = re.findall(r" ([\d.]+)h0", page.locator("#hits-chart path").get_attribute("d"))
+    assert float(heights[-1]) - float(heights[1]) > 30
+    del history[0]
+    expect(page.locator("#hits-figures .bad")).to_contain_text("2.0")
+
+
+def test_versions_cancellations_cells_and_scores_of_bridges(page, nodes):
+    def fails(handler, body):
+        return handler.reply({"error": {"message": "broken"}}, 500)
+
+    nodes.list_tenants("acme", "hasty")
+    router = nodes.router()
+    nodes.bridge(nodes.engine(pace=20_000), "--weights-version", "v1")
+    nodes.bridge(nodes.engine(on_request=fails), "--weights-version", "v2", "--session-percent", 0)
+    nodes.ready()
+    for version in ("v1", "v2"):
+        ask(router, [1] * 40, "acme", headers={"x-quillpath-version": version}, stream=True)
+    page.goto(router.admin)
+    for label, cells in [("Sessions", ["the rest", "0%"]), ("Failed", ["0%", "100%"])]:
+        expect(page.locator(f"#versions td[data-label={label}]")).to_have_text(cells)
+    expect(page.locator('#versions td[data-label="Between tokens"]').first).to_contain_text("s")
+
+    page.focus("#sorted")
+    for keys, name in [(["Tab", "ArrowRight"], "bridge-0"), (["End"], "bridge-1")]:
+        [page.keyboard.press(it) for it in keys]
+        expect(page.locator("#heat-detail")).to_contain_text(f"{name} at")
+        expect(page.get_by_role("option", name=name, selected=True)).to_be_visible()
+
+    expect(page.locator("#scores")).to_be_hidden()
+    explain(page, "acme", "[1, 2, 3]")
+    expect(page.locator("#candidates td[data-label=Score]").first).to_have_text(
+        re.compile(r"\d s$")
+    )
+    expect(page.locator("#scores")).to_be_visible()
+
+    with repeating(lambda: ask(router, prompt_of(time.time(), 20_000), "hasty", timeout=0.5)):
+        expect(page.locator("#cancelled")).to_contain_text("Cancels most: hasty")
+        expect(page.locator("#cancelled")).to_contain_text(re.compile(r"%, of coder"))
+
+
 def test_a_load_report_draws_no_wait_through_an_outage(page, tmp_path):
     report = tmp_path / "report.html"
     with up("--profile", "light", "--workers", 1, "--stores", 0, "--speed", 10) as cluster:

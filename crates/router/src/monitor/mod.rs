@@ -3,6 +3,7 @@
 //! Nothing here is used to route, and none of it runs on a request's path.
 
 mod advice;
+mod bygones;
 mod cache_loss;
 mod health;
 mod models;
@@ -39,8 +40,7 @@ pub use self::roster::{NodeStatus, State, WorkerLoad};
 pub use self::versions::VersionStatus;
 use super::admin::Inspect;
 use super::metrics::{
-    Capacity, Counts, HISTORY_SAMPLES, Interval, Metrics, SAMPLE_INTERVAL, TenantTraffic, Versions,
-    notable,
+    Capacity, HISTORY_SAMPLES, Interval, Metrics, SAMPLE_INTERVAL, TenantTraffic, Versions, notable,
 };
 use quillpath_api::Api;
 use quillpath_directory::Directory;
@@ -95,6 +95,7 @@ pub struct View {
 }
 
 pub struct Monitor {
+    run: u32,
     name: String,
     network: Network,
     directory: Arc<Directory>,
@@ -122,7 +123,18 @@ impl Monitor {
         api: Arc<Api>,
     ) -> Arc<Self> {
         let (name, (is_leaving, known)) = (name.to_owned(), Default::default());
-        Arc::new(Self { name, network, directory, metrics, dispatcher, api, is_leaving, known })
+        let run = fastrand::u32(..);
+        Arc::new(Self {
+            run,
+            name,
+            network,
+            directory,
+            metrics,
+            dispatcher,
+            api,
+            is_leaving,
+            known,
+        })
     }
 
     /// The address at which other nodes reach this router.
@@ -223,12 +235,15 @@ impl Monitor {
             tenants_file: self.api.tenants().trouble(),
             lost_nodes: roster.tell(),
             lost_routers: peers.tell(now),
+            run: self.run,
+            bygones: peers.bygones(now.time, self.run),
         };
         peers.hear(now, summary.clone());
 
-        let mut latest = Counts::default();
-        peers.answering(now.time).for_each(|router| latest.join(&router.sample.latest));
-        history.push_back(latest.interval());
+        // Until then it has not heard the others, and would show the cluster as idle.
+        if summary.is_ready || !history.is_empty() {
+            history.push_back(peers.last_second().interval());
+        }
         if history.len() > HISTORY_SAMPLES {
             history.pop_front();
         }
@@ -240,10 +255,9 @@ impl Monitor {
         let (Known { roster, peers, history }, now) = (&mut *self.known.lock(), Moment::now());
         let loads = self.dispatcher.loads().into_iter().collect();
         let fleets: BTreeMap<_, _> = self.survey(roster, now, &loads).into_iter().collect();
-        let (mut recent, mut tenants) = (Counts::default(), HashMap::<_, TenantTraffic>::default());
+        let (recent, mut tenants) = (peers.recent(), HashMap::<_, TenantTraffic>::default());
         let mut versions = Versions::default();
         for Summary { sample, tenants: theirs, .. } in peers.answering(now.time) {
-            recent.join(&sample.recent);
             versions.add(&sample.versions);
             for tenant in theirs {
                 let sum = tenants.entry(&tenant.name).and_modify(|sum| sum.join(tenant));

@@ -12,14 +12,17 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use super::bygones::{self, ByRun, Samples};
 use super::roster::{LISTED_FOR, TOLD_AT_ONCE};
 use super::{Moment, NodeStatus, State};
-use crate::metrics::{Interval, SAMPLE_INTERVAL, Sample, TenantTraffic};
+use crate::metrics::{Counts, Interval, SAMPLE_INTERVAL, Sample, TenantTraffic};
 use quillpath_api::tenants::Trouble;
 use quillpath_node::link::{Frame, Network};
 
-/// A router that has not been heard for this long is silent, and is left out of the sums.
+/// A router that has not been heard for this long is silent.
 const SILENT_AFTER: Duration = Duration::from_secs(4);
+/// One whose summary is this much older than the newest has missed a turn.
+const OVERDUE: Duration = Duration::from_millis(1500);
 const LOST_AFTER: Duration = Duration::from_secs(10);
 const MAX_ROUTERS: usize = 1024;
 const FAREWELL_TIME: Duration = Duration::from_millis(500);
@@ -50,6 +53,12 @@ pub(super) struct Summary {
     pub lost_nodes: Vec<NodeStatus>,
     #[serde(default)]
     pub lost_routers: Vec<RouterStatus>,
+    /// Drawn at random as it starts.
+    #[serde(default)]
+    pub run: u32,
+    /// What it has heard in the last ten seconds from routers that it hears no more.
+    #[serde(default)]
+    pub bygones: ByRun,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,26 +84,57 @@ pub struct RouterStatus {
 
 /// The latest summary of every router, this one included, by address. Names may be alike.
 #[derive(Default)]
-pub(super) struct Peers(BTreeMap<Arc<str>, (Moment, Summary)>);
+pub(super) struct Peers {
+    latest: BTreeMap<Arc<str>, (Moment, Summary)>,
+    samples: Samples,
+    heard_at: Time,
+}
 
 impl Peers {
     pub fn hear(&mut self, now: Moment, summary: Summary) {
+        self.samples.hear(now.time, &summary);
+        self.heard_at = now.time;
         // A router that is started again may have another address.
-        self.0.retain(|_, (heard, old)| {
+        self.latest.retain(|_, (heard, old)| {
             let age = now.time - heard.time;
             let is_replaced = old.name == summary.name && (age >= SILENT_AFTER || old.is_leaving);
             age < LISTED_FOR && !is_replaced
         });
-        self.0.insert(summary.address.clone(), (now, summary));
-        if self.0.len() > MAX_ROUTERS {
-            let oldest = self.0.iter().min_by_key(|(_, (heard, _))| heard.time);
-            oldest.map(|(address, _)| address.clone()).map(|address| self.0.remove(&address));
+        self.latest.insert(summary.address.clone(), (now, summary));
+        if self.latest.len() > MAX_ROUTERS {
+            let oldest = self.latest.iter().min_by_key(|(_, (heard, _))| heard.time);
+            oldest.map(|(address, _)| address.clone()).map(|address| self.latest.remove(&address));
         }
     }
 
     pub fn answering(&self, now: Time) -> impl Iterator<Item = &Summary> {
-        let fresh = self.0.values().filter(move |(heard, _)| now - heard.time < SILENT_AFTER);
+        let fresh = self.latest.values().filter(move |(heard, _)| now - heard.time < SILENT_AFTER);
         fresh.map(|(_, summary)| summary)
+    }
+
+    fn running(&self, now: Time) -> Vec<&Summary> {
+        let current =
+            self.latest.values().filter(|(heard, it)| now - heard.time < OVERDUE && !it.has_left);
+        current.map(|(_, summary)| summary).collect()
+    }
+
+    /// Of all but the `own` run.
+    pub fn bygones(&self, now: Time, own: u32) -> ByRun {
+        let mut bygones = self.samples.bygones(now, &self.running(now));
+        bygones.remove(&own);
+        bygones
+    }
+
+    /// All routers' last ten seconds.
+    pub fn recent(&self) -> Counts {
+        bygones::recent(&self.running(self.heard_at))
+    }
+
+    /// All routers' last second.
+    pub fn last_second(&self) -> Counts {
+        let mut counts = Counts::default();
+        self.running(self.heard_at).iter().for_each(|router| counts.join(&router.sample.latest));
+        counts
     }
 
     /// The routers that were lost most recently.
@@ -138,7 +178,7 @@ impl Peers {
                 recent: if is_heard { sample.recent.interval() } else { Interval::default() },
             }
         };
-        let mut statuses: Vec<_> = self.0.values().map(status).collect();
+        let mut statuses: Vec<_> = self.latest.values().map(status).collect();
         for lost in self.answering(now).flat_map(|summary| &summary.lost_routers) {
             let is_known = statuses.iter().any(|it| it.name == lost.name);
             if !is_known && unix.saturating_sub(lost.since) < LISTED_FOR.as_secs() {

@@ -6,7 +6,7 @@ use quillpath_core::wire::{Effort, Member, Paces};
 use quillpath_core::scheduler::{Standing, Work};
 
 use super::*;
-use crate::metrics::{Misses, ModelCounts, Requests, Tokens};
+use crate::metrics::{Counts, Misses, ModelCounts, Requests, Tokens};
 use quillpath_directory::{self as directory, Departure};
 
 fn at(seconds: u64) -> Moment {
@@ -174,6 +174,40 @@ fn a_new_router_lists_a_lost_router_until_it_hears_from_that_one() {
     assert_eq!(states(&new), [(State::Lost, 1), (State::Live, 30)]);
     new.hear(at(31), named("dead"));
     assert_eq!(states(&new), [(State::Live, 31), (State::Live, 30)]);
+}
+
+#[test]
+fn the_clusters_rate_holds_while_a_router_stops_and_starts_again() {
+    // Each second's requests at the router that stays, and at either run of the other.
+    let second = |now: u64| match now {
+        ..20 => [50, 50, 0],
+        20..23 => [100, 0, 0],
+        _ => [50, 0, 50],
+    };
+    let summary = |run: u32, now: u64| {
+        let counts = |seconds: u64| {
+            let answered = (now + 1 - seconds..=now).map(|it| second(it)[run as usize]).sum();
+            let requests = Requests { answered, ..Requests::default() };
+            Counts { seconds: seconds as f32, requests, ..Counts::default() }
+        };
+        let name = ["stays", "stops", "stops"][run as usize];
+        let mut summary =
+            Summary { run, name: name.into(), address: name.into(), ..Summary::default() };
+        (summary.sample.latest, summary.sample.recent) = (counts(1), counts(10));
+        Summary { has_left: (run, now) == (1, 19), ..summary }
+    };
+    let (mut staying, mut restarted) = (Peers::default(), Peers::default());
+    for now in 10..40 {
+        let other = [1, 2].into_iter().find(|&run| second(now)[run as usize] > 0);
+        other.into_iter().for_each(|run| staying.hear(at(now), summary(run, now)));
+        let own = Summary { bygones: staying.bygones(at(now).time, 0), ..summary(0, now) };
+        staying.hear(at(now), own.clone());
+        assert_eq!(staying.recent().requests.answered, 1000, "at {now}");
+        if other == Some(2) {
+            [own, summary(2, now)].into_iter().for_each(|it| restarted.hear(at(now), it));
+            assert_eq!(restarted.recent().requests.answered, 1000, "at {now}");
+        }
+    }
 }
 
 #[test]

@@ -105,7 +105,12 @@ export function linearAxis(highest) {
   return { ticks: [0, top / 2, top], place: (value) => value / top, format: short };
 }
 
-export const shareAxis = () => ({ ticks: [0, 0.5, 1], place: (share) => share, format: (share) => percent(share, 1) });
+/** From all down to a round share that is no more than `lowest`. Anything less lies on the bottom. */
+export function shareAxis(lowest) {
+  const span = [0.01, 0.02, 0.04, 0.06, 0.1, 0.2, 0.4, 1].find((it) => 1 - it <= lowest);
+  const place = (share) => Math.max(0, 1 - (1 - share) / span);
+  return { ticks: [1 - span, 1 - span / 2, 1], place, format: (share) => percent(share, 1) };
+}
 
 /** Logarithmic, because a hit and a recompute are a thousand times apart. */
 export const waitAxis = () => ({

@@ -64,7 +64,7 @@ function showExplanation(answer) {
     node,
     ...SOURCES.map((source) => whole(tokens[source])),
     time(first_token_seconds),
-    admits ? score.toFixed(3) : element("span", "bad", "too busy"),
+    admits ? `${score.toFixed(3)} s` : element("span", "bad", "too busy"),
   ];
   const heads = ["Candidate", "Fast", "Peer", "Store", "Computed", "First token", "Score"];
   table("candidates", heads, answer.candidates.slice(0, 5).map(row));

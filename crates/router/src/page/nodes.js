@@ -46,9 +46,16 @@ function showWorkers() {
   heat.style.setProperty("--cell", `${pitch - gap}px`);
   heat.style.setProperty("--gap", `${gap}px`);
   while (heat.children.length > cells.length) heat.lastChild.remove();
-  for (let n = heat.children.length; n < cells.length; n++) heat.append(element("div", ""));
+  for (let n = heat.children.length; n < cells.length; n++) {
+    heat.append(Object.assign(element("div", ""), { id: `cell-${n}`, role: "option" }));
+  }
   const kinds = cells.map(kind);
-  [...heat.children].forEach((cell, i) => (cell.className = kinds[i] + (cells[i].name === chosen ? " chosen" : "")));
+  [...heat.children].forEach((cell, i) => {
+    const isChosen = cells[i].name === chosen;
+    cell.className = kinds[i] + (isChosen ? " chosen" : "");
+    Object.assign(cell, { ariaLabel: cells[i].name, ariaSelected: isChosen });
+  });
+  heat.setAttribute("aria-activedescendant", heat.querySelector(".chosen")?.id ?? "");
 
   const labels = [`under ${format(steps[0])}`, ...steps.map((step) => `from ${format(step)}`)];
   const keys = [...labels.map((label, level) => [`level-${level}`, label]), ...STATES.map((state) => [state, state])];
@@ -61,7 +68,7 @@ function showWorkers() {
 
   const highest = ranked.slice(0, 3).filter((node) => value(node) >= steps[0]);
   const summary = highest.map((node) => `${node.name} (${format(value(node))})`).join(", ");
-  const hint = cells.length ? "Click a worker to keep its figures here." : "No worker has joined.";
+  const hint = cells.length ? "Click a worker, or use the arrow keys, to keep its figures here." : "No worker has joined.";
   const shown = cells.find(({ name }) => name === (chosen ?? pointedAt));
   fill("heat-detail", ...(shown ? describe(shown) : [element("span", "quiet", summary ? `Highest: ${summary}. ${hint}` : hint)]));
 }
@@ -127,6 +134,16 @@ const nameOf = (cell) => cells[[...$("heat").children].indexOf(cell)]?.name;
 $("heat").onclick = ({ target }) => {
   chosen = nameOf(target) === chosen ? null : (nameOf(target) ?? chosen);
   getSelection().removeAllRanges();
+  showWorkers();
+};
+$("heat").onkeydown = (event) => {
+  const at = cells.findIndex(({ name }) => name === chosen);
+  const row = at < 0 ? 1 : getComputedStyle($("heat")).gridTemplateColumns.split(" ").length;
+  const moves = { ArrowLeft: at - 1, ArrowRight: at + 1, ArrowUp: at - row, ArrowDown: at + row, Home: 0, End: cells.length - 1 };
+  if (event.key === "Escape") chosen = null;
+  else if (event.key in moves && !event.altKey) chosen = (cells[moves[event.key]] ?? cells[at] ?? cells[0])?.name;
+  else return;
+  event.preventDefault();
   showWorkers();
 };
 $("heat").onpointerover = ({ target }) => {

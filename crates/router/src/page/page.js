@@ -7,6 +7,7 @@ import { showTraffic } from "./traffic.js";
 import { showVersions } from "./versions.js";
 
 const POLL_MS = 1000;
+const STARTING_S = 10;
 
 async function call(path, body) {
   const token = sessionStorage.getItem("token");
@@ -24,19 +25,31 @@ async function call(path, body) {
 
 let status = null;
 
-function showHealth(text, level) {
+function showHealth(text, level, problems = []) {
+  $("problems").hidden = !problems.length;
+  $("problems").className = `card ${level}`;
+  fill("problems", ...problems.map((problem) => element("li", "", problem)));
   $("health").className = `badge ${level}`;
   // Unlike the panels, it must never stand still.
   if ($("health").textContent !== text) $("health").textContent = text;
   document.title = `${text} · Quillpath`;
 }
 
+/** A router that has just started, and has yet to meet the workers, knows nothing of the cluster. */
+function showVerdict({ ready, traffic, health: { level, problems } }) {
+  if (ready || traffic.since_start.seconds > STARTING_S) showHealth(level, level, problems);
+  else showHealth("starting", "", ["This router has just started, and is still meeting the other nodes."]);
+}
+
+function showAbsence({ name, address, time, cluster }) {
+  const others = cluster.routers.filter((it) => it.address !== address && it.state === "live").map((it) => it.name);
+  const ask = others.length ? `The cluster may well be serving: ask ${others.join(", ")}.` : "It knew of no other router.";
+  const text = `${name} does not answer, so these are its figures of ${clock(time)}. ${ask}`;
+  showHealth("not answering", others.length ? "" : "outage", [text]);
+}
+
 function show() {
   if (!status) return;
-  const { level, problems } = status.health;
-  $("problems").hidden = !problems.length;
-  $("problems").className = `card whole ${level}`;
-  fill("problems", ...problems.map((problem) => element("li", "", problem)));
   $("advice").hidden = !status.advice;
   fill("advice", `To gain most: ${status.advice}`);
   fill("about", `The whole cluster in the 10 s to ${clock(status.time)}, seen from ${status.name} · version ${status.version}`);
@@ -56,13 +69,14 @@ async function refresh() {
     $("login").hidden = !needsToken;
     $("login-problem").textContent = sessionStorage.getItem("token") ? "That is not the token." : "";
     main.classList.add("stale");
-    showHealth(needsToken ? "needs the admin token" : error.status ? error.message : "not answering", "outage");
+    if (status && !error.status) showAbsence(status);
+    else showHealth(needsToken ? "needs the admin token" : error.status ? error.message : "not answering", "");
     return;
   }
   $("login").hidden = true;
   main.hidden = false;
   main.classList.remove("stale");
-  showHealth(status.health.level, status.health.level);
+  showVerdict(status);
   show();
 }
 

@@ -2,7 +2,7 @@
 
 import {
   SOURCES, bar, chart, element, figures, fill, linearAxis, percent, plural, shareAxis, short, suggest,
-  table, time, total, waitAxis, whole, words,
+  sum, table, time, total, waitAxis, whole, words,
 } from "./draw.js";
 
 export const refused = (requests) => requests.busy + requests.no_worker;
@@ -33,6 +33,8 @@ const REFUSALS = {
 };
 /** Above this, waits grow quickly. */
 const BUSY = 0.8;
+const RECENT_SECONDS = 10;
+const NOTABLE_RISE = 1.5;
 
 function showRates({ recent, history }) {
   const over = (names, value) =>
@@ -48,16 +50,30 @@ function showRates({ recent, history }) {
   figures("wait-figures", quantiles.map((name) => [time(wait(recent, name)), name, name]));
   chart("wait-chart", over(quantiles, wait), waitAxis, { stacked: false });
 
-  const hits = ({ prompt_tokens: tokens }) => (total(tokens) ? 1 - tokens.computed / total(tokens) : null);
-  figures("hits-figures", [[cached(recent.prompt_tokens), "of prompt tokens were cached", "cached"]]);
-  chart("hits-chart", over(["cached"], hits), shareAxis, { stacked: false });
-
   for (const [id, field, names] of [["tokens", "prompt_tokens", SOURCES], ["misses", "computed_tokens", MISSES]]) {
     const figure = (name) => [percent(recent[field][name], total(recent[field])), words(name), name];
     figures(`${id}-figures`, names.map(figure));
     const tokens = (interval, name) => rate(interval[field][name], interval);
     chart(`${id}-chart`, over(names, tokens), linearAxis, { stacked: true });
   }
+}
+
+/** It is the misses that cost: a fall from 98.5% to 97% doubles the compute. So they set the scale. */
+function showHits({ recent, history }) {
+  const missed = (all) => sum(all.map((it) => it.prompt_tokens.computed)) / sum(all.map((it) => total(it.prompt_tokens)));
+  const change = missed([recent]) / missed(history.slice(0, -RECENT_SECONDS));
+  const costlier = [element("span", "bad", `${change.toFixed(1)}×`), "the misses of earlier"];
+  const { prompt_tokens: tokens } = recent;
+  figures("hits-figures", [
+    [cached(tokens), "cached", "cached"],
+    [percent(tokens.computed, total(tokens)), "computed"],
+    ...(change >= NOTABLE_RISE && change < Infinity ? [costlier] : []),
+  ]);
+  const hits = history.map((second) => (total(second.prompt_tokens) ? 1 - missed([second]) : null));
+  // A few seconds of cold prompts must not flatten the rest.
+  const sorted = hits.filter((it) => it != null).sort((a, b) => a - b);
+  const lowest = Math.min(sorted[Math.floor(sorted.length / 20)] ?? 0, 1 - (missed([recent]) || 0));
+  chart("hits-chart", { cached: hits }, () => shareAxis(lowest), { stacked: false });
 }
 
 function showModels({ models, recent }) {
@@ -110,9 +126,11 @@ function showRefusals({ recent, tenants, in_flight, held, cache_loss: loss }) {
   const [most] = tenants.toSorted((a, b) => b.refused_per_second - a.refused_per_second);
   const [heaviest] = tenants.toSorted((a, b) => dominant(b.share)[1] - dominant(a.share)[1]);
   if (most?.refused_per_second) lines.push(fact("Refused most", most.name, `${short(most.refused_per_second)}/s`));
+  // Other refusals, such as those for a tenant's own limit, have nothing to do with who fills the fleet.
+  const isFull = recent.refusals.queues || recent.refusals.over_share;
   // After a loss of cache the largest tenant is the heaviest, though it sends what it always did.
-  if (loss) lines.push(fact("Lost cache", words(loss.cause), `${percent(loss.share, 1)} of compute is spent again`));
-  else if (heaviest) lines.push(fact("Heaviest", heaviest.name, describe(heaviest.share)));
+  if (isFull && loss) lines.push(fact("Lost cache", words(loss.cause), `${percent(loss.share, 1)} of compute is spent again`));
+  else if (isFull && heaviest) lines.push(fact("Heaviest", heaviest.name, describe(heaviest.share)));
   fill("refusals", ...lines);
 }
 
@@ -137,5 +155,5 @@ function showTenants({ tenants }) {
 }
 
 export function showTraffic({ cluster }) {
-  for (const show of [showRates, showModels, showRefusals, showCancelled, showTenants]) show(cluster);
+  for (const show of [showRates, showHits, showModels, showRefusals, showCancelled, showTenants]) show(cluster);
 }
