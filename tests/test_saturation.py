@@ -3,7 +3,7 @@
 import itertools
 
 import pytest
-from clients import prompt_of, quillpath
+from clients import expected, prompt_of, quillpath
 from cluster import eventually
 from fleet import ask, metric, repeating
 
@@ -59,3 +59,24 @@ def test_streams_that_slow_each_other_down_fill_an_engine(nodes):
     with repeating(*[lambda: stream(10)] * 4):
         eventually(lambda: metric(router, decoding) > 0.7, "the streams to count")
         assert metric(router, "saturation") > 0.7
+
+
+def test_a_new_worker_fetches_a_busy_fleets_hot_prefix_and_takes_its_requests(nodes):
+    nodes.list_tenants("acme", "globex")
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    prefix, seeds, answers = prompt_of("hot", 24_000), itertools.count(), []
+
+    def turn():
+        prompt = prefix + prompt_of(next(seeds), 1500)
+        answers.append((prompt, ask(router, prompt, "acme", max_tokens=4)))
+
+    with repeating(turn, turn):
+        eventually(lambda: metric(router, "saturation") > 0.5, "the fleet to be busy")
+        new = nodes.worker()
+        taken = eventually(lambda: [it for it in answers if it[1].worker == new.name], "its turn")
+    prompt, first = taken[0]
+    assert first.text == expected(prompt, 4)
+    assert first.headers["x-quillpath-tokens"] == "fast=24000,peer=0,store=0,computed=1500"
+    assert new.holders("globex", prefix) == []
+    assert len(nodes.logged(router)) == len(answers)

@@ -7,6 +7,7 @@ mod errands;
 mod history;
 mod in_flight;
 mod memory;
+mod newcomers;
 mod offers;
 mod popularity;
 mod request;

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::{
-    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources,
+    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, Order, Rank, Relay, Slot, TokenSources,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 use quillpath_prompt::Prompt;
@@ -26,6 +26,7 @@ use super::Shared;
 use super::alarm::Alarm;
 use super::inbox::News;
 use super::models::{InUse, Model};
+use super::newcomers;
 use super::workers::OpenJob;
 use quillpath_api::{
     Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Wording, Wordings,
@@ -247,6 +248,12 @@ impl Driver {
                         context.ended.cached = anywhere.max(at_worker);
                     }
                 }
+                if self.worker.is_none()
+                    && route.leg == Leg::Whole
+                    && let Some(newcomer) = context.model.newcomers.take_one()
+                {
+                    Box::pin(context.introduce(&route, newcomer, &self.state)).await;
+                }
                 let job = context.begin(route, &self.state).await.ok_or(id)?;
                 if let Some(trace) = context.request.trace() {
                     let took = looked_at.map_or(Duration::ZERO, |it| clock::now() - it);
@@ -373,6 +380,34 @@ impl Context {
         job.offer = offer;
         job.ping(ping);
         Some(job)
+    }
+
+    /// Has a new worker fetch the blocks that this request finds on its `route`.
+    async fn introduce(
+        &self,
+        route: &Route,
+        newcomer: Slot,
+        state: &routing::Request,
+    ) -> Option<()> {
+        let Self { shared, model, request, .. } = self;
+        let Request { namespace, prompt, needs, wordings, .. } = request;
+        let route =
+            shared.query(namespace, prompt.reusable_keys(), prompt.token_count(), |query| {
+                model.pool.introduce(query, needs, route, newcomer)
+            })?;
+        let wording = wordings.for_engine(model.pool.offer(newcomer).map(|it| it.manner()));
+        let mut order = self.order(route, state, wording).await?;
+        match &mut order {
+            Order::Run(job) => (job.output, job.prompt.tokens) = Default::default(),
+            Order::Relay(relay) => (relay.is_notice, relay.client_streams) = (true, true),
+            _ => return None,
+        }
+        // Its tenant did not ask for it, and is not charged.
+        let unmetered = Request { meter: None, ..request.clone() };
+        tokio::spawn(newcomers::see_through(
+            shared.workers.begin(newcomer, model, order, &unmetered)?,
+        ));
+        Some(())
     }
 
     /// None if the engine has left, or changed its kind, since it was chosen.

@@ -5,6 +5,7 @@ mod driver;
 mod inbox;
 mod models;
 mod naming;
+mod newcomers;
 mod relinking;
 mod survey;
 mod workers;
@@ -128,6 +129,12 @@ async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
         shared.stalls.tick(clock::now());
         shared.workers.give_up_absent(clock::now());
         shared.workers.run_errands(shared.directory.leases());
+        shared
+            .workers
+            .models
+            .all()
+            .iter()
+            .for_each(|it| it.newcomers.review(clock::now(), &it.pool));
         held.set(shared.held() as i64);
     }
 }

@@ -8,6 +8,7 @@ use parking_lot::RwLock;
 use quillpath_core::model::ModelSpec;
 use quillpath_routing::Pool;
 
+use super::newcomers::Newcomers;
 use quillpath_node::ledger::SharedLedger;
 
 const MAX_MODELS: usize = 256;
@@ -15,6 +16,7 @@ const MAX_MODELS: usize = 256;
 pub struct Model {
     pub spec: Arc<ModelSpec>,
     pub pool: Pool,
+    pub newcomers: Newcomers,
     requests: AtomicUsize,
 }
 
@@ -83,9 +85,14 @@ impl Models {
                 return Err(format!("a cluster serves at most {MAX_MODELS} models"));
             }
             None => {
-                let pool = Pool::new(fastrand::u64(..));
+                let (pool, newcomers) = (Pool::new(fastrand::u64(..)), Newcomers::default());
                 models
-                    .push_mut(Arc::new(Model { spec: spec.into(), pool, requests: 0.into() }))
+                    .push_mut(Arc::new(Model {
+                        spec: spec.into(),
+                        pool,
+                        newcomers,
+                        requests: 0.into(),
+                    }))
                     .clone()
             }
         };

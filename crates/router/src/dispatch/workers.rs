@@ -199,6 +199,7 @@ impl Watcher for Workers {
     ) -> Result<(), String> {
         let name = member.name.clone();
         let model = self.models.enrol(spec, |pool| pool.join(slot, member))?;
+        model.newcomers.join(clock::now(), slot);
         self.naming.change(|census| census.join(slot, name.clone(), model.spec.clone()));
         let (incarnation, mut former) = (link.incarnation(), self.absent.lock().remove(&name));
         let is_same =
