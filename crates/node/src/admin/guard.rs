@@ -18,7 +18,7 @@ use crate::http::is_from_another_site;
 const SHORTEST_TOKEN: usize = 16;
 
 /// Paths that reveal nothing: probes carry no token, and the live page must load to ask for one.
-const OPEN_PATHS: [&str; 9] = [
+const OPEN_PATHS: [&str; 10] = [
     "/live",
     "/ready",
     "/",
@@ -28,6 +28,7 @@ const OPEN_PATHS: [&str; 9] = [
     "/traffic.js",
     "/nodes.js",
     "/explain.js",
+    "/versions.js",
 ];
 
 pub(super) enum Guard {
