@@ -268,6 +268,8 @@ def test_details_stay_open_and_text_stays_selected_through_refreshes(browser, ro
 
 
 def test_a_fleet_whose_clients_time_out_is_not_called_healthy(page, nodes):
+    # Otherwise so many may be shed at once that none waits until its client leaves.
+    nodes.list_tenants(**{f"t{number}": "max_wait_s = 60" for number in range(12)})
     router, seeds = nodes.router(), itertools.count()
     for _ in range(4):
         nodes.worker()
