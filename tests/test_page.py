@@ -183,7 +183,7 @@ def test_no_column_of_any_table_is_out_of_view(page, router, width):
     for table in ["routers", "trouble", "streams", "models", "tenants", "candidates"]:
         expect(page.locator(f"#{table} td").last).to_be_visible()
     hidden = "all => all.filter(it => it.scrollWidth > it.clientWidth).map(it => it.firstChild.id)"
-    assert page.locator(".scroll").evaluate_all(hidden) == []
+    assert page.locator(".scroll, .quarter").evaluate_all(hidden) == []
     assert page.evaluate("document.documentElement.scrollWidth") == width
 
 
@@ -435,7 +435,7 @@ def test_versions_cancellations_cells_and_scores_of_bridges(page, nodes):
 
     with repeating(lambda: ask(router, prompt_of(time.time(), 20_000), "hasty", timeout=0.5)):
         expect(page.locator("#cancelled")).to_contain_text("Cancels most: hasty")
-        expect(page.locator("#cancelled")).to_contain_text(re.compile(r"%, of coder"))
+        expect(page.locator("#cancelled")).to_contain_text(re.compile(r"coder, [\d.]+% of compute"))
 
 
 def test_a_load_report_draws_no_wait_through_an_outage(page, tmp_path):

@@ -9,8 +9,8 @@ const fraction = (of) => ({ of, steps: [0.05, 0.4, 0.7, 0.9], format: share });
 const MEASURES = {
   "queued work": seconds((n) => n.load?.queued_seconds),
   "queued copies": seconds((n) => n.load?.copying_seconds),
-  "computing, lately": fraction((n) => n.load?.computing_share),
-  "streams slowed by": fraction((n) => n.load?.slowed_share),
+  "time computing": fraction((n) => n.load?.computing_share),
+  "streams slowed": fraction((n) => n.load?.slowed_share),
   "memory in use": fraction((n) => n.load?.memory_share),
   "seats in use": fraction((n) => n.load?.seat_share),
   "short jobs, lately": fraction((n) => n.load?.short_share),

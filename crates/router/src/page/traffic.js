@@ -42,7 +42,9 @@ function showRates({ recent, history }) {
 
   const outcomes = Object.keys(OUTCOMES);
   const requests = (interval, name) => rate(OUTCOMES[name](interval.requests), interval);
-  figures("requests-figures", outcomes.map((name) => [short(requests(recent, name)), name, name]));
+  const rates = outcomes.map((name) => [short(requests(recent, name)), name, name]);
+  figures("requests-figures", rates.slice(0, -1));
+  figures("cancelled-figures", [[rates.at(-1)[0], "a second", "cancelled"]]);
   chart("requests-chart", over(outcomes, requests), linearAxis, { stacked: true });
 
   const quantiles = ["p50", "p90", "p99"];
@@ -105,8 +107,7 @@ const fact = (label, name, text) => element("p", "", `${label}: `, element("b", 
 
 function showCancelled({ recent, models, tenants }) {
   const wasteful = models.filter((it) => it.abandoned_share > 0);
-  if (!recent.requests.cancelled && !wasteful.length) return fill("cancelled", element("p", "quiet", "None in the last 10 s."));
-  const cost = (it) => fact("Compute spent with no token sent", percent(it.abandoned_share, 1), `of ${it.name}`);
+  const cost = (it) => fact("Spent with no token sent", it.name, `${percent(it.abandoned_share, 1)} of compute`);
   const [most] = tenants.toSorted((a, b) =>
     b.recent_abandoned_tokens - a.recent_abandoned_tokens || b.cancelled_per_second - a.cancelled_per_second);
   const blame = (it) => fact("Cancels most", it.name,
