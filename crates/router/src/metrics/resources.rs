@@ -37,6 +37,16 @@ impl Shares {
         self.labelled().into_iter().reduce(|a, b| if b.1 > a.1 { b } else { a }).unwrap_or_default()
     }
 
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            compute: self.compute.max(other.compute),
+            links: self.links.max(other.links),
+            memory: self.memory.max(other.memory),
+            seats: self.seats.max(other.seats),
+            decoding: self.decoding.max(other.decoding),
+        }
+    }
+
     pub fn times(self, factor: f32) -> Self {
         let [compute, decoding, links, memory, seats] =
             self.labelled().map(|(_, share)| share * factor);

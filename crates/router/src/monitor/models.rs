@@ -50,14 +50,11 @@ pub struct Break {
 
 /// What the `workers` do and have queued. They say so themselves, but those that have just gone
 /// cannot, so it is no less than the work of the answers that have `begun`.
-fn demand<'a>(
-    workers: impl Iterator<Item = &'a NodeStatus>,
-    begun: Shares,
-    capacity: Capacity,
-) -> Shares {
+fn demand(workers: &[&NodeStatus], begun: Shares) -> Shares {
     let (mut done, mut waiting) = (Shares::default(), Shares::default());
     // The work of one that drains is about to fall to the others.
-    let working = workers.filter(|it| it.state.takes_requests() || it.state == State::Draining);
+    let working =
+        workers.iter().filter(|it| it.state.takes_requests() || it.state == State::Draining);
     for load in working.filter_map(|worker| worker.load) {
         done.compute += load.computing_share;
         done.links += load.copying_share;
@@ -69,8 +66,8 @@ fn demand<'a>(
             seats: load.seat_share,
         };
     }
-    let [done, mut demand] =
-        [done, waiting].map(|it| it.times(1.0 / capacity.workers.max(1) as f32));
+    let open = workers.iter().filter(|it| it.state.takes_requests()).count();
+    let [done, mut demand] = [done, waiting].map(|it| it.times(1.0 / open.max(1) as f32));
     demand.compute += done.compute.max(begun.compute);
     demand.links += done.links.max(begun.links);
     demand
@@ -84,8 +81,14 @@ impl ModelStatus {
         capacity: Capacity,
         nodes: &[NodeStatus],
     ) -> Self {
-        let workers = nodes.iter().filter(|it| it.model.as_deref() == Some(name));
-        let demand = demand(workers, capacity.of_work(&counts.prompt_tokens, seconds), capacity);
+        let mut workers =
+            Vec::from_iter(nodes.iter().filter(|it| it.model.as_deref() == Some(name)));
+        workers.sort_by_key(|it| &it.engine_role);
+        // Idle engines that decode are no help to full ones that prefill.
+        let roles = workers.chunk_by(|a, b| a.engine_role == b.engine_role);
+        let begun = capacity.of_work(&counts.prompt_tokens, seconds);
+        let demand =
+            roles.map(|workers| demand(workers, begun)).fold(Shares::default(), Shares::max);
         let is_full = demand.dominant().1 >= FULL;
         let timed_out = counts.timed_out.max(if is_full { counts.abandoned } else { 0 });
         let requests = counts.requests;

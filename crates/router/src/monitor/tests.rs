@@ -232,6 +232,17 @@ fn saturation_counts_what_workers_do_even_if_no_answer_begins() {
 }
 
 #[test]
+fn saturation_is_that_of_the_fuller_role() {
+    let (mut roster, loads) = (Roster::default(), [(Slot(0), Load::default())].into_iter());
+    roster.update(at(0), vec![], vec![worker("a", true), worker("b", true)], &loads.collect());
+    let mut nodes = roster.nodes();
+    nodes[0].engine_role = Some("prefill".into());
+    nodes[0].load.iter_mut().for_each(|load| load.computing_share = 0.8);
+    let model = ModelStatus::new("m", (&ModelCounts::default(), 10.0), Capacity::default(), &nodes);
+    assert_eq!(model.saturation, 0.8);
+}
+
+#[test]
 fn a_tenant_that_fills_the_queues_outranks_one_that_gets_more_done() {
     let mut tenants = [("usual", 0.3), ("flood", 0.15)].map(|(name, compute)| {
         let mut tenant = TenantTraffic { name: name.into(), ..TenantTraffic::default() };
