@@ -51,7 +51,7 @@ def test_a_cell_with_another_secret_or_definition_is_turned_away_and_named(world
     assert "`stand-in` is --profile full" in cells_at(router)["o"]["problem"]
     eventually(lambda: "The cell o is turned away" in router.log(), "a line in the log")
     sees(odd, o="live", a="turned_away")
-    assert {cell_of(answered(router, prompt_of(seed, 100))) for seed in range(20)} <= {"a", None}
+    assert {cell_of(answered(router, prompt_of(seed, 100))) for seed in range(20)} == {"a"}
 
 
 def test_the_flags_and_orders_need_a_cell(router):

@@ -73,6 +73,11 @@ impl ApiError {
         Self { message: message.into(), ..RefusalKind::NoWorker.into() }
     }
 
+    /// A client that sends the request again is told if its key is gone.
+    pub fn removed() -> Self {
+        Self::unavailable("the request's tenant was removed or purged, or its key revoked")
+    }
+
     pub fn saying(self, message: String) -> Self {
         Self { message: message.into(), ..self }
     }

@@ -11,6 +11,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
 use quillpath_core::model::OutputToken;
 use quillpath_core::quota::Limits;
+use quillpath_core::scheduler::Priority;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update, in_proportion};
 use quillpath_core::{Tenant, Time};
 use quillpath_prompt::{Prompt, rendering_bytes, without_refused_images};
@@ -274,11 +275,15 @@ impl<B: Backend> Service<B> {
     fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
         let reserved = admitted.unread_bytes();
         let Admitted { shape, asked, prompt, arrived, in_socket, account } = admitted;
+        let mut share = self.api.tenants.share(&asked.namespace.tenant);
+        if head.is_accepted() {
+            share.priority = Priority::Accepted;
+        }
         Request {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
             pass: head.pass(&self.api),
-            share: self.api.tenants.share(&asked.namespace.tenant),
+            share,
             max_wait: self.api.max_wait(&asked.namespace.tenant),
             needs: std::mem::take(&mut asked.needs),
             prompt: prompt.clone(),
@@ -349,8 +354,12 @@ impl<B: Backend> Service<B> {
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         let verdict;
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
-        (verdict, tally.permit) =
-            self.api.quotas.ask(tenant, limits, estimate).await.ok_or_else(unknown)?;
+        let limits = if head.is_accepted() { Limits::default() } else { limits };
+        let decision = match self.api.cells.get() {
+            Some(cells) => Box::pin(cells.ask(tenant, limits, estimate)).await,
+            None => self.api.quotas.ask(tenant, limits, estimate).await,
+        };
+        (verdict, tally.permit) = decision.ok_or_else(unknown)?;
         limits::standing(limits, verdict, head.dialect)
     }
 

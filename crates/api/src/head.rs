@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use quillpath_core::Tenant;
+use quillpath_core::wire::{Forwarded, HomeKey};
+use quillpath_core::{KeyHash, Tenant};
 
 use super::Api;
 use super::error::{ApiError, Dialect};
+use crate::tenants::file::hash;
 use crate::tenants::{Tenants, Unserved, Watch};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
@@ -27,9 +30,11 @@ const SESSION_HEADERS: [&str; 3] = ["x-claude-code-session-id", "session-id", "x
 const MAX_TRACE_HEADER_BYTES: usize = 512;
 
 /// Copied out, because a header's value pins the whole buffer that it was read into.
+#[derive(Clone)]
 pub struct Head {
     pub tenant: Result<Tenant, Unserved>,
     key: Option<Arc<[u8]>>,
+    pub visit: Option<Box<Visit>>,
     pub dialect: Dialect,
     pub last_event_id: Option<Box<[u8]>>,
     /// The request's id and trace context, which go on to an engine and back to the client.
@@ -41,10 +46,20 @@ pub struct Head {
     pub version: Option<String>,
 }
 
+/// What the first router has said of a request that it has sent to this cell.
+#[derive(Clone)]
+pub struct Visit {
+    key: Option<KeyHash>,
+    pub home_key: HomeKey,
+    is_accepted: bool,
+}
+
 /// A request may wait for a worker, and the router may only then hear what it has missed.
 #[derive(Clone)]
 pub struct Pass {
     api: Arc<Api>,
+    /// Only in a fleet of cells.
+    pub home_key: Option<HomeKey>,
 }
 
 impl Pass {
@@ -87,6 +102,7 @@ impl Head {
         Self {
             tenant: Err(Unserved::Unlisted),
             key: key.map(Arc::from),
+            visit: None,
             dialect,
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
@@ -99,11 +115,55 @@ impl Head {
         }
     }
 
+    /// The headers from which another router can [read](Self::read) all but the key.
+    pub fn headers(&self) -> Vec<(String, Bytes)> {
+        // Every field is named, so that a new one cannot be forgotten.
+        let Self {
+            tenant: _,
+            key: _,
+            visit: _,
+            dialect: _,
+            answer_id: _,
+            last_event_id,
+            trace,
+            session,
+            is_codex,
+            version,
+        } = self;
+        let others = [
+            (LAST_EVENT_ID, last_event_id.as_deref()),
+            (HeaderName::from_static(SESSION_HEADERS[0]), session.as_deref().map(str::as_bytes)),
+            (VERSION, version.as_deref().map(str::as_bytes)),
+            (ORIGINATOR, is_codex.then_some(b"codex")),
+        ];
+        let others = others.iter().filter_map(|(name, value)| Some((name, (*value)?)));
+        let all = trace.iter().map(|(name, value)| (name, value.as_bytes())).chain(others);
+        all.map(|(name, value)| (name.to_string(), Bytes::copy_from_slice(value))).collect()
+    }
+
+    pub fn forwarded(self, request: &Forwarded) -> Self {
+        let &Forwarded { key, home_key, is_accepted, answer_id, .. } = request;
+        let visit = Some(Box::new(Visit { key, home_key, is_accepted }));
+        Self { tenant: Ok(request.tenant.clone()), visit, answer_id, ..self }
+    }
+
+    /// Whether its client has had the start of the answer from a cell that was then lost.
+    pub fn is_accepted(&self) -> bool {
+        self.visit.as_ref().is_some_and(|it| it.is_accepted)
+    }
+
+    pub fn key_hash(&self) -> Option<KeyHash> {
+        self.visit.as_ref().map_or_else(|| self.key.as_deref().map(hash), |it| it.key)
+    }
+
     pub async fn identify(&mut self, tenants: &Tenants) {
         self.tenant = self.look_up(tenants).await;
     }
 
     async fn look_up(&self, tenants: &Tenants) -> Result<Tenant, Unserved> {
+        if self.visit.is_some() {
+            return self.tenant.clone();
+        }
         tenants.fresh(self.key.as_deref()).await;
         tenants.identify(self.key.as_deref())
     }
@@ -121,7 +181,7 @@ impl Head {
     }
 
     pub fn key_name(&self, tenants: &Tenants) -> Option<Arc<str>> {
-        tenants.key_name(self.key.as_deref()?)
+        tenants.key_name(self.key_hash()?)
     }
 
     pub fn engine_headers(&self) -> Vec<(String, String)> {
@@ -146,11 +206,11 @@ impl Head {
     }
 
     pub fn watch(&self, tenants: &Tenants, tenant: &Tenant) -> Watch {
-        tenants.watch(tenant, self.key.as_deref())
+        tenants.watch(tenant, self.key_hash())
     }
 
     pub fn pass(&self, api: &Arc<Api>) -> Pass {
-        Pass { api: api.clone() }
+        Pass { api: api.clone(), home_key: self.visit.as_ref().map(|it| it.home_key) }
     }
 
     fn unauthorised(&self, why: Unserved) -> ApiError {

@@ -11,6 +11,7 @@ mod answer;
 mod backend;
 mod body;
 mod browsers;
+mod cells;
 mod counting;
 mod error;
 mod format;
@@ -30,11 +31,13 @@ pub mod tenants;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures_util::future::{FutureExt, join};
 use parking_lot::Mutex;
+use quillpath_cells::Cells;
 use quillpath_core::Tenant;
 use quillpath_core::ledger::Retired;
 use quillpath_prompt::{Encoder, Histories, Tokenizer};
@@ -196,6 +199,7 @@ pub struct Api {
     limits: Limits,
     tenants: Tenants,
     quotas: Arc<Quotas>,
+    cells: OnceLock<Arc<Cells>>,
     /// From then on the router answers even if it is not ready.
     warm_by: Instant,
     body_time: Duration,
@@ -248,6 +252,7 @@ impl Api {
             },
             tenants,
             quotas,
+            cells: OnceLock::new(),
             warm_by: Instant::now() + WARM_UP_TIME,
             body_time: BODY_TIME,
             accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),
@@ -262,6 +267,11 @@ impl Api {
             aliases: args.model_alias.clone(),
             answer_room: args.answer_room,
         }))
+    }
+
+    /// Has requests go to their homes. Call it before [`serve`](Self::serve).
+    pub fn belong_to(&self, cells: &Arc<Cells>) {
+        self.cells.get_or_init(|| cells.clone());
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -306,8 +316,15 @@ impl Api {
     ) {
         let listener = self.listener.lock().take().expect("an API is served once");
         let service = Service { api: self.clone(), backend, observer };
+        self.cells.get().inspect(|cells| service.take_visits(cells));
+        let stop = stop.map(drop).shared();
+        let clients = http::serve(listener, self.tls.clone(), self.limits, service, stop.clone());
+        let visits = async {
+            stop.await;
+            tokio::time::timeout(self.limits.drain_time, self.cells.get()?.stop()).await.ok()
+        };
         let connections = tokio::select! {
-            left = http::serve(listener, self.tls.clone(), self.limits, service, stop) => left,
+            (left, _) = join(clients, visits) => left,
             never = self.tenants.follow() => never,
             never = self.metering.watch_log() => never,
         };

@@ -90,7 +90,7 @@ pub struct Received {
 
 impl<B: Backend> Service<B> {
     /// Refuses a request that its head is enough to refuse, or else waits for its turn to be read.
-    async fn enter(
+    pub async fn enter(
         &self,
         head: &Head,
         room: &Reservation,
@@ -105,18 +105,25 @@ impl<B: Backend> Service<B> {
         room.account.turns.enter(patience).await
     }
 
+    pub fn patience(&self, head: &Head, body_bytes: usize) -> Result<Patience, ApiError> {
+        let extra = self.api.max_wait(head.tenant()?).saturating_sub(PROMISED_WAIT);
+        let Share { weight, priority } = self.api.tenants.share(head.tenant()?);
+        let (cost, is_turn) =
+            (1.0 + body_bytes as f32 / DOUBLING_BYTES, head.last_event_id.is_some());
+        let ask = Ask { weight, priority, cost, is_turn, ..Ask::default() };
+        Ok(Patience { since: Instant::now(), extra, ask })
+    }
+
     pub async fn receive(
         &self,
         head: &Head,
         body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<Received, ApiError> {
-        let extra = self.api.max_wait(head.tenant()?).saturating_sub(PROMISED_WAIT);
-        let Share { weight, priority } = self.api.tenants.share(head.tenant()?);
-        let (cost, is_turn) =
-            (1.0 + body.declared_bytes() as f32 / DOUBLING_BYTES, head.last_event_id.is_some());
-        let ask = Ask { weight, priority, cost, is_turn, ..Ask::default() };
-        let patience = Patience { since: Instant::now(), extra, ask };
+        if let Some(received) = body.received.take() {
+            return Ok(*received);
+        }
+        let patience = self.patience(head, body.declared_bytes())?;
         if let Err(refusal) = self.enter(head, room, patience).await {
             body.discard(room, self.api.body_time).await;
             return Err(refusal);
@@ -289,7 +296,7 @@ fn dialect(catalog: Option<Arc<Catalog>>) -> Dialect {
 }
 
 /// Holds a request at a router that has just started, until `is_over`.
-async fn hold(since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
+pub async fn hold(since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
     while !is_over() {
         if since.elapsed() >= READY_WAIT {
             return Err(RefusalKind::NotReady.into());

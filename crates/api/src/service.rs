@@ -44,7 +44,7 @@ impl<B> Clone for Service<B> {
     }
 }
 
-enum Endpoint {
+pub enum Endpoint {
     Generate(Shape),
     Prefetch(Shape),
     Task(Task),
@@ -55,7 +55,23 @@ enum Endpoint {
 }
 
 impl Endpoint {
-    fn at(path: &str, method: &Method) -> Result<Self, ApiError> {
+    /// Its path in two parts, if another cell could serve it.
+    fn path(&self) -> Option<[&'static str; 2]> {
+        match self {
+            Self::Generate(shape) => Some([shape.path(), ""]),
+            Self::Prefetch(shape) => Some([shape.path(), PREFETCH]),
+            Self::Task(task) => Some([task.path(), ""]),
+            Self::Count(Kind::Tokenize) => Some([TOKENIZE, ""]),
+            Self::Count(_) => Some([COUNT_TOKENS, ""]),
+            Self::Models(_) | Self::Health | Self::Preflight => None,
+        }
+    }
+
+    pub fn has_cache(&self) -> bool {
+        matches!(self, Self::Generate(_) | Self::Prefetch(_) | Self::Task(Task::Infill))
+    }
+
+    pub fn at(path: &str, method: &Method) -> Result<Self, ApiError> {
         let shape = |path| Shape::ALL.into_iter().find(|shape| Some(shape.path()) == path);
         let (endpoint, allowed) = match path {
             _ if let Some(shape) = shape(Some(path)) => (Self::Generate(shape), Method::POST),
@@ -177,14 +193,21 @@ fn wrong_method(allowed: &Method) -> ApiError {
 }
 
 impl<B: Backend> Service<B> {
-    async fn serve(
+    pub async fn serve(
         &self,
         endpoint: Result<Endpoint, ApiError>,
         head: &Head,
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Result<Response<Reply>, ApiError> {
-        match endpoint? {
+        let endpoint = endpoint?;
+        if let Some(cells) = self.api.cells.get().filter(|_| head.visit.is_none())
+            && let Some(path) = endpoint.path()
+        {
+            let serving = self.serve_in_fleet(cells, (endpoint, path), head, body, connection);
+            return Ok(serving.await);
+        }
+        match endpoint {
             Endpoint::Generate(shape) => Ok(self.generate(shape, head, body, connection).await),
             Endpoint::Prefetch(shape) => Ok(self.prefetch(shape, head, body, connection).await),
             // Boxed, so that other requests carry no room for it.

@@ -15,7 +15,7 @@ use crate::{Call, Cells};
 /// What decides where a request goes.
 pub struct Bearing {
     pub model: Option<Arc<str>>,
-    key: HomeKey,
+    pub key: HomeKey,
     /// `None` for a request that no cache helps, which any cell may answer.
     pub conversation: Option<Conversation>,
 }
@@ -50,24 +50,29 @@ impl Cells {
     pub fn home(&self, bearing: &Bearing, shun: &[Arc<str>]) -> Option<Arc<str>> {
         let (map, own) = (&self.view.read().map, &self.me.cell);
         let (model, key) = (bearing.model.as_deref(), bearing.key);
-        match bearing.conversation {
-            None if !shun.contains(own) && map.takes(own, model, key) => Some(own.clone()),
-            _ => map.home(key, model, shun).cloned(),
+        // After two others have failed, this one is the likeliest to answer.
+        let stays = bearing.conversation.is_none() || shun.len() > 1;
+        match stays && !shun.contains(own) && map.takes(own, model, key) {
+            true => Some(own.clone()),
+            false => map.home(key, model, shun).cloned(),
         }
     }
 
-    /// Sends a request to a router of its cell, or one that will pass it on if that is allowed.
-    pub fn call(&self, request: Forwarded, may_detour: bool) -> Option<Call> {
+    /// Sends a request to a router of its cell, or one that will pass it on. The first router says
+    /// how many have `failed`. Any other says nothing, and its request takes no further detour.
+    pub fn call(&self, request: Forwarded, failed: Option<usize>) -> Option<Call> {
         let view = self.view.read();
-        let route = view.routes.get(&request.cell).filter(|it| it.is_direct || may_detour)?;
+        let route = view.routes.get(&request.cell).filter(|it| it.is_direct || failed.is_some())?;
         let from = |HomeKey(key)| {
-            let (before, after) = route.links.split_at(key as usize % route.links.len());
+            let (before, after) = route
+                .links
+                .split_at((key as u32 as usize + failed.unwrap_or(0)) % route.links.len());
             after.iter().chain(before).find(|it| !it.is_silent())
         };
         // The router that had the last turn need not tokenise it again.
-        let usual = from(request.conversation.map_or_else(any_key, |it| it.key))?;
+        let usual = from(request.home_key)?;
         let other = from(any_key()).filter(|it| it.open_calls() * 3 / 2 + 4 < usual.open_calls());
-        let link = other.unwrap_or(usual).clone();
+        let link = other.filter(|_| failed < Some(1)).unwrap_or(usual).clone();
         drop(view);
         self.forwarded.inc();
         Some(link.call(request))

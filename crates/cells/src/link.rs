@@ -12,9 +12,11 @@ use parking_lot::Mutex;
 use quillpath_core::ledger::{Ledger, Outline};
 use quillpath_core::wire::{CallId, Forwarded, ReplyPart, ToCell, ToRouter};
 use quillpath_core::{DEADLINE, Time};
+use quillpath_node::clock;
 use quillpath_node::ledger::{SharedLedger, in_parts};
 use quillpath_node::link::{InLine, Sender};
 use tokio::sync::{mpsc, watch};
+use tokio::time::{Sleep, sleep};
 
 use crate::{SILENCE, TICK};
 
@@ -133,9 +135,10 @@ impl Link {
         self.send_news();
         request.age += Duration::from_micros(self.round_trip_micros.load(Relaxed));
         let (tenant, weight) = (request.tenant.tag(), size_of::<Forwarded>() + request.body.len());
-        let open = ToRouter::Cell(ToCell::Open(id, request.into()));
+        let open = ToRouter::Cell(ToCell::Open(id, clock::now(), request.into()));
         let in_line = self.sender.send_in_turn(tenant, open, weight);
-        Call { link: self, id, parts, in_line, taken: 0, is_over: false }
+        let patience = in_line.as_ref().map(|_| Box::pin(sleep(SILENCE)));
+        Call { link: self, id, parts, in_line, patience, taken: 0, is_over: false }
     }
 }
 
@@ -145,16 +148,11 @@ pub struct Call {
     id: CallId,
     parts: mpsc::UnboundedReceiver<ReplyPart>,
     in_line: Option<InLine>,
+    /// For a link that is too full to take the request.
+    patience: Option<Pin<Box<Sleep>>>,
     /// The bytes that the other router still counts against the window.
     taken: usize,
     is_over: bool,
-}
-
-impl Call {
-    /// Whether the request is still waiting for room on the link.
-    pub fn is_unsent(&mut self) -> bool {
-        self.in_line.as_mut().is_some_and(|it| !it.has_left())
-    }
 }
 
 pub fn is_final(part: &ReplyPart) -> bool {
@@ -169,6 +167,11 @@ impl Stream for Call {
         if self.taken >= WINDOW_BYTES / 4 {
             let taken = std::mem::take(&mut self.taken) as u32;
             self.link.send(ToCell::Taken(self.id, taken));
+        }
+        if self.patience.take_if(|it| it.as_mut().poll(cx).is_ready()).is_some()
+            && self.in_line.as_mut().is_some_and(|it| !it.has_left())
+        {
+            return Poll::Ready(Some(ReplyPart::InDoubt));
         }
         let part = ready!(self.parts.poll_recv(cx));
         if let Some(ReplyPart::Body { bytes, .. }) = &part {

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
+use quillpath_core::Time;
 use quillpath_core::ledger::Ledger;
 use quillpath_core::wire::{CallId, Forwarded, FromCell, FromRouter, ReplyPart, ToCell, ToRouter};
 use quillpath_directory::OtherCells;
@@ -30,6 +32,19 @@ const BACKLOG_BYTES: usize = 1 << 20;
 struct Window {
     untaken: AtomicUsize,
     opened: Notify,
+}
+
+/// A reading of this router's clock, and the other's in the message that came most quickly.
+#[derive(Default)]
+struct FarClock(Option<(Time, Time)>);
+
+impl FarClock {
+    /// How much longer than that a message has taken. Clocks may drift by a thousandth.
+    fn delay(&mut self, now: Time, sent: Time) -> Duration {
+        let due = self.0.map_or(sent, |(ours, theirs)| theirs + (now - ours) * 999 / 1000);
+        self.0 = Some((now, due.max(sent)));
+        due - sent
+    }
 }
 
 /// The router at the other end, and its open requests.
@@ -105,9 +120,13 @@ impl Cells {
         caller.send(FromCell::Welcome(ledger.get().outline().into()));
         caller.send_ledger(lacking);
         caller.send(FromCell::Usage(None, self.all_usage().into()));
+        let mut their_clock = FarClock::default();
         while let Ok(Some(ToRouter::Cell(message))) = timeout(STALL_LIMIT, receiver.recv()).await {
             match message {
-                ToCell::Open(id, request) => self.open(caller, id, *request),
+                ToCell::Open(id, sent, mut request) => {
+                    request.age += their_clock.delay(clock::now(), sent);
+                    self.open(caller, id, *request)
+                }
                 ToCell::Taken(id, bytes) => {
                     if let Some(Answering { window, .. }) = caller.calls.lock().get(&id) {
                         window.untaken.fetch_sub(bytes as usize, Relaxed);
@@ -116,6 +135,7 @@ impl Cells {
                 }
                 ToCell::Cancel(id) => drop(caller.calls.lock().remove(&id)),
                 ToCell::Probe(time) => {
+                    their_clock.delay(clock::now(), time);
                     feed.news().into_iter().for_each(|news| caller.send_ledger(news));
                     let (profile, pulse) = self.report();
                     if told.replace(profile.clone()).is_none_or(|it| !Arc::ptr_eq(&it, &profile)) {
@@ -156,7 +176,7 @@ impl Cells {
     fn reply_to(&self, request: Forwarded) -> BoxStream<'static, ReplyPart> {
         let reply = match self.answerer.get() {
             _ if self.guests.is_closed() => None,
-            _ if request.cell != self.me.cell => self.call(request, false).map(StreamExt::boxed),
+            _ if request.cell != self.me.cell => self.call(request, None).map(StreamExt::boxed),
             answer => answer.map(|answer| answer(request)),
         };
         reply.unwrap_or_else(|| stream::empty().boxed())

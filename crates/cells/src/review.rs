@@ -55,6 +55,7 @@ pub struct Saved {
 #[derive(Default)]
 pub struct View {
     pub map: Map,
+    pub courses: HashMap<Arc<str>, Course>,
     pub routes: HashMap<Arc<str>, Route>,
     /// The links that answer, to this cell's routers and to all others.
     pub siblings: Vec<Arc<Link>>,
@@ -214,6 +215,7 @@ impl Cells {
         let mut add = |profile: &Arc<CellProfile>, course: Course, queues, route: Option<Route>| {
             let (weight, fill) = (course.weight.value, course.fill.value);
             view.map.sites.push(Site { profile: profile.clone(), queues, weight, fill });
+            view.courses.insert(profile.router.cell.clone(), course);
             view.routes.extend(route.map(|it| (profile.router.cell.clone(), it)));
         };
         if let Some(course) = state.helm.course(now).filter(|_| state.pulse.takes_requests) {

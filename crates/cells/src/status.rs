@@ -90,6 +90,7 @@ impl Cells {
             let live = peers.iter().filter_map(|it| it.1.live());
             let courses = live.clone().filter_map(|it| it.course(now));
             let course = helm::latest(courses.chain(own.and(state.helm.course(now))));
+            let course = view.courses.get(name).copied().or(course);
             let site = view.map.sites.iter().find(|it| it.name() == name);
             let odd = live.clone().find_map(|it| misfit(&state.profile.models, &it.profile.models));
             let failures = peers.iter().filter_map(|it| it.1.failure.as_ref());

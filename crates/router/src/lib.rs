@@ -87,6 +87,7 @@ pub async fn run(args: Args) -> Result<()> {
     directory.start(network.clone(), dispatcher.workers()).await?;
     if let Some(cells) = &cells {
         let dispatcher = dispatcher.clone();
+        api.belong_to(cells);
         cells.start(move || dispatcher.survey(), &mut registry);
     }
     // The file may get a limit at any moment, and the links must be there by then.

@@ -27,6 +27,12 @@ pub fn day_of(event_id: &[u8]) -> Option<Day> {
     u16::from_str_radix(digest.get(HASH_DIGITS..)?, 16).ok().map(Day)
 }
 
+/// The last id in some events of a stand-in's stream.
+pub fn last_id(events: &[u8]) -> Option<&[u8]> {
+    let id = events.rsplit(|&it| it == b'\n').find_map(|line| line.strip_prefix(b"id: "))?;
+    id.get(HASH_DIGITS..)?.contains(&b':').then_some(id)
+}
+
 impl Digest {
     /// The prompt's last key covers the model, the tenant and the salt. It also covers the tenant's
     /// seed, which a purge changes and no answer depends on. So the hash's second half gives way to

@@ -71,6 +71,7 @@ impl Shape {
 }
 
 /// What a response says besides the answer.
+#[derive(Default)]
 pub struct Envelope {
     pub id: String,
     pub model: String,

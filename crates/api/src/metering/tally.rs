@@ -113,11 +113,7 @@ impl Tally {
 
     pub async fn unless_removed<T>(&self, work: impl Future<Output = T>) -> Result<T, ApiError> {
         let Some(watch) = &self.watch else { return Ok(work.await) };
-        // A client that sends it again is told if its key is gone.
-        let removed = || {
-            ApiError::unavailable("the request's tenant was removed or purged, or its key revoked")
-        };
-        watch.run_until_cancelled(work).await.ok_or_else(removed)
+        watch.run_until_cancelled(work).await.ok_or_else(ApiError::removed)
     }
 
     /// To be called between pieces of a long answer.

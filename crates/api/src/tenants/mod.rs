@@ -243,8 +243,8 @@ impl Tenants {
         self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.models.clone()
     }
 
-    pub fn key_name(&self, key: &[u8]) -> Option<Arc<str>> {
-        self.file.as_ref()?.1.read().key_names.get(&hash(key)).cloned()
+    pub fn key_name(&self, key: KeyHash) -> Option<Arc<str>> {
+        self.file.as_ref()?.1.read().key_names.get(&key).cloned()
     }
 
     /// `None` if the tenant has no limit at all.
@@ -258,10 +258,10 @@ impl Tenants {
         self.file.as_ref().is_none_or(|(_, listing)| listing.read().tenants.contains_key(name))
     }
 
-    pub fn watch(&self, tenant: &Tenant, key: Option<&[u8]>) -> Watch {
+    pub fn watch(&self, tenant: &Tenant, key: Option<KeyHash>) -> Watch {
         let (token, id) =
             (CancellationToken::new(), self.next_watch.fetch_add(1, Ordering::Relaxed));
-        let watched = Watched { tenant: tenant.clone(), key: key.map(hash), token: token.clone() };
+        let watched = Watched { tenant: tenant.clone(), key, token: token.clone() };
         self.watches.lock().insert(id, watched);
         // After inserting, so that a purge is seen either here or by `end_purged`.
         if self.ledger.get().is_retired(tenant) {

@@ -6,3 +6,5 @@ pub mod map;
 pub mod opening;
 pub mod places;
 pub mod shares;
+#[cfg(test)]
+mod tests;

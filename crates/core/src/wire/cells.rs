@@ -12,7 +12,7 @@ use super::Incarnation;
 use crate::ledger::{Ledger, Outline, TokenizerId};
 use crate::model::Definition;
 use crate::quota::Used;
-use crate::{Tenant, Time};
+use crate::{KeyHash, Tenant, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRouter {
@@ -112,15 +112,14 @@ pub struct Forwarded {
     /// The cell that is to answer. A router of any other passes it straight there, or declines.
     pub cell: Arc<str>,
     pub tenant: Tenant,
+    pub key: Option<KeyHash>,
     pub path: String,
-    /// Its id and trace context.
-    pub trace: Vec<(String, String)>,
-    pub session: Option<String>,
-    pub is_codex: bool,
+    /// Those that routers use, but for the key.
+    pub headers: Vec<(String, Bytes)>,
     pub answer_id: u64,
-    pub last_event_id: Option<Bytes>,
     /// The name that it asks for, after aliases.
     pub model: Option<Arc<str>>,
+    pub home_key: HomeKey,
     /// `None` if it must not be sent elsewhere.
     pub conversation: Option<Conversation>,
     /// Its client has had the start of the answer from a cell that was then lost.
@@ -166,7 +165,8 @@ pub enum ToCell {
     Spilled(HomeKey, Arc<str>),
     /// An operator has said that this cell is gone for good.
     Forget(Arc<str>),
-    Open(CallId, Box<Forwarded>),
+    /// With the dialler's clock, which shows how long the request has queued on the way.
+    Open(CallId, Time, Box<Forwarded>),
     /// The client has taken so many more bytes of a stream.
     Taken(CallId, u32),
     Cancel(CallId),

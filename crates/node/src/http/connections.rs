@@ -81,19 +81,7 @@ impl Connections {
                 break vacancy.expect("the semaphore is never closed");
             }
         };
-        let state = State {
-            tenant: None,
-            claims: 0,
-            seat: None,
-            used_at: Instant::now(),
-            served_at: None,
-            untaken: 0,
-            outlives_client: false,
-            unread: Some(Duration::ZERO),
-            read_at: Instant::now(),
-            emptied: None,
-        };
-        let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
+        let connection = Connection::new(Some(Duration::ZERO));
         let key = self.open.lock().insert(connection.clone());
         Entry { connections: self.clone(), key, connection, _vacancy: vacancy }
     }
@@ -136,6 +124,27 @@ impl Drop for Entry {
 }
 
 impl Connection {
+    fn new(unread: Option<Duration>) -> Arc<Self> {
+        let state = State {
+            tenant: None,
+            claims: 0,
+            seat: None,
+            used_at: Instant::now(),
+            served_at: None,
+            untaken: 0,
+            outlives_client: false,
+            unread,
+            read_at: Instant::now(),
+            emptied: None,
+        };
+        Arc::new(Connection { state: state.into(), evicted: Notify::new() })
+    }
+
+    /// Stands for the links on which other routers' requests come.
+    pub fn detached() -> Arc<Self> {
+        Self::new(None)
+    }
+
     pub fn claim(self: &Arc<Self>, tenant: &Tenant) -> Claim {
         self.add_claim(&mut self.state.lock(), tenant)
     }

@@ -19,8 +19,8 @@ use super::LINGER;
 static PLACES: Semaphore = Semaphore::const_new(1024);
 
 /// A request's body, whose rest is read and discarded if it is dropped early.
+#[derive(Default)]
 pub struct Lingering {
-    /// `None` only while it is dropped.
     body: Option<Incoming>,
     is_http2: bool,
 }

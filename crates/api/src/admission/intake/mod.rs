@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use self::decoder::{Decoder, Encoding};
 use super::account::Reservation;
 use crate::error::ApiError;
+use crate::prepare::Received;
 use quillpath_node::http::{Lingering, MAX_BODY_BYTES};
 
 /// Other tenants get a turn after this much copying,
@@ -34,6 +35,8 @@ pub struct Upload {
     is_read: bool,
     /// What is to be read in its place.
     pub replacement: Option<Bytes>,
+    /// It has been read by the first router.
+    pub received: Option<Box<Received>>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,7 +54,12 @@ impl Upload {
             Some(b"zstd") => Ok(Some(Encoding::Zstd)),
             Some(_) => Err(Unsupported),
         };
-        Self { body, encoding, is_read, replacement: None }
+        Self { body, encoding, is_read, replacement: None, received: None }
+    }
+
+    pub fn of(received: Received) -> Self {
+        let (body, received) = (Lingering::default(), Some(received.into()));
+        Self { body, encoding: Ok(None), is_read: true, replacement: None, received }
     }
 
     pub fn is_read(&self) -> bool {

@@ -1,0 +1,137 @@
+//! Requests in a fleet of cells.
+//!
+//! The first router authenticates a request, and takes it on a [`journey`] to its home. The router
+//! that it [`visit`]s there, which may be the same one, does all the rest as for a client of its own.
+
+mod journey;
+mod visit;
+
+use std::sync::Arc;
+
+use async_stream::stream;
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, FutureExt};
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
+use hyper::{Response, StatusCode};
+use quillpath_cells::{Bearing, Cells};
+use quillpath_core::wire::ReplyPart;
+use quillpath_node::http::Connection;
+
+use self::journey::Journey;
+use crate::Backend;
+use crate::admission::intake::Upload;
+use crate::admission::offload::Line;
+use crate::body::{self, EVENT_STREAM, Reply};
+use crate::error::ApiError;
+use crate::head::Head;
+use crate::metering::tally::Tally;
+use crate::prepare::hold;
+use crate::service::{Endpoint, Service};
+
+/// A longer body is searched for its opening on another thread.
+const LIGHT_BYTES: usize = 1 << 20;
+
+impl<B: Backend> Service<B> {
+    /// Serves a client's request for an endpoint that has this `path`. It is boxed, so that a router
+    /// with no cell carries no room for it.
+    pub fn serve_in_fleet<'a>(
+        &'a self,
+        cells: &'a Arc<Cells>,
+        (endpoint, path): (Endpoint, [&'static str; 2]),
+        head: &'a Head,
+        body: &'a mut Upload,
+        connection: &'a Arc<Connection>,
+    ) -> BoxFuture<'a, Response<Reply>> {
+        let responding = async move {
+            let mut room = self.api.accounts.reserve(head.tenant()?, connection)?;
+            let received = self.receive(head, body, &mut room).await?;
+            hold(received.patience.since, || cells.is_informed()).await?;
+            let mut head = head.clone();
+            let tenant = head.tenant_now(&self.api.tenants).await?;
+            head.tenant = Ok(tenant.clone());
+
+            let (fleet, bytes, session) =
+                (cells.clone(), received.bytes.clone(), head.session.clone());
+            let find = move || match endpoint.has_cache() {
+                true => Ok(fleet.bearing(&tenant, session.as_deref(), &bytes)),
+                false => Ok(Bearing::anywhere(&bytes)),
+            };
+            let mut bearing = match received.bytes.len() {
+                ..=LIGHT_BYTES => find()?,
+                _ => room.account.turns.on_thread(Line::Parse, received.patience, find).await?,
+            };
+            bearing.model = bearing.model.map(|name| {
+                let found = self.api.find(&self.backend.names(), &name);
+                found.map_or_else(Arc::from, |served| served.name.clone())
+            });
+            let origin = (self.clone(), cells.clone(), connection.clone());
+            respond(Journey::begin(origin, path.concat(), head, received, bearing, room)?).await
+        };
+        Box::pin(responding.then(async move |outcome| match outcome {
+            Ok(response) => response,
+            Err(error) => Tally::open(self, path[0], path[1], head).refuse(error).await,
+        }))
+    }
+}
+
+/// Nothing is sent before a stream's first event or another response's end, so until then the
+/// request can begin again in any cell.
+async fn respond<B: Backend>(mut journey: Journey<B>) -> Result<Response<Reply>, ApiError> {
+    let (mut status, mut headers, mut whole) = <(StatusCode, HeaderMap, Vec<u8>)>::default();
+    let mut response = loop {
+        match journey.next().await? {
+            ReplyPart::Head { status: code, headers: sent } => {
+                status = StatusCode::from_u16(code).unwrap_or(StatusCode::BAD_GATEWAY);
+                (headers, whole) = (header_map(sent), Vec::new());
+            }
+            ReplyPart::Body { bytes, is_last } if is_stream(status, &headers) => {
+                break body::event_stream(events(journey, bytes, is_last));
+            }
+            ReplyPart::Body { bytes, is_last } => {
+                whole.extend_from_slice(&bytes);
+                journey.hold(whole.capacity())?;
+                match is_last {
+                    true if status.is_success() => {
+                        break body::long_json(whole, async { drop(journey) });
+                    }
+                    true => break body::json(whole),
+                    false => {}
+                }
+            }
+            _ => {}
+        }
+    };
+    (*response.status_mut(), *response.headers_mut()) = (status, headers);
+    Ok(response)
+}
+
+fn events<B: Backend>(
+    mut journey: Journey<B>,
+    mut piece: Bytes,
+    mut is_over: bool,
+) -> impl futures_util::Stream<Item = Bytes> {
+    stream! {
+        while !is_over {
+            journey.note_sent(&piece);
+            yield piece;
+            (piece, is_over) = match journey.next().await {
+                Ok(ReplyPart::Body { bytes, is_last }) => (bytes, is_last),
+                Ok(_) => Default::default(),
+                Err(error) => (journey.last_event(&error), true),
+            };
+        }
+        yield piece;
+    }
+}
+
+fn is_stream(status: StatusCode, headers: &HeaderMap) -> bool {
+    let kind = headers.get(CONTENT_TYPE).map_or(&[][..], HeaderValue::as_bytes);
+    status.is_success() && kind.starts_with(EVENT_STREAM.as_bytes())
+}
+
+fn header_map(headers: Vec<(String, Bytes)>) -> HeaderMap {
+    let read = |(name, value): (String, _)| {
+        Some((name.try_into().ok()?, HeaderValue::from_maybe_shared(value).ok()?))
+    };
+    headers.into_iter().filter_map(read).collect()
+}

@@ -1,0 +1,168 @@
+//! The answering router's part: it serves a forwarded request, and cuts the response into parts.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use async_stream::stream;
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{Stream, StreamExt};
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use hyper::{Method, Response};
+use quillpath_cells::{Cells, TICK};
+use quillpath_core::wire::{Forwarded, ReplyPart};
+use quillpath_node::clock;
+use quillpath_node::http::{BUFFER_BYTES, Connection};
+use tokio::time::sleep;
+
+use super::{header_map, is_stream};
+use crate::Backend;
+use crate::admission::intake::Upload;
+use crate::body::Reply;
+use crate::error::ApiError;
+use crate::format::Shape;
+use crate::head::Head;
+use crate::metering::tally::Tally;
+use crate::prepare::{Received, hold};
+use crate::service::{Endpoint, Service};
+
+const CELL: &str = "x-quillpath-cell";
+
+impl<B: Backend> Service<B> {
+    /// Has this router answer other cells' requests.
+    pub fn take_visits(&self, cells: &Arc<Cells>) {
+        let (service, own, connection) = (self.clone(), cells.clone(), Connection::detached());
+        cells.answer_with(move |request| service.visit(&own, request, &connection, false));
+    }
+
+    /// A request that `is_own` has come from a client of this router, on `connection`.
+    pub(super) fn visit(
+        &self,
+        cells: &Arc<Cells>,
+        request: Forwarded,
+        connection: &Arc<Connection>,
+        is_own: bool,
+    ) -> BoxStream<'static, ReplyPart> {
+        let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
+        let reply = stream! {
+            // Boxed, so that an open stream carries no room for it.
+            match Box::pin(service.welcome(&own, request, &connection, is_own)).await {
+                Ok(response) => for await part in parts(response, own.name()) { yield part; },
+                Err(part) => yield part,
+            }
+        };
+        if !is_own {
+            return reply.boxed();
+        }
+        // Other routers hear of this from the cell's pulse.
+        let cells = cells.clone();
+        let doubts = stream! {
+            loop {
+                cells.doubt().cancelled_owned().await;
+                yield ReplyPart::InDoubt;
+                Box::pin(sleep(TICK)).await;
+            }
+        };
+        stream::select(reply, doubts).boxed()
+    }
+
+    async fn welcome(
+        &self,
+        cells: &Cells,
+        mut request: Forwarded,
+        connection: &Arc<Connection>,
+        is_own: bool,
+    ) -> Result<Response<Reply>, ReplyPart> {
+        let arrived = clock::now() - request.age;
+        let endpoint = Endpoint::at(&request.path, &Method::POST).or(Err(ReplyPart::Failed))?;
+        let (mut parts, ()) = hyper::Request::new(()).into_parts();
+        parts.uri = request.path.parse().or(Err(ReplyPart::Failed))?;
+        parts.headers = header_map(std::mem::take(&mut request.headers));
+        let head = Head::read(&parts).forwarded(&request);
+        let patience = self.patience(&head, request.body.len()).or(Err(ReplyPart::Failed))?;
+        if !is_own {
+            hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;
+            // A file that lags would not have the tenant's limits.
+            self.api.tenants.fresh(None).await;
+            if !self.api.tenants.admits(request.tenant.as_str()) {
+                return Err(ReplyPart::Failed);
+            }
+        }
+        if !is_own && !request.is_accepted {
+            let entering = async {
+                let room = self.api.accounts.reserve(&request.tenant, connection)?;
+                self.enter(&head, &room, patience).await
+            };
+            if let Err(refusal) = entering.await {
+                return Ok(Tally::open(self, &request.path, "", &head).refuse(refusal).await);
+            }
+        }
+        let received = || Received { bytes: request.body.clone(), arrived, patience };
+        if let Endpoint::Generate(shape) | Endpoint::Prefetch(shape) = endpoint
+            && let Some(conversation) = request.conversation
+        {
+            let measure =
+                async { Box::pin(self.measure(shape, &head, received(), connection)).await.ok() };
+            if let Some(cell) = cells.spill(conversation, request.model.as_deref(), measure).await {
+                return Err(ReplyPart::Elsewhere(cell));
+            }
+        }
+        let mut body = Upload::of(Received { bytes: request.body, arrived, patience });
+        let response = self.serve(Ok(endpoint), &head, &mut body, connection).await;
+        Ok(response.unwrap_or_else(|error| error.response(head.dialect)))
+    }
+
+    /// A prompt's tokens, and how many of them this cell would compute.
+    async fn measure(
+        &self,
+        shape: Shape,
+        head: &Head,
+        received: Received,
+        connection: &Arc<Connection>,
+    ) -> Result<(u32, u32), ApiError> {
+        let (tenant, arrived) = (head.tenant()?, received.arrived);
+        let mut room = self.api.accounts.reserve(tenant, connection)?;
+        let (asked, prompt) =
+            self.prepare(shape, head, tenant.clone(), received, &mut room).await?;
+        let uncached =
+            self.backend.uncached_tokens(&asked.model, &asked.namespace, &prompt, arrived);
+        Ok((prompt.token_count() as u32, uncached.await))
+    }
+}
+
+/// A stream's closing events share the id of its last token, so they go in one part with its end.
+fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart> + use<> {
+    let (head, mut body) = response.into_parts();
+    let headers = head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+    let headers = headers.chain([(CELL, cell.as_bytes())]);
+    let headers = headers.map(|(name, it)| (name.to_owned(), Bytes::copy_from_slice(it))).collect();
+    let (status, is_stream) = (head.status.as_u16(), is_stream(head.status, &head.headers));
+    stream! {
+        yield ReplyPart::Head { status, headers };
+        let (mut next, mut begun) = (body.frame().await, Vec::new());
+        while let Some(Ok(frame)) = next {
+            let mut bytes = frame.into_data().unwrap_or_default();
+            let ahead = poll_fn(|cx| Poll::Ready(Pin::new(&mut body).poll_frame(cx))).await;
+            let is_last = matches!(ahead, Poll::Ready(None));
+            // A long piece comes in slices of this size, all of which are ready.
+            if is_stream && bytes.len() == BUFFER_BYTES && ahead.is_ready() && !is_last {
+                begun.extend_from_slice(&std::mem::take(&mut bytes));
+            } else if !begun.is_empty() {
+                begun.extend_from_slice(&bytes);
+                bytes = std::mem::take(&mut begun).into();
+            }
+            if is_last || !bytes.is_empty() {
+                yield ReplyPart::Body { bytes, is_last };
+            }
+            next = match ahead {
+                Poll::Ready(None) => return,
+                Poll::Ready(frame) => frame,
+                Poll::Pending => body.frame().await,
+            };
+        }
+        yield ReplyPart::Body { bytes: Bytes::new(), is_last: true };
+    }
+}
