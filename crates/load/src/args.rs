@@ -129,7 +129,7 @@ pub struct Args {
 #[command(next_help_heading = "Target")]
 pub struct TargetArgs {
     /// The folder of a running `quillpath up`, which supplies the flags below. Repeat it for a
-    /// cluster in several parts. For a part on another host, name a copy of its cluster.json
+    /// cluster in several parts or cells. For a part on another host, name a copy of its cluster.json
     #[arg(long, value_name = "DIR")]
     pub cluster: Vec<PathBuf>,
 

@@ -162,7 +162,8 @@ mod tests {
             };
             let tenant = Tenant::new(tenant);
             let at = Default::default();
-            let request = Request { at, tenant: tenant.clone(), segments, output_tokens: 3 };
+            let request =
+                Request { at, tenant: tenant.clone(), segments, output_tokens: 3, zone: None };
             Claim { tenant, request, answer, record: Some((0, index)), confirmed: false }
         };
         let mut claims: Vec<_> = (0..1_200).map(claim).collect();

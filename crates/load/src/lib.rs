@@ -20,6 +20,7 @@ mod target;
 mod trace;
 mod traffic;
 pub mod workload;
+mod zones;
 
 use std::fs::{self, File};
 use std::io::Write;

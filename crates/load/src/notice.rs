@@ -20,7 +20,13 @@ pub fn with_notice(requests: Vec<Request>, mut ledger: Ledger, lead: Duration) -
         }
         let segments = ledger.seen(request);
         if !segments.is_empty() {
-            all.push(Request { at, tenant: request.tenant.clone(), segments, output_tokens: 0 });
+            all.push(Request {
+                at,
+                tenant: request.tenant.clone(),
+                segments,
+                output_tokens: 0,
+                zone: request.zone,
+            });
         }
     }
     all.extend(unsent.cloned());
@@ -41,6 +47,7 @@ mod tests {
             tenant: Tenant::new("a"),
             segments: vec![Segment { id: 1, tokens }],
             output_tokens: 1,
+            zone: None,
         };
         let notice = |at, tokens| Request { output_tokens: 0, ..turn(at, tokens) };
         let ledger = Ledger::new(&Fleet { workers: 1, blocks_per_worker: 100, speed: 1.0 });

@@ -22,6 +22,8 @@ pub struct Request {
     pub segments: Vec<Segment>,
     /// With none, it is notice of a turn, and is not measured.
     pub output_tokens: u32,
+    /// Which of the clusters its client sends to. With none, any.
+    pub zone: Option<u16>,
 }
 
 impl Request {

@@ -160,6 +160,7 @@ impl<'a> Session<'a> {
             tenant: Tenant::new("greeter"),
             segments: vec![Segment { id: 0, tokens: 4 }],
             output_tokens: 2,
+            zone: None,
         };
         self.sender.client.spelling.frame(&mut request);
         self.sender.closed_loop("a first request", vec![request], 1)?;

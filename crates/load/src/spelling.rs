@@ -182,6 +182,7 @@ impl Spelling {
             tenant: quillpath_core::Tenant::new(""),
             segments: (0..200).map(|id| Segment { id, tokens: 1 + 2 * id as u32 }).collect(),
             output_tokens: 1,
+            zone: None,
         };
         self.frame(&mut request);
         let mut body = vec![Bytes::from_static(b"{")];

@@ -9,9 +9,12 @@ use serde::Deserialize;
 
 use crate::Fleet;
 use crate::args::{Profile, TargetArgs};
+use crate::zones::Zone;
 
 pub struct Target {
     pub urls: Vec<String>,
+    /// Empty if the routers were named one by one.
+    pub zones: Vec<Zone>,
     pub spare_urls: Vec<String>,
     pub worker_admins: Vec<String>,
     pub admin_token_file: Option<PathBuf>,
@@ -35,15 +38,15 @@ struct Node {
     argv: Vec<String>,
     url: Option<String>,
     admin: String,
+    cell: Option<String>,
 }
 
 impl Target {
     /// A flag wins over what the cluster's nodes were started with.
     pub fn new(args: TargetArgs) -> anyhow::Result<Self> {
-        let mut nodes = Vec::new();
-        for folder in &args.cluster {
-            nodes.extend(read_nodes(folder)?);
-        }
+        let parts = args.cluster.iter().map(|it| read_nodes(it)).collect::<Result<Vec<_>, _>>()?;
+        let zones = if args.url.is_empty() { zones(&parts) } else { Vec::new() };
+        let nodes = Vec::from_iter(parts.into_iter().flatten());
         let with_role = |role: &'static str| nodes.iter().filter(move |node| node.role == role);
         let flag = |role, name| with_role(role).next().and_then(|node| node.flag(name));
         let or_found = |given: Vec<String>, found| if given.is_empty() { found } else { given };
@@ -67,6 +70,7 @@ impl Target {
         let path = |role, name| flag(role, name).map(PathBuf::from);
         Ok(Self {
             urls,
+            zones,
             spare_urls: args.spare_url,
             worker_admins,
             admin_token_file: args.admin_token_file.or(path("worker", "--admin-token-file")),
@@ -92,6 +96,23 @@ impl Node {
             rest => rest.strip_prefix('='),
         })
     }
+}
+
+/// One for each cell of each part. A part with no router adds its workers to the one before.
+fn zones(parts: &[Vec<Node>]) -> Vec<Zone> {
+    let mut zones: Vec<Zone> = Vec::new();
+    for nodes in parts.iter().flat_map(|part| part.chunk_by(|a, b| a.cell == b.cell)) {
+        let routers = Vec::from_iter(nodes.iter().filter(|it| it.url.is_some()));
+        if let Some(router) = routers.first() {
+            let first = zones.last().map_or(0, |it| it.routers.end);
+            let region = router.flag("--region").map(String::from);
+            zones.push(Zone { routers: first..first + routers.len(), region, workers: 0 });
+        }
+        if let Some(zone) = zones.last_mut() {
+            zone.workers += nodes.iter().filter(|it| it.role == "worker").count() as u32;
+        }
+    }
+    zones
 }
 
 fn read_nodes(folder: &Path) -> anyhow::Result<Vec<Node>> {

@@ -35,6 +35,7 @@ struct Line {
     hash_ids: Option<Vec<Id>>,
     output_length: Count,
     warmup: Option<bool>,
+    zone: Option<Zone>,
 }
 
 /// Any 64-bit integer, signed or not.
@@ -49,6 +50,19 @@ struct Count(u32);
 #[derive(Deserialize)]
 #[serde(try_from = "Value")]
 struct Milliseconds(Duration);
+
+#[derive(Deserialize)]
+#[serde(try_from = "Value")]
+struct Zone(u16);
+
+impl TryFrom<Value> for Zone {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, String> {
+        let zone = whole(&value).and_then(|zone| zone.try_into().ok());
+        zone.map(Self).ok_or_else(|| format!("`zone` must be a cluster's number, not {value}"))
+    }
+}
 
 impl TryFrom<Value> for Id {
     type Error = String;
@@ -180,7 +194,13 @@ impl Line {
             "`output_length` must be 1 to {MAX_OUTPUT_TOKENS}"
         );
         let tenant = Tenant::new(self.tenant.as_deref().unwrap_or("default"));
-        Ok(Request { at, tenant, segments, output_tokens: self.output_length.0 })
+        Ok(Request {
+            at,
+            tenant,
+            segments,
+            output_tokens: self.output_length.0,
+            zone: self.zone.map(|it| it.0),
+        })
     }
 }
 
@@ -260,6 +280,7 @@ mod tests {
             ("5", "0", "`output_length`"),
             ("hash_ids", "hashes", "expected either"),
             ("}", "", "column"),
+            ("{", r#"{"zone": "eu", "#, "`zone`"),
             ("{", r#"{"warmup": true, "#, "must come first"),
         ] {
             let error = open(format!("{OURS}\n\n{}", MOONCAKE.replace(from, to))).unwrap_err();

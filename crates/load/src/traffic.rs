@@ -8,12 +8,12 @@ use crate::client::Client;
 use crate::conversations::{Conversation, Conversations};
 use crate::measure::{Demand, Ledger, MINIMUM_RUN, Offer, Pins};
 use crate::trace::Trace;
-use crate::workload::{Workload, sessions};
+use crate::zones::{Regions, Workloads};
 use crate::{Fleet, Request, mix, with_notice};
 
 #[derive(Clone)]
 enum Source {
-    Workload(Box<Workload>),
+    Workload(Workloads),
     /// Each replay gives the ids other tokens, so that it finds nothing of itself in the caches.
     Trace {
         trace: Arc<Trace>,
@@ -44,6 +44,7 @@ pub struct Traffic {
     client: Arc<Client>,
     ledger: Ledger,
     fleet: Fleet,
+    regions: Regions,
     shard: Shard,
     duration: Option<Duration>,
     notice: Option<Duration>,
@@ -52,13 +53,24 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new(args: &Args, seed: u64, fleet: Fleet, client: Arc<Client>) -> anyhow::Result<Self> {
+        let (regions, zones) = (Regions::new(&client.zones, fleet), client.zones.len());
         let source = match &args.trace {
             Some(path) => Source::Trace { trace: Trace::open(path)?.into(), disguise: args.seed },
             None if !args.sessions.is_empty() => Source::Sessions { seed },
-            None => Source::Workload(Workload::new(args.workload, fleet, seed).into()),
+            None => Source::Workload(regions.workloads(args.workload, fleet, seed)),
         };
+        if let Source::Trace { trace, .. } = &source
+            && let Some(last) =
+                trace.warm_up.iter().chain(&trace.timed).filter_map(|it| it.zone).max()
+            && (2..=last.into()).contains(&zones)
+        {
+            anyhow::bail!(
+                "the trace has `zone` {last}, but there are only {zones} clusters, from 0"
+            );
+        }
         Ok(Self {
             source,
+            regions,
             client,
             ledger: Ledger::new(&fleet),
             fleet,
@@ -75,7 +87,7 @@ impl Traffic {
     }
 
     fn sessions(&self, seed: u64, each: f64) -> Trace {
-        sessions(each.round() as u32 * self.fleet.workers, self.duration(each), seed)
+        self.regions.sessions(each.round() as u32, self.duration(each), seed)
     }
 
     pub fn default_rate(&self) -> f64 {

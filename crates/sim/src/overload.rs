@@ -69,6 +69,7 @@ fn flood(tokens: u32, seed: u64) -> Vec<Sent> {
         tenant: flooder.clone(),
         segments: vec![Segment { id, tokens }],
         output_tokens: 1,
+        zone: None,
     });
     let (start, mut plan) = (cluster.world.now(), Vec::new());
     for request in workload.step(RATE, RUN).chain(flood) {
@@ -143,7 +144,7 @@ impl Cold {
         self.prompts += 1;
         let (at, tenant) = (Duration::from_secs_f64(after_s), Tenant::new(tenant));
         let segments = vec![Segment { id: self.prompts, tokens }];
-        let request = Request { at, tenant, segments, output_tokens: 1 };
+        let request = Request { at, tenant, segments, output_tokens: 1, zone: None };
         self.cluster.send(self.cluster.world.now() + at, request, None)
     }
 

@@ -30,6 +30,7 @@ use crate::check::Answer;
 use crate::measure::{Ages, StreamAges};
 use crate::spelling::Spelling;
 use crate::target::Target;
+use crate::zones::Zone;
 use crate::{Request, mix};
 
 /// The longest silence that is borne, beyond the time to compute the whole prompt. Routers
@@ -47,6 +48,7 @@ pub type Http<B> = hyper_util::client::legacy::Client<HttpConnector, B>;
 pub struct Client {
     routers: Vec<Router>,
     spares: Vec<Router>,
+    pub zones: Vec<Zone>,
     sent: AtomicU64,
     /// The fields of a body that every request shares, up to the value of `max_tokens`.
     opening: String,
@@ -113,6 +115,7 @@ impl Client {
         Ok(Self {
             routers,
             spares,
+            zones: target.zones.clone(),
             sent: 0.into(),
             opening,
             stream,
@@ -146,7 +149,7 @@ impl Client {
         let mut progress = Progress::default();
         let mut resends = 0;
         let ending = loop {
-            let router = self.pick_router();
+            let router = self.pick_router(request.zone);
             let mut head = post(router.uri.clone(), &account);
             if let Some(id) = &progress.reply.last_event_id {
                 head = head.header("last-event-id", &id[..]);
@@ -185,7 +188,7 @@ impl Client {
         let mut body = vec![format!("{}1,", self.opening).into()];
         self.spelling.prompt(&request.segments, &mut body);
         body.push(Bytes::from_static(b"}"));
-        let router = self.pick_router();
+        let router = self.pick_router(request.zone);
         let (http, uri) = (pool.place(router), format!("{}/prefetch", router.uri).parse());
         let head = post(uri.expect("a path may go on"), &self.accounts.of(&request.tenant));
         let message = head.body(Slices(body.into())).map_err(|error| error.to_string())?;
@@ -200,9 +203,15 @@ impl Client {
     }
 
     /// At random, as a load balancer would, so that no user keeps to one router's memory.
-    fn pick_router(&self) -> &Router {
+    /// If its zone's routers are down, a client turns to its region's, and then to any.
+    fn pick_router(&self, zone: Option<u16>) -> &Router {
         let spin = mix(self.sent.fetch_add(1, Relaxed), 0) as usize;
-        let mut rings = [&self.routers, &self.spares].into_iter().flat_map(|routers| {
+        let own = zone.and_then(|zone| self.zones.get(usize::from(zone)));
+        let (before, after) = self.zones.split_at((spin >> 16) % self.zones.len().max(1));
+        let is_near = |it: &&Zone| own.is_some_and(|own| own.region == it.region);
+        let zones = own.into_iter().chain(after.iter().chain(before).filter(is_near));
+        let nearest = zones.map(|zone| &self.routers[zone.routers.clone()]);
+        let mut rings = nearest.chain([&self.routers[..], &self.spares]).flat_map(|routers| {
             let (before, after) = routers.split_at(spin % routers.len().max(1));
             after.iter().chain(before)
         });

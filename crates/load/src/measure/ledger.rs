@@ -194,6 +194,7 @@ mod tests {
                         .map(|_| Segment { id: rng.u64(..2), tokens: 23 * rng.u32(1..4) })
                         .collect(),
                     output_tokens: 1,
+                    zone: None,
                 };
                 let expected = naive.enter(&request, fleet.fast_tokens() as usize);
                 assert_eq!(ledger.enter(&request), expected, "seed {seed}");

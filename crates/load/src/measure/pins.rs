@@ -73,7 +73,7 @@ mod tests {
         let mut four_seconds = |at, tenant, tokens| {
             let (at, tenant) = (Duration::from_secs(at), Tenant::new(tenant));
             let segments = vec![Segment { id: 1, tokens }];
-            pins.enter(&Request { at, tenant, segments, output_tokens: 201 })
+            pins.enter(&Request { at, tenant, segments, output_tokens: 201, zone: None })
         };
         assert_eq!(four_seconds(0, "a", 100), 400);
         assert_eq!(four_seconds(1, "a", 150), 3 * 50 + 150);

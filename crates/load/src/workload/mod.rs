@@ -90,6 +90,7 @@ impl Workload {
                 tokens: self.filler_tokens(),
             }],
             output_tokens: 1,
+            zone: None,
         }
     }
 
@@ -172,6 +173,7 @@ impl Workload {
                     tokens: self.rng.u32(8_000..=LARGEST_REPOSITORY),
                 }],
                 output_tokens: 16,
+                zone: None,
             },
         })
     }

@@ -209,6 +209,7 @@ impl Population {
             segments: [&[team.system_prompt], &session.files[..], &[session.history, tail]]
                 .concat(),
             output_tokens: self.shape.answer.draw(&mut self.rng),
+            zone: None,
         }
     }
 }

@@ -42,6 +42,7 @@ pub fn sessions(count: u32, duration: Duration, seed: u64) -> Trace {
             tenant: tenant.clone(),
             segments: vec![tools, history],
             output_tokens,
+            zone: None,
         };
         let mut last = None;
         for (at, history, answer) in turns(rng).take_while(|turn| turn.0 < duration.as_secs_f64()) {

@@ -163,8 +163,10 @@ impl Schedule {
         self.closed_loop = (160, 16);
         for _ in 0..self.closed_loop.0 {
             let segments = vec![Segment { id: rng.u64(..), tokens: rng.u32(1..200) }];
-            self.requests
-                .push((Request { at, tenant: tenant.clone(), segments, output_tokens: 1 }, None));
+            self.requests.push((
+                Request { at, tenant: tenant.clone(), segments, output_tokens: 1, zone: None },
+                None,
+            ));
         }
     }
 
@@ -191,6 +193,7 @@ impl Schedule {
                 tenant: Tenant::new(tenant),
                 segments: segments.clone(),
                 output_tokens: 1,
+                zone: None,
             }));
         }
         let mut at = Duration::ZERO;

@@ -48,7 +48,7 @@ impl Crowd {
     pub fn first_request(&self, tenant: u32) -> Request {
         let prefix = (self.prefix > 0).then_some(Segment { id: 0, tokens: self.prefix });
         let (tenant, segments) = (self.tenant(tenant), Vec::from_iter(prefix));
-        Request { at: Duration::ZERO, tenant, segments, output_tokens: self.answer }
+        Request { at: Duration::ZERO, tenant, segments, output_tokens: self.answer, zone: None }
     }
 
     fn mean_tokens(&self) -> f64 {
