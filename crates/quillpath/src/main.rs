@@ -1,5 +1,6 @@
 //! The `quillpath` command.
 
+mod cell;
 mod cli;
 mod client;
 mod demo;

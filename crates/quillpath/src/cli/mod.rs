@@ -12,7 +12,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
-use crate::{demo, names, process, share, status, tenant, up, usage};
+use crate::{cell, demo, names, process, share, status, tenant, up, usage};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -62,6 +62,9 @@ Example:
     /// Sum request logs by tenant, key, model and day
     #[command(after_help = usage::EXAMPLES)]
     Usage(usage::Args),
+    /// Drain a cell, fill it again, or forget it
+    #[command(subcommand, after_help = cell::EXAMPLES)]
+    Cell(cell::Command),
     /// Delete one tenant's blocks from every tier and memo, disk included
     #[command(after_help = names::PURGE_EXAMPLES)]
     Purge(names::PurgeArgs),
@@ -120,6 +123,7 @@ impl Command {
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Tenant(command) => process::on_one_thread(tenant::run(command)),
             Self::Usage(args) => usage::run(&args),
+            Self::Cell(command) => process::on_one_thread(cell::run(command)),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
             Self::Share(args) => process::on_one_thread(share::run(args)),

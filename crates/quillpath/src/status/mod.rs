@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use quillpath_router::monitor::Level;
 
 use self::leftovers::leftovers;
-use self::report::Report;
+use self::report::{Reports, cell_of};
 use crate::client::{RouterArgs, router_status};
 use crate::up::engines;
 
@@ -44,11 +44,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             Err(error) => problems.push(format!("{error:#}")),
         }
     }
-    // Every router describes the whole cluster, so one report is enough.
-    let worst = statuses.iter().rev().max_by_key(|status| status.health.level);
+    // Every router describes its whole cell, so one report on each is enough.
+    let cells = statuses.chunk_by(|a, b| cell_of(a) == cell_of(b));
+    let worst =
+        Vec::from_iter(cells.filter_map(|it| it.iter().rev().max_by_key(|it| it.health.level)));
     let mut lines: Vec<_> = match args.json {
         true => statuses.iter().map(serde_json::to_string).collect::<Result<_, _>>()?,
-        false => Vec::from_iter(worst.map(|status| Report(status).to_string())),
+        false => Vec::from_iter((!worst.is_empty()).then(|| Reports(&worst).to_string())),
     };
     if let Some(dir) = args.routers.dir.as_deref().filter(|_| !args.json) {
         lines.extend(engines::not_joined(&client, dir).await);
@@ -66,7 +68,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let bad =
         BTreeSet::from_iter(all.filter(|it| it.tenants_file.fault.is_some()).map(|it| &it.name));
     problems.extend(bad.iter().map(|name| format!("{name} has a bad tenants file")));
-    if worst.is_some_and(|status| status.health.level == Level::Outage) {
+    if worst.iter().any(|status| status.health.level == Level::Outage) {
         problems.push("the cluster has an outage".into());
     }
     ensure!(problems.is_empty(), "{}", problems.join("\n       "));

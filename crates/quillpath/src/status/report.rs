@@ -15,7 +15,37 @@ use crate::table::write_rows;
 const NODE_ROWS: usize = 20;
 const BUSIEST_ROWS: usize = 3;
 
-pub struct Report<'a>(pub &'a Status);
+/// One of each cell that was asked, and then the fleet as the first of them sees it.
+pub struct Reports<'a>(pub &'a [&'a Status]);
+
+impl Display for Reports<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (number, status) in self.0.iter().enumerate() {
+            if let Some(cell) = cell_of(status) {
+                f.write_str(if number == 0 { "" } else { "\n" })?;
+                line(f, "", format!("== Cell {cell} =="))?;
+            }
+            Report(status).fmt(f)?;
+        }
+        let rows = self.0.iter().take(1).flat_map(|status| &status.cells).map(|cell| {
+            [
+                cell.name.to_string(),
+                cell.region.as_deref().unwrap_or("-").into(),
+                crate::cell::words(cell.state),
+                cell.routers.len().to_string(),
+                cell.workers.to_string(),
+                format!("{:.0}%", 100.0 * cell.fill),
+            ]
+        });
+        write_table(f, ["Cell", "Region", "State", "Routers", "Workers", "Filled"], rows)
+    }
+}
+
+pub fn cell_of(status: &Status) -> Option<&str> {
+    status.cells.iter().find(|cell| cell.own).map(|cell| &*cell.name)
+}
+
+struct Report<'a>(&'a Status);
 
 impl Display for Report<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

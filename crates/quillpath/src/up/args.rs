@@ -16,6 +16,9 @@ Examples:
   A cluster of stand-ins, with clients on port 8000 and the live page on 8001:
     quillpath up --dir cluster --routers 2 --workers 8 --stores 2 --profile light
 
+  Three cells in two regions, with clients on ports 8000, 8003 and 8006:
+    quillpath up --dir fleet --cells eu/a,eu/b,us/c --profile light
+
   A router and a store on host a, then 100 workers on host b, with the secrets that a made:
     quillpath up --dir cluster --workers 0 --advertise a --tenants tenants.toml
     quillpath up --dir cluster --routers 0 --stores 0 --workers 100 --advertise b --join a:8002 \\
@@ -79,8 +82,8 @@ pub struct Args {
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub blocks_per_worker: u32,
 
-    /// Capacity of these stores together, in blocks [default: 32 times the workers' fast memory, or
-    /// as many as fit in half the free disk and half the memory if that is less]
+    /// Capacity of these stores together, in blocks [default: 32 times the workers' fast memory for
+    /// each copy, or as many as fit in half the free disk and half the memory if that is less]
     #[arg(long, value_name = "B", value_parser = value_parser!(u64).range(1..1 << 48))]
     pub store_blocks: Option<u64>,
 
@@ -121,11 +124,25 @@ pub struct Args {
 
     #[command(flatten)]
     pub hosts: HostArgs,
+
+    /// Start a cell for each of these names, such as a,b or eu/a,eu/b,us/c. The counts and sizes
+    /// above are then each cell's
+    #[arg(long, value_name = "[REGION/]NAME", value_delimiter = ',', help_heading = "Cells")]
+    #[arg(conflicts_with_all = ["cell", "region", "engines", "join"])]
+    pub cells: Vec<super::cells::CellName>,
+
+    #[command(flatten)]
+    pub place: quillpath_cells::CellArgs,
 }
 
 impl Args {
     pub(super) fn bridges(&self) -> u16 {
         (!self.engines.is_empty()).into()
+    }
+
+    /// How many clusters share this host's disk and memory.
+    pub(super) fn clusters(&self) -> u64 {
+        self.cells.len().max(1) as u64
     }
 
     /// What the nodes' names begin with.

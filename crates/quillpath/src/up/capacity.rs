@@ -48,10 +48,11 @@ pub fn blocks_per_store(args: &Args, disk: u64) -> anyhow::Result<u64> {
         // The workers are on other hosts, so their memory is unknown.
         0 => u64::MAX,
         workers => {
-            (TIMES_FAST_MEMORY * workers * u64::from(args.blocks_per_worker)).div_ceil(stores)
+            let once = TIMES_FAST_MEMORY * workers * u64::from(args.blocks_per_worker);
+            (once * stores.min(args.copies.store_copies.into())).div_ceil(stores)
         }
     };
-    let memory = host::memory_bytes() as u64;
+    let memory = host::memory_bytes() as u64 / args.clusters();
     Ok(wanted.min(store::default_blocks(disk / stores, memory / stores, &model)?))
 }
 

@@ -37,6 +37,8 @@ impl Role {
 pub struct Node {
     pub role: Role,
     pub name: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cell: Option<String>,
     pub pid: u32,
     pub argv: Vec<String>,
     /// Where a router serves clients.
@@ -136,7 +138,7 @@ impl Folder {
 
     /// Fails if nodes whose names have another prefix have kept data here. No node would open it,
     /// so their blocks would outlast a purge, and their ledgers would not hear of it.
-    pub fn check_prefix(&self, prefix: &str) -> anyhow::Result<()> {
+    pub fn check_prefixes(&self, prefixes: &[String]) -> anyhow::Result<()> {
         let mut orphans = Vec::new();
         for (role, parent) in [(Role::Router, self.router("")), (Role::Store, self.stores())] {
             for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
@@ -144,7 +146,7 @@ impl Folder {
                 let unnumbered = name.trim_end_matches(|it: char| it.is_ascii_digit());
                 let theirs = unnumbered.strip_suffix(&format!("{}-", role.as_str()));
                 let has_data = fs::read_dir(entry.path()).is_ok_and(|mut it| it.next().is_some());
-                if has_data && theirs.is_some_and(|theirs| theirs != prefix) {
+                if has_data && theirs.is_some_and(|theirs| prefixes.iter().all(|it| it != theirs)) {
                     orphans.push(entry.path().display().to_string());
                 }
             }
@@ -153,7 +155,8 @@ impl Folder {
         ensure!(
             orphans.is_empty(),
             "--dir holds the data of nodes with other names, which no purge would reach: {}. \
-             Keep their --advertise or --name-prefix, use another --dir, or delete those folders",
+             Keep their --advertise, --cells or --name-prefix, use another --dir, or delete those \
+             folders",
             orphans.join(", ")
         );
         Ok(())

@@ -2,6 +2,7 @@
 
 mod args;
 mod capacity;
+mod cells;
 mod children;
 pub mod engines;
 mod folder;
@@ -77,18 +78,21 @@ impl Cluster {
     /// If it fails or is cancelled, no node is left running.
     pub async fn start(args: &Args) -> anyhow::Result<Self> {
         check(args)?;
+        let mut clusters = cells::split(args)?;
         let client = AdminClient::new(args.hosts.admin_token_file.as_deref())?;
         let folder = Folder::open(&args.dir)?;
-        let stores = args.stores.max(folder.stores_with_data(&args.prefix()));
-        if stores > args.stores {
-            tracing::warn!(
-                "starting {stores} stores, since no purge would reach the blocks of one that is left \
-                 out. To have fewer, delete the last folders in {}",
-                folder.stores().display()
-            );
+        for cluster in &mut clusters {
+            cluster.stores = args.stores.max(folder.stores_with_data(&cluster.prefix()));
+            if cluster.stores > args.stores {
+                tracing::warn!(
+                    "starting {} stores, since no purge would reach the blocks of one that is left \
+                     out. To have fewer, delete the last folders in {}",
+                    cluster.stores,
+                    folder.stores().display()
+                );
+            }
         }
-        let (mut nodes, ports) =
-            plan::plan(&Args { stores, ..args.clone() }, args.stores, &folder)?;
+        let (mut nodes, ports) = plan::plan(&clusters, args.stores, &folder)?;
         for alike in nodes.chunk_by_mut(|a, b| a.role == b.role) {
             // Only the parsed flags tell whether --router-arg or a variable has asked for TLS.
             if let Command::Router(router) = parse_command_line(&alike[0])?
@@ -126,7 +130,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Routers first, then stores, then workers or the bridge.
+    /// Cell by cell: routers first, then stores, then workers or the bridge.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
@@ -180,6 +184,13 @@ fn check(args: &Args) -> anyhow::Result<()> {
     ensure!(
         args.workers == 0 || hosts.join.is_empty() || hosts.block_secret_file.is_some(),
         "workers that --join need the --block-secret-file of the cluster's other workers"
+    );
+    ensure!(
+        args.stores == 0
+            || args.stores >= args.copies.store_copies.into()
+            || hosts.advertise.is_some(),
+        "--store-copies {} needs as many --stores",
+        args.copies.store_copies
     );
     ensure!(args.workers == 0 || args.engines.is_empty(), "--engines starts no --workers");
     hosts.admin_token_file.as_deref().map(admin::read_token).transpose()?;

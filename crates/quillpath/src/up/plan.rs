@@ -14,16 +14,40 @@ use crate::cli::{Cli, absolute};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
-/// The nodes to start, routers first, and the claim on their ports. Only the first `asked_stores`
-/// were asked for.
-pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> {
-    let outside = Interface::for_other_hosts(args);
+/// The nodes of each of the clusters, routers first, and the claim on their ports. Only the first
+/// `asked_stores` of each were asked for.
+pub fn plan(
+    clusters: &[Args],
+    asked_stores: u16,
+    folder: &Folder,
+) -> anyhow::Result<(Vec<Node>, Ports)> {
+    let outside = Interface::for_other_hosts(&clusters[0]);
     let mut claim = Ports::new(outside.ip);
-    let ports = take_ports(args, &mut claim)?;
-    let ours = ports.chunks(3).take(args.routers.into()).map(|ports| outside.reach(ports[2]));
+    let (for_routers, for_others) = take_ports(clusters, &mut claim)?;
+    folder.check_prefixes(&Vec::from_iter(clusters.iter().map(Args::prefix)))?;
+    let (mut nodes, mut for_others) = (Vec::new(), for_others.into_iter());
+    let each = for_routers.len() / clusters.len();
+    for (number, mut args) in clusters.iter().cloned().enumerate() {
+        let ours = &for_routers[number * each..][..each];
+        let theirs = for_routers.chunks(3).map(|ports| ports[2]).filter(|it| !ours.contains(it));
+        args.place.cell_peers.extend(theirs.map(|port| outside.reach(port)));
+        nodes.extend(plan_cluster(&args, asked_stores, folder, ours, &mut for_others)?);
+    }
+    Ok((nodes, claim))
+}
+
+fn plan_cluster(
+    args: &Args,
+    asked_stores: u16,
+    folder: &Folder,
+    for_routers: &[u16],
+    for_others: impl Iterator<Item = u16>,
+) -> anyhow::Result<Vec<Node>> {
+    let outside = Interface::for_other_hosts(args);
+    let ours = for_routers.chunks(3).map(|ports| outside.reach(ports[2]));
     let mut routers = args.hosts.join.clone();
     routers.extend(ours.filter(|address| !args.hosts.join.contains(address)));
-    let mut ports = ports.into_iter();
+    let mut ports = for_routers.iter().copied().chain(for_others);
     let mut port = || ports.next().expect("a port was taken for every listener");
 
     // Whatever cannot tell who is calling stays on loopback.
@@ -33,7 +57,6 @@ pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(
 
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let prefix = args.prefix();
-    folder.check_prefix(&prefix)?;
     let mut nodes = Vec::new();
 
     let counts = [
@@ -84,6 +107,7 @@ pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(
             argv.extend(from_variables.into_iter().filter(|it| !is_size(it)));
             nodes.push(Node {
                 role,
+                cell: args.place.cell.clone(),
                 pid: 0,
                 argv,
                 url: http.map(|port| clients.url(port)),
@@ -95,18 +119,20 @@ pub fn plan(args: &Args, asked_stores: u16, folder: &Folder) -> anyhow::Result<(
             });
         }
     }
-    Ok((nodes, claim))
+    Ok(nodes)
 }
 
-/// Three ports for each router, then two for each other node.
-fn take_ports(args: &Args, claim: &mut Ports) -> anyhow::Result<Vec<u16>> {
-    let for_routers = 3 * usize::from(args.routers);
-    let for_others =
-        2 * (usize::from(args.workers) + usize::from(args.stores) + usize::from(args.bridges()));
+/// Three ports for each router, and two for each other node.
+fn take_ports(clusters: &[Args], claim: &mut Ports) -> anyhow::Result<(Vec<u16>, Vec<u16>)> {
+    let args = &clusters[0];
+    let for_routers = 3 * usize::from(args.routers) * clusters.len();
+    let others = clusters.iter().flat_map(|it| [it.workers, it.stores, it.bridges()]);
+    let for_others = 2 * others.map(usize::from).sum::<usize>();
     let mut ports = if args.port == 0 { Vec::new() } else { claim.fix(args.port, for_routers)? };
     let range = args.hosts.port_range.clone().unwrap_or_else(ports::default_range);
     ports.extend(claim.pick(range, for_routers + for_others - ports.len())?);
-    Ok(ports)
+    let others = ports.split_off(for_routers);
+    Ok((ports, others))
 }
 
 /// The flag for the size of a store that was `asked` for, and that for one which only has data here.
@@ -163,6 +189,7 @@ fn role_flags(
             args.model_alias.iter().for_each(|alias| argv.flag("model-alias", alias));
             argv.flag("max-wait-s", args.clients.max_wait_s);
             args.clients.allow_origin.iter().for_each(|it| argv.flag("allow-origin", it));
+            argv.0.extend(args.place.flags());
             &args.router_arg
         }
         Role::Worker => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use quillpath_bridge::Standing;
+use quillpath_cells::CellState;
 use quillpath_load::AdminClient;
 use quillpath_router::admin::Redefine;
 use tokio::time::{Instant, sleep};
@@ -29,6 +30,26 @@ pub async fn wait(
 ) -> anyhow::Result<Vec<Standing>> {
     let began = Instant::now();
     let mut watch = Watch { began, limit, next_warning: began + WARNING_INTERVAL };
+    let (mut engines, mut cells) = (Vec::new(), Vec::new());
+    for cluster in nodes.chunk_by(|a, b| a.cell == b.cell) {
+        engines.extend(wait_for_cluster(cluster, client, &mut watch, defines).await?);
+        cells.extend(cluster[0].cell.as_deref());
+    }
+    let has_workers = nodes.iter().any(|node| node.role == Role::Worker);
+    for router in
+        nodes.iter().filter(|it| it.role == Role::Router && has_workers && cells.len() > 1)
+    {
+        watch.until(router, || check_cells(router, &cells, client)).await?;
+    }
+    Ok(engines)
+}
+
+async fn wait_for_cluster(
+    nodes: &[Node],
+    client: &AdminClient,
+    watch: &mut Watch,
+    defines: bool,
+) -> anyhow::Result<Vec<Standing>> {
     let (routers, holders): (Vec<_>, Vec<_>) = nodes.iter().partition(|n| n.role == Role::Router);
     let worker = holders.iter().find(|node| node.role == Role::Worker);
     if let Some((router, worker)) = routers.first().zip(worker).filter(|_| defines) {
@@ -42,7 +63,7 @@ pub async fn wait(
     }
     let bridge = holders.iter().find(|node| node.role == Role::Bridge);
     let engines = match bridge {
-        Some(bridge) => engines::wait(client, bridge, limit).await?,
+        Some(bridge) => engines::wait(client, bridge, watch.limit).await?,
         None => Vec::new(),
     };
     let others = holders.iter().filter(|node| node.role != Role::Bridge).map(|node| &*node.name);
@@ -97,6 +118,15 @@ async fn check(node: &Node, holders: &[&str], client: &AdminClient) -> anyhow::R
         }
     }
     Ok(())
+}
+
+async fn check_cells(router: &Node, cells: &[&str], client: &AdminClient) -> anyhow::Result<()> {
+    let mut seen = router_status(client, &router.admin).await?.cells;
+    seen.retain(|it| it.state != CellState::Down && it.trouble().is_none());
+    match cells.iter().find(|cell| seen.iter().all(|it| *it.name != ***cell)) {
+        Some(missing) => bail!("it sends no requests to the cell {missing}"),
+        None => Ok(()),
+    }
 }
 
 /// A bridge is ready a moment before routers hear that its engine has passed its trial.
