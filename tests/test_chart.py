@@ -29,7 +29,7 @@ EVERYTHING = {
         "args": ["--max-wait-s=60"],
         "pod": {"labels": {"team": "ml"}, "nodeSelector": {"disk": "ssd"}},
     },
-    "stores": {"replicas": 2, "size": "2Ti", "storageClass": "fast"},
+    "stores": {"replicas": 2, "copies": 2, "size": "2Ti", "storageClass": "fast"},
     "plugin": {"enabled": True, "model": "Qwen/Qwen3-8B", "args": ["--tool-call-parser", "hermes"]},
     "serviceMonitor": {"enabled": True, "labels": {"release": "prometheus"}},
     "httpRoute": {"enabled": True, "parentRefs": [{"name": "edge"}], "hostnames": ["llm.example"]},
@@ -42,6 +42,9 @@ EVERYTHING = {
             {"name": "vllm", "model": "coder", "minReplicas": 1, "maxReplicas": 4},
         ],
     },
+}
+CELL = {
+    "cell": {"name": "a", "region": "eu", "zone": "eu-1a", "peers": ["b:8002"], "copies": True},
 }
 
 
@@ -66,13 +69,26 @@ def test_the_chart_is_this_releases_and_passes_helms_lint():
 
 def test_the_program_has_every_flag_and_variable_that_its_containers_are_given():
     values = EVERYTHING | OWN_SECRETS | {"secrets": OWN_SECRETS["secrets"] | {"linkTls": "tls"}}
-    for pod in pods(render(values)).values():
+    for pod in pods(render(values | CELL)).values():
         (container,) = pod["spec"]["containers"]
         role, *given = flags(container)
         variables = (it["name"].removeprefix("QUILLPATH_") for it in container["env"])
         given += ["--" + it.lower().replace("_", "-") for it in variables]
         usage = subprocess.check_output([binary(), role, "-h"], text=True)
         assert set(given) <= set(re.findall(r"(?m)^ +(--[-a-z]+)", usage))
+
+
+def test_a_cell_keeps_to_its_zone_and_its_copies_to_different_nodes():
+    specs = [it["spec"] for it in pods(render(EVERYTHING | OWN_SECRETS | CELL)).values()]
+    assert all(it["nodeSelector"]["topology.kubernetes.io/zone"] == "eu-1a" for it in specs)
+    by_role = {it["containers"][0]["name"]: it for it in specs}
+    assert by_role["router"]["nodeSelector"]["disk"] == "ssd"
+    wanted = {"--cell": "a", "--region": "eu", "--cell-peers": "b:8002", "--cell-copies": ""}
+    assert wanted.items() <= flags(by_role["router"]["containers"][0]).items()
+    assert flags(by_role["store"]["containers"][0])["--store-copies"] == "2"
+    assert by_role["store"]["affinity"]["podAntiAffinity"]
+    with pytest.raises(Refused, match="the same in every cell"):
+        render(CELL)
 
 
 def test_every_pod_has_a_budget_and_the_time_to_finish_its_work():

@@ -40,6 +40,14 @@ secrets:
   store: "" # With the output of `quillpath store-secret` as cluster.secret. Otherwise stores derive it
   linkTls: "" # With tls.crt, tls.key and ca.crt for the DNS name "quillpath", to encrypt links
 
+# Makes this release one cell of a fleet. All cells need the same secrets and tenants.
+cell:
+  name: ""
+  region: ""
+  zone: "" # Keeps the pods on nodes with this topology.kubernetes.io/zone
+  peers: [] # Such as b-quillpath-routers.NAMESPACE.svc:8002
+  copies: false # Copy each conversation's blocks to the cell that would take it over
+
 # How long a router, a bridge or a plug-in's engine lets open answers finish.
 drainSeconds: 300
 
@@ -67,6 +75,7 @@ stores:
   size: 100Gi # Of each one's volume
   storageClass: ""
   bytes: "" # Such as 500GB. The default is a little under nine tenths of the size
+  copies: 1 # How many keep each block. With more than 1, each store needs a node of its own
   handoverSeconds: 20 # For copying blocks to the other stores before one stops
   args: []
   resources:

@@ -75,7 +75,11 @@ spec:
       labelSelector:
         matchLabels:
           {{- include "quillpath.selector" (list .root .component) | nindent 10 }}
-  {{- with omit .pod "labels" "annotations" }}
+  {{- $place := dict }}
+  {{- with (.root.Values.cell).zone }}
+  {{- $place = dict "nodeSelector" (dict "topology.kubernetes.io/zone" .) }}
+  {{- end }}
+  {{- with merge (omit (deepCopy .pod) "labels" "annotations") $place }}
   {{- toYaml . | nindent 2 }}
   {{- end }}
 {{- end }}

@@ -43,6 +43,20 @@
 {{- end }}
 {{- end }}
 
+{{- with .Values.cell }}
+{{- if and (not .name) (or .region .peers .copies) }}
+{{- fail "cell.region, cell.peers and cell.copies need cell.name." }}
+{{- end }}
+{{- if and .name (not (and $.Values.secrets.cluster $.Values.tenants.existingSecret)) }}
+{{- fail "cell.name needs secrets.cluster and tenants.existingSecret, which must be the same in every cell." }}
+{{- end }}
+{{- if and .copies $.Values.plugin.enabled (not $.Values.secrets.block) }}
+{{- fail "cell.copies needs secrets.block, which must be the same in every cell." }}
+{{- end }}
+{{- end }}
+{{- if gt (int .Values.stores.copies) (max 1 .Values.stores.replicas | int) }}
+{{- fail "stores.copies needs as many stores.replicas." }}
+{{- end }}
 {{- if and .Values.secrets.store (not .Values.secrets.cluster) }}
 {{- fail "secrets.store needs secrets.cluster, from which it was made." }}
 {{- end }}

@@ -4,6 +4,16 @@
   (print "--join=" (include "quillpath.routers" .))
   (print "--index-memory-mib=" (int $values.indexMiB))
   (print "--drain-s=" (int .Values.drainSeconds)) }}
+{{- with .Values.cell }}
+{{- range $flag, $value := dict "cell" .name "region" .region "cell-peers" (join "," .peers) }}
+{{- if $value }}
+{{- $args = append $args (printf "--%s=%s" $flag $value) }}
+{{- end }}
+{{- end }}
+{{- if .copies }}
+{{- $args = append $args "--cell-copies" }}
+{{- end }}
+{{- end }}
 {{- range $number, $it := $values.tokenizers }}
 {{- $args = append $args (printf "--model-tokenizer=%s=%s" $it.model (printf "/tokenizers/%d/%s" $number ($it.subPath | default "") | clean)) }}
 {{- end }}

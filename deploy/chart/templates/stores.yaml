@@ -6,6 +6,13 @@
 {{- $args := list "store" (print "--routers=" (include "quillpath.routers" .)) "--data=/data/blocks"
   (print "--store-bytes=" $bytes)
   (print "--handover-s=" (int $values.handoverSeconds)) }}
+{{- $pod := deepCopy $values.pod }}
+{{- if gt (int $values.copies) 1 }}
+{{- $args = append $args (print "--store-copies=" (int $values.copies)) }}
+{{- /* A store knows machines by their addresses, and every pod has its own. */}}
+{{- $apart := dict "topologyKey" "kubernetes.io/hostname" "labelSelector" (dict "matchLabels" (include "quillpath.selector" (list . "store") | fromYaml)) }}
+{{- $pod = merge $pod (dict "affinity" (dict "podAntiAffinity" (dict "requiredDuringSchedulingIgnoredDuringExecution" (list $apart)))) }}
+{{- end }}
 {{- $derives := not .Values.secrets.store }}
 # A store's name decides which blocks it holds, so it keeps its name along with its disk.
 apiVersion: apps/v1
@@ -22,7 +29,7 @@ spec:
     matchLabels:
       {{- include "quillpath.selector" (list . "store") | nindent 6 }}
   template:
-    {{- include "quillpath.pod" (dict "root" . "component" "store" "pod" $values.pod "grace" (add $values.handoverSeconds 20)) | nindent 4 }}
+    {{- include "quillpath.pod" (dict "root" . "component" "store" "pod" $pod "grace" (add $values.handoverSeconds 20)) | nindent 4 }}
       {{- if $derives }}
       # The store's own container gets only the part of the secret that admits no worker.
       initContainers:
