@@ -468,3 +468,11 @@ def test_a_load_report_says_that_its_search_sustained_no_rate(page, tmp_path):
         assert quillpath("load", *flags, "--rate", 300, "--report", report).returncode == 0
     page.goto(report.as_uri())
     expect(page.locator("body")).to_contain_text("none of the rates that were tried")
+
+
+def test_it_lists_the_cells_and_marks_a_lost_one(page, world):
+    world.start("ab")
+    page.goto(world["a"].admin)
+    expect(page.locator("#cells")).to_contain_text("a (this one)")
+    world.kill("b")
+    expect(page.locator("#cells .bad")).to_have_text("lost")

@@ -59,6 +59,7 @@ def parse_options() -> argparse.Namespace:
     add("--rate", help="start the search with a whole step at this rate")
     add("--no-search", action="store_true", help="only run --rate, which may be a list: 400,700")
     add("--kill", type=float, metavar="SHARE", help="kill so many workers, 20 s into one --rate")
+    add("--lose", metavar="PREFIX", help="the same for the nodes whose names begin so")
     add("--binary", nargs="+", help="the programs under test (default: this checkout's)")
     add("--parallel", type=int, default=1, help="how many clusters to run side by side")
     add("--up", default="", help="more flags for `quillpath up`, as in --up='--store-blocks 9'")
@@ -66,8 +67,8 @@ def parse_options() -> argparse.Namespace:
     add("--out", type=Path, help="keep each run's JSON and HTML reports in this folder")
     options = parser.parse_args()
     level = options.rate or options.sessions or (options.trace and "its own pace")
-    if options.kill and not (options.no_search and level and "," not in level):
-        parser.error("--kill needs --no-search, and one --rate, one --sessions or a --trace")
+    if (options.kill or options.lose) and not (options.no_search and level and "," not in level):
+        parser.error("a kill needs --no-search, and one --rate, one --sessions or a --trace")
     small = options.quick or options.profile == "full"
     options.blocks_per_worker = options.blocks_per_worker or (50_000 if small else 200_000)
     options.workers = options.workers or (8 if options.quick else 24)
@@ -122,6 +123,9 @@ def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
         argv = [*load, "--cluster", str(running.folder), *shlex.split(options.load)]
         if options.kill:
             argv += prepare_kill(argv, running.workers[: math.ceil(options.kill * options.workers)])
+        elif options.lose:
+            lost = [node for node in running.nodes if node.name.startswith(options.lose)]
+            argv += prepare_kill(argv, lost or sys.exit("--lose matches no node"))
         pipe = subprocess.PIPE
         with subprocess.Popen(argv, stdout=pipe, stderr=subprocess.STDOUT, text=True) as client:
             report, last_line = None, ""
@@ -138,7 +142,7 @@ def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
         (options.out / f"{case.label}.json").write_text(json.dumps(report))
     for step in report["steps"]:
         timeline = step.pop("timeline")
-        if options.kill:
+        if options.kill or options.lose:
             step["recovery_s"] = recovery_seconds(timeline)
     return {**result, **report}
 

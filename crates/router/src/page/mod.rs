@@ -5,7 +5,7 @@ use axum::http::header;
 use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("page.css")),
     ("/page.js", SCRIPT, include_str!("page.js")),
@@ -13,6 +13,7 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/traffic.js", SCRIPT, include_str!("traffic.js")),
     ("/nodes.js", SCRIPT, include_str!("nodes.js")),
     ("/versions.js", SCRIPT, include_str!("versions.js")),
+    ("/cells.js", SCRIPT, include_str!("cells.js")),
     ("/explain.js", SCRIPT, include_str!("explain.js")),
 ];
 

@@ -1,5 +1,6 @@
 // The live page: asks the router for its status every second, and hands it to the panels.
 
+import { showCells } from "./cells.js";
 import { $, clock, element, fill, suggest } from "./draw.js";
 import { explain } from "./explain.js";
 import { showNodes } from "./nodes.js";
@@ -52,12 +53,14 @@ function show() {
   if (!status) return;
   $("advice").hidden = !status.advice;
   fill("advice", `To gain most: ${status.advice}`);
-  fill("about", `The whole cluster in the 10 s to ${clock(status.time)}, seen from ${status.name} · version ${status.version}`);
+  const cell = status.cells.find((it) => it.own);
+  fill("about", `The ${cell ? `cell ${cell.name}` : "whole cluster"} in the 10 s to ${clock(status.time)}, seen from ${status.name} · version ${status.version}`);
   suggest("model", status.models);
   $("model-field").hidden = status.models.length < 2;
   showTraffic(status);
   showNodes(status);
   showVersions(status);
+  showCells(status);
 }
 
 async function refresh() {
