@@ -50,7 +50,9 @@ def test_load_sends_each_line_of_a_trace_to_its_zone(tmp_path):
         return quillpath("load", "--cluster", fleet.folder, "--trace", tmp_path / "trace")
 
     def blocks(worker):
-        return float(re.search(r"(?m)^quillpath_worker_blocks (.*)", worker.call("/metrics").text)[1])
+        return float(
+            re.search(r"(?m)^quillpath_worker_blocks (.*)", worker.call("/metrics").text)[1]
+        )
 
     with up(*FLAGS) as fleet:
         assert replay([0, 1, 1] + [2] * 7).returncode == 0

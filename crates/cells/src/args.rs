@@ -25,6 +25,13 @@ pub struct CellArgs {
     /// How long the cell takes to fill when it joins a fleet that is in use, and to drain
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     pub cell_ramp_s: u32,
+
+    /// Have the stores copy each conversation's blocks to the cell that would take it over
+    // A lost cell's conversations then stay warm. It is off because paid links between zones cost
+    // far more than computing again, and it doubles the disk. Turn it on where such links are free.
+    // See journal/copies.md.
+    #[arg(long)]
+    pub cell_copies: bool,
 }
 
 impl CellArgs {
@@ -38,6 +45,6 @@ impl CellArgs {
             ("cell-ramp-s", self.cell.as_ref().map(|_| self.cell_ramp_s.to_string())),
         ];
         let given = values.into_iter().filter_map(|(name, it)| Some([format!("--{name}"), it?]));
-        given.flatten().collect()
+        given.flatten().chain(self.cell_copies.then(|| "--cell-copies".into())).collect()
     }
 }

@@ -4,6 +4,7 @@
 //! rest keeps the links between routers, and carries requests and news over them.
 
 mod args;
+mod copies;
 mod dialling;
 mod homes;
 mod limits;
@@ -75,6 +76,8 @@ pub struct Cells {
     heat: Mutex<Heat>,
     places: Mutex<Places>,
     accounts: Accounts,
+    /// Absent without `--cell-copies`.
+    to_copy: Option<Mutex<copies::Gathered>>,
     /// In the clock's nanoseconds. It lapses by itself if the router stands still.
     informed_until: AtomicU64,
     was_used: AtomicBool,
@@ -112,6 +115,7 @@ impl Cells {
             heat: Heat::new(clock::now()).into(),
             places: Mutex::default(),
             accounts: Accounts::new(),
+            to_copy: args.cell_copies.then(Mutex::default),
             informed_until: AtomicU64::new(0),
             was_used: AtomicBool::new(false),
             guests: TaskTracker::new(),
@@ -138,6 +142,7 @@ impl Cells {
         }
         tokio::spawn(self.clone().keep_reviewing(survey));
         tokio::spawn(self.clone().keep_view());
+        tokio::spawn(self.clone().keep_copying());
         tokio::spawn(self.clone().keep_saved());
     }
 

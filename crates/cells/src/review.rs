@@ -84,7 +84,9 @@ impl State {
         }
         let mut helm = Helm::new(Duration::from_secs(args.cell_ramp_s.into()));
         saved.drained.into_iter().for_each(|course| helm.hear(now, course));
-        let profile = CellProfile { router: me.clone(), models: vec![], reaches: vec![] }.into();
+        let profile =
+            CellProfile { router: me.clone(), models: vec![], reaches: vec![], stores: vec![] }
+                .into();
         let (dialled, pulse, last_heard, logged, used_at) = Default::default();
         let (reviewed_at, woke_at) = (now, Some(now));
         Self {
@@ -114,6 +116,7 @@ impl Cells {
     }
 
     fn review(&self, survey: Survey, siblings: Vec<Arc<str>>) {
+        let stores = self.directory.stores();
         let (state, now) = (&mut *self.state.lock(), clock::now());
         if now - std::mem::replace(&mut state.reviewed_at, now) >= SILENCE {
             state.woke_at = Some(now);
@@ -128,7 +131,7 @@ impl Cells {
 
         let (models, queues) = survey.models.into_iter().unzip();
         let reaches = state.peers.live().map(|it| it.profile.router.clone()).collect();
-        let profile = CellProfile { router: self.me.clone(), models, reaches };
+        let profile = CellProfile { router: self.me.clone(), models, reaches, stores };
         if *state.profile != profile {
             state.profile = profile.into();
         }

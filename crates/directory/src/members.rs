@@ -88,7 +88,7 @@ pub struct Members {
     /// The looks since a node joined, sent part of a snapshot or gained credit.
     fruitless_looks: u32,
     /// The stores that answer.
-    stores: BTreeSet<Member>,
+    stores: BTreeMap<Member, Slot>,
     /// The oldest edition of the ledger that each store has not confirmed, and since when.
     awaited: BTreeMap<Slot, (u64, Time)>,
     /// When each router was last vouched for.
@@ -200,7 +200,7 @@ impl Members {
         self.newcomers.entry(slot).and_modify(|answers| *answers = answering);
         if let Some(Node { member, role: Role::Store, is_withdrawn, .. }) = self.nodes.get(&slot) {
             if answering && !is_withdrawn {
-                self.stores.insert(member.clone());
+                self.stores.insert(member.clone(), slot);
             } else {
                 self.stores.remove(member);
             }
@@ -213,6 +213,14 @@ impl Members {
                 self.routers.insert(address, now);
             }
         }
+    }
+
+    pub fn stores(&self) -> Vec<Member> {
+        self.stores.keys().cloned().collect()
+    }
+
+    pub fn store(&self, member: &Member) -> Option<&Node> {
+        self.nodes.get(self.stores.get(member)?)
     }
 
     pub fn routers(&self) -> Vec<Arc<str>> {
@@ -338,7 +346,7 @@ impl Members {
         let fleet = Fleet {
             size: FleetSize::of(self.nodes.len()),
             routers: self.routers(),
-            stores: self.stores.iter().cloned().collect(),
+            stores: self.stores(),
             is_outvoted: false,
             withdrawn: withdrawn.map(|it| it.member.clone()).collect(),
         };

@@ -1,11 +1,11 @@
-//! What the stores hold for each name, which they are asked only when an operator asks.
+//! What a router asks of its stores, such as what they hold for each name when an operator asks.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures_util::future::join_all;
 use quillpath_core::TenantTag;
-use quillpath_core::wire::{FromRouter, Role, Stock};
+use quillpath_core::wire::{FromRouter, Member, Role, Stock};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -27,6 +27,15 @@ impl Node {
 }
 
 impl Directory {
+    /// Those that answer, in order of name.
+    pub fn stores(&self) -> Vec<Member> {
+        self.members.lock().stores()
+    }
+
+    pub fn tell_store(&self, store: &Member, message: &FromRouter) {
+        self.members.lock().store(store).inspect(|store| _ = store.sender.send(message));
+    }
+
     /// The sums over the linked stores, largest first, and the stores that did not answer.
     pub async fn stock(&self) -> (Vec<Stock>, Vec<Arc<str>>) {
         let ask = |store: &mut Node| {

@@ -83,7 +83,8 @@ pub async fn run(args: Args) -> Result<()> {
     }));
     let mut registry = quillpath_node::admin::registry();
     let metrics = Metrics::new(clock::now());
-    let dispatcher = Arc::new(Dispatcher::new(directory.clone(), metrics.clone(), &mut registry));
+    let dispatcher =
+        Arc::new(Dispatcher::new(directory.clone(), cells.clone(), metrics.clone(), &mut registry));
     directory.start(network.clone(), dispatcher.workers()).await?;
     if let Some(cells) = &cells {
         let dispatcher = dispatcher.clone();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Incarnation;
+use super::{Incarnation, Member};
 use crate::ledger::{Ledger, Outline, TokenizerId};
 use crate::model::Definition;
 use crate::quota::Used;
@@ -29,6 +29,9 @@ pub struct CellProfile {
     pub models: Vec<CellModel>,
     /// The routers that answer it.
     pub reaches: Vec<CellRouter>,
+    /// Where other cells may put copies of blocks.
+    #[serde(default)]
+    pub stores: Vec<Member>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

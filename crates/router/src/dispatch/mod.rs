@@ -35,6 +35,7 @@ use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
 use super::metrics::Metrics;
 use quillpath_api::{Backend, Refusal, RefusalKind, Request};
+use quillpath_cells::Cells;
 use quillpath_directory::{Directory, Watcher};
 use quillpath_node::{clock, cores};
 
@@ -46,6 +47,7 @@ pub struct Dispatcher(Arc<Shared>);
 
 struct Shared {
     directory: Arc<Directory>,
+    cells: Option<Arc<Cells>>,
     workers: Arc<Workers>,
     stalls: Stalls,
     attempt_errors: Family<[(&'static str, &'static str); 1], Counter>,
@@ -88,11 +90,17 @@ impl Shared {
 }
 
 impl Dispatcher {
-    pub fn new(directory: Arc<Directory>, metrics: Arc<Metrics>, registry: &mut Registry) -> Self {
+    pub fn new(
+        directory: Arc<Directory>,
+        cells: Option<Arc<Cells>>,
+        metrics: Arc<Metrics>,
+        registry: &mut Registry,
+    ) -> Self {
         let (attempt_errors, prompts_resent) = Default::default();
         let workers = Arc::new(Workers::new(directory.ledger(), metrics));
         let shared = Shared {
             directory,
+            cells,
             workers,
             stalls: Stalls::new(clock::now()),
             attempt_errors,
@@ -183,7 +191,15 @@ impl Backend for Dispatcher {
             Some(model) => model,
             None => self.0.await_model(&request).await.ok_or(RefusalKind::NoWorker)?,
         };
-        Driver::start(self.0.clone(), model, request).await
+        let copying = self.0.cells.as_ref().and_then(|cells| {
+            let (key, prompt) = (request.pass.home_key?, request.prompt.keys());
+            Some((cells, cells.copying(key, &request.model.name, prompt)?))
+        });
+        let driver = Driver::start(self.0.clone(), model, request).await?;
+        if let Some((cells, copying)) = copying {
+            cells.copy(copying);
+        }
+        Ok(driver)
     }
 }
 

@@ -1,0 +1,87 @@
+//! Copies of each conversation's blocks, in the cell that would take it over.
+//!
+//! Only a router knows which conversation a block serves. So after each turn it names the prompt's
+//! chunks to its stores, with the store that each belongs on in that cell. They send what that one
+//! lacks, and the rest counts there as used.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use quillpath_core::placement::Placement;
+use quillpath_core::wire::{FromRouter, HomeKey};
+use quillpath_core::{BlockKey, CHUNK_BLOCKS, ShortHash};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+
+use crate::Cells;
+
+/// Chunks gather for this long, and then wait as long again, for their worker to save them.
+const GATHER: Duration = Duration::from_millis(500);
+/// For each cell. A conversation that is left out is copied after its next turn.
+const MAX_GATHERED: usize = 1 << 18;
+const CHUNKS_PER_STEP: usize = 4_096;
+
+/// The short hashes of a chunk's first and last keys.
+type Ends = (ShortHash, ShortHash);
+
+/// By the cell that is to have them.
+pub(crate) type Gathered = HashMap<Arc<str>, HashSet<Ends>>;
+
+/// One prompt's chunks, and where they are to go.
+pub struct Copying {
+    cell: Arc<str>,
+    chunks: Vec<Ends>,
+}
+
+impl Cells {
+    /// `None` unless copies are wanted, and another cell would take this conversation.
+    pub fn copying(&self, key: HomeKey, model: &str, prompt: &[BlockKey]) -> Option<Copying> {
+        self.to_copy.as_ref()?;
+        let cell = self
+            .view
+            .read()
+            .map
+            .home(key, Some(model), std::slice::from_ref(&self.me.cell))?
+            .clone();
+        let ends = |keys: &[BlockKey]| (keys[0].short_hash(), keys[keys.len() - 1].short_hash());
+        Some(Copying { cell, chunks: prompt.chunks(CHUNK_BLOCKS).map(ends).collect() })
+    }
+
+    /// Call it once the prompt has been computed.
+    pub fn copy(&self, Copying { cell, chunks }: Copying) {
+        if let Some(to_copy) = &self.to_copy {
+            let mut to_copy = to_copy.lock();
+            let gathered = to_copy.entry(cell).or_default();
+            let room = MAX_GATHERED.saturating_sub(gathered.len());
+            gathered.extend(chunks.into_iter().take(room));
+        }
+    }
+
+    pub(crate) async fn keep_copying(self: Arc<Self>) {
+        let (Some(to_copy), mut waiting) = (&self.to_copy, Gathered::default()) else { return };
+        loop {
+            sleep(GATHER).await;
+            let due = std::mem::replace(&mut waiting, std::mem::take(&mut to_copy.lock()));
+            for (cell, chunks) in due {
+                for chunks in Vec::from_iter(chunks).chunks(CHUNKS_PER_STEP) {
+                    self.order_copies(&cell, chunks);
+                    yield_now().await;
+                }
+            }
+        }
+    }
+
+    fn order_copies(&self, cell: &Arc<str>, chunks: &[Ends]) {
+        let view = self.view.read();
+        let Some(site) = view.map.sites.iter().find(|it| it.name() == cell) else { return };
+        let theirs = Placement::new(site.profile.stores.clone());
+        drop(view);
+        for (from, chunks) in Placement::new(self.directory.stores()).group(chunks, |it| it.0) {
+            for (to, chunks) in theirs.group(chunks, |it| it.0) {
+                let chunks = chunks.iter().map(|it| it.1).collect();
+                self.directory.tell_store(&from, &FromRouter::Copy { to, chunks });
+            }
+        }
+    }
+}
