@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use quillpath_catalog::{Arrival, Catalog, Listed, RunRef};
 use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkWrite, Member};
 use tokio::task::yield_now;
@@ -30,6 +30,8 @@ const OVERLAP: Duration = Duration::from_secs(1);
 const RUNS_PER_STEP: usize = 512;
 const BYTES_PER_STEP: usize = 4 << 20;
 const SLOTS_PER_STEP: u32 = 16_384;
+/// Each holds a step's bytes, and there is one for each set of keepers.
+const MOVES_AT_ONCE: usize = 64;
 
 /// After each change to the list of stores, moves away what belongs elsewhere. It never ends.
 pub async fn rebalance(shard: &Arc<Shard>, peers: &Peers) {
@@ -100,7 +102,8 @@ async fn move_strays(shard: &Arc<Shard>, peers: &Peers) -> bool {
         );
         Some(())
     });
-    join_all(moves).await.iter().all(Option::is_some)
+    let moves = stream::iter(Vec::from_iter(moves)).buffer_unordered(MOVES_AT_ONCE);
+    moves.collect::<Vec<_>>().await.iter().all(Option::is_some)
 }
 
 /// Deletes the runs that their home, the first of `stores`, keeps. A run whose child stays here stays with it.

@@ -225,6 +225,9 @@ impl StoreFetch {
         if sources.delays.is_congested(now) {
             self.relays.truncate(0);
         }
+        if !self.lost.is_empty() {
+            self.keep_from_relays(span, sources.placement);
+        }
         let terms = terms.filter(|_| self.has_relays());
         let seconds = WINDOW_S + sources.delays.store.get(now).as_secs_f32().min(WINDOW_S);
         let window =
@@ -245,6 +248,14 @@ impl StoreFetch {
                 .for_each(|it| self.ask_relay(now, span, it, terms, out));
         }
         self.oldest_relayed().map(|(at, _)| at + patience).into_iter().chain(next_check).min()
+    }
+
+    /// A relay would ask the lost stores for their chunks.
+    fn keep_from_relays(&mut self, span: &Span, placement: &Placement) {
+        for (number, chunk) in (self.base / CHUNK_BLOCKS..).zip(&mut self.chunks) {
+            let home = || placement.home(keys_from(span, number)[0].short_hash());
+            chunk.is_direct = chunk.is_direct || home().is_some_and(|it| self.lost.contains(it));
+        }
     }
 
     /// Returns when the next read will be `late`.
