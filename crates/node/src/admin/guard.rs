@@ -18,7 +18,7 @@ use crate::http::is_from_another_site;
 const SHORTEST_TOKEN: usize = 16;
 
 /// Paths that reveal nothing: probes carry no token, and the live page must load to ask for one.
-const OPEN_PATHS: [&str; 10] = [
+const OPEN_PATHS: [&str; 11] = [
     "/live",
     "/ready",
     "/",
@@ -29,6 +29,7 @@ const OPEN_PATHS: [&str; 10] = [
     "/nodes.js",
     "/explain.js",
     "/versions.js",
+    "/cells.js",
 ];
 
 pub(super) enum Guard {
