@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
-use hyper_util::client;
 use memchr::memmem;
+use quillpath_caller::Unanswered;
 use quillpath_core::Time;
 use quillpath_core::catalog::Barred;
 use quillpath_core::offer::EngineKind;
@@ -145,10 +145,10 @@ impl RelayJob {
             // handed back instead: it never reached the engine, or came when that had stopped.
             let mut state = self.bridge.state.lock();
             let was_dying = state.pulse.fails_again(now(), self.came);
-            let unanswered = error.downcast_ref::<client::legacy::Error>();
+            let unanswered = error.downcast_ref::<Unanswered>();
             let is_blameless = state.turns.contains_key(&self.ticket)
                 || state.pulse.had_hung_by(self.came)
-                || unanswered.is_some_and(|it| it.is_connect() || was_dying);
+                || unanswered.is_some_and(|it| matches!(it, Unanswered::Unreached(_)) || was_dying);
             drop(state);
             if is_blameless { self.hand_back() } else { Update::Failed }
         });

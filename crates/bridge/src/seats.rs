@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use http_body_util::BodyExt;
 use hyper::Method;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
@@ -140,7 +139,7 @@ impl Bridge {
         };
         tokio::select! {
             gauges = settled => gauges,
-            () = async { while let Some(Ok(_)) = stream.frame().await {} } => {
+            () = stream.discard() => {
                 anyhow::bail!("the answers ended before they were counted")
             }
         }

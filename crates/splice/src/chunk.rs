@@ -119,6 +119,27 @@ impl<'a> Choice<'a> {
         Some(&["reasoning", "reasoning_content"][names]).filter(|it| !it.is_empty())
     }
 
+    /// The field with all that it adds to an answer which goes on, unless that opens a call.
+    pub(crate) fn only_piece(&self) -> Option<(Part, &'a RawValue)> {
+        let mut parts = Vec::new();
+        self.each_piece(|part, _| parts.push(part));
+        let ([part], None, false) = (&parts[..], self.logprobs, self.is_last()) else {
+            return None;
+        };
+        let delta = self.delta.as_ref();
+        let fields = match part {
+            Part::Text => [self.text, delta.and_then(|it| it.content)],
+            Part::Reasoning => [delta?.reasoning, delta?.reasoning_content],
+            Part::Arguments(_) => {
+                let [call]: [Call; 1] = serde_json::from_str(delta?.tool_calls?.get()).ok()?;
+                [call.function?.arguments, None]
+            }
+            Part::CallId(_) | Part::Name(_) => return None,
+        };
+        let [first, second] = fields.map(|it| string(it).and(it));
+        Some((*part, first.xor(second)?))
+    }
+
     /// Gives all that it adds to the answer, in the order in which a model writes that.
     pub(crate) fn each_piece(&self, mut take: impl FnMut(Part, Cow<'a, str>)) {
         let mut take = |part, text: Option<_>| text.into_iter().for_each(|it| take(part, it));
@@ -156,10 +177,14 @@ impl<'a> Chunk<'a> {
 
     /// Where its list of ids is in the `json` that it was read from.
     pub fn ids_in(&self, json: &[u8]) -> Option<Range<usize>> {
-        let list = self.choices.first()?.token_ids?.get();
-        let start = list.as_ptr().addr() - json.as_ptr().addr();
-        Some(start..start + list.len())
+        Some(place_in(json, self.choices.first()?.token_ids?))
     }
+}
+
+/// Where a value is in the `json` that it was read from.
+pub(crate) fn place_in(json: &[u8], value: &RawValue) -> Range<usize> {
+    let start = value.get().as_ptr().addr() - json.as_ptr().addr();
+    start..start + value.get().len()
 }
 
 /// Where a stream's first event lists the prompt's ids. No string can hold a name with its quotes, so

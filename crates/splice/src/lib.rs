@@ -8,6 +8,7 @@
 //! journal/moving-streams.md has the reasons.
 
 mod chunk;
+mod mould;
 mod plan;
 mod request;
 mod seam;
@@ -16,6 +17,7 @@ mod thoughts;
 mod trail;
 
 pub use self::chunk::{Choice, Chunk, Hiding, prompt_ids};
+pub use self::mould::Mould;
 pub use self::plan::{Plan, Planner, Vocabulary};
 pub use self::request::{Request, Tracing, has_media};
 pub use self::seam::{Seam, THOUGHTS};

@@ -5,7 +5,6 @@
 //! [messages](quillpath_core::wire), since the next bridge may be of another release.
 
 use anyhow::Context;
-use bytes::Bytes;
 use quillpath_core::wire::{codec, in_proportion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,7 +28,9 @@ impl Prompt {
             Some(_) => xxh3_64(&Vec::from_iter(list.iter().copied().filter(|&it| it != b' '))),
             None => xxh3_64(list),
         };
-        Self { tokens: memchr::memchr_iter(b',', list).count() as u32 + 1, hash }
+        // Sums that fit a byte are made many at once.
+        let commas = |part: &[u8]| part.iter().map(|&it| u8::from(it == b',')).sum::<u8>();
+        Self { tokens: list.chunks(192).map(commas).map(u32::from).sum::<u32>() + 1, hash }
     }
 
     pub fn of(ids: &[u32]) -> Self {
@@ -196,18 +197,28 @@ impl Trail {
     /// Notes an event, as the client is to get it but for its ids.
     pub fn add(&mut self, chunk: &Chunk) {
         let Some(choice) = chunk.choices.first() else { return };
+        let tokens = choice.token_ids.map(|_| choice.tokens());
+        self.add_with(tokens, |add| choice.each_piece(|part, text| add(part, &text)));
+    }
+
+    /// The same, given any ids that the event names, and its `pieces`.
+    pub(crate) fn add_with(
+        &mut self,
+        tokens: Option<impl Iterator<Item = u32>>,
+        pieces: impl FnOnce(&mut dyn FnMut(Part, &str)),
+    ) {
         let (note, before) = (&mut self.note, self.tokens.len() as u32);
-        let bytes = note.said.bytes;
-        self.tokens.extend(choice.tokens());
-        choice.each_piece(|part, text| note.add(part, &text, before));
-        note.lacks_ids |= note.said.bytes > bytes && choice.token_ids.is_none();
+        let (bytes, lacks_ids) = (note.said.bytes, tokens.is_none());
+        self.tokens.extend(tokens.into_iter().flatten());
+        pieces(&mut |part, text| note.add(part, text, before));
+        note.lacks_ids |= note.said.bytes > bytes && lacks_ids;
         if note.said.bytes > bytes || self.tracing.shows_tokens {
             self.told = self.tokens.len();
         }
     }
 
     /// How many bytes the router is to keep, and what it is to add.
-    pub fn take_news(&mut self) -> (u32, Bytes) {
+    pub fn take_news(&mut self) -> (u32, Vec<u8>) {
         let mut bytes = Vec::with_capacity(128);
         let kept = self.sent.map_or(0, |(head, tokens)| head + 4 * tokens);
         let (head, from) = self.sent.unwrap_or_else(|| {
@@ -219,7 +230,7 @@ impl Trail {
         codec::append(&self.note, &mut bytes).expect("a note can be written");
         bytes.extend(((bytes.len() - start) as u16).to_le_bytes());
         self.sent = Some((head, self.told));
-        (kept as u32, bytes.into())
+        (kept as u32, bytes)
     }
 }
 

@@ -5,7 +5,6 @@ mod listing;
 mod reasoning;
 mod rendering;
 mod sampling;
-mod sockets;
 mod tasks;
 mod tokenising;
 
@@ -15,18 +14,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
-use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, StatusCode};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use memchr::memmem;
 use parking_lot::Mutex;
 use quillpath_core::offer::{EngineKind, EngineRole};
+pub use quillpath_caller::MAX_REPLY_BYTES;
+use quillpath_caller::{Client, Reply, Unanswered};
 use quillpath_core::task::Task;
 use quillpath_engine::Gauges;
 use serde_json::Value;
@@ -35,16 +31,12 @@ use tokio::sync::OnceCell;
 use self::endings::EndToken;
 pub use self::listing::Listing;
 pub use self::reasoning::declared_reasoning;
-use self::sockets::Connector;
-pub use self::sockets::Tap;
 pub use self::tasks::lacks_endpoint;
 pub use self::tokenising::Tokenised;
 use super::body::Usage;
 use super::gauges;
 use super::sources::Target;
 
-/// The longest unstreamed response, or event of a stream, that is relayed.
-pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// How SGLang refuses an adapter if it takes none.
 const NO_LORA: &[u8] = b"LoRA is not enabled";
 
@@ -95,20 +87,12 @@ pub struct Engine {
     end_token: Arc<Mutex<EndToken>>,
     habits: Arc<Mutex<rendering::Habits>>,
     sampling: Arc<Mutex<Arc<OnceCell<sampling::Sampling>>>>,
-    client: Client<Connector, Full<Bytes>>,
+    client: Client,
 }
 
 impl Engine {
     pub fn new(target: Target, authorization: Option<HeaderValue>) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let client = Client::builder(TokioExecutor::new())
-            // vLLM closes a connection that is idle for 5 s, and a request could cross with that.
-            .pool_idle_timeout(std::time::Duration::from_secs(3))
-            // An event with a prompt's ids would leave each stream with a buffer of its size.
-            .http1_max_buf_size(32 << 10)
-            .pool_timer(TokioTimer::new())
-            .build(Connector(connector));
+        let client = Client::new(target.address());
         Self {
             target,
             authorization,
@@ -137,12 +121,13 @@ impl Engine {
         path: &str,
         headers: &[(String, String)],
         body: Bytes,
-    ) -> anyhow::Result<Response<Incoming>> {
-        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.target));
+    ) -> anyhow::Result<Response<Reply>> {
+        let mut request =
+            Request::builder().method(method).uri(format!("{}{path}", self.target.place().2));
         for (name, value) in headers {
             request = request.header(name, value);
         }
-        let mut request = request.body(Full::new(body))?;
+        let mut request = request.body(body)?;
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(rank) = self.rank.or(self.has_ranks.load(Relaxed).then_some(0)) {
             request.headers_mut().insert("x-data-parallel-rank", rank.into());
@@ -150,7 +135,7 @@ impl Engine {
         if let Some(authorization) = &self.authorization {
             request.headers_mut().insert(AUTHORIZATION, authorization.clone());
         }
-        Ok(self.client.request(request).await?)
+        Ok(self.client.send(request).await?)
     }
 
     /// Makes a request of the bridge's own, which must succeed.
@@ -319,17 +304,17 @@ pub fn authorization(key_file: &Path) -> anyhow::Result<HeaderValue> {
 }
 
 fn is_garbled(error: &anyhow::Error) -> bool {
-    error.chain().any(|it| it.downcast_ref::<hyper::Error>().is_some_and(hyper::Error::is_parse))
+    matches!(error.downcast_ref(), Some(Unanswered::Garbled))
 }
 
-pub async fn read_whole(body: Incoming) -> anyhow::Result<Bytes> {
+pub async fn read_whole(body: Reply) -> anyhow::Result<Bytes> {
     read_up_to(body, MAX_REPLY_BYTES).await
 }
 
-pub async fn read_up_to(body: Incoming, most_bytes: usize) -> anyhow::Result<Bytes> {
-    match Limited::new(body, most_bytes).collect().await {
-        Ok(body) => Ok(body.to_bytes()),
-        Err(error) if error.is::<LengthLimitError>() => Err(TooLong.into()),
-        Err(error) => bail!("cannot read the engine's response: {error}"),
+pub async fn read_up_to(mut body: Reply, most_bytes: usize) -> anyhow::Result<Bytes> {
+    let mut bytes = Vec::new();
+    while body.read(&mut bytes).await.context("cannot read the engine's response")? {
+        ensure!(bytes.len() <= most_bytes, TooLong);
     }
+    Ok(bytes.into())
 }

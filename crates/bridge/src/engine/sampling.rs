@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{Engine, read_whole};
-use crate::relay::{Event, Events};
+use quillpath_caller::{Event, Events};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// No template makes more tokens of a chat of one letter.

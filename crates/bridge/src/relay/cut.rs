@@ -6,13 +6,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::body::Incoming;
 use hyper::{Method, Response};
+use quillpath_caller::{Event, Events, Reply, data_event};
 use quillpath_core::wire::Update;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::sse::{Event, Events, data_event};
 use super::stream::named_error;
 use super::{Counted, Forecast, JSON, content_type};
 use crate::body::{Usage, streamed_error};
@@ -106,7 +105,7 @@ impl RelayJob {
     /// Returns the job's last update, which it has not sent.
     pub(crate) async fn relay_gathered(
         &self,
-        response: Response<Incoming>,
+        response: Response<Reply>,
         forecast: Forecast,
     ) -> anyhow::Result<Update> {
         let (content_type, mut events) = (content_type(&response), Events::new(response));

@@ -6,7 +6,6 @@ mod moved;
 mod outbox;
 mod running;
 mod split;
-mod sse;
 mod stream;
 mod tasks;
 mod tokens;
@@ -17,8 +16,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use hyper::Response;
-use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
+use quillpath_caller::Reply;
 use quillpath_core::wire::{EngineResponse, EngineUsage, Relay, Update};
 use quillpath_engine::Counts;
 use serde_json::json;
@@ -29,7 +28,6 @@ pub use self::calls::{CallWatch, Evidence};
 pub use self::outbox::next_multiple;
 pub use self::running::RunningCounts;
 pub use self::split::Unused;
-pub use self::sse::{Event, Events};
 pub use self::tokens::CountTurns;
 pub use self::truncation::Truncation;
 use super::blocks::{Found, Permit};
@@ -73,7 +71,7 @@ impl Counted {
 impl RelayJob {
     pub(super) async fn relay_whole(
         &self,
-        response: Response<Incoming>,
+        response: Response<Reply>,
         forecast: Forecast,
         Outgoing { truncation, calls, .. }: Outgoing,
     ) -> anyhow::Result<Update> {
@@ -137,7 +135,7 @@ impl RelayJob {
         }
     }
 
-    pub(super) async fn relay_error(&self, response: Response<Incoming>) -> anyhow::Result<Update> {
+    pub(super) async fn relay_error(&self, response: Response<Reply>) -> anyhow::Result<Update> {
         let (status, content_type) = (response.status().as_u16(), content_type(&response));
         Ok(self.judge_error(status, content_type, read_whole(response.into_body()).await?))
     }
@@ -299,11 +297,11 @@ pub(super) fn error_body(message: &str, kind: &str) -> Bytes {
     json!({"error": {"message": message, "type": kind}}).to_string().into()
 }
 
-pub(super) fn is_event_stream(response: &Response<Incoming>) -> bool {
+pub(super) fn is_event_stream(response: &Response<Reply>) -> bool {
     content_type(response).starts_with("text/event-stream")
 }
 
-fn content_type(response: &Response<Incoming>) -> String {
+fn content_type(response: &Response<Reply>) -> String {
     let value = response.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     value.unwrap_or(JSON).to_owned()
 }

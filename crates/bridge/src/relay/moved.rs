@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use hyper::body::Incoming;
 use hyper::{Method, Response};
+use quillpath_caller::{Event, Events, Reply};
 use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::Update;
 use quillpath_node::clock::now;
@@ -17,7 +17,6 @@ use quillpath_splice::{
 use serde_json::Value;
 
 use super::outbox::Outbox;
-use super::sse::{Event, Events};
 use super::stream::{Stream, named_error};
 use super::{Forecast, refer};
 use crate::body::{Outgoing, streamed_error};
@@ -70,7 +69,7 @@ impl Vocabulary for Caller<'_> {
 }
 
 impl Caller<'_> {
-    async fn send(&self, body: Bytes) -> Result<Response<Incoming>> {
+    async fn send(&self, body: Bytes) -> Result<Response<Reply>> {
         self.job.bridge.engine.send(Method::POST, &self.job.relay.path, self.headers, body).await
     }
 

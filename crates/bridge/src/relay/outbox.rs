@@ -3,13 +3,13 @@
 use std::mem::take;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use quillpath_caller::data_event;
 use quillpath_core::wire::{EngineUsage, Update};
 use quillpath_core::{PROMISED_WAIT, Time};
 use quillpath_node::clock::now;
-use quillpath_splice::{Trail, has_media};
+use quillpath_splice::{Mould, Trail, has_media};
 
-use super::sse::data_event;
 use super::{Forecast, JSON};
 use crate::job::RelayJob;
 
@@ -22,6 +22,8 @@ const STEP_INTERVAL: Duration = Duration::from_millis(50);
 const YOUTH: Duration = Duration::from_millis(400);
 /// So many bytes of events wait for no others.
 const MOST_BYTES: usize = 32 << 10;
+/// A stream's updates share allocations of this size.
+const SHARED_BYTES: usize = 8 << 10;
 /// A draining bridge keeps a stream while another engine would have to write more tokens again.
 const MOST_REPEATED: usize = 128;
 
@@ -30,7 +32,7 @@ pub(super) struct Outbox<'a> {
     forecast: Forecast,
     /// `None` once the head is sent. Until then, another engine can still be asked.
     content_type: Option<String>,
-    events: Vec<u8>,
+    events: BytesMut,
     /// When those are to leave.
     pub due: Option<Time>,
     /// Running counts that the router has yet to be told.
@@ -58,13 +60,13 @@ pub fn next_multiple(now: Time, step: Duration) -> Time {
 
 impl<'a> Outbox<'a> {
     pub fn new(job: &'a RelayJob, content_type: String, forecast: Forecast) -> Self {
-        let (events, due, counts, trail, last_said, stepped, own) = Default::default();
+        let (due, counts, trail, last_said, stepped, own) = Default::default();
         let (content_type, can_move) = (Some(content_type), !job.relay.trail.is_empty());
         Self {
             job,
             forecast,
             content_type,
-            events,
+            events: BytesMut::with_capacity(SHARED_BYTES),
             due,
             counts,
             trail,
@@ -96,9 +98,22 @@ impl<'a> Outbox<'a> {
         self.due.get_or_insert(if self.content_type.is_some() { until } else { now() });
     }
 
-    /// All streams' events leave at the same moments, and so share their link's writes.
     pub fn put(&mut self, now: Time, data: &[u8]) {
         self.append(data);
+        self.set_due(now);
+    }
+
+    /// Takes the event that `bytes` begin with, if it fits the mould, and gives its length.
+    pub fn put_like(&mut self, now: Time, mould: &Mould, bytes: &[u8]) -> Option<usize> {
+        (self.events.len() < MOST_BYTES).then_some(())?;
+        let length = mould.pass(bytes, self.trail.as_mut(), &mut self.events)?;
+        self.step(now);
+        self.set_due(now);
+        Some(length)
+    }
+
+    /// All streams' events leave at the same moments, and so share their link's writes.
+    fn set_due(&mut self, now: Time) {
         let batch = self.job.relay.batch;
         match self.last_said.replace(now) {
             Some(last) if now - last < batch && self.events.len() < MOST_BYTES => {
@@ -110,8 +125,8 @@ impl<'a> Outbox<'a> {
 
     /// When the next batch leaves, if the engine's events need not be read before then. That would also
     /// put off the answer's end, so not while the answer is young or another awaits its seat.
-    pub fn may_rest_until(&self) -> Option<Time> {
-        let (now, batch) = (now(), self.job.relay.batch);
+    pub fn may_rest_until(&self, now: Time) -> Option<Time> {
+        let batch = self.job.relay.batch;
         let is_flowing = self.last_said.is_some_and(|last| now - last < batch / 2);
         (is_flowing && !self.is_awaited && now - self.job.came > YOUTH)
             .then(|| next_multiple(now, batch))
@@ -138,13 +153,15 @@ impl<'a> Outbox<'a> {
         if self.events.is_empty() {
             return;
         }
-        let room = Vec::with_capacity(self.events.len().min(4096) * 5 / 4);
-        let events = std::mem::replace(&mut self.events, room).into();
+        let events = self.events.split().freeze();
         self.trail.take_if(|it| !it.is_movable());
         let news = self.trail.as_mut().map(Trail::take_news);
         let could_move = std::mem::replace(&mut self.can_move, news.is_some());
         let update = match news.or(could_move.then(Default::default)) {
-            Some((kept, trail)) => Update::RelayTraced { events, kept, trail },
+            Some((kept, trail)) => {
+                self.events.extend_from_slice(&trail);
+                Update::RelayTraced { events, kept, trail: self.events.split().freeze() }
+            }
             None => Update::RelayBody(events),
         };
         job.router.send_in_turn(job.id, update).await;

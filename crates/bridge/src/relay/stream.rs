@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::Response;
-use hyper::body::Incoming;
+use quillpath_caller::{Event, Events, Reply};
 use quillpath_core::stop::StopScanner;
 use quillpath_core::wire::Update;
-use quillpath_node::clock::now;
-use quillpath_splice::{Chunk, Planner, Prompt, Seam, prompt_ids};
+use quillpath_node::clock::{self, now};
+use quillpath_splice::{Chunk, Mould, Planner, Prompt, Seam, prompt_ids};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cut::meets_stop;
 use super::moved::Caller;
 use super::outbox::Outbox;
-use super::sse::{Event, Events};
 use super::{Counted, Forecast, content_type, error_body};
 use crate::body::{Outgoing, Usage, streamed_error, with_trailing_fields};
 use crate::ending::{Aborted, Choices, says_nothing};
@@ -33,6 +32,8 @@ pub(super) struct Stream<'a> {
     usage: Option<Counted>,
     /// The event that ended the answer, while the next may have fields that belong in it.
     last_chunk: Option<Bytes>,
+    /// Of the latest event, if others like it need only be passed on.
+    mould: Option<Mould>,
 }
 
 /// Why no more events are read.
@@ -57,7 +58,7 @@ impl RelayJob {
     /// Returns the job's last update, which it has not sent.
     pub(crate) async fn relay_stream(
         &self,
-        response: Response<Incoming>,
+        response: Response<Reply>,
         forecast: Forecast,
         request: Outgoing,
     ) -> anyhow::Result<Update> {
@@ -79,7 +80,18 @@ impl<'a> Stream<'a> {
         let stops = Some(&job.relay.cut_at).filter(|it| !it.is_empty());
         let (scanner, (choices, usage, last_chunk)) =
             (stops.cloned().map(StopScanner::new), Default::default());
-        Self { job, forecast, request, outbox, seam, scanner, choices, usage, last_chunk }
+        Self {
+            job,
+            forecast,
+            request,
+            outbox,
+            seam,
+            scanner,
+            choices,
+            usage,
+            last_chunk,
+            mould: None,
+        }
     }
 
     /// Passes on any `first` event and the others. Returns the job's last update.
@@ -96,8 +108,7 @@ impl<'a> Stream<'a> {
                 // A continuation's counts are not those of what this engine did.
                 job.review(self.usage.as_ref().filter(|_| self.seam.is_none()), self.forecast);
                 self.usage.inspect(|usage| job.send_usage(usage, self.forecast));
-                // Reading to the end lets the connection be used again.
-                let _ = timeout(Duration::from_millis(100), events.next()).await;
+                _ = timeout(Duration::from_millis(100), events.finish()).await;
                 Ok(end)
             }
             Ok(Ending::Cut(data)) => {
@@ -122,39 +133,38 @@ impl<'a> Stream<'a> {
         mut first: Option<Bytes>,
         events: &mut Events,
     ) -> anyhow::Result<Ending> {
-        let (mut timer, mut timed, tap) = (pin!(sleep(Duration::ZERO)), None, events.tap.clone());
-        // While the tap is shut: when it is next drawn, and whether that is under way.
-        let (mut draw_at, mut is_drawing) = (None, false);
+        let (mut timer, mut timed) = (pin!(sleep(Duration::ZERO)), None);
+        // While the socket is quiet: when it is next drawn, and whether that has just been done.
+        let (mut draw_at, mut has_drawn) = (None, false);
         loop {
-            let due = self.outbox.due.or(draw_at).filter(|_| !is_drawing);
-            if let Some(due) = due.filter(|_| std::mem::replace(&mut timed, due) != due) {
-                match due - now() {
-                    Duration::ZERO if self.outbox.due.is_some() => {
-                        self.outbox.flush().await;
-                        timed = None;
-                        continue;
-                    }
-                    left => timer.as_mut().reset(Instant::now() + left),
-                }
+            let now = now();
+            if let Some(mould) = &self.mould {
+                events.skim(|bytes| self.outbox.put_like(now, mould, bytes));
             }
-            let event = match first.take() {
-                Some(data) => Some(Event::Data(data)),
-                None => tokio::select! {
-                    biased;
-                    event = events.next() => Some(event?),
-                    () = tap.emptied(), if is_drawing => None,
-                    () = &mut timer, if due.is_some() => None,
-                },
-            };
-            let Some(event) = event else {
-                is_drawing = !is_drawing && tap.draw();
-                if !is_drawing {
+            if !has_drawn && self.outbox.due.is_some_and(|due| due <= now) {
+                self.outbox.flush().await;
+                continue;
+            }
+            let Some(event) = first.take().map(Event::Data).or_else(|| events.at_hand()) else {
+                if std::mem::take(&mut has_drawn) {
                     draw_at =
-                        self.outbox.may_rest_until().filter(|_| !self.choices.have_finished());
-                    tap.shut(draw_at.is_some());
+                        self.outbox.may_rest_until(now).filter(|_| !self.choices.have_finished());
+                    events.set_quiet(draw_at.is_some())?;
                     if self.outbox.due.is_some() {
                         self.outbox.flush().await;
                     }
+                }
+                let due = self.outbox.due.or(draw_at);
+                if let Some(due) = due.filter(|_| std::mem::replace(&mut timed, due) != due) {
+                    timer.as_mut().reset(Instant::now() + (due - clock::now()));
+                }
+                tokio::select! {
+                    biased;
+                    () = &mut timer, if due.is_some() => {
+                        (timed, has_drawn) = (None, true);
+                        events.draw()?;
+                    }
+                    read = events.read() => read?,
                 }
                 continue;
             };
@@ -213,7 +223,13 @@ impl<'a> Stream<'a> {
         let has_usage = chunk.usage.is_some();
         self.outbox.trail.iter_mut().for_each(|it| it.add(&chunk));
         let Outgoing { wants_usage, tracing, truncation, calls, running, .. } = &mut self.request;
-        if let Some((hiding, list)) = tracing.and_then(|it| it.hiding).zip(chunk.ids_in(&data)) {
+        let hiding = tracing.and_then(|it| it.hiding);
+        let is_watched = self.seam.is_some()
+            || self.scanner.is_some()
+            || truncation.is_some()
+            || calls.is_some();
+        self.mould = if is_watched { None } else { Mould::of(&chunk, &data, hiding) };
+        if let Some((hiding, list)) = hiding.zip(chunk.ids_in(&data)) {
             if chunk.has_only_ids(&data) {
                 return Ok(None);
             }

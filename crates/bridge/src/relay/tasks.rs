@@ -1,14 +1,13 @@
 //! Passing on embeddings, rankings, `/detokenize` and `/infill`, whose responses have no choices.
 
 use hyper::Response;
-use hyper::body::Incoming;
+use quillpath_caller::{Event, Events, Reply};
 use quillpath_core::task::Task;
 use quillpath_core::wire::Update;
 use quillpath_engine::Counts;
 use serde::Deserialize;
 
 use super::outbox::Outbox;
-use super::sse::{Event, Events};
 use super::stream::named_error;
 use super::{Counted, Forecast, content_type, is_event_stream};
 use crate::body::streamed_error;
@@ -56,7 +55,7 @@ impl RelayJob {
     pub(crate) async fn relay_task(
         &self,
         task: Task,
-        response: Response<Incoming>,
+        response: Response<Reply>,
         forecast: Forecast,
     ) -> anyhow::Result<Update> {
         // A client's own fields can cause such a status too, so the bridge asks for itself.
@@ -100,7 +99,7 @@ impl RelayJob {
     /// llama.cpp's own streams end with an event that says `stop`.
     async fn relay_infill(
         &self,
-        response: Response<Incoming>,
+        response: Response<Reply>,
         forecast: Forecast,
     ) -> anyhow::Result<Update> {
         let mut outbox = Outbox::new(self, content_type(&response), forecast);

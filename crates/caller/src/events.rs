@@ -1,17 +1,16 @@
 //! Reading an engine's server-sent events, however their lines end and whatever fields they have.
 
 use std::mem::take;
-use std::sync::Arc;
 
-use anyhow::{bail, ensure};
-use bytes::{Buf, Bytes, BytesMut};
-use http_body_util::BodyExt;
+use anyhow::ensure;
+use bytes::Bytes;
 use hyper::Response;
-use hyper::body::Incoming;
 use memchr::memchr2;
 
-use crate::engine::{MAX_REPLY_BYTES, Tap};
+use crate::Reply;
 
+/// The longest unstreamed response, or event of a stream, that is relayed.
+pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// The room for a longer line, such as one with a prompt's ids, is not kept.
 const LONG_LINE: usize = 16 << 10;
 
@@ -31,41 +30,68 @@ pub fn data_event(data: &[u8]) -> Bytes {
 
 /// Cuts a stream into whole events, so that an error can always follow what has been relayed.
 pub struct Events {
-    body: Incoming,
+    reply: Reply,
     parser: Parser,
-    pub tap: Arc<Tap>,
 }
 
 impl Events {
-    pub fn new(mut response: Response<Incoming>) -> Self {
-        let tap = response.extensions_mut().remove().unwrap_or_default();
-        Self { body: response.into_body(), parser: Parser::default(), tap }
+    pub fn new(response: Response<Reply>) -> Self {
+        Self { reply: response.into_body(), parser: Parser::default() }
     }
 
     /// Nothing is lost if this is cancelled.
     pub async fn next(&mut self) -> anyhow::Result<Event> {
         loop {
-            if let Some(event) = self.parser.next() {
-                return Ok(event);
+            match self.at_hand() {
+                Some(event) => return Ok(event),
+                None => self.read().await?,
             }
-            let Parser { buffer, data, comments, .. } = &mut self.parser;
-            let length = buffer.len() + data.len() + comments.len();
-            ensure!(length < MAX_REPLY_BYTES, "an event is too long");
-            let Some(frame) = self.body.frame().await else { bail!("the stream ended early") };
-            let bytes = frame?.into_data().unwrap_or_default();
-            if bytes.len() > LONG_LINE.max(buffer.capacity() - buffer.len()) {
-                // Doubling would copy a long line several times.
-                buffer.reserve(8 * bytes.len());
-            }
-            buffer.extend_from_slice(&bytes);
         }
+    }
+
+    /// The next of those that have been read.
+    pub fn at_hand(&mut self) -> Option<Event> {
+        self.parser.next()
+    }
+
+    /// Offers the bytes that have been read, from an event's start, for as long as `take` gives the
+    /// length of a whole event.
+    pub fn skim(&mut self, mut take: impl FnMut(&[u8]) -> Option<usize>) {
+        let Parser { buffer, taken, after_cr, name, data, comments, .. } = &mut self.parser;
+        let is_at_start = !*after_cr && name.is_empty() && data.is_empty() && comments.is_empty();
+        while is_at_start && let Some(length) = take(&buffer[*taken..]) {
+            *taken += length;
+        }
+    }
+
+    /// Waits for more bytes. Nothing is lost if this is cancelled.
+    pub async fn read(&mut self) -> anyhow::Result<()> {
+        ensure!(self.reply.read(self.parser.unread()?).await?, "the stream ended early");
+        Ok(())
+    }
+
+    /// While it is quiet, events wait in the kernel until they are [drawn](Self::draw). A close, or
+    /// many of them, still ends a [read](Self::read).
+    pub fn set_quiet(&mut self, is_quiet: bool) -> anyhow::Result<()> {
+        Ok(self.reply.set_quiet(is_quiet)?)
+    }
+
+    pub fn draw(&mut self) -> anyhow::Result<()> {
+        Ok(self.reply.draw(self.parser.unread()?)?)
+    }
+
+    /// Reading to the end lets the connection be used again.
+    pub async fn finish(mut self) {
+        _ = self.reply.set_quiet(false);
+        self.reply.discard().await;
     }
 }
 
 #[derive(Default)]
 struct Parser {
-    buffer: BytesMut,
-    /// So many of its bytes have no end of a line.
+    buffer: Vec<u8>,
+    taken: usize,
+    /// No line ends in the rest before this place.
     searched: usize,
     /// The last line ended in CR, so an LF after it is no line of its own.
     after_cr: bool,
@@ -75,19 +101,34 @@ struct Parser {
 }
 
 impl Parser {
+    /// Where more bytes are to be added.
+    fn unread(&mut self) -> anyhow::Result<&mut Vec<u8>> {
+        self.searched = self.searched.saturating_sub(self.taken);
+        self.buffer.drain(..take(&mut self.taken));
+        let length = self.buffer.len() + self.data.len() + self.comments.len();
+        ensure!(length < MAX_REPLY_BYTES, "an event is too long");
+        Ok(&mut self.buffer)
+    }
+
+    fn take_line_feed(&mut self) -> bool {
+        let is_next = self.buffer.get(self.taken) == Some(&b'\n');
+        self.taken += usize::from(is_next);
+        is_next
+    }
+
     fn line(&mut self) -> Option<Bytes> {
-        if !self.buffer.is_empty() && take(&mut self.after_cr) && self.buffer[0] == b'\n' {
-            _ = self.buffer.split_to(1);
+        if self.taken < self.buffer.len() && take(&mut self.after_cr) {
+            self.take_line_feed();
         }
-        let from = std::mem::replace(&mut self.searched, self.buffer.len());
+        let (start, from) = (self.taken, self.searched.max(self.taken));
+        self.searched = self.buffer.len();
         let end = from + memchr2(b'\r', b'\n', &self.buffer[from..])?;
-        (self.searched, self.after_cr) = (0, self.buffer[end] == b'\r');
-        let mut line = self.buffer.split_to(end + 1).freeze();
-        line.truncate(end);
-        if end > LONG_LINE {
-            self.buffer = self.buffer[..].into();
+        (self.taken, self.searched, self.after_cr) = (end + 1, 0, self.buffer[end] == b'\r');
+        if end - start <= LONG_LINE {
+            return Some(Bytes::copy_from_slice(&self.buffer[start..end]));
         }
-        Some(line)
+        let rest = self.buffer[take(&mut self.taken)..].to_vec();
+        Some(Bytes::from(std::mem::replace(&mut self.buffer, rest)).slice(start..end))
     }
 
     /// Ids are dropped, since those of a router's streams mean that they can be resumed.
@@ -101,9 +142,8 @@ impl Parser {
             let is_alone = self.data.is_empty() && self.name.is_empty() && !self.after_cr;
             if let Some(data @ [_, ..]) = line.strip_prefix(b"data:").map(<[u8]>::trim_ascii)
                 && is_alone
-                && self.buffer.starts_with(b"\n")
+                && self.take_line_feed()
             {
-                self.buffer.advance(1);
                 self.comments.clear();
                 return Some(Event::Data(line.slice_ref(data)));
             }
@@ -146,7 +186,7 @@ mod tests {
     fn events(text: &str, piece: usize) -> Vec<Event> {
         let (mut parser, mut events) = (Parser::default(), Vec::new());
         for piece in text.as_bytes().chunks(piece) {
-            parser.buffer.extend_from_slice(piece);
+            parser.unread().unwrap().extend_from_slice(piece);
             events.extend(std::iter::from_fn(|| parser.next()));
         }
         events

@@ -1,0 +1,13 @@
+//! An HTTP/1.1 client whose responses are read in their caller's task, at moments of its choosing.
+//!
+//! Waking for a token and reading it cost more than all else that a bridge does with it. A general
+//! client also passes each chunk between two tasks. journal/bridge-tokens.md has the figures.
+
+mod client;
+mod events;
+mod framing;
+mod reply;
+
+pub use self::client::{Client, Unanswered};
+pub use self::events::{Event, Events, MAX_REPLY_BYTES, data_event};
+pub use self::reply::Reply;
