@@ -231,7 +231,10 @@ impl Reading {
         let pages = VecDeque::from(memo.recall(root, &source));
         let mut checkpoints = Vec::with_capacity(pages.len() + 1);
         checkpoints.push(Checkpoint::default());
-        let prompt = Prompt::from_tokens(root, Vec::new());
+        let prompt = Prompt {
+            pages: Vec::with_capacity(pages.len()),
+            ..Prompt::from_tokens(root, Vec::new())
+        };
         let mut reading = Self { owner, root, source, reader, memo, pages, checkpoints, prompt };
         let known_keys: usize = reading.known().map(|page| page.keys.len()).sum();
         // A token has two bytes or more, in all but odd text.
@@ -286,12 +289,11 @@ impl Reading {
         let Self { owner, root, source, reader, memo, pages, checkpoints, prompt } = self;
         let Lookup { name, range, known } = pages.pop_front().expect("a page is left");
         if let Some(page) = known {
-            // Smaller pages inside it may have given some of its keys already.
-            prompt.keys.truncate(page.end.blocks - page.keys.len());
-            prompt.keys.extend_from_slice(&page.keys);
+            page.add_keys(&mut prompt.keys);
             prompt.tail.clear();
             prompt.tail.extend_from_slice(page.end.spare_tokens());
             at = page.end;
+            prompt.pages.push(page);
         } else {
             if let Some(cut) = source.last_cut(range.clone()).filter(|&cut| cut > at.offset) {
                 at = extend(prompt, *root, source, *reader, at.offset..cut)?;
@@ -300,10 +302,8 @@ impl Reading {
             let from =
                 checkpoints[checkpoints[1..].partition_point(|point| point.offset < range.start)];
             let keys = prompt.keys[from.blocks..].into();
-            memo.insert(
-                name,
-                Page { owner: *owner, bytes: at.offset - from.offset, keys, end: at },
-            );
+            let page = Page { owner: *owner, bytes: at.offset - from.offset, keys, end: at };
+            memo.insert(name, prompt.pages.push_mut(page.into()).clone());
         }
         checkpoints.push(at);
         Ok(())

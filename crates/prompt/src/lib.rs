@@ -59,7 +59,7 @@ pub use formats::echoes::{pack_reasoning, unique_call_id};
 pub use formats::responses::{ToolAlias, ToolKind};
 pub use history::Histories;
 pub use json::members::members;
-pub use prompt::Prompt;
+pub use prompt::{Folded, Prompt};
 pub use refused_images::without_refused_images;
 pub use schemas::{probing_function, shows_schema, with_schemas_described};
 pub use tokenizer::{Tokenizer, Tokens};

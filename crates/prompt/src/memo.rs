@@ -55,6 +55,14 @@ pub(crate) struct Page {
     pub end: Checkpoint,
 }
 
+impl Page {
+    /// Smaller pages inside it may have given some of them already.
+    pub fn add_keys(&self, keys: &mut Vec<BlockKey>) {
+        keys.truncate(self.end.blocks - self.keys.len());
+        keys.extend_from_slice(&self.keys);
+    }
+}
+
 /// One page of a source.
 pub(crate) struct Lookup {
     pub name: PageName,
@@ -121,8 +129,8 @@ impl Memo {
         self.pages.get(name)
     }
 
-    pub fn insert(&self, name: PageName, page: Page) {
-        self.pages.insert(name, Arc::new(page));
+    pub fn insert(&self, name: PageName, page: Arc<Page>) {
+        self.pages.insert(name, page);
     }
 
     pub fn retire(&self, retired: &Retired) {

@@ -1,7 +1,9 @@
+use std::sync::Arc;
+
 use quillpath_core::{BLOCK_TOKENS, BlockKey};
 
 use crate::Day;
-use crate::memo::Checkpoint;
+use crate::memo::{Checkpoint, Page};
 use crate::source::Source;
 
 /// The keys of a prompt's blocks in one namespace, and the way to its tokens.
@@ -11,6 +13,8 @@ pub struct Prompt {
     pub(crate) tail: Vec<u32>,
     /// Where the tokens before the tail come from, if there are any.
     pub(crate) head: Option<Head>,
+    /// Those that have all but its last keys, in order.
+    pub(crate) pages: Vec<Arc<Page>>,
     pub(crate) is_rendered: bool,
     pub(crate) is_unchecked: bool,
     pub(crate) can_hit: bool,
@@ -23,6 +27,19 @@ pub(crate) struct Head {
     pub checkpoints: Vec<Checkpoint>,
 }
 
+/// A prompt without its tokens, and with only those keys that its pages lack.
+pub struct Folded(Prompt);
+
+impl Folded {
+    /// One with the same keys and count, whose tokens must not be asked for.
+    pub fn unfold(self) -> Prompt {
+        let mut keys = Vec::new();
+        self.0.pages.iter().for_each(|page| page.add_keys(&mut keys));
+        keys.extend(&self.0.keys);
+        Prompt { keys, ..self.0 }
+    }
+}
+
 impl Prompt {
     pub fn from_tokens(root: BlockKey, tokens: Vec<u32>) -> Self {
         let keys = root.chain(&tokens).collect();
@@ -30,6 +47,7 @@ impl Prompt {
             keys,
             tail: tokens,
             head: None,
+            pages: Vec::new(),
             is_rendered: true,
             is_unchecked: false,
             can_hit: true,
@@ -49,10 +67,11 @@ impl Prompt {
         Self { is_unchecked, ..self }
     }
 
-    /// One with the same keys and count, whose tokens must not be asked for.
-    pub fn without_tokens(&self) -> Self {
+    /// For keeping long. It shares most of its keys with the memo.
+    pub fn fold(&self) -> Folded {
         let tail = self.tail.as_chunks::<BLOCK_TOKENS>().1.to_vec();
-        Self { keys: self.keys.clone(), tail, head: None, ..*self }
+        let keys = self.keys[self.pages.last().map_or(0, |it| it.end.blocks)..].to_vec();
+        Folded(Self { keys, tail, head: None, pages: self.pages.clone(), ..*self })
     }
 
     /// The day for which it was rendered, if its template prints the date.

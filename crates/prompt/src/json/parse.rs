@@ -1,5 +1,6 @@
 //! Parses JSON within a limit on the memory that its lists and objects take.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use crate::text::{Text, utf8};
 /// Parsing, printing and dropping a value all recurse.
 const MAX_DEPTH: usize = 128;
 const MAX_OUTLINED_FIELDS: usize = 64;
+const KEPT_SCRATCH_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
 pub(crate) enum ParseError {
@@ -92,13 +94,26 @@ impl Cursor<'_> {
     }
 }
 
+thread_local! {
+    /// The last parser's, which is likely to be in the processor's cache.
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+impl Drop for Parser {
+    fn drop(&mut self) {
+        if self.scratch.capacity() <= KEPT_SCRATCH_BYTES {
+            SCRATCH.set(std::mem::take(&mut self.scratch));
+        }
+    }
+}
+
 impl Parser {
     pub fn new(effort: Effort) -> Self {
         Self {
             used: 0,
             limit: effort.structure_bytes(),
             simd: Level::new(),
-            scratch: Vec::new(),
+            scratch: SCRATCH.take(),
             spellings: None,
             outline: None,
         }
@@ -115,7 +130,7 @@ impl Parser {
     pub fn parse(&mut self, json: &[u8]) -> Result<Value, ParseError> {
         // Growing it would copy a long string again. The reader of strings writes ahead.
         self.scratch.clear();
-        self.scratch.reserve(json.len() + 64);
+        self.scratch.reserve_exact(json.len() + 64);
         let mut cursor = Cursor { json, offset: 0, jiter: Jiter::new(json) };
         let mut parse = || {
             let first = cursor.jiter.peek()?;

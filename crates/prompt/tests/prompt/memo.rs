@@ -181,6 +181,8 @@ pub fn check_against_whole_path(tokenizer: Tokenizer, cases: u32) -> usize {
                 let block = wanted_block.index(prompt.keys().len() + 1);
                 prop_assert!(prompt.tokens_from(block) == tokens[block * BLOCK_TOKENS..]);
                 prop_assert!(prompt.all_tokens() == tokens);
+                let kept = prompt.fold().unfold();
+                prop_assert!(kept.keys() == prompt.keys() && kept.token_count() == tokens.len());
                 hits.set(hits.get() + usize::from(first > 0 && !matches!(form, Form::Ids)));
             }
         }

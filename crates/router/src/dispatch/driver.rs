@@ -13,7 +13,7 @@ use quillpath_core::wire::{
     EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, Order, Rank, Relay, Slot, TokenSources,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
-use quillpath_prompt::Prompt;
+use quillpath_prompt::{Folded, Prompt};
 use quillpath_routing::{
     self as routing, AttemptId, Command, Demands, Head, Input, Obstacle, Output, Pool, Query,
     Route, Surroundings,
@@ -65,6 +65,8 @@ struct Context {
     /// That of the engine which gives the answer.
     offer: Option<Arc<Offer>>,
     has_tokens: bool,
+    /// The prompt of an engine's stream, until that has to move.
+    folded: Option<Box<Folded>>,
 }
 
 impl Surroundings for Context {
@@ -133,6 +135,7 @@ impl Driver {
             offer: None,
             before_prefill: None,
             has_tokens: true,
+            folded: None,
         };
         let mut driver = Self {
             state,
@@ -214,6 +217,9 @@ impl Driver {
 
     /// Brings up to date what a search for a worker reads.
     async fn look_around(&mut self) {
+        if let Some(folded) = self.context.folded.take() {
+            self.context.request.prompt = folded.unfold().into();
+        }
         let Context { shared, model, request, .. } = &self.context;
         if !self.state.is_in_line() && !self.lookup_time.is_zero() {
             let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
@@ -345,12 +351,12 @@ impl Context {
     fn lighten(&mut self, can_move: bool) {
         let Request { prompt, wordings, .. } = &mut self.request;
         if can_move {
-            *prompt = prompt.without_tokens().into();
+            self.folded = Some(prompt.fold().into());
             wordings.keep_for(self.offer.as_deref().map(Offer::manner));
         } else {
-            *prompt = Prompt::from_tokens(BlockKey([0; 16]), Vec::new()).into();
             *wordings = Wordings::default();
         }
+        *prompt = Prompt::from_tokens(BlockKey([0; 16]), Vec::new()).into();
         self.has_tokens = false;
     }
 
