@@ -20,6 +20,9 @@ LOADS = {
     "turn, chat": ["--form=turn-chat", *TURN, "--rate=150"],
     "turn, Responses": ["--form=turn-responses", *TURN, "--rate=150"],
     "refusal": [*SEEN, "--rate=1500"],
+    # What the first and the last would cost if a body's bytes cost nothing.
+    "short chat": [*SEEN, "--rate=800", "--tokens=200"],
+    "short refusal": [*SEEN, "--rate=1500", "--tokens=200"],
 }
 SET_UPS = {
     "embedded": list(LOADS),
@@ -93,11 +96,11 @@ def request_costs(args: argparse.Namespace) -> dict[str, float]:
             with Rig(2) as rig:
                 pids, client = start(rig, build, set_up)
                 for name in names:
-                    key = ["--key", "over" if name == "refusal" else "free"] * (set_up != "bridged")
+                    key = ["--key", "over" if "refusal" in name else "free"] * (set_up != "bridged")
                     flags = [*client, *key, *LOADS[name], "--count-refusals", "--connections=64"]
                     before = sum(map(cpu_seconds, pids))
                     report = rig.send(*flags, f"--seconds={args.seconds}")
-                    assert report["refusals"] == report["requests"] * (name == "refusal"), report
+                    assert report["refusals"] == report["requests"] * ("refusal" in name), report
                     runs[f"{set_up}: {name}"][build].append(1000 * report["cpu_ms"])
                     if set_up == "bridged":
                         # This includes the warm-up.
