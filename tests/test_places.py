@@ -125,6 +125,17 @@ def test_an_unstreamed_request_behind_a_slow_prompt_waits_ten_seconds(nodes, poo
     promise(behind.status and behind.ended < 11, behind.ended)
 
 
+def test_an_unstreamed_request_that_is_seated_too_late_for_its_prompt_waits_ten_seconds(nodes):
+    router, engine, _ = stepping(nodes, 1, pace=5000)
+    leaves = threading.Event()
+    body = {"stream": True, "max_tokens": 3000, "on_event": lambda _: leaves.is_set()}
+    in_background(lambda: ask(router, ids(0, 30), **body))
+    eventually(lambda: engine.clients and engine.batch, "the seat to be taken")
+    threading.Timer(8.5, leaves.set).start()
+    answer = ask(router, ids(1, 8000), max_tokens=1)
+    assert answer.status == 429 and answer.ended < 10
+
+
 def test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ended(nodes, pool):
     def end_second_choice(handler, body):
         if body.get("n") == 2:

@@ -4,6 +4,7 @@ use std::mem::take;
 use std::ops::ControlFlow::{Break, Continue};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -16,7 +17,7 @@ use quillpath_core::catalog::Barred;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
-use quillpath_engine::{Advice, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE};
+use quillpath_engine::{Advice, Queue, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -112,22 +113,39 @@ impl Bridge {
         }) else {
             return;
         };
-        let cold = Vec::from_iter((0..tokens).map(|_| fastrand::u32(32..256)));
-        let model = self.name_at_engine();
-        let time = async |prompt: &[u32], delay| {
-            sleep(delay).await;
-            let sent = now();
-            let reply = self.engine.prefill(&model, Some(salt), prompt, None);
-            timeout(TRIAL_PATIENCE, reply).await.ok()?.ok().map(|_| now() - sent)
-        };
-        if let (Some(cold), Some(tiny)) =
-            tokio::join!(time(&cold, Duration::ZERO), time(&[1], TICK))
-        {
+        // A wrong yes would hold hits up behind whole prompts, so it has to be shown twice.
+        for _ in 0..2 {
+            let trial = timeout(TRIAL_PATIENCE, self.sees_passing(salt, tokens));
+            let Ok(Ok(passes)) = trial.await else { return };
             self.change(|state| {
                 state.pulse.stepped(now());
-                state.queue.tried(cold, tiny);
+                state.queue.settle_passing(passes);
             });
+            if !passes {
+                return;
+            }
         }
+    }
+
+    async fn sees_passing(&self, salt: &str, tokens: u32) -> anyhow::Result<bool> {
+        let cold = Vec::from_iter((0..tokens).map(|_| fastrand::u32(32..256)));
+        let (model, has_ended) = (self.name_at_engine(), AtomicBool::new(false));
+        let time = async |prompt: &[u32]| {
+            let sent = now();
+            self.engine.prefill(&model, Some(salt), prompt, None).await.map(|_| now() - sent)
+        };
+        let cold = async { time(&cold).await.inspect(|_| has_ended.store(true, Relaxed)) };
+        let tiny = async {
+            let mut waits = Vec::new();
+            sleep(TICK).await;
+            while !has_ended.load(Relaxed) {
+                let wait = time(&[1]).await?;
+                sleep(TICK.saturating_sub(*waits.push_mut(wait))).await;
+            }
+            Ok(waits)
+        };
+        let (cold, waits) = tokio::try_join!(cold, tiny)?;
+        Ok(Queue::shows_passing(cold, waits))
     }
 }
 
@@ -169,9 +187,10 @@ impl RelayJob {
     async fn show_progress(&self) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
         let (mut report_at, mut awaited) = (now() + PROGRESS_INTERVAL, None::<Time>);
-        let mut was_advised = false;
+        // One that is sent at once may have come with hardly any time left.
+        let (mut was_advised, mut is_pressed) = (false, self.relay.time_left < PROGRESS_INTERVAL);
         loop {
-            if *is_up.borrow() {
+            if *is_up.borrow() && !is_pressed {
                 let _ = timeout(TICK.max(report_at - now()), is_up.wait_for(|is_up| !is_up)).await;
             } else {
                 sleep(awaited.map_or(TICK, |until| TICK.min(until - now()))).await;
@@ -187,16 +206,22 @@ impl RelayJob {
                 false => own.min(WHOLE_PATIENCE),
             };
             ensure!(!state.pulse.is_lost(now, patience), "the engine stopped answering");
+            let before = own;
             if is_streaming || state.pulse.is_answering(now) {
                 // The last review may be from before a pause of the bridge.
                 let State { queue, pulse, .. } = &mut *state;
                 queue.review(now, pulse);
                 own = queue.own_time(now, self.ticket);
             }
-            if !is_streaming && state.queue.is_in_the_way(now, self.ticket) {
+            // After a pause only its router knows how much time it has.
+            let is_late = self.came > state.pulse.woke_at()
+                && state.queue.given_up_at(self.ticket).is_some_and(|at| at <= now);
+            if !is_streaming && (is_late || state.queue.is_in_the_way(now, self.ticket)) {
                 drop(state);
                 return Ok(self.hand_back());
             }
+            report_at = if is_pressed && own > before { now } else { report_at };
+            is_pressed = state.queue.is_pressed(now, self.ticket);
             // Its router may have put the second ask off, and the next step may be slow too.
             let is_held_up = was_advised && state.queue.is_quiet()
                 || state.queue.is_starved(self.ticket) && state.lacks_prompt(&self.relay);

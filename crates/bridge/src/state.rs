@@ -67,6 +67,8 @@ pub struct Signals {
     pub replaced: Notify,
     /// The queue wants to be woken at another time.
     pub rescheduled: Notify,
+    /// A request needs to know at once whether the engine takes steps.
+    pub pressed: Notify,
 }
 
 pub struct State {

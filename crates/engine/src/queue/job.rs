@@ -78,7 +78,7 @@ pub struct QueuedJob {
 pub struct Form {
     /// Its tokens are at hand, and are the engine's.
     pub is_sliceable: bool,
-    /// Otherwise its first token cannot be seen, and is taken to come when it is due.
+    /// Otherwise its first token cannot be seen, and [is inferred](super::unstreamed).
     pub is_streamed: bool,
 }
 
@@ -112,12 +112,12 @@ pub struct Running {
     pub is_aside: bool,
     /// The engine's events or counts show that it is being computed.
     pub runs: bool,
+    /// They have shown that, and so long after it was sent that they cannot be from before.
+    pub is_under_way: bool,
     /// The engine has counted more requests as waiting than were sent after it.
     pub has_waited: bool,
     /// How much it should add to the longest of the engine's steps.
     pub step: Duration,
-    /// The job's [allowance](QueuedJob::allowance) when it was sent.
-    pub own_before: Duration,
 }
 
 impl Running {
@@ -195,6 +195,8 @@ pub struct Hidden {
     pub starved: Duration,
     /// Its prompt has blocks that the engine must publish after this time, before any token.
     pub publishes_after: Option<Time>,
+    /// Until this has shown, nothing says that a small prompt has had its first token.
+    pub owed_step: Option<OwedStep>,
     /// When it was due, or when the engine last ran nothing.
     pub since: Time,
     /// The time in which the engine may have been at work on it, and up to when that is reckoned.
@@ -202,10 +204,18 @@ pub struct Hidden {
     pub reckoned: Time,
     /// The engine has taken steps since then, so a stall is no wait for its first token.
     pub has_run: bool,
-    /// It has also reported no queue, so the answer is never handed back.
+    /// The readings of its gauges that have shown a step.
+    pub readings: u32,
+    /// They have also shown no queue, so the answer is never handed back.
     pub is_seated: bool,
     /// As for a [turn](Running::is_aside).
     pub is_aside: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct OwedStep {
+    pub after: Time,
+    pub by: Time,
 }
 
 /// A turn that can be learnt from once the engine says how much of it hit.

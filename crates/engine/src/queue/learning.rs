@@ -20,23 +20,16 @@ impl Queue {
     pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
         self.accrue(now);
         let before = std::mem::replace(&mut self.seats.gauges, gauges);
-        self.find_running();
+        self.find_running(now);
         self.find_queue(now, before);
         // A stall steers requests by itself, and says nothing of the rate at which the engine goes on.
         if !self.seats.seemed_full && !self.seats.is_full() && !self.is_stalled {
             self.bound_rate(now);
         }
-        let has_none_waiting = gauges.is_some_and(|it| it.waiting == 0);
-        let is_held = self.jobs.values().any(|job| job.turn.is_none());
-        for job in self.jobs.values_mut() {
-            // With no first token to correct it, a rate that is too low would starve the engine.
-            let is_early =
-                has_none_waiting && is_held && !self.is_stalled && job.hidden_turn().is_some();
-            if let Some(turn) = &mut job.turn {
-                turn.is_timed &= !self.seats.is_full() && !turn.is_aside;
-                turn.due = if is_early && now - turn.sent > OVERDUE { now } else { turn.due };
-            }
+        for turn in self.jobs.values_mut().filter_map(|job| job.turn.as_mut()) {
+            turn.is_timed &= !self.seats.is_full() && !turn.is_aside;
         }
+        self.replan(now, None);
     }
 
     /// Follows the blocks that the engine caches as it computes them. Predictions fall far short
@@ -50,12 +43,13 @@ impl Queue {
                 continue;
             }
             job.proven = job.own;
+            let is_hidden = job.hidden_turn().is_some();
             let Some(turn) = &mut job.turn else {
                 job.entry.cached = reached;
                 continue;
             };
             turn.reached = reached;
-            turn.runs = true;
+            (turn.runs, turn.is_under_way) = (true, true);
             let (since, from) = *turn.first_seen.get_or_insert((now, reached));
             // A few chunks may be announced together, however long each took.
             if turn.is_long && reached - from >= SHORT_TOKENS {
@@ -65,6 +59,9 @@ impl Queue {
                 // Turns that begin with a load teach the rate in no other way. Their depth may halve it.
                 let others = (self.computed - turn.ended_before) as u32 + given - turn.tokens;
                 self.speed.bound_rate(now, 2 * (reached - from + others), now - since);
+            }
+            if is_hidden && reached + CHUNK_TOKENS > turn.to {
+                turn.due = now;
             }
         }
     }
@@ -120,9 +117,13 @@ impl Queue {
         Some((TRIAL_S * self.speed.rate()) as u32).filter(|it| TRIAL_TOKENS.contains(it))
     }
 
-    /// Learns how long that prompt took, and a tiny one that was sent just behind it.
-    pub fn tried(&mut self, cold: Duration, tiny: Duration) {
-        self.settle_passing(2 * tiny < cold);
+    /// Judges how long that prompt took, and the tiny ones that were sent one after another meanwhile.
+    /// Where they pass, several wait alike for a step or two. Elsewhere one waits for all its compute,
+    /// and any others only reached the scheduler before it did.
+    pub fn shows_passing(cold: Duration, mut waits: Vec<Duration>) -> bool {
+        waits.sort_unstable();
+        matches!(waits[..], [.., second, longest]
+            if 8 * longest < cold || 2 * longest < cold.min(4 * second))
     }
 
     pub fn settle_passing(&mut self, lets_hits_pass: bool) {
@@ -178,6 +179,7 @@ impl Queue {
         let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);
         self.computed += u64::from(turn.tokens);
         self.busy_until = self.busy_until.min(now + self.given());
+        self.replan(now, (turn.runs && now > turn.due).then_some(turn.sent));
         if was_seen && turn.is_timed && !turn.is_long && !turn.may_read {
             let earlier = self.turns().filter(|other| other.is_long && other.sent < turn.sent);
             let margin = seconds(4.0 * self.speed.latency()).max(now - turn.sent);

@@ -18,6 +18,7 @@ mod slicing;
 mod speed;
 #[cfg(test)]
 mod tests;
+mod unstreamed;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,7 +27,8 @@ use foldhash::{HashMap, HashSet};
 
 use self::effort::Exertion;
 pub use self::job::Entry;
-use self::job::{Answer, Form, Hidden, QueuedJob, Running};
+use self::job::{Answer, Form, Hidden, OwedStep, QueuedJob, Running};
+use self::progress::BEGUN;
 pub use self::progress::{Advice, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
@@ -56,6 +58,8 @@ const MOST_TINY_TURNS: usize = 20;
 const SHARED_FOR: Duration = Duration::from_secs(3600);
 /// Two long prompts may run side by side for so long.
 const LASTING: Duration = Duration::from_millis(1200);
+/// A sliced prompt aims to end so long before its deadline.
+const SPARE: Duration = Duration::from_secs(1);
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -220,11 +224,8 @@ impl Queue {
         now: Time,
         holds: impl Fn(ShortHash) -> bool,
     ) -> Option<(Ticket, Turn)> {
-        let is_due = |job: &QueuedJob| job.hidden_turn().is_some_and(|turn| turn.due <= now);
-        while let Some((&ticket, _)) = self.jobs.iter().find(|(_, job)| is_due(job)) {
-            self.begin_answer(now, ticket, false);
-        }
         self.follow(now, holds);
+        self.end_hidden_turns(now);
         let ticket = self.choose(now)?;
         self.accrue(now);
         let next_chunk_hash = |job: &QueuedJob| job.entry.ahead().first().copied();
@@ -273,9 +274,10 @@ impl Queue {
             runs: false,
             has_waited: false,
             step: seconds(self.speed.step_seconds(tokens)),
-            own_before: job.allowance(),
+            is_under_way: false,
             is_timed,
         });
+        self.replan(now, None);
         Some((ticket, turn))
     }
 
@@ -330,6 +332,14 @@ impl Queue {
             (first == ticket).then_some(((ticket, work), work))
         });
         let (first, work) = scheduler::next(ready.clone())?;
+        // Short jobs would otherwise fill the window behind each of its slices, and take most of the
+        // engine's time from a prompt that is before them in the order.
+        let hurried = self.jobs.iter().filter(|(_, job)| self.is_hurried(now, job));
+        let hurried = hurried.map(|(&ticket, job)| (ticket, self.work(now, job, job.remaining())));
+        let may_go = |&(ticket, work): &(Ticket, Work)| {
+            let rivals = hurried.clone().filter(|it| it.0 < ticket);
+            work.is_long || scheduler::next(rivals.chain([(ticket, work)])) == Some(ticket)
+        };
         let is_tiny = work.seconds * (MOST_TINY_TURNS as f32) < WINDOW_S;
         if is_tiny && now < self.shared_until && tokens(false).count() >= MOST_TINY_TURNS {
             return None;
@@ -343,12 +353,22 @@ impl Queue {
         let is_brief = self.jobs[&first].remaining() <= BRIEF_TOKENS;
         let overtakes =
             passes && (is_brief || 2.0 * work.seconds < (self.free_at() - now).as_secs_f32());
-        if !work.is_long || has_room && (now >= self.dry_at() || overtakes) {
-            return Some(first);
+        if !work.is_long || has_room && (now >= self.dry_at() || overtakes || self.may_be_dry()) {
+            return may_go(&(first, work)).then_some(first);
         }
         // Short jobs may pass it while it waits for another long one, but not to keep it waiting.
         tokens(true).next()?;
-        scheduler::next(ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
+        scheduler::next(ready.filter(|(_, work)| !work.is_long)).filter(may_go).map(|it| it.0)
+    }
+
+    /// Whether a small prompt with a slice in the engine can still keep its deadline, but not at a
+    /// third of the engine's rate.
+    fn is_hurried(&self, now: Time, job: &QueuedJob) -> bool {
+        let needed = || self.time_for(job.remaining());
+        job.turn.is_some()
+            && !job.is_in_engine()
+            && job.most_allowed().is_zero()
+            && (needed()..3 * needed() + SPARE).contains(&(job.deadline() - now))
     }
 
     fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {
@@ -401,9 +421,10 @@ impl Queue {
     }
 
     fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {
-        let own = self.own_time(now, ticket);
         let Some((turn, timing)) = self.end_turn(now, ticket, was_seen) else { return };
         let Some(job) = self.jobs.remove(&ticket) else { return };
+        let computing = job.own.min(seconds(job.size.1)).max(job.allowance());
+        let own = if was_seen { job.allowance() } else { computing + BEGUN };
         let (tokens, seats) = (job.entry.prompt_tokens, job.seats);
         // What was published while it waited in the bridge may have made a hit of it.
         let looked_up = if job.had_slice { turn.sent } else { job.arrived };
@@ -416,9 +437,14 @@ impl Queue {
             starved: job.starved,
             served: Duration::ZERO,
             publishes_after: has_new_block.then_some(looked_up),
+            owed_step: job.most_allowed().is_zero().then(|| OwedStep {
+                after: if turn.is_under_way { turn.sent } else { now },
+                by: job.deadline(),
+            }),
             since: now,
             reckoned: now,
             has_run: false,
+            readings: 0,
             is_seated: false,
             is_aside: false,
         });
@@ -433,6 +459,7 @@ impl Queue {
         }
         if self.jobs.remove(&ticket).is_some() {
             self.busy_until = self.busy_until.min(now + self.given());
+            self.replan(now, None);
         }
     }
 

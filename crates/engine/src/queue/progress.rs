@@ -1,8 +1,8 @@
 //! Whether each request is being computed or is waiting, as far as the engine lets that be seen.
 //!
 //! Only the first kind of time is set aside from a request's deadline. A prediction alone earns a
-//! bounded share of it, and the engine's steps and counts earn the rest. An unstreamed request has
-//! [begun once it is sent](super::seating), and earns all the time in which its engine shows life.
+//! bounded share of it, and the engine's steps and counts earn the rest. An unstreamed request that
+//! has [begun](super::unstreamed) earns all the time in which its engine shows life.
 
 use std::time::Duration;
 
@@ -33,11 +33,12 @@ const STEP_MARGIN: f32 = 2.5;
 /// A small prompt that has lost this much time with its bridge can still be computed elsewhere.
 const MOST_STARVED: Duration = Duration::from_secs(2);
 /// A request may take so long to reach the engine's scheduler.
-const ARRIVAL: Duration = Duration::from_millis(300);
+pub(super) const ARRIVAL: Duration = Duration::from_millis(300);
 /// A step that shows so long after a first token was due is not one from before it.
 const LATER_STEP: Duration = Duration::from_millis(500);
-/// An unstreamed request has this much time of its own as it is sent, which tells its router so.
-const BEGUN: Duration = Duration::from_micros(1);
+/// An unstreamed request has this much time of its own once it is sent in time for its deadline,
+/// which tells its router so.
+pub(super) const BEGUN: Duration = Duration::from_micros(1);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a request is to do about a stall.
@@ -77,11 +78,14 @@ impl QueuedJob {
         self.own.min(self.most_allowed())
     }
 
-    fn own_time(&self, now: Time) -> Duration {
-        let begun = self
-            .hidden_turn()
-            .map(|turn| turn.own_before + BEGUN + (now.min(turn.due) - turn.sent));
-        self.allowance().max(begun.unwrap_or_default())
+    /// Its router's, as far as this bridge can tell.
+    pub(super) fn deadline(&self) -> Time {
+        self.arrived + self.entry.time_left + self.allowance()
+    }
+
+    fn own_time(&self) -> Duration {
+        let is_in_time = self.hidden_turn().is_some_and(|turn| turn.due <= self.deadline());
+        self.allowance() + BEGUN * u32::from(is_in_time)
     }
 
     /// The silence that its own prompt explains.
@@ -113,7 +117,7 @@ impl Queue {
     pub fn own_time(&mut self, now: Time, ticket: Ticket) -> Duration {
         self.accrue(now);
         let answering = self.answers.get(&ticket).map(|answer| answer.own_time(now));
-        answering.or(self.jobs.get(&ticket).map(|job| job.own_time(now))).unwrap_or_default()
+        answering.or(self.jobs.get(&ticket).map(QueuedJob::own_time)).unwrap_or_default()
     }
 
     /// Notes that the bridge has just woken so much later than it meant to. Time that is lost for
@@ -177,6 +181,7 @@ impl Queue {
             let is_unseen = may_decode_unseen
                 && !hidden.is_unpublished(pulse)
                 && !pulse.had_hung_by(hidden.sent);
+            hidden.owed_step.take_if(|it| !runs_none && (stepped > it.after || is_unseen));
             let explained = now.min(hidden.sent + pulse.longest_step());
             let until = if hidden.has_run || is_unseen { now } else { stepped.max(explained) };
             hidden.served += until - hidden.reckoned;
@@ -312,6 +317,7 @@ impl Queue {
         move |ticket, job| {
             Some(ticket) == oldest
                 || passes && job.turn.is_some()
+                || job.hidden_turn().is_some_and(|turn| turn.is_under_way)
                 || job.entry.ahead().first().is_some_and(|it| chunk_hashes.contains(it))
         }
     }

@@ -1,7 +1,7 @@
 //! Who has the engine's [seats](super::seats).
 //!
 //! The engine gets no more requests than it has seats, so the rest wait here, where waiting is a
-//! fact. An unstreamed request shows nothing until it ends, and has begun once it is sent.
+//! fact.
 //!
 //! An engine whose seats are not known may be sent too many before it reports a queue. Nothing says
 //! which of them wait, so the newest are handed back until all the rest have seats.
@@ -11,14 +11,16 @@ use std::time::Duration;
 use foldhash::HashSet;
 
 use super::job::QueuedJob;
+use super::progress::ARRIVAL;
 use super::{Gauges, Queue, Ticket};
 use quillpath_core::Time;
 use quillpath_core::scheduler::{Answers, SHORT_TOKENS};
 
 /// More than any engine has, and few enough to add up.
 const MOST_SEATS: u32 = 1 << 16;
-/// An answer on which the engine may have spent so long is never handed back.
-const MOST_UNDONE: Duration = Duration::from_millis(2500);
+/// Counts move as steps end, so a request is in them once so many readings have shown a step. After
+/// the second number, the engine may have spent too long on it for it to be handed back.
+const READINGS: [u32; 2] = [3, 6];
 /// A prompt's blocks may show so long after it has been answered.
 const PUBLISHING: Duration = Duration::from_secs(1);
 
@@ -59,11 +61,7 @@ impl Queue {
         let decoding = self.decoding();
         let taken = decoding + self.beginning(|_| true);
         let scout = self.turns().all(|turn| Some(turn.sent) < self.seats.full_since);
-        // A prompt that takes longer than was predicted is a queue for whatever follows it.
-        let is_behind = !self.slicing.lets_hits_pass()
-            && self.turns().any(|turn| turn.runs && turn.is_overdue(now));
-        let has_seat =
-            [self.seats.has_free(now, taken) && !is_behind, self.seats.takes_stream(taken, scout)];
+        let has_seat = [self.seats.has_free(now, taken), self.seats.takes_stream(taken, scout)];
         let lasting = decoding + self.beginning(|job| job.answers() != Answers::Brief);
         // A request for more seats than are ever open to it gets an empty engine.
         let keeps_reserve = now < self.shared_until && lasting > 0;
@@ -85,9 +83,12 @@ impl Queue {
             let earlier = self.answers.values().filter(|it| {
                 it.hidden.is_none_or(|it| !it.is_aside && (it.is_seated || it.sent < hidden.sent))
             });
+            let is_before =
+                |job: &QueuedJob| job.turn.is_some_and(|it| !it.is_aside && it.sent < hidden.sent);
+            let taken = earlier.map(|it| it.seats).sum::<u32>() + self.beginning(is_before);
             return !hidden.is_seated
                 && !hidden.is_aside
-                && earlier.map(|it| it.seats).sum::<u32>() >= self.seats.proven();
+                && taken + self.seats.strangers() >= self.seats.proven();
         }
         // A stream can wait there, unless it would get a seat that a quiet tenant should have.
         let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some_and(|it| !it.is_long));
@@ -105,6 +106,9 @@ impl Queue {
         // A full engine decodes. In one that does not, requests wait for a slow step.
         let [before, after] = [before, gauges].map(|it| it?.progress);
         let is_still = after.is_some() && before == after;
+        if before < after && before.is_some() {
+            self.seats.was_queued = gauges.is_some_and(|it| it.waiting > 0);
+        }
         let (answers, turns) = (self.decoding(), self.beginning(|_| true));
         let aside = self.set_aside(now);
         let lacking =
@@ -124,17 +128,25 @@ impl Queue {
         let is_stale = is_still && answers + turns == 0;
         let is_full =
             seems_full && seemed_full && !is_still || gauges.is_some_and(is_at_limit) && !is_stale;
-        let running = gauges.filter(|_| !is_stale).map_or(0, |it| it.running);
-        self.seats.strangers = [self.seats.strangers[1], running.saturating_sub(answers + turns)];
-        self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
+        let all = gauges.filter(|_| !is_stale).map_or(0, |it| it.running + lacking);
+        self.seats.strangers = [self.seats.strangers[1], all.saturating_sub(answers + turns)];
+        let running = match gauges.map_or(answers, |it| it.running) {
+            0 if self.seats.was_queued => self.seats.most_running,
+            running => running,
+        };
+        self.seats.observe(now, running, is_full);
+        let is_full = self.seats.is_full();
         self.seats.room = (answers + turns).saturating_sub(lacking.max(1));
         let surplus = self.answers.keys().copied().filter(|&it| self.is_in_the_way(now, it));
         let surplus = HashSet::from_iter(surplus);
         for (ticket, answer) in &mut self.answers {
             let Some(hidden) = &mut answer.hidden else { continue };
+            hidden.readings += u32::from(!is_still);
+            let is_counted = all >= answers + turns && now - hidden.sent > ARRIVAL
+                || hidden.readings >= READINGS[0];
             let has_seat =
-                if is_full { !surplus.contains(ticket) } else { hidden.has_run && !seems_full };
-            hidden.is_seated |= has_seat || gauges.is_none() || hidden.served > MOST_UNDONE;
+                if is_full { !surplus.contains(ticket) } else { is_counted && lacking == 0 };
+            hidden.is_seated |= has_seat || gauges.is_none() || hidden.readings > READINGS[1];
         }
     }
 
@@ -142,19 +154,21 @@ impl Queue {
     /// the seats of those that have turns, and of unstreamed ones that are past theirs.
     fn set_aside(&mut self, now: Time) -> (u32, u32) {
         let Gauges { running, waiting, mut deferred, .. } = self.seats.gauges.unwrap_or_default();
+        let is_idle = running == 0 && !self.seats.was_queued;
         let turns = self.jobs.values_mut().filter_map(|job| job.turn.as_mut());
         for turn in turns.filter(|turn| waiting > 0 && turn.is_overdue(now) && !turn.runs) {
             let is_passed = turn.sent < self.latest_served;
             if is_passed && !turn.is_aside && !turn.is_long {
                 self.seats.unlearn();
             }
-            turn.is_aside |= running == 0 || is_passed || deferred > 0;
+            turn.is_aside |= is_idle || is_passed || deferred > 0;
             deferred = deferred.saturating_sub(1);
         }
         let mut hidden = 0;
         for answer in self.answers.values_mut() {
             if let Some(it) = &mut answer.hidden {
-                it.is_aside = waiting > 0 && (it.is_aside || running == 0);
+                let is_passed = running == 0 && it.sent < self.latest_served;
+                it.is_aside = waiting > 0 && (it.is_aside || is_idle || is_passed);
                 hidden += if it.is_aside { answer.seats } else { 0 };
             }
         }
@@ -162,14 +176,16 @@ impl Queue {
     }
 
     /// Marks the turns that the engine must be computing, by its counts.
-    pub(super) fn find_running(&mut self) {
+    pub(super) fn find_running(&mut self, now: Time) {
         let Some(gauges) = self.seats.gauges else { return };
         let (mut behind, answers) = (self.beginning(|_| true), self.answers.values());
-        let turns = self.jobs.values_mut().filter_map(|job| Some((job.turn.as_mut()?, job.seats)));
-        let mut turns = Vec::from_iter(turns);
-        turns.sort_unstable_by_key(|(turn, _)| turn.sent);
-        for (turn, seats) in turns {
-            behind -= seats;
+        let mut jobs = Vec::from_iter(self.jobs.values_mut().filter(|job| job.turn.is_some()));
+        jobs.sort_unstable_by_key(|job| job.turn.map(|turn| turn.sent));
+        let mut ahead = 0;
+        for job in jobs {
+            let is_hidden = job.hidden_turn().is_some();
+            let Some(turn) = &mut job.turn else { continue };
+            behind -= job.seats;
             let later =
                 answers.clone().filter(|it| it.hidden.is_some_and(|it| it.sent > turn.sent));
             let earlier = (answers.len() - later.clone().count()) as u32;
@@ -178,6 +194,13 @@ impl Queue {
             turn.has_waited |= gauges.waiting > behind;
             turn.runs = turn.first_seen.is_some()
                 || !turn.is_aside && gauges.running > earlier && gauges.waiting <= may_wait;
+            turn.is_under_way |=
+                turn.runs && gauges.running > earlier + ahead && now - turn.sent > ARRIVAL;
+            ahead += u32::from(turn.runs);
+            // Counts move as a step ends, and one step is enough for a short prompt.
+            if is_hidden && turn.is_under_way && !turn.is_long {
+                turn.due = now;
+            }
         }
     }
 

@@ -56,9 +56,11 @@ pub struct Seats {
     pub full_since: Option<Time>,
     /// The last reading suggested so. One alone may be older than the turns that it is set against.
     pub seemed_full: bool,
+    /// Requests waited through its last step. If it runs none, that step may have ended all the rest.
+    pub was_queued: bool,
     /// The seats that the bridge's requests would then have taken, had none of them waited.
     pub room: u32,
-    /// Those that other clients had in each of the last two readings.
+    /// Those that other clients had or waited for in each of the last two readings.
     pub strangers: [u32; 2],
 }
 
@@ -86,6 +88,10 @@ impl Seats {
     /// As many as it runs at present, if that is known.
     pub fn limit(&self) -> Option<u32> {
         self.learnt.map(|it| it.limit).into_iter().chain(self.known()).min()
+    }
+
+    pub fn strangers(&self) -> u32 {
+        self.strangers[0].min(self.strangers[1])
     }
 
     pub fn is_full(&self) -> bool {
@@ -121,8 +127,7 @@ impl Seats {
     pub fn has_free(&self, now: Time, taken: u32) -> bool {
         let seats = self.learnt.filter(|it| it.limit >= self.proven());
         let seats = self.known().or(seats.map(|it| it.limit + u32::from(!it.holds(now))));
-        let strangers = self.strangers[0].min(self.strangers[1]);
-        seats.is_none_or(|seats| taken + strangers < seats.max(1))
+        seats.is_none_or(|seats| taken + self.strangers() < seats.max(1))
             && (!self.is_full() || taken < self.room)
     }
 

@@ -191,6 +191,17 @@ fn a_cold_prompt_is_sliced_only_where_the_engine_would_make_hits_wait_for_it() {
 }
 
 #[test]
+fn short_jobs_that_nearly_fill_an_engine_leave_a_sliced_prompt_enough_for_its_deadline() {
+    let mut rig = Rig::new();
+    rig.offer(2000, 36, 400);
+    rig.send(entry("acme", 45_000), 5);
+    rig.offer(12_000, 36, 400);
+    rig.run(10_000);
+    let waits = [45_000, 400].map(|it| rig.longest_wait(it));
+    assert!(rig.slices > 5 && waits.iter().all(|&it| it < 9300), "{waits:?}");
+}
+
+#[test]
 fn a_turn_beside_a_trials_prompt_does_not_make_the_engine_seem_slow() {
     // When the trial's prompt is sent, before or after the turn, and whether it has ended by then.
     for (sent, has_ended) in [(0, false), (200, false), (0, true)] {
@@ -212,10 +223,13 @@ fn a_turn_beside_a_trials_prompt_does_not_make_the_engine_seem_slow() {
 
 #[test]
 fn a_trial_settles_whether_to_slice_before_any_traffic() {
-    for (tiny_ms, slices) in [(200, false), (750, true)] {
+    // In the last, the cold prompt took 0.5 s to reach the scheduler.
+    for (waits, slices) in [(&[200, 260, 250][..], false), (&[750], true), (&[5, 9, 5, 340], true)]
+    {
         let mut rig = Rig::new();
         assert!(rig.queue.trial_tokens().is_some());
-        rig.queue.tried(Duration::from_millis(850), Duration::from_millis(tiny_ms));
+        let waits = waits.iter().copied().map(Duration::from_millis).collect();
+        rig.queue.settle_passing(Queue::shows_passing(Duration::from_millis(850), waits));
         rig.offer(2000, 100, 200);
         let ticket = rig.send(entry("acme", 30_000), 5);
         assert_eq!(rig.queue.would_slice(at(rig.now), ticket), slices);
@@ -531,7 +545,7 @@ fn time_that_a_bridge_loses_makes_no_small_prompt_large() {
 #[test]
 fn a_second_long_prompt_leaves_hits_a_share_of_the_engines_steps() {
     let mut rig = Rig { threshold: 4096, ..Rig::new() };
-    rig.queue.tried(Duration::from_millis(850), Duration::from_millis(200));
+    rig.queue.settle_passing(true);
     rig.send(entry("acme", 200_000), 5);
     rig.run(500);
     rig.send(entry("acme", 40_000), 5);

@@ -1,0 +1,154 @@
+//! The first token of an unstreamed request, which shows nothing until it ends.
+//!
+//! Its turn lasts until the engine's counts or events show that it is over, or else for as long as
+//! is predicted once the prompts before it have been computed. A step must follow. All that has to
+//! happen by its deadline, like a stream's first token, or the request goes back to its router.
+
+use std::time::Duration;
+
+use super::job::{QueuedJob, Running};
+use super::{Queue, Ticket, seconds};
+use quillpath_core::Time;
+
+/// A step may show so long after the deadline. That is under half of the slack in it.
+const SHOWING: Duration = Duration::from_millis(300);
+/// So long before the deadline, the bridge begins to watch closely for one.
+const LAST_MOMENTS: Duration = Duration::from_millis(700);
+
+impl Queue {
+    /// When an unstreamed request is to be handed back, unless it is seen to begin by then.
+    pub fn given_up_at(&self, ticket: Ticket) -> Option<Time> {
+        match self.jobs.get(&ticket) {
+            Some(job) => job.form.is_some_and(|it| !it.is_streamed).then(|| job.deadline()),
+            None => Some(self.answers.get(&ticket)?.hidden?.owed_step?.by + SHOWING),
+        }
+    }
+
+    /// Whether that time is near.
+    pub fn is_pressed(&self, now: Time, ticket: Ticket) -> bool {
+        self.given_up_at(ticket).is_some_and(|at| at - now < LAST_MOMENTS)
+    }
+
+    /// Whether a request in the engine cannot wait for the next regular look at it.
+    pub fn needs_sign(&self, now: Time) -> bool {
+        let sent = self.jobs.iter().filter(|(_, job)| job.is_in_engine()).map(|(it, _)| it);
+        sent.chain(self.answers.keys()).any(|&it| self.is_pressed(now, it))
+    }
+
+    /// Whether a turn is known to wait for the prompts that were sent before it.
+    fn keeps_order(&self, job: &QueuedJob) -> bool {
+        let has_signs = self.seats.gauges.is_some() || job.block_tokens.is_some();
+        has_signs && !self.slicing.lets_hits_pass()
+    }
+
+    pub(super) fn end_hidden_turns(&mut self, now: Time) {
+        while let Some((&ticket, _)) = self.jobs.iter().find(|(_, job)| self.is_over(now, job)) {
+            self.begin_answer(now, ticket, false);
+        }
+    }
+
+    fn is_over(&self, now: Time, job: &QueuedJob) -> bool {
+        let Some(turn) = job.hidden_turn() else { return false };
+        if !self.keeps_order(job) {
+            return turn.due <= now;
+        }
+        let is_passed = turn.sent < self.latest_computed
+            || self.turns().any(|it| it.sent > turn.sent && it.is_under_way);
+        let is_behind = || self.turns().any(|it| it.sent < turn.sent && it.runs);
+        is_passed && turn.first_seen.is_none()
+            || turn.due <= now && (turn.is_under_way || !is_behind())
+    }
+
+    /// Brings the ends of hidden turns forward if less is now before them, and puts them off if a
+    /// prompt that was sent at `overrun` has only just ended.
+    pub(super) fn replan(&mut self, now: Time, overrun: Option<Time>) {
+        let plan = |(&ticket, job): (&Ticket, &QueuedJob)| {
+            let (turn, keeps_order) = (job.hidden_turn()?, self.keeps_order(job));
+            let waits = keeps_order && !turn.is_under_way;
+            let share = |it: Running| if waits { it.tokens } else { it.tokens.min(turn.tokens) };
+            let tokens = self.turns().filter(|it| it.sent <= turn.sent).map(share).sum();
+            let read = if job.to_read() > 0 { self.read_until } else { now };
+            let end = (now + self.time_for(tokens)).max(read) + seconds(self.speed.latency());
+            let is_put_off = waits && overrun.is_some_and(|sent| sent < turn.sent);
+            Some((ticket, if is_put_off { end } else { turn.due.min(end.max(turn.ends)) }))
+        };
+        for (ticket, due) in Vec::from_iter(self.jobs.iter().filter_map(plan)) {
+            let turn = self.jobs.get_mut(&ticket).and_then(|job| job.turn.as_mut());
+            turn.into_iter().for_each(|turn| turn.due = due);
+        }
+    }
+
+    /// Whether the engine may have run dry with nothing to show that. A rate that is too low would
+    /// then starve it, and no first token would correct the rate.
+    pub(super) fn may_be_dry(&self) -> bool {
+        let is_unseen = |it: Running| it.is_under_way && it.first_seen.is_none();
+        let mut sent = self.jobs.values().filter(|job| job.turn.is_some());
+        self.seats.gauges.is_some_and(|it| it.waiting == 0)
+            && sent.all(|job| job.hidden_turn().is_some_and(is_unseen))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::{at, entry};
+    use super::*;
+    use crate::{Gauges, Pulse};
+
+    const PACE: u32 = 15_000;
+
+    /// An engine that computes one prompt at a time gets a prompt at `sent`, over which it takes so
+    /// long, and then an unstreamed request that came at 0. Returns when that is handed back, and
+    /// whether its router was ever told that it had begun.
+    fn behind(is_streamed: bool, sent: u64, takes: u64, tokens: u32) -> (Option<u64>, bool) {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        queue.timed(at(0), PACE, Duration::from_secs(1));
+        queue.observe(at(0), Some(Gauges::default()));
+        let late = queue.admit(at(0), entry("acme", tokens)).unwrap();
+        let first = queue.admit(at(sent), entry("other", 2 * PACE)).unwrap();
+        queue.ready(first, false, is_streamed);
+        queue.next_turn(at(sent), |_| false).unwrap();
+        queue.ready(late, false, false);
+        let mut was_told = false;
+        let handed_back = (sent..15_000).step_by(100).find(|&millis| {
+            let (now, has_ended) = (at(millis), millis >= sent + takes);
+            if is_streamed && millis == sent + takes {
+                queue.began(now, first);
+            }
+            queue.next_turn(now, |_| false);
+            let all = queue.decoding() + queue.beginning(|_| true);
+            let running = if has_ended { all } else { 1 };
+            queue.observe(
+                now,
+                Some(Gauges { running, waiting: all - running, ..Gauges::default() }),
+            );
+            pulse.stepped(now);
+            queue.review(now, &pulse);
+            was_told |= !queue.own_time(now, late).is_zero();
+            queue.given_up_at(late).is_some_and(|it| it <= now)
+        });
+        (handed_back, was_told)
+    }
+
+    #[test]
+    fn a_request_has_not_begun_while_it_waits_in_the_engine_for_a_long_prompt() {
+        for is_streamed in [true, false] {
+            assert_eq!(behind(is_streamed, 8600, 2000, 500), (Some(9300), false));
+            assert_eq!(behind(is_streamed, 7000, 2000, 500), (None, true));
+        }
+    }
+
+    #[test]
+    fn that_prompts_end_counts_and_not_its_prediction() {
+        assert_eq!(behind(true, 7000, 4000, 500).0, Some(9300));
+        for is_streamed in [true, false] {
+            assert_eq!(behind(is_streamed, 8000, 500, 500), (None, true));
+        }
+    }
+
+    #[test]
+    fn a_small_prompts_own_compute_must_fit_in_its_deadline() {
+        assert_eq!(behind(true, 6000, 2000, 36_000), (Some(9300), false));
+        assert_eq!(behind(true, 4500, 2000, 36_000), (None, true));
+        assert_eq!(behind(true, 6000, 2000, 60_000), (None, true));
+    }
+}
