@@ -72,8 +72,6 @@ struct Request {
     steps: u64,
     began: Option<u64>,
     was_put_back: bool,
-    /// When an unstreamed one was sent to a free seat in an engine that reported no queue.
-    given_seat: Option<u64>,
     /// Its own time, and when that last grew.
     own: (Duration, u64),
 }
@@ -85,7 +83,7 @@ struct Record {
     cancelled: usize,
     /// The longest time to a first token or a refusal.
     longest_wait: u64,
-    /// Requests that waited for longer than is promised. A wait ends with a seat that is given, too.
+    /// Requests that waited for longer than is promised.
     late: usize,
     answered: usize,
     refused: usize,
@@ -94,7 +92,7 @@ struct Record {
 impl Record {
     fn waited(&mut self, request: &Request, now: u64) {
         self.longest_wait = self.longest_wait.max(now - request.came);
-        self.late += usize::from(request.given_seat.unwrap_or(now) - request.came > PROMISED);
+        self.late += usize::from(now - request.came > PROMISED);
     }
 }
 
@@ -109,6 +107,8 @@ struct Run {
     /// When a slow step began and will end, and the counts that the last one left.
     step: Option<(u64, u64)>,
     shown: (u32, u32),
+    /// When the gauges were last read.
+    read: u64,
     requests: Vec<Request>,
     record: Record,
 }
@@ -143,9 +143,21 @@ impl Run {
         change(&mut world);
         let (gap, pulse) = ([15, 60, 250][rng.usize(..3)], Pulse::new(at(0), true));
         let (now, queue, engine, tokens, requests, record) = Default::default();
-        let (step, shown) = Default::default();
-        let mut run =
-            Self { world, rng, now, queue, pulse, engine, tokens, step, shown, requests, record };
+        let (step, shown, read) = Default::default();
+        let mut run = Self {
+            world,
+            rng,
+            now,
+            queue,
+            pulse,
+            engine,
+            tokens,
+            step,
+            shown,
+            read,
+            requests,
+            record,
+        };
         run.pulse.checked(at(0), true);
         run.queue.declare_seats(run.world.is_declared.then_some(run.world.seats as u32));
         while run.now < 40_000 || !run.requests.is_empty() {
@@ -182,7 +194,6 @@ impl Run {
                 steps,
                 began,
                 was_put_back,
-                given_seat: None,
                 own: Default::default(),
             });
         }
@@ -201,16 +212,6 @@ impl Run {
 
     fn running(&self) -> usize {
         self.engine.iter().filter(|it| it.seated.is_some()).count()
-    }
-
-    /// One to which the bridge has already sent a request is not free.
-    fn has_free_seat(&self) -> bool {
-        let takes_one = |it: &&Sequence| match it.owner {
-            Owner::Bridge(_) => true,
-            Owner::Probe => false,
-            Owner::Stranger => it.seated.is_some(),
-        };
-        self.engine.iter().filter(takes_one).count() < self.world.seats
     }
 
     fn step(&mut self) {
@@ -309,23 +310,21 @@ impl Run {
             ..Gauges::default()
         });
         if gauges.zip(self.queue.gauges()).is_some_and(|(a, b)| a.memory_share != b.memory_share) {
-            self.pulse.stepped_since(at(self.now - 400), at(self.now));
+            self.pulse.stepped_since(at(self.read), at(self.now));
         }
+        self.read = self.now;
         self.queue.observe(at(self.now), gauges);
     }
 
     /// Does what a bridge does, and refuses requests as its router would.
     fn bridge(&mut self) {
         let now = at(self.now);
-        if self.now.is_multiple_of(400) {
+        let is_pressed = self.now.is_multiple_of(100) && self.queue.needs_sign(now);
+        if self.now.is_multiple_of(400) || is_pressed {
             self.read_gauges();
         }
         while let Some((ticket, _)) = self.queue.next_turn(now, |_| false) {
-            let is_open =
-                self.has_free_seat() && self.queue.gauges().is_none_or(|it| it.waiting == 0);
-            let request = self.requests.iter_mut().find(|it| it.ticket == ticket).unwrap();
-            request.given_seat = (is_open && !request.is_streamed).then_some(self.now);
-            let steps = request.steps;
+            let steps = self.requests.iter().find(|it| it.ticket == ticket).unwrap().steps;
             self.send(Owner::Bridge(ticket), steps);
         }
         if !self.now.is_multiple_of(100) {
@@ -335,7 +334,8 @@ impl Run {
         self.pulse.responded(now);
         self.queue.review(now, &self.pulse);
         self.pulse.expect(now, &self.queue);
-        if !self.has_probe() && self.pulse.is_idle(now) {
+        let needs_probe = is_pressed && self.world.signs != Signs::Counter;
+        if !self.has_probe() && (self.pulse.is_idle(now) || needs_probe) {
             self.send(Owner::Probe, 1);
         }
         let is_lost = self.pulse.is_lost(now, Duration::ZERO);
@@ -345,7 +345,8 @@ impl Run {
         }
         for it in self.requests.clone() {
             let runs = !it.is_streamed && !it.own.0.is_zero() && self.now < it.own.1 + SILENCE;
-            let is_late = !runs && now >= at(it.came) + DEADLINE + it.own.0;
+            let is_late = !runs && now >= at(it.came) + DEADLINE + it.own.0
+                || self.queue.given_up_at(it.ticket).is_some_and(|at| at <= now);
             if is_lost || is_late || self.queue.is_in_the_way(now, it.ticket) {
                 self.refuse(it, is_lost);
             }
@@ -385,10 +386,8 @@ fn check(change: impl Fn(&mut World), holds: impl Fn(&World, &Record) -> bool) {
     assert!(answered > 1000 && refused > 1000, "{answered} {refused}");
 }
 
-/// One that gets a seat at the last moment has begun, and a stall then takes a silence to show.
-fn is_in_time(world: &World, record: &Record) -> bool {
-    let longest = DEADLINE.as_millis() as u64 + SILENCE + 200;
-    record.longest_wait <= if world.stall.is_empty() { PROMISED } else { longest }
+fn is_in_time(_: &World, record: &Record) -> bool {
+    record.cancelled == 0 && record.late == 0
 }
 
 #[test]
@@ -415,10 +414,15 @@ fn nor_does_one_in_an_engine_that_shows_its_seats_only_by_its_queue() {
 #[test]
 fn slow_steps_lose_no_answer_and_add_two_steps_to_a_wait_at_most() {
     for steps in SLOW_STEPS {
-        let change = |it: &mut World| it.slow_down(steps);
         // One that is sent at the last moment sits through the step that is under way, and its own.
         let longest = DEADLINE.as_millis() as u64 + 2 * steps.1 + 100;
-        check(change, |_, record| record.cancelled == 0 && record.longest_wait <= longest);
+        let holds = |_: &World, it: &Record| it.cancelled == 0 && it.longest_wait <= longest;
+        let uncounted = |it: &mut World| {
+            it.slow_down(steps);
+            (it.signs, it.is_declared) = (Signs::Counter, false);
+        };
+        check(|it| it.slow_down(steps), holds);
+        check(uncounted, holds);
     }
 }
 
@@ -476,28 +480,8 @@ fn no_engine_keeps_a_request_waiting_past_ten_seconds() {
 
 #[test]
 #[should_panic(expected = "unstreamed_request_waits_unseen")]
-fn stalls_keep_no_request_waiting_past_ten_seconds() {
-    let (late, _) = late(|it| (it.has_laggards, it.has_strangers) = (false, false));
-    assert_eq!(late, 0, "unstreamed_request_waits_unseen");
-}
-
-#[test]
-#[should_panic(expected = "unstreamed_request_waits_unseen")]
 fn slow_steps_keep_no_request_waiting_past_ten_seconds() {
     for steps in SLOW_STEPS {
         assert_eq!(late(|it| it.slow_down(steps)).0, 0, "unstreamed_request_waits_unseen");
-    }
-}
-
-#[test]
-#[should_panic(expected = "unstreamed_request_waits_unseen")]
-fn slow_steps_hide_no_wait_for_good_in_an_engine_whose_seats_are_not_known() {
-    for (steps, seed) in (0..SEEDS).flat_map(|seed| SLOW_STEPS.map(|steps| (steps, seed))) {
-        let (_, record) = Run::record(seed, |it| {
-            it.slow_down(steps);
-            (it.signs, it.is_declared) = (Signs::Counter, false);
-        });
-        assert_eq!(record.cancelled, 0);
-        assert!(record.longest_wait < 16_000, "unstreamed_request_waits_unseen");
     }
 }
