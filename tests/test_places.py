@@ -259,7 +259,8 @@ def test_an_unstreamed_answer_is_kept_while_a_later_stream_is_preempted(nodes, p
             handler.answer(body)
         return True
 
-    router, [engine] = bridged(nodes, 1, on_request=on_request)
+    # Only memory is short. With its seats unknown, the answer would be handed back as it waited.
+    router, [engine] = bridged(nodes, 1, "--engine-seats=8", on_request=on_request)
     pool.submit(ask, router, ids(0, 300), stream=True, user="first")
     eventually(lambda: engine.ranks[0].running and engine.seen, "the engine to be full")
     engine.on_probe = lambda handler, _: wait_for(handler, ended)
@@ -273,7 +274,7 @@ def test_an_unstreamed_answer_is_kept_while_a_later_stream_is_preempted(nodes, p
     seats.set()
     answer = sent["whole"].result()
     ended.set()
-    promise(has_answered(answer, 1000), answer.body)
+    promise(has_answered(answer, 1000) and len(engine.seen) == 4, (answer.status, len(engine.seen)))
 
 
 def one_seat_in_order(over):
