@@ -8,7 +8,7 @@ two totals, with probes, witnesses and holds: about 750 lines. Two requests coul
 
 ## The design
 
-Requests wait in the bridge until the engine has a seat and reports no queue. An unstreamed one has begun once it is sent, and the bridge tells its router at once.
+Requests wait in the bridge until the engine has a seat and reports no queue. An unstreamed one first counted as begun once it was sent, which [was too early](unstreamed-first-token.md).
 The order of the waiting requests, the reserve for quiet tenants and the precedence of a moved stream are then the bridge's own decisions.
 
 The price is that a wait for memory, a grammar or a picture *after* the request was sent no longer ends at ten seconds. One fact from the gauges is kept: while the engine runs nothing, nothing earns time.
@@ -26,10 +26,13 @@ I considered the wider rule that no unstreamed answer runs while the streams acc
 | Requiring `--engine-seats` | Not built. The default must work |
 | Counting: one request for 129, 257 or 1,025 answers, cancelled once the gauges stand still | Kept. A live vLLM on one core gave 128, its default. Bridges were ready in 6 to 8 s, with the count and without |
 
-An [earlier entry](bugs/long_answers_refuse_quiet.md) rejected counting, since memory may fill before the seats and probes would hold up other clients. Memory is now left to the rule about queues, and only an idle engine is counted.
+An [earlier entry](bugs/long_answers_refuse_quiet.md) rejected counting, since memory may fill before the seats and probes would hold up other clients. Memory is now left to the rule about queues.
+At first only an idle engine was counted, so one whose bridge was replaced under load never was. But a busy one gives as sure a count: once some of the crowd have tokens, no other prompt is before the rest,
+so they wait only for seats or memory, and the gauges show the memory. A first count may hold the bridge's requests up for 2 s and other clients' for 8 s. Later ones still need an idle engine, and a group's bridges pass the number on.
+A live vLLM on one core with three streams gave 128, and its streams paused once, for 3 s.
 
 An engine that can be neither asked nor counted shows its seats by its first queue. Nothing says who is in that queue, so the bridge hands back its newest unstreamed requests until the rest must all have seats.
-None is handed back after 2.5 s of possible work.
+None is handed back after six readings that showed steps.
 
 ## What it gave
 
@@ -61,7 +64,7 @@ That engine is slow, so the gain may be that of [its earlier turns](slow-engines
 Where memory held only five of eight unstreamed answers, the other three ended after 35 s, against 18 to 20 s.
 
 Scripted engines showed three faults in the count. It took a step from before its answers for the result. One that other clients had spoilt was never made again.
-And a request that came during a slow one waited for it, and was refused. A count now gives way to any request, and the next trial repeats it.
+And a request that came during a slow one waited for it, and was refused. A count now gives way, and the next trial repeats it.
 
 ## Wrong guesses
 

@@ -46,6 +46,6 @@ An engine that has had no request is also timed again with each trial, and the f
 | 300 to 349 | 10 | 41 of 50 | Mostly starved too, but the traces led to the last row of the causes |
 | 400 to 449 | 7 | 50 of 50 | With that fix, and on a quieter host, so the fix's own share is unknown |
 
-The starved runs showed one thing that is not fixed. If every engine misses its health checks for 2 s, requests without a token [get a 503 at once](bugs/brief_freeze_refuses_at_once.md), though they might have begun in time.
+The starved runs showed one more fault, which has since been fixed. If every engine missed its health checks for 2 s, requests without a token [got a 503 at once](bugs/brief_freeze_refuses_at_once.md), though they might have begun in time.
 
 A request that is in the slow steps of two engines [still asks no third](bugs/bystanders_follow_slow_request.md). Nothing tells it from the request that caused both.

@@ -120,14 +120,15 @@ def test_a_small_prompt_at_an_engine_that_is_starved_alone_is_answered_once_it_i
     assert has_answered(answer, 4) and answer.ended < 12 + 10, answer.status
 
 
-@known_bug("brief_freeze_refuses_at_once")
 def test_a_request_outlasts_a_brief_freeze_of_the_only_engine(nodes, pool):
     router, [engine] = bridged(nodes, 1)
     engine.thawed.clear()
-    answer = pool.submit(ask, router, ids(1, 300), stream=True)
-    time.sleep(5)
+    answers = []
+    for seed in range(4):
+        answers.append(pool.submit(ask, router, ids(seed, 300), stream=seed % 2 == 0))
+        time.sleep(1.25)
     engine.thawed.set()
-    promise(has_answered(answer.result(), 4), (answer.result().status, answer.result().ended))
+    assert all(has_answered(it.result(), 4) for it in answers), [it.result() for it in answers]
 
 
 @pytest.mark.parametrize(

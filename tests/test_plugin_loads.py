@@ -10,7 +10,7 @@ import pytest
 import test_plugin
 from cluster import binary, eventually, request
 from engines import ask, await_saves, holders, metric, token_ids, total
-from fleet import Broken, promise
+from fleet import promise
 from test_plugin import LOADED, TOKENS, restart, right, sources, stored
 
 ROOMY = "--tokens=65536"
@@ -169,8 +169,6 @@ def test_many_loads_into_full_engines_are_right_and_leave_nothing_in_use(start, 
         await_rest(fleet)
 
 
-# The requests must overlap, so it may pass on a busy machine.
-@pytest.mark.xfail(reason="shared_loads_are_unforeseen", raises=Broken, strict=False)
 def test_requests_that_hit_what_another_has_loaded_are_no_sign_of_a_wrong_template(start):
     with start(["--copy-ms=5"]) as fleet, ThreadPoolExecutor(8) as pool:
         forget(fleet, prompt := stored(fleet))

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, known_bug, metric, promise
+from fleet import ask, in_background, metric, promise
 from stepping import Stepping
 from test_stalls import bridged, ids
 
@@ -93,7 +93,6 @@ def test_a_count_gives_way_to_a_request(nodes):
     assert answer.is_whole and seats_of(nodes) == 8, answer.body
 
 
-@known_bug("long_answers_refuse_quiet")
 def test_a_seat_is_kept_in_a_vllm_that_has_been_busy_since_before_its_bridge(nodes):
     nodes.list_tenants("quiet", "busy")
     router, engine = nodes.router(), nodes.engine(kind=Stepping)

@@ -1,4 +1,4 @@
-# A brief freeze of every engine refuses requests at once (open)
+# A brief freeze of every engine refuses requests at once
 
 **Found by** the seeded mix of stalls, on a starved host.
 
@@ -6,6 +6,9 @@
 
 **Cause.** After 2 s of silence a bridge gives up the requests that have no token, so that they go elsewhere. A router that has no worker refuses any new request that is over a second old, so that its client can try another.
 
-**Why it is open.** A router would have to tell a silent engine from a dead one, and wait only for the first. Bridges report both alike. The refusal is quick, and safe to retry.
+**Fix.** A dead engine refuses connections and a frozen one does not, so the bridge can tell them apart. For the first 9 s of a silence it reports that its engine is down but may wake.
+Routers use it as a last resort, as they do a stalled one. Requests wait in the bridge, and move as soon as another engine can take them.
 
-**Test.** `test_a_request_outlasts_a_brief_freeze_of_the_only_engine` is expected to fail.
+**Cost.** If every engine's host vanishes, clients get their refusals after up to 9 s and not 2.
+
+**Test.** `test_a_request_outlasts_a_brief_freeze_of_the_only_engine`, which sends requests throughout the freeze.

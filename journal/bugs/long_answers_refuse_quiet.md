@@ -1,6 +1,6 @@
-# The first long answers that fill a vLLM leave no seat for a quiet tenant (partly open)
+# The first long answers that fill a vLLM leave no seat for a quiet tenant
 
-**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), and a vLLM's seats are asked for or counted before it serves. A vLLM that is never idle, as when its bridge is replaced under load, is not counted. The bug remains there, and now for streams too, which the deleted holds covered: `test_a_seat_is_kept_in_a_vllm_that_has_been_busy_since_before_its_bridge` is expected to fail. A tenant that has had an engine to itself for an hour may still take every seat, by design. The rest of this entry is from before that.
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), and a vLLM's seats are asked for or counted before it serves. A busy one is counted too, and a group's bridges pass the number on: `test_a_seat_is_kept_in_a_vllm_that_has_been_busy_since_before_its_bridge`. A tenant that has had an engine to itself for an hour may still take every seat, by design. The rest of this entry is from before that.
 
 **Found by** an independent test of full engines (by a model).
 

@@ -1,6 +1,6 @@
 # An unstreamed request waits minutes inside an engine (partly open)
 
-**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), so requests wait in the bridge. One that was sent to a free seat counts as begun, and a wait for memory or a grammar after that is no longer ended at ten seconds. The bug remains where the seat was not free: another client had taken it within the last two readings, or the seats are not known. It also remains where the engine reports a queue that the bridge puts down to a grammar or to the prompt before. Sending nothing then would let one grammar hold up everyone. With vLLM's gauges and known seats, the model engine has 26 of 12,817 requests late beside other clients, 94 of 19,375 beside laggards, 4 of 19,325 with steps of a second, and 1 of 19,327 with stalls alone. A vLLM that was never counted is worse off than before, when slow steps hid no wait for over 16 s: with steps of 160 to 600 ms, 87 of 19,369 are late, one by 22 minutes. Four tests in queue/oracle.rs are expected to fail. The rest of this entry is from before that.
+**Outcome.** [An engine now gets no more than its seats](../engine-seats.md), so requests wait in the bridge. One that was sent to a free seat counts as begun, and a wait for memory or a grammar after that is no longer ended at ten seconds. The bug remains where the seat was not free: another client had taken it within the last two readings, or the seats are not known. It also remains where the engine reports a queue that the bridge puts down to a grammar or to the prompt before. Sending nothing then would let one grammar hold up everyone. [Inferring its first token](../unstreamed-first-token.md) has the figures. Two tests in queue/oracle.rs are expected to fail. The rest of this entry is from before that.
 
 **Found by** the queue's model engine, core/engine/queue/oracle.rs.
 

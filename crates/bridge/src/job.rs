@@ -200,6 +200,10 @@ impl RelayJob {
             state.pulse.tick(now, true);
             let patience = match is_streaming {
                 true => STREAM_PATIENCE,
+                // It moves as soon as another engine can take it.
+                false if state.turns.contains_key(&self.ticket) && state.pulse.is_frozen(now) => {
+                    Duration::MAX
+                }
                 false if !self.relay.client_streams && self.came < state.pulse.woke_at() => {
                     own.clamp(WAKING_PATIENCE, WHOLE_PATIENCE)
                 }

@@ -10,7 +10,7 @@ use quillpath_core::offer::{EngineKind, Offer};
 use quillpath_core::task::{Task, Tasks};
 use quillpath_core::wire::{Bridged, Event, JobId, Leg, Load, Order, Plan, Relay, Remains, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
-use quillpath_core::{Seeds, TenantId, Time};
+use quillpath_core::{Seeds, ShortHash, TenantId, Time};
 use quillpath_engine::{
     Agreement, Alarm, Entry, Evidence, Isolation, Mirror, Pulse, Queue, SaltCheck, Stamp, Ticket,
     Turn,
@@ -129,6 +129,8 @@ pub struct Handle {
     pub kv_ticket: Option<oneshot::Sender<Unused>>,
     /// The uncached prompt tokens that the engine has been sent.
     pub computed: u32,
+    /// Its prompt's blocks, if some are to be loaded.
+    loading: Vec<ShortHash>,
 }
 
 impl State {
@@ -178,6 +180,15 @@ impl State {
         }
     }
 
+    fn is_tried(&self) -> bool {
+        self.is_retried || self.isolation.check() != SaltCheck::Pending
+    }
+
+    /// Whether requests that have no other engine should wait here, though this one is down.
+    fn may_wake(&self) -> bool {
+        self.is_tried() && self.pulse.is_frozen(now()) && !self.is_stopping && !self.is_resting
+    }
+
     pub fn jobs_in_engine(&self) -> usize {
         self.jobs.len().saturating_sub(self.turns.len())
     }
@@ -193,6 +204,20 @@ impl State {
     /// Whether the router's tokens for a request are likely to be the engine's.
     pub fn agrees_on(&self, relay: &Relay) -> bool {
         relay.is_rendered && self.agreements.get(&relay.path).is_some_and(|it| it.is_trusted())
+    }
+
+    /// Lets a request expect to hit what others are loading, which its router cannot know of.
+    /// Returns its own blocks if it `loads` too.
+    fn join_loads(&self, relay: &mut Relay, loads: bool) -> Vec<ShortHash> {
+        if !self.queue.moves_blocks() {
+            return Vec::new();
+        }
+        for job in self.jobs.values() {
+            let shared = job.loading.iter().zip(&relay.short_hashes).take_while(|(a, b)| a == b);
+            relay.cached_anywhere =
+                relay.cached_anywhere.max((shared.count() * BLOCK_TOKENS) as u32);
+        }
+        if loads { relay.short_hashes.clone() } else { Vec::new() }
     }
 
     /// Forgets a job, which cancels it. Returns the tokens that were computed for it.
@@ -354,8 +379,7 @@ impl Bridge {
     }
 
     fn is_healthy(&self, state: &State) -> bool {
-        let is_tried = state.is_retried || state.isolation.check() != SaltCheck::Pending;
-        *self.is_up.borrow() && is_tried && !state.pulse.declines()
+        *self.is_up.borrow() && state.is_tried() && !state.pulse.declines()
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {
@@ -399,17 +423,20 @@ impl Bridge {
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
             // Routers then prefer any other engine.
-            stalled: load.stalled || state.is_retried && now() >= state.keeps_sessions_until,
+            stalled: load.stalled
+                || state.may_wake()
+                || state.is_retried && now() >= state.keeps_sessions_until,
             draining: state.is_stopping || state.is_resting,
             engine: Some(Bridged {
                 is_healthy: self.is_healthy(&state),
                 shared_id: self.shared_id,
+                may_wake: state.may_wake(),
             }),
             ..load
         }
     }
 
-    fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {
+    fn start(&self, router: &RouterLink, id: JobId, mut relay: Box<Relay>) {
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
         // Its router has sent the ledger before it, though that may not have been acted on yet.
@@ -446,7 +473,7 @@ impl Bridge {
         let entry = if relay.leg == Leg::Decode { entry.prefilled() } else { entry };
         let has_weights =
             relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));
-        let is_open = self.takes_jobs(&state) && has_weights;
+        let is_open = (self.takes_jobs(&state) || state.may_wake()) && has_weights;
         let Some(ticket) = is_open.then(|| state.queue.admit(now(), entry)).flatten() else {
             drop(state);
             let refusal = Update::Refused(Box::new(self.current_load()));
@@ -458,8 +485,10 @@ impl Bridge {
         state.admitted += 1;
         state.keepsake_age.1 += u64::from(relay.prompt_tokens);
         state.turns.insert(ticket, give_turn);
+        let loading = state.join_loads(&mut relay, cached_anywhere > held);
+        let give_tokens = Some(give_tokens);
         let handle =
-            Handle { _wanted: wanted, tokens: Some(give_tokens), kv_ticket: None, computed: 0 };
+            Handle { _wanted: wanted, tokens: give_tokens, kv_ticket: None, computed: 0, loading };
         state.jobs.insert((router.id(), id), handle);
         let stamp = state.mirror.admit(&relay.short_hashes);
         if relied_on.is_some() && !state.mirror.shares_blocks() {

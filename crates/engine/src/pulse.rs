@@ -21,6 +21,8 @@ pub const LONGEST_STALL: Duration = Duration::from_secs(90);
 pub const LONGEST_UNSEEN: Duration = Duration::from_secs(300);
 /// An engine that may idle is left alone for so much longer, and only has to step for its requests.
 const UNSTIRRED_GRACE: Duration = Duration::from_secs(2);
+/// One that has answered nothing for so long is no longer expected to wake.
+const LONGEST_FREEZE: Duration = Duration::from_secs(9);
 /// A longer gap between two ticks is a pause of the bridge itself.
 const PAUSE: Duration = Duration::from_secs(1);
 /// After one, the engine has so long to be heard. A router's patience may last only 1.5 s more.
@@ -203,6 +205,12 @@ impl Pulse {
     /// Whether it answers at all, as a dead or frozen engine does not.
     pub fn is_answering(&self, now: Time) -> bool {
         self.answered.is_some_and(|answered| now - answered < PROOF_LIFE)
+    }
+
+    /// Whether it has lately fallen silent, with no sign that it is dead.
+    pub fn is_frozen(&self, now: Time) -> bool {
+        let is_recent = |answered: Time| now - answered.max(self.woke) < LONGEST_FREEZE;
+        !self.declines && !self.is_answering(now) && self.answered.is_some_and(is_recent)
     }
 
     /// By when it must answer, if it may seem silent only because the bridge has just woken.

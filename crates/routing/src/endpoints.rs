@@ -52,7 +52,8 @@ impl Endpoint {
     }
 
     pub fn is_open(&self) -> bool {
-        self.load.paces.compute > 0.0 && !self.load.draining && !self.load.down
+        let may_serve = !self.load.down || self.load.engine.is_some_and(|it| it.may_wake);
+        self.load.paces.compute > 0.0 && !self.load.draining && may_serve
     }
 
     /// One that is suspect but answers probes may serve peers, who do not wait long for it.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::{Past, Tending};
 use quillpath_engine::SaltCheck;
 use quillpath_node::link::Network;
@@ -129,7 +130,10 @@ impl Post {
             let state = rank.state.lock();
             is_tried &= state.isolation.check() != SaltCheck::Pending;
             let lets_hits_pass = state.queue.passing().or(state.inherited_passing);
-            Past { era: state.mirror.drawn_era(), lets_hits_pass, ..state.isolation.past() }
+            let (era, seats) = (state.mirror.drawn_era(), state.queue.known_seats());
+            // Any other engine tells them, so nothing would correct an old number.
+            let seats = seats.filter(|_| state.listing.kind == EngineKind::Vllm);
+            Past { era, lets_hits_pass, seats, ..state.isolation.past() }
         });
         let past = pasts.reduce(Past::and)?;
         Some((if is_tried && self.is_serving() { Tending::Serving } else { Tending::Joined }, past))
@@ -142,6 +146,7 @@ impl Bridge {
         self.state.lock().mirror.succeed(past.era);
         self.state.lock().inherited_passing = past.lets_hits_pass;
         self.state.lock().keeps_sessions_until = quillpath_node::clock::now() + BRIEF_TRIAL;
+        self.state.lock().queue.declare_seats(past.seats);
         self.heed_past(past);
     }
 

@@ -322,7 +322,7 @@ fn a_router_that_is_cut_off_from_an_engine_does_not_give_its_name_away() {
 fn a_request_leaves_its_version_only_for_a_lapsed_lease_or_a_failed_health_check() {
     let offers = [version("v1", None), version("v2", Some(100))];
     let load = Load { offer: Some(offers[1].clone().into()), ..Load::default() };
-    let engine = Some(crate::wire::Bridged { is_healthy: true, shared_id: None });
+    let engine = Some(crate::wire::Bridged { is_healthy: true, ..Default::default() });
     let stalled = Load { stalled: true, engine, ..load.clone() };
     // The takers with no time left, and with time to spare.
     for (load, is_silent, ticks, [pressed, taker]) in [

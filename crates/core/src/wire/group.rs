@@ -36,6 +36,9 @@ pub struct Past {
     pub lets_hits_pass: Option<bool>,
     /// A digest of the first tenant that it has served. The ledger has none if it honoured salts.
     pub tenant: Option<u64>,
+    /// How many answers it decodes at once. Counting them would hold up its requests.
+    #[serde(default)]
+    pub seats: Option<u32>,
 }
 
 impl Past {
@@ -48,6 +51,7 @@ impl Past {
             era: self.era.max(other.era),
             lets_hits_pass: self.lets_hits_pass.or(other.lets_hits_pass),
             tenant: self.tenant.or(other.tenant),
+            seats: self.seats.or(other.seats),
         }
     }
 }

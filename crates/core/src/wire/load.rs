@@ -104,6 +104,9 @@ pub struct Bridged {
     pub is_healthy: bool,
     /// Stands for the engine of a worker in a group, whose name changes with its bridge.
     pub shared_id: Option<u32>,
+    /// Its engine is down, but only silent. It holds requests that have nowhere else to go.
+    #[serde(default)]
+    pub may_wake: bool,
 }
 
 impl Load {

@@ -115,6 +115,10 @@ pub struct Queue {
     own_blocks_until: Time,
     /// The engine takes no steps. Whatever it is not yet given can still move at no risk.
     is_stalled: bool,
+    /// Its whole process is silent.
+    is_frozen: bool,
+    /// It gets no turn until then.
+    held_until: Time,
     /// It may be about to stall, and any request in it may be the cause.
     is_quiet: bool,
     /// It has been silent for longer than its work explains.
@@ -299,7 +303,7 @@ impl Queue {
     }
 
     fn choose(&self, now: Time) -> Option<Ticket> {
-        if self.is_stalled {
+        if self.is_stalled || self.is_frozen || now < self.held_until {
             return None;
         }
         let tokens = |is_long| {

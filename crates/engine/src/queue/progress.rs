@@ -149,6 +149,7 @@ impl Queue {
         if self.is_stalled && !was_stalled {
             self.note_stall(now);
         }
+        self.is_frozen = pulse.is_frozen(now);
         let step = pulse.longest_step();
         let patience = step.min(small_patience(step.as_secs_f32() / STEP_MARGIN));
         self.is_overdue = now - pulse.stepped_at() > QUIET.max(patience);
@@ -214,6 +215,9 @@ impl Queue {
 
     /// What a request with no token is to do, if the engine has stalled, is starved or is slow.
     pub fn advice(&self, now: Time, ticket: Ticket, pulse: &Pulse) -> Option<Advice> {
+        if self.is_frozen && self.jobs.get(&ticket).is_some_and(|job| !job.is_in_engine()) {
+            return pulse.awaited_until(now).is_none().then_some(Advice::Move(LONGEST_STALL));
+        }
         let Some(silence) = pulse.stalled_for(now) else {
             // Its host may be short of CPU or its steps slow, and nothing says whether that will pass.
             let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some() && !job.is_large())?;

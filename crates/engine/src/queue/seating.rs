@@ -35,6 +35,11 @@ impl Queue {
         self.seats.most_running = 0;
     }
 
+    /// Keeps requests in the bridge while it has the free seats itself.
+    pub fn hold_until(&mut self, time: Time) {
+        self.held_until = time;
+    }
+
     pub fn known_seats(&self) -> Option<u32> {
         self.seats.known()
     }
@@ -65,9 +70,11 @@ impl Queue {
         let lasting = decoding + self.beginning(|job| job.answers() != Answers::Brief);
         // A request for more seats than are ever open to it gets an empty engine.
         let keeps_reserve = now < self.shared_until && lasting > 0;
+        // Counts that lack the requests just sent understate them, and a seat that is given stays so.
+        let strangers = self.seats.strangers[0].max(self.seats.strangers[1]);
         let open = [Answers::Brief, Answers::Unknown, Answers::Lasting].map(|answers| {
             let open = self.seats.open_to(now, answers).filter(|_| keeps_reserve);
-            open.map_or(u32::MAX, |open| open.saturating_sub(lasting))
+            open.map_or(u32::MAX, |open| open.saturating_sub(lasting + strangers))
         });
         move |job| {
             has_seat[usize::from(job.form.is_none_or(|it| it.is_streamed))]
