@@ -62,6 +62,9 @@ pub struct Search<'a> {
     /// The time that it has waited, and the time until its deadline.
     pub waited: Duration,
     pub left: Duration,
+    /// The service of a request behind it in line that would be let in now, if any.
+    pub offered_s: f32,
+    pub is_shedding: bool,
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,
     /// It has not looked before.
@@ -85,10 +88,11 @@ impl Search<'_> {
 
     /// What being held has gained it.
     fn gain(&self) -> Duration {
-        if !self.is_paced() && self.left < LAST_CALL {
+        if !(self.is_paced() && self.is_shedding) && self.left < LAST_CALL {
             return self.left;
         }
-        GAIN.mul_f32(self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)))
+        GAIN.mul_f32(if self.is_paced() { crate::knob!(GAIN, 0.0) } else { 1.0 } * self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)))
+            + Duration::from_secs_f32(self.offered_s.min(SMALL_PROMPT_S))
     }
 
     /// Work that has lost its worker has been let in before.
@@ -173,10 +177,18 @@ impl Pool {
         });
         let network;
         (choice.search.standing, network) = ticket.look(query.now, search.standing.priority);
+        choice.search.is_shedding = network.is_shedding;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
+        let keeps_order = choice.search.is_paced() && !search.is_placed && crate::knob!(ORDER, 1.0) > 0.0;
+        if keeps_order {
+            choice.search.offered_s = crate::knob!(OFFER, 1.0) * ticket.offered_s();
+        }
         let best = choice.best(&network, &is_wanted)?;
         choice.check_pace(&best)?;
+        if keeps_order && ticket.gives_way(query.now) {
+            return Err(Obstacle::Workers { excess_s: f32::EPSILON });
+        }
         let lacking = query.tokens as u32 - best.tokens.fast;
         if !ticket.pass(query.now, choice.search.standing, lacking) {
             return Err(Obstacle::Network);
@@ -185,6 +197,7 @@ impl Pool {
         let Some(route) = choice.commit(&best) else {
             return self.route(query, search, ticket, is_wanted);
         };
+        if crate::knob!(DBG, 0.0) > 0.0 && best.estimate.compute.is_long { eprintln!("{:.1} SENT {:?} door {:.1} wait {:.1} svc {:.1} u {:.1} ov {} turn {} {:?}", (query.now - Time::ZERO).as_secs_f32(), query.tenant.as_str(), search.waited.as_secs_f32(), best.estimate.wait(), best.estimate.service(), choice.search.standing.usage, choice.search.standing.is_overloaded, choice.search.standing.is_turn, best.slot); } //DBG
         let ping = self.send(query.now, best.slot, ticket, &network, lacking);
         Ok(Route { ping, ..route })
     }
@@ -306,7 +319,7 @@ impl Choice<'_> {
     /// the fleet's backlog. Some workers then stay free for the short ones.
     fn check_pace(&mut self, best: &Candidate) -> Result<(), Obstacle> {
         let (search, estimate) = (self.search, &best.estimate);
-        if !search.is_paced() || search.standing.is_turn || !estimate.compute.is_long {
+        if !search.is_paced() || search.standing.is_turn || !estimate.compute.is_long || search.offered_s > 0.0 {
             return Ok(());
         }
         let (mut work_s, mut spare) = ([0.0; 2], [f32::EPSILON; 2]);
@@ -317,7 +330,7 @@ impl Choice<'_> {
             }
         }
         let drain_s = work_s[0] / spare[0] + work_s[1] / spare[1];
-        let patience_s = QUEUE_S + estimate.service().min(SMALL_PROMPT_S);
+        let patience_s = crate::knob!(PQ, QUEUE_S) + crate::knob!(PS, 0.5) * estimate.service().min(SMALL_PROMPT_S);
         let excess_s = drain_s - patience_s - search.gain().as_secs_f32();
         if excess_s > 0.0 { Err(Obstacle::Workers { excess_s }) } else { Ok(()) }
     }

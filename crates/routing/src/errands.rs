@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Pool;
+use crate::admission::Beyond;
 use quillpath_core::Time;
 use quillpath_core::scheduler::Claim;
 use quillpath_core::wire::Slot;
@@ -10,6 +11,8 @@ use quillpath_index::stream::Leases;
 
 /// So many workers are pinged at once, since some may have frozen.
 const PINGS: usize = 4;
+/// The backlog of so many workers stands for that of all.
+const WATCHED: usize = 96;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Errand {
@@ -23,11 +26,19 @@ impl Pool {
     pub fn errands(&self, now: Time, leases: &Leases) -> Vec<(Slot, Errand)> {
         let claim = self.common.lock().claim.get(now);
         let mut errands = Vec::from_iter(claim.map(|(slot, claim)| (slot, Errand::Claim(claim))));
+        let slots = Arc::clone(&self.common.lock().slots);
+        self.door.observe_backlog(self.backlog(&slots));
         if self.door.wants_news(now) {
-            let slots = Arc::clone(&self.common.lock().slots);
             let fresh = slots.iter().filter(|&&slot| leases.is_fresh(slot, now));
             errands.extend(fresh.take(PINGS).map(|&slot| (slot, Errand::Ping)));
         }
         errands
+    }
+
+    fn backlog(&self, slots: &[Slot]) -> Beyond {
+        let queued_s = |&slot| self.endpoints.read(slot, |it| Some(it.load.compute.seconds()));
+        let seconds = slots.iter().take(WATCHED).filter_map(queued_s).sum::<f32>()
+            / slots.len().clamp(1, WATCHED) as f32;
+        Beyond { work: seconds * slots.len() as f32, seconds }
     }
 }

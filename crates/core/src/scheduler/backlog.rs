@@ -15,6 +15,9 @@ const AGEING_S: f32 = 2.0;
 /// Short work or long work with so many times a job's usage does not keep it out in an overload.
 /// Long jobs move usage in larger steps.
 const FAR_HEAVIER: [f32; 2] = [1.1, 2.0];
+/// Nor does another tenant's of so many times its length, and as many seconds. A label counts only
+/// part of a huge prompt.
+const VAST: f32 = 3.0;
 
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -198,7 +201,8 @@ impl Backlog {
             outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
             let is_far_heavier =
                 FAR_HEAVIER[usize::from(flow.is_long)] * new.usage_over(flow) < 1.0;
-            if !is_far_heavier {
+            let is_vast = flow.tenant != new.tenant && flow.seconds > VAST * new.seconds.max(1.0);
+            if !is_far_heavier && !is_vast {
                 outlook.peers[usize::from(flow.is_long)] += flow.seconds;
             }
             outlook.overtaken += if both_long { flow.seconds - before.max(shorter) } else { 0.0 };

@@ -3,11 +3,12 @@
 //! They are ranked as weighted fair queueing would finish them. In an overload the line keeps only as
 //! much work as will soon begin, so the dearest requests of the busiest tenants fall off its end.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slab::Slab;
 
-use super::overload::Overload;
+use super::overload::{Beyond, Overload};
 use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
 use quillpath_core::{TenantTag, Time};
@@ -45,10 +46,20 @@ impl Ask {
     fn charge(&self) -> f32 {
         self.cost / self.weight
     }
+
+    /// Its place, if its tenant has this `usage` when it begins.
+    fn place(&self, usage: f32, new_work: f32, since: Time, key: usize) -> Place {
+        let halfway = usage + self.charge() / 2.0 + if self.is_turn { 0.0 } else { new_work };
+        (self.priority, halfway.max(0.0).to_bits(), since, key)
+    }
 }
+
+/// A class, the bits of the usage at which a request would be half served, its arrival and its key.
+type Place = (Priority, u32, Time, usize);
 
 struct Waiter {
     ask: Ask,
+    place: Place,
     since: Time,
     /// The work before it at the last ranking.
     ahead: f32,
@@ -76,6 +87,7 @@ struct Pressure {
     held: MeanUsage,
     /// The work that was waiting at the last ranking, and that has joined since.
     work: f32,
+    chance: f32,
 }
 
 impl Pressure {
@@ -87,6 +99,7 @@ impl Pressure {
 #[derive(Default)]
 pub struct Line {
     waiters: Slab<Waiter>,
+    order: BTreeSet<Place>,
     usage: Usage,
     /// The part of all tenants' usage that was not turns.
     new_work: Fading,
@@ -94,9 +107,12 @@ pub struct Line {
     usual: MeanUsage,
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
+    /// When a request last joined or asked, for one that leaves.
+    now: Time,
     rank_at: Time,
     /// It is being held up on purpose, so no overload begins.
     pub(super) is_stopped: bool,
+    pub(super) beyond: Beyond,
 }
 
 impl Line {
@@ -121,7 +137,7 @@ impl Line {
             usage: self.usage_with(now, ask),
             new_work: self.new_work.at(now),
             is_turn: ask.is_turn,
-            is_overloaded: self.is_overloaded(now, ask.is_patient),
+            is_overloaded: self.pressures[usize::from(ask.is_patient)].overload.is_full(now) || self.beyond.seconds > crate::knob!(DEEP, 2.5),
             ..Standing::default()
         }
     }
@@ -129,23 +145,36 @@ impl Line {
     /// Charges for a request that goes ahead, whether or not it has waited.
     pub fn serve(&mut self, now: Time, ask: &Ask) {
         self.usual.add(now, ask.cost, self.usage(now, ask.tenant) + ask.charge() / 2.0);
-        self.usage.account(now, ask.tenant).add(now, ask.charge());
+        self.usage.account(now, ask.tenant).served.add(now, ask.charge());
         self.served.add(now, ask.cost);
         if !ask.is_turn {
             self.new_work.add(now, ask.charge());
         }
     }
 
+    /// Notes a request that did not have to wait. If no other does either, there is room to spare.
+    pub(super) fn note_unheld(&mut self, now: Time, ask: &Ask) {
+        if !ask.is_turn && self.waiters.is_empty() {
+            let seconds = crate::knob!(SPARE, 1.0) * ask.cost / self.served.share(now);
+            self.pressures[usize::from(ask.is_patient)].overload.note_shed(now, -seconds);
+        }
+    }
+
+    /// So many more of a tenant's requests wait outside this line.
+    pub(super) fn add_waiting(&mut self, now: Time, tenant: TenantTag, count: i32) {
+        self.usage.account(now, tenant).add_waiting(now, count);
+    }
+
     /// Takes back what is left of a charge that was made `then`.
     pub(super) fn refund(&mut self, now: Time, then: Time, ask: &Ask) {
         let mut charge = Fading::default();
         charge.add(then, ask.charge());
-        self.usage.account(now, ask.tenant).add(now, -charge.at(now));
+        self.usage.account(now, ask.tenant).served.add(now, -charge.at(now));
     }
 
     /// Adds so much to a tenant's usage in every second from now on, for what it holds.
     pub(super) fn set_rent(&mut self, now: Time, tenant: TenantTag, per_s: f32) {
-        self.usage.account(now, tenant).set_rate(now, per_s);
+        self.usage.account(now, tenant).served.set_rate(now, per_s);
     }
 
     /// Returns the key by which the request must [leave](Self::leave).
@@ -153,18 +182,37 @@ impl Line {
         let usage = self.usage_with(now, &ask);
         self.pressures[usize::from(ask.is_patient)].held.add(now, ask.cost, usage);
         self.pressures[usize::from(ask.is_patient)].work += ask.cost;
-        let key = self.waiters.insert(Waiter { ask, since: now, ahead: 0.0 });
+        let account = self.usage.account(now, ask.tenant);
+        account.add_waiting(now, 1);
+        let kind = usize::from(!ask.is_turn);
+        let usage = account.served.at(now) + account.queued[..=kind].iter().sum::<f32>();
+        account.queued[kind] += ask.charge();
+        let place = ask.place(usage, self.new_work.at(now), now, self.waiters.vacant_key());
+        let key = self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0 });
+        self.order.insert(place);
         self.rank(now);
         key
     }
 
     /// A request's cost changes when another computes its prefix.
     pub(super) fn revise(&mut self, key: usize, ask: Ask) {
-        self.waiters[key].ask = ask;
+        let old = std::mem::replace(&mut self.waiters[key].ask, ask);
+        let queued = &mut self.usage.account(self.now, ask.tenant).queued;
+        queued[usize::from(!old.is_turn)] -= old.charge();
+        queued[usize::from(!ask.is_turn)] += ask.charge();
     }
 
     pub fn leave(&mut self, key: usize) {
-        self.waiters.remove(key);
+        let Waiter { ask, place, .. } = self.waiters.remove(key);
+        self.order.remove(&place);
+        let account = self.usage.account(self.now, ask.tenant);
+        account.queued[usize::from(!ask.is_turn)] -= ask.charge();
+        account.add_waiting(self.now, -1);
+    }
+
+    /// The keys of those that wait, in the order in which they are to be served.
+    pub(super) fn order(&self) -> impl Iterator<Item = usize> {
+        self.order.iter().map(|place| place.3)
     }
 
     /// The line has grown for a reason that says nothing of the load.
@@ -176,7 +224,7 @@ impl Line {
         self.waiters.len()
     }
 
-    fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
+    pub(super) fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
         self.pressures[usize::from(is_patient)].overload.kept_s(now).is_some()
     }
 
@@ -203,14 +251,15 @@ impl Line {
     /// Whether a request is to be refused. Ask at least once in every [`Self::PATIENCE`].
     pub fn is_shed(&mut self, now: Time, key: usize) -> bool {
         self.rank(now);
-        let Waiter { ask, since, ahead } = self.waiters[key];
+        let Waiter { ask, since, ahead, .. } = self.waiters[key];
         let usage = self.usage_with(now, &ask);
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
         let Some(kept_s) = pressure.overload.kept_s(now) else { return false };
         let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
         let per_s = self.served.share(now);
-        let is_shed = ahead > kept_s * per_s && now - since >= Self::PATIENCE;
+        let is_shed = ahead > kept_s * (per_s + pressure.chance) && now - since >= Self::PATIENCE;
         if is_shed {
+            self.usage.account(now, ask.tenant).wanting_until = since + Duration::from_secs_f32(crate::knob!(WANT, 9.3));
             pressure.overload.note_shed(now, ask.cost / per_s);
         }
         is_shed
@@ -218,27 +267,26 @@ impl Line {
 
     /// It takes a few hundredths of a core at most, however long the line is.
     fn rank(&mut self, now: Time) {
+        self.now = now;
         if now < self.rank_at {
             return;
         }
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
         let new_work = self.new_work.at(now);
-        let mut order = Vec::from_iter(self.waiters.iter_mut().map(|(_, waiter)| (0.0, waiter)));
+        let mut order = Vec::from_iter(self.waiters.iter_mut());
         order.sort_by_key(|(_, it)| {
             let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
-            (tenant.0, priority, !is_turn, cost.log2() as i32, it.since)
+            (tenant.0, priority, !is_turn, (crate::knob!(BYCOST, 1.0) * cost.log2()) as i32, it.since)
         });
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
             let mut usage = self.usage.of(now, own[0].1.ask.tenant);
-            for (finish, Waiter { ask, .. }) in own {
-                usage += ask.charge();
-                *finish = usage - ask.charge() / 2.0 + if ask.is_turn { 0.0 } else { new_work };
+            for (key, waiter) in own {
+                waiter.place = waiter.ask.place(usage, new_work, waiter.since, *key);
+                usage += waiter.ask.charge();
             }
         }
-        order.sort_by(|(a, first), (b, second)| {
-            let by_class = first.ask.priority.cmp(&second.ask.priority);
-            by_class.then(a.total_cmp(b)).then(first.since.cmp(&second.since))
-        });
+        order.sort_unstable_by_key(|(_, it)| it.place);
+        self.order = order.iter().map(|(_, it)| it.place).collect();
         let mut lines = [(Duration::ZERO, 0.0, 0); 2];
         for (_, waiter) in order {
             let (longest, work, count) = &mut lines[usize::from(waiter.ask.is_patient)];
@@ -249,7 +297,8 @@ impl Line {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
             let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
-            pressure.overload.observe(now, longest, work, self.served.share(now));
+            pressure.chance = crate::knob!(CHANCE, 5.0) * work / count.max(1) as f32;
+            pressure.overload.observe(now, longest, work, self.served.share(now) + pressure.chance, self.beyond);
         }
     }
 }

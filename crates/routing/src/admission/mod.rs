@@ -4,6 +4,7 @@
 //! network is full. Those are guesses, so they only hold it here, where it costs nothing and can
 //! still go anywhere. It is refused at its deadline, or when an overload sheds it from the [`Line`].
 
+mod calls;
 mod holdings;
 mod line;
 mod link;
@@ -13,7 +14,6 @@ mod tests;
 mod usage;
 mod window;
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
@@ -21,9 +21,11 @@ use std::task::Waker;
 use parking_lot::Mutex;
 use slab::Slab;
 
+use self::calls::Calls;
 use self::holdings::{Holdings, Since};
 pub use self::line::{Ask, Line};
 pub use self::link::{LinkDelay, Pong};
+pub use self::overload::Beyond;
 use self::window::Window;
 pub use self::window::{MOST_DISTANCE, Network};
 use quillpath_core::scheduler::{Priority, SHORT_TOKENS, Standing};
@@ -72,14 +74,6 @@ impl Cost {
     }
 }
 
-/// The order of those that wait for the window: priority, whether an overload turns the tenant away,
-/// its usage, arrival and the entry.
-///
-/// Usage counts only by its power of two, so that a shortage is spread over the large tenants. One that
-/// bore it all would come back with all its prompts cold. The newest request goes first, so that
-/// waits are short again as soon as a shortage ends.
-type Place = (Priority, bool, u32, Reverse<Time>, usize);
-
 /// A request that has come to the door, until its answer ends.
 #[derive(Default)]
 struct Entry {
@@ -89,12 +83,6 @@ struct Entry {
     charged: Option<Time>,
     /// Its key in the line.
     held: Option<usize>,
-    /// The tokens that its order stands for.
-    work: u32,
-    place: Option<Place>,
-    /// The window has room for it.
-    is_called: bool,
-    waker: Option<Waker>,
 }
 
 #[derive(Default)]
@@ -105,10 +93,7 @@ struct State {
     line: Line,
     holdings: Holdings,
     window: Window,
-    /// Those in the line that wait only for the window, and their work.
-    ready: BTreeMap<Place, u32>,
-    /// The work of the requests that are called and have not come yet.
-    called: u32,
+    calls: Calls,
     /// The entries of answers that had no worker within reach, and their deadlines.
     stranded: BTreeMap<usize, Time>,
 }
@@ -133,6 +118,7 @@ impl Door {
     pub fn enter(&self, now: Time, tenant: TenantTag, weight: f32, is_patient: bool) -> Ticket {
         self.at(now, |state| {
             state.holdings.begin(now, tenant, weight, Since::Arrival);
+            state.line.add_waiting(now, tenant, 1);
             let ask = Ask { tenant, weight, is_patient, ..Ask::default() };
             let key = state.entries.insert(Entry { ask, arrived: now, ..Entry::default() });
             Ticket { door: self.clone(), key }
@@ -153,11 +139,16 @@ impl Door {
         state.window.observe_report(now, load.fetch_delay);
     }
 
+    /// Notes what is queued at all the workers.
+    pub fn observe_backlog(&self, backlog: Beyond) {
+        self.0.lock().line.beyond = backlog;
+    }
+
     /// Sheds a request before its prompt is read, if enough are in line to keep the window full.
     /// That spares the router's own processors, which may be what messages are queueing for.
     pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
         self.at(now, |state| {
-            state.ready.len() >= AMPLE_LINE
+            state.calls.ready >= AMPLE_LINE
                 && state.is_in_touch()
                 && state.line.turns_away(now, tenant)
         })
@@ -193,27 +184,23 @@ impl State {
 
     /// Wakes the first in line, for as many as the window has room.
     fn call(&mut self) {
-        let room = self.window.room(self.now, !self.ready.is_empty());
-        while room > self.called as f32
-            && let Some(((.., key), work)) = self.ready.pop_first()
-        {
-            let entry = &mut self.entries[key];
-            (entry.place, entry.is_called, entry.work) = (None, true, work);
-            self.called += work;
-            entry.waker.take().into_iter().for_each(Waker::wake);
-        }
+        let room = self.window.room(self.now, self.calls.ready > 0);
+        self.calls.fill_window(&self.line, room);
     }
 
-    /// Takes a request out of the line, and returns whether it had been called.
-    fn leave_line(&mut self, key: usize) -> bool {
-        let entry = &mut self.entries[key];
-        entry.place.take().inspect(|place| _ = self.ready.remove(place));
-        self.called -= if entry.is_called { entry.work } else { 0 };
-        std::mem::take(&mut entry.is_called)
+    /// Returns the request's key in the line.
+    fn join(&mut self, key: usize) -> usize {
+        let Entry { ask, ref mut held, .. } = self.entries[key];
+        self.line.is_stopped = self.window.is_draining(self.now);
+        *held.get_or_insert_with(|| self.line.join(self.now, ask))
     }
 
     fn release(&mut self, key: usize) {
-        self.entries[key].held.take().inspect(|&held| self.line.leave(held));
+        if let Some(held) = self.entries[key].held.take() {
+            self.line.leave(held);
+            self.calls.leave(held);
+            self.call();
+        }
     }
 }
 
@@ -235,7 +222,24 @@ impl Ticket {
             let standing = Standing { is_heavy, answers, ..state.line.standing(now, &ask) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
-            (standing, Network { must_yield, ..state.window.network(now) })
+            let is_shedding = state.line.is_overloaded(now, ask.is_patient);
+            (standing, Network { must_yield, is_shedding, ..state.window.network(now) })
+        })
+    }
+
+    /// The seconds of service for which another request has found room, and offers it to this one.
+    pub fn offered_s(&self) -> f32 {
+        let State { entries, calls, .. } = &mut *self.door.0.lock();
+        entries[self.key].held.and_then(|held| calls.offered(held)).unwrap_or(0.0)
+    }
+
+    /// Whether the request has to leave the room that it has found to one before it in line.
+    pub fn gives_way(&self, now: Time) -> bool {
+        self.door.at(now, |state| {
+            state.line.waiting() > 0 && {
+                let held = state.join(self.key);
+                state.calls.gives_way(now, &state.line, held, state.entries[self.key].ask.cost)
+            }
         })
     }
 
@@ -244,31 +248,28 @@ impl Ticket {
         self.door.at(now, |state| {
             // An answer that has begun goes first, and has no other hope.
             if !state.window.is_limited() || standing.priority == Priority::Accepted {
-                state.leave_line(self.key);
                 return true;
             }
-            let entry = &mut state.entries[self.key];
-            if entry.place.is_none() && !entry.is_called {
-                let level = (1.0 + standing.usage).log2() as u32;
-                let is_over = state.line.turns_away(now, entry.ask.tenant);
-                let place = (standing.priority, is_over, level, Reverse(entry.arrived), self.key);
-                state.ready.insert(*entry.place.insert(place), FIXED_TOKENS + tokens);
+            let held = state.join(self.key);
+            if !state.calls.has_window(held) {
+                state.calls.await_window(held, FIXED_TOKENS + tokens);
+                state.call();
             }
-            state.call();
-            state.entries[self.key].is_called && state.leave_line(self.key)
+            state.calls.has_window(held)
         })
     }
 
     /// Counts an order for so many tokens, and the ping that follows it.
     pub fn sent(&self, now: Time, tokens: u32, ping: Option<link::Ping>) {
         self.door.at(now, |state| {
-            state.release(self.key);
+            state.window.sent(now, FIXED_TOKENS + tokens, ping);
             let entry = &mut state.entries[self.key];
             if entry.charged.is_none() {
                 entry.charged = Some(now);
                 state.line.serve(now, &entry.ask);
+                state.line.note_unheld(now, &entry.ask);
             }
-            state.window.sent(now, FIXED_TOKENS + tokens, ping);
+            state.release(self.key);
         });
     }
 
@@ -283,10 +284,8 @@ impl Ticket {
     /// Notes that the request has to wait. Returns whether an overload sheds it.
     pub fn hold(&self, now: Time) -> bool {
         self.door.at(now, |state| {
-            let Entry { ask, ref mut held, .. } = state.entries[self.key];
-            state.line.is_stopped = state.window.is_draining(now);
-            let key = *held.get_or_insert_with(|| state.line.join(now, ask));
-            state.line.revise(key, ask);
+            let key = state.join(self.key);
+            state.line.revise(key, state.entries[self.key].ask);
             if state.window.is_measuring(now) {
                 state.line.forget_growth();
             }
@@ -309,28 +308,30 @@ impl Ticket {
         self.door.at(now, State::call);
     }
 
-    /// Gives up the request's place in line, or its call.
+    /// The request has no worker to go to, so it gives up any call.
     pub fn step_aside(&self, now: Time) {
         self.door.at(now, |state| {
-            state.leave_line(self.key);
+            state.entries[self.key].held.inspect(|&held| state.calls.decline(now, held));
             state.call();
         });
     }
 
-    /// Whether the window has room for the request now. If not, `waker` is woken when it has.
+    /// Whether it is the request's turn to look for a worker. If not, `waker` is woken when it is.
     pub fn is_called(&self, waker: &Waker) -> bool {
-        let entry = &mut self.door.0.lock().entries[self.key];
-        entry.waker = Some(waker.clone());
-        entry.is_called
+        let State { entries, calls, .. } = &mut *self.door.0.lock();
+        entries[self.key].held.is_some_and(|held| calls.is_called(held, waker))
     }
 
     /// Notes that the request has a seat, and keeps it until it ends.
     pub fn seated(&self, now: Time) {
-        self.door.at(now, |State { entries, holdings, line, .. }| {
+        self.door.at(now, |state| {
+            let State { entries, holdings, line, .. } = state;
             let Entry { ask: Ask { tenant, weight, .. }, ref mut began, .. } = entries[self.key];
             if began.is_none() {
                 let seats = holdings.begin(*began.insert(now), tenant, weight, Since::FirstToken);
                 line.set_rent(now, tenant, RENT * seats as f32 / weight);
+                line.add_waiting(now, tenant, -1);
+                state.release(self.key);
             }
         });
     }
@@ -340,15 +341,14 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         let state = &mut *self.door.0.lock();
         state.stranded.remove(&self.key);
-        if state.leave_line(self.key) {
-            state.call();
-        }
         state.release(self.key);
         let Entry { ask: Ask { tenant, weight, .. }, arrived, began, .. } =
             state.entries.remove(self.key);
         if let Some(began) = began {
             let seats = state.holdings.end(state.now, tenant, weight, Since::FirstToken, began);
             state.line.set_rent(state.now, tenant, RENT * seats as f32 / weight);
+        } else {
+            state.line.add_waiting(state.now, tenant, -1);
         }
         state.holdings.end(state.now, tenant, weight, Since::Arrival, arrived);
     }

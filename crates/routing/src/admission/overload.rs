@@ -14,29 +14,54 @@ const LEAST_KEPT_S: f32 = 0.25;
 const MOST_KEPT_S: f32 = 1.5;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
+/// A wait this long is no burst's, unless it is getting shorter.
+const STANDING: Duration = Duration::from_secs(5);
+
+/// The work that has left a line, and waits further on.
+#[derive(Clone, Copy, Default)]
+pub struct Beyond {
+    pub work: f32,
+    /// How long it will take.
+    pub seconds: f32,
+}
+
 /// A line is overloaded once it has grown for two seconds, holds over a second of work, and has kept a
-/// request waiting for that long. One that has grown as far as deadlines allow is overloaded too.
+/// request waiting for that long. So is one whose waits stay long. But work must be arriving as fast as
+/// it is done: a line also grows while another router's burst drains from the workers.
 #[derive(Default)]
 pub(super) struct Overload {
-    /// The work that was waiting at some moments of the last seconds.
-    samples: VecDeque<(Time, f32)>,
+    /// The work in line at some moments of the last seconds, and the work beyond it.
+    samples: VecDeque<(Time, f32, f32)>,
     /// The work that was shed, in the seconds that serving it would have taken.
     shed: Meter,
+    full_until: Time,
 }
 
 impl Overload {
     /// Notes the line's longest wait so far, the work in it, and the work that begins in a second.
-    pub fn observe(&mut self, now: Time, longest: Duration, work: f32, per_s: f32) {
+    pub fn observe(&mut self, now: Time, longest: Duration, work: f32, per_s: f32, beyond: Beyond) {
         while self.samples.pop_front_if(|it| now - it.0 > LASTING + LASTING / 2).is_some() {}
+        let last = (now, work, beyond.work);
         if self.samples.back().is_none_or(|it| now - it.0 >= SAMPLE_INTERVAL) {
-            self.samples.push_back((now, work));
+            self.samples.push_back(last);
         }
         let [first, middle] = [LASTING, LASTING / 2]
-            .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).map_or(work, |it| it.1));
-        let has_grown = 0.0 < first && first < middle && middle < work && work > per_s;
-        if longest >= LASTING / 2 && has_grown || longest >= DEADLINE - LASTING / 4 {
+            .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago && it.1 > 0.0));
+        let is_lasting = first.zip(middle).is_some_and(|(first, middle)| {
+            let has_grown = first.1 < middle.1 && middle.1 < work;
+            let stands = longest.as_secs_f32() + beyond.seconds >= crate::knob!(STAND, STANDING.as_secs_f32());
+            (has_grown || stands) && work > per_s && crate::knob!(BEYOND, 1.0) * (first.1 + first.2) <= work + beyond.work
+        });
+        if longest >= LASTING / 2 && is_lasting || longest >= DEADLINE - LASTING / 4 {
             self.shed.raise_to(now, 0.5);
         }
+        if self.kept_s(now).is_some() || longest.as_secs_f32() >= crate::knob!(HOLD, 1.0) || now < self.full_until && longest.as_secs_f32() >= crate::knob!(KEEP, 0.25) {
+            self.full_until = now + Duration::from_secs_f32(crate::knob!(LINGER, 8.0));
+        }
+    }
+
+    pub fn is_full(&self, now: Time) -> bool {
+        now < self.full_until
     }
 
     pub fn forget_growth(&mut self) {
@@ -44,13 +69,13 @@ impl Overload {
     }
 
     pub fn note_shed(&mut self, now: Time, seconds: f32) {
-        let mut shed = self.shed;
+        let mut shed = std::mem::take(&mut self.shed);
         shed.add(now, seconds);
         self.shed.raise_to(now, shed.share(now).min(1.0));
     }
 
     /// The seconds of work that the line keeps, if it is overloaded.
     pub fn kept_s(&self, now: Time) -> Option<f32> {
-        Some(LEAST_KEPT_S / self.shed.share(now)).filter(|&it| it < MOST_KEPT_S)
+        Some(crate::knob!(LEAST, LEAST_KEPT_S) / self.shed.share(now)).filter(|&it| it < crate::knob!(MOST, MOST_KEPT_S))
     }
 }

@@ -1,9 +1,15 @@
 //! One number for each tenant: the service that it has lately had, over its weight.
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 
 use quillpath_core::scheduler::Standing;
 use quillpath_core::{TenantTag, Time};
+
+/// A tenant that has nothing waiting is forgiven so many times as fast. That tells a quiet one from
+/// any that is backlogged, however little each of those is served.
+const IDLE_HASTE: f32 = 4.0;
 
 /// An amount that is forgotten with time, and may be added to at a steady rate.
 #[derive(Clone, Copy, Default)]
@@ -11,13 +17,22 @@ pub(super) struct Fading {
     amount: f32,
     per_s: f32,
     since: Time,
+    /// It is forgotten faster from then on.
+    idle_from: Option<Time>,
 }
 
 impl Fading {
     pub fn at(self, now: Time) -> f32 {
-        let settled = self.per_s * Standing::MEMORY_S;
-        let kept = (-(now - self.since).as_secs_f32() / Standing::MEMORY_S).exp();
-        self.amount * kept + settled * (1.0 - kept)
+        let fade = |amount: f32, time: Duration, memory_s: f32| match time.is_zero() {
+            true => amount,
+            false => {
+                let kept = (-time.as_secs_f32() / memory_s).exp();
+                amount * kept + self.per_s * memory_s * (1.0 - kept)
+            }
+        };
+        let idle_from = self.idle_from.map_or(now, |it| it.min(now)).max(self.since);
+        let amount = fade(self.amount, idle_from - self.since, Standing::MEMORY_S);
+        fade(amount, now - idle_from, Standing::MEMORY_S / crate::knob!(HASTE, IDLE_HASTE))
     }
 
     pub fn add(&mut self, now: Time, amount: f32) {
@@ -31,17 +46,41 @@ impl Fading {
 }
 
 #[derive(Default)]
-pub(super) struct Usage(HashMap<TenantTag, Fading>);
+pub(super) struct Account {
+    pub served: Fading,
+    /// The charges of its turns in line, and of its other requests there.
+    pub queued: [f32; 2],
+    waiting: u32,
+    /// A request that was shed would still be waiting until then.
+    pub wanting_until: Time,
+}
+
+impl Account {
+    /// So many more of its requests wait, in line or at a worker.
+    pub fn add_waiting(&mut self, now: Time, count: i32) {
+        self.waiting = self.waiting.strict_add_signed(count);
+        if self.served.idle_from.is_some() != (self.waiting == 0) {
+            self.served.add(now, 0.0);
+            self.served.idle_from = (self.waiting == 0).then_some(self.wanting_until);
+            self.queued = [0.0; 2];
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Usage(HashMap<TenantTag, Account>);
 
 impl Usage {
     pub fn of(&self, now: Time, tenant: TenantTag) -> f32 {
-        self.0.get(&tenant).map_or(0.0, |it| it.at(now))
+        self.0.get(&tenant).map_or(0.0, |it| it.served.at(now))
     }
 
-    pub fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Fading {
+    pub fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Account {
         // Without a tenants file there is no end to their number.
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, it| it.per_s > 0.0 || it.at(now) > it.amount / 1000.0);
+            self.0.retain(|_, Account { served, waiting, .. }| {
+                *waiting > 0 || served.per_s > 0.0 || served.at(now) > served.amount / 1000.0
+            });
             self.0.reserve(self.0.len());
         }
         self.0.entry(tenant).or_default()

@@ -259,6 +259,7 @@ impl Window {
         Network {
             is_limited: self.is_limited(),
             must_yield: false,
+            is_shedding: false,
             wants_sample: now >= self.next_sample,
             delay_s: delay_s.max(self.fetch_delay_s - self.distance_s).max(least_s),
             distance_s: self.distance_s,
@@ -273,6 +274,7 @@ pub struct Network {
     /// The router was cut off, and its links come back one at a time. Until the answers that were
     /// stranded go on, new requests leave them those links.
     pub must_yield: bool,
+    pub is_shedding: bool,
     pub(super) wants_sample: bool,
     pub(super) delay_s: f32,
     pub(super) distance_s: f32,

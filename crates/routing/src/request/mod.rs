@@ -261,9 +261,9 @@ impl Request {
         next.min(self.deadline())
     }
 
-    /// Whether its turn in the line for the network has come. If not, `waker` is woken when it does.
+    /// Whether its turn in line has come. If not, `waker` is woken when it does.
     pub fn is_called(&mut self, waker: &Waker) -> bool {
-        let in_line = self.ticket.as_ref().filter(|_| self.obstacle == Some(Obstacle::Network));
+        let in_line = self.ticket.as_ref().filter(|_| self.obstacle.is_some());
         let is_called = in_line.is_some_and(|ticket| ticket.is_called(waker));
         self.retry_at = if is_called { Time::ZERO } else { self.retry_at };
         // A call that the next step would ignore must not keep its caller from sleeping.

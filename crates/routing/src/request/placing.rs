@@ -109,6 +109,8 @@ impl Request {
             standing: Standing { priority: share.priority, ..Standing::default() },
             waited: now - self.waiting_since,
             left: self.deadline() - now,
+            offered_s: 0.0,
+            is_shedding: false,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
             is_first: self.ticket.is_none(),
             is_placed: self.attempts.lead.is_some(),
