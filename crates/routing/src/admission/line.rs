@@ -112,6 +112,7 @@ pub struct Line {
     rank_at: Time,
     /// It is being held up on purpose, so no overload begins.
     pub(super) is_stopped: bool,
+    pub(super) is_coarse: bool,
     pub(super) beyond: Beyond,
 }
 
@@ -187,7 +188,15 @@ impl Line {
         let kind = usize::from(!ask.is_turn);
         let usage = account.served.at(now) + account.queued[..=kind].iter().sum::<f32>();
         account.queued[kind] += ask.charge();
-        let place = ask.place(usage, self.new_work.at(now), now, self.waiters.vacant_key());
+        let mut place = ask.place(usage, self.new_work.at(now), now, self.waiters.vacant_key());
+        if self.is_coarse {
+            let usage = self.usage(now, ask.tenant);
+            let is_over = crate::knob!(OVER, 1.0) > 0.0 && self.turns_away(now, ask.tenant);
+            place.1 = (crate::knob!(LEVEL, 1.0) * (1.0 + usage).log2()) as u32 + 100 * u32::from(is_over);
+            if crate::knob!(LIFO, 0.0) == 1.0 || crate::knob!(LIFO, 0.0) == 2.0 && !self.is_overloaded(now, false) {
+                place.2 = Time::ZERO + (Time::ZERO + Duration::from_secs(1 << 30) - now);
+            }
+        }
         let key = self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0 });
         self.order.insert(place);
         self.rank(now);
@@ -273,15 +282,21 @@ impl Line {
         }
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
         let new_work = self.new_work.at(now);
+        let is_lifo = crate::knob!(LIFO, 0.0) == 1.0 || crate::knob!(LIFO, 0.0) == 2.0 && !self.is_overloaded(now, false);
         let mut order = Vec::from_iter(self.waiters.iter_mut());
         order.sort_by_key(|(_, it)| {
             let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
-            (tenant.0, priority, !is_turn, (crate::knob!(BYCOST, 1.0) * cost.log2()) as i32, it.since)
+            (tenant.0, priority, !is_turn, (crate::knob!(BYCOST, 1.0) * cost.log2()) as i32, if is_lifo { now - it.since } else { it.since - Time::ZERO })
         });
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
             let mut usage = self.usage.of(now, own[0].1.ask.tenant);
+            let is_over = crate::knob!(OVER, 1.0) > 0.0 && self.pressures[0].overload.kept_s(now).is_some() && self.pressures[0].is_over_share(now, usage);
+            let level = (crate::knob!(LEVEL, 1.0) * (1.0 + usage).log2()) as u32 + 100 * u32::from(is_over);
             for (key, waiter) in own {
                 waiter.place = waiter.ask.place(usage, new_work, waiter.since, *key);
+                if self.is_coarse {
+                    waiter.place = (waiter.ask.priority, level, if is_lifo { Time::ZERO + (Time::ZERO + Duration::from_secs(1 << 30) - waiter.since) } else { waiter.since }, *key);
+                }
                 usage += waiter.ask.charge();
             }
         }

@@ -191,6 +191,7 @@ impl State {
     /// Returns the request's key in the line.
     fn join(&mut self, key: usize) -> usize {
         let Entry { ask, ref mut held, .. } = self.entries[key];
+        self.line.is_coarse = crate::knob!(COARSE, 1.0) > 0.0 && self.window.is_limited();
         self.line.is_stopped = self.window.is_draining(self.now);
         *held.get_or_insert_with(|| self.line.join(self.now, ask))
     }
