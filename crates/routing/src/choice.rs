@@ -64,6 +64,7 @@ pub struct Search<'a> {
     pub left: Duration,
     /// The service of a request behind it in line that would be let in now, if any.
     pub offered_s: f32,
+    /// An overload sheds requests from its line.
     pub is_shedding: bool,
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,
@@ -86,13 +87,16 @@ impl Search<'_> {
         patience_s.min(self.left_s(estimate))
     }
 
-    /// What being held has gained it.
+    /// What being held has gained it. In a full fleet that is only its turn in line, so that the workers'
+    /// queues stay short.
     fn gain(&self) -> Duration {
-        if !(self.is_paced() && self.is_shedding) && self.left < LAST_CALL {
-            return self.left;
+        if self.left < LAST_CALL && !(self.is_paced() && self.is_shedding) {
+            self.left
+        } else if self.is_paced() {
+            Duration::from_secs_f32(self.offered_s.min(SMALL_PROMPT_S))
+        } else {
+            GAIN.mul_f32(self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)))
         }
-        GAIN.mul_f32(if self.is_paced() { crate::knob!(GAIN, 0.0) } else { 1.0 } * self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)))
-            + Duration::from_secs_f32(self.offered_s.min(SMALL_PROMPT_S))
     }
 
     /// Work that has lost its worker has been let in before.
@@ -110,7 +114,7 @@ impl Search<'_> {
     fn takes(&self, candidate: &Candidate) -> bool {
         let estimate = &candidate.estimate;
         // Short jobs could go on passing one another, and leave seconds of work to drain. So all
-        // of them count in an overload, and new work leaves room for turns.
+        // of them count in a full fleet, and new work leaves room for turns.
         let most_s = QUEUE_S / if self.standing.is_turn { 2.0 } else { 5.0 };
         let is_full = self.is_paced()
             && !estimate.compute.is_long
@@ -180,9 +184,9 @@ impl Pool {
         choice.search.is_shedding = network.is_shedding;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
-        let keeps_order = choice.search.is_paced() && !search.is_placed && crate::knob!(ORDER, 1.0) > 0.0;
+        let keeps_order = choice.search.is_paced() && !search.is_placed;
         if keeps_order {
-            choice.search.offered_s = crate::knob!(OFFER, 1.0) * ticket.offered_s();
+            choice.search.offered_s = ticket.offered_s();
         }
         let best = choice.best(&network, &is_wanted)?;
         choice.check_pace(&best)?;
@@ -197,7 +201,6 @@ impl Pool {
         let Some(route) = choice.commit(&best) else {
             return self.route(query, search, ticket, is_wanted);
         };
-        if crate::knob!(DBG, 0.0) > 0.0 && best.estimate.compute.is_long { eprintln!("{:.1} SENT {:?} door {:.1} wait {:.1} svc {:.1} u {:.1} ov {} turn {} {:?}", (query.now - Time::ZERO).as_secs_f32(), query.tenant.as_str(), search.waited.as_secs_f32(), best.estimate.wait(), best.estimate.service(), choice.search.standing.usage, choice.search.standing.is_overloaded, choice.search.standing.is_turn, best.slot); } //DBG
         let ping = self.send(query.now, best.slot, ticket, &network, lacking);
         Ok(Route { ping, ..route })
     }
@@ -280,7 +283,7 @@ impl Choice<'_> {
         candidates.retain(|it| it.estimate.has_room && is_wanted(it));
         // Such a wait is short, and no sign of an overload.
         let gives_way = candidates.extract_if(.., |it| it.is_claimed).count() > 0;
-        if gives_way && candidates.is_empty() && !search.standing.is_overloaded {
+        if gives_way && candidates.is_empty() && !search.is_shedding {
             return Err(Obstacle::Stranded);
         }
         let (memory, starvation) = {
@@ -315,11 +318,15 @@ impl Choice<'_> {
         best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
     }
 
-    /// In an overload, a cold prompt waits until the compute that short jobs leave would soon finish
+    /// In a full fleet, a cold prompt waits until the compute that short jobs leave would soon finish
     /// the fleet's backlog. Some workers then stay free for the short ones.
     fn check_pace(&mut self, best: &Candidate) -> Result<(), Obstacle> {
         let (search, estimate) = (self.search, &best.estimate);
-        if !search.is_paced() || search.standing.is_turn || !estimate.compute.is_long || search.offered_s > 0.0 {
+        if !search.is_paced()
+            || search.standing.is_turn
+            || !estimate.compute.is_long
+            || search.offered_s > 0.0
+        {
             return Ok(());
         }
         let (mut work_s, mut spare) = ([0.0; 2], [f32::EPSILON; 2]);
@@ -330,7 +337,7 @@ impl Choice<'_> {
             }
         }
         let drain_s = work_s[0] / spare[0] + work_s[1] / spare[1];
-        let patience_s = crate::knob!(PQ, QUEUE_S) + crate::knob!(PS, 0.5) * estimate.service().min(SMALL_PROMPT_S);
+        let patience_s = QUEUE_S + estimate.service().min(SMALL_PROMPT_S) / 2.0;
         let excess_s = drain_s - patience_s - search.gain().as_secs_f32();
         if excess_s > 0.0 { Err(Obstacle::Workers { excess_s }) } else { Ok(()) }
     }

@@ -1,7 +1,5 @@
 //! Choosing a worker for a request, and where that worker should get the blocks that it lacks.
 
-#[macro_export]
-macro_rules! knob { ($n:ident, $d:expr) => {{ static K: std::sync::OnceLock<f32> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var(concat!("K_", stringify!($n))).map_or($d, |it| it.parse().unwrap())) }}; }
 mod choice;
 mod claim;
 mod endpoints;

@@ -232,14 +232,8 @@ fn accepted_answers_go_first_and_batch_work_last() {
 }
 
 #[test]
-fn a_flood_is_forgiven() {
-    assert!(usage_after_a_flood(50) < 1.0);
-}
-
-#[test]
-#[should_panic(expected = "flood_is_remembered")]
 fn a_flood_is_forgiven_in_twenty_seconds() {
-    assert!(usage_after_a_flood(20) < 1.0, "flood_is_remembered");
+    assert!(usage_after_a_flood(20) < 1.0);
 }
 
 fn usage_after_a_flood(seconds: u64) -> f32 {

@@ -1,6 +1,6 @@
 //! The requests that wait for something scarce, and which of them an overload sheds.
 //!
-//! They are ranked as weighted fair queueing would finish them. In an overload the line keeps only as
+//! They are ranked as weighted fair queueing would serve them. In an overload the line keeps only as
 //! much work as will soon begin, so the dearest requests of the busiest tenants fall off its end.
 
 use std::collections::BTreeSet;
@@ -11,7 +11,7 @@ use slab::Slab;
 use super::overload::{Beyond, Overload};
 use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
-use quillpath_core::{TenantTag, Time};
+use quillpath_core::{DEADLINE, TenantTag, Time};
 
 /// A tenant has had its share at this part of the mean usage of those that are kept waiting.
 const NEAR_SHARE: f32 = 0.8;
@@ -20,6 +20,10 @@ const UNDER_SHARE_S: f32 = 2.0;
 /// A line with fewer requests and less work than this is no overload, however little is being served.
 /// It gathers behind any slow step of an idle fleet.
 const SLIGHT: (u32, f32) = (24, 1.0);
+/// Where requests are few and long, chance alone brings so many at once. They are added to a second's work.
+const CHANCE: f32 = 5.0;
+/// Workers with so many seconds queued on average are full, even if nothing waits here.
+const DEEP_S: f32 = 2.5;
 
 /// What one request asks for.
 #[derive(Clone, Copy, Debug)]
@@ -46,16 +50,10 @@ impl Ask {
     fn charge(&self) -> f32 {
         self.cost / self.weight
     }
-
-    /// Its place, if its tenant has this `usage` when it begins.
-    fn place(&self, usage: f32, new_work: f32, since: Time, key: usize) -> Place {
-        let halfway = usage + self.charge() / 2.0 + if self.is_turn { 0.0 } else { new_work };
-        (self.priority, halfway.max(0.0).to_bits(), since, key)
-    }
 }
 
-/// A class, the bits of the usage at which a request would be half served, its arrival and its key.
-type Place = (Priority, u32, Time, usize);
+/// A class, a rank, a number for the arrival, and the request's key.
+type Place = (Priority, u32, u64, usize);
 
 struct Waiter {
     ask: Ask,
@@ -63,6 +61,8 @@ struct Waiter {
     since: Time,
     /// The work before it at the last ranking.
     ahead: f32,
+    /// It was its tenant's only one then, while others had many.
+    is_lone: bool,
 }
 
 /// The usage behind the last few seconds' requests, weighed by their costs.
@@ -87,6 +87,7 @@ struct Pressure {
     held: MeanUsage,
     /// The work that was waiting at the last ranking, and that has joined since.
     work: f32,
+    /// The work of [`CHANCE`] such requests.
     chance: f32,
 }
 
@@ -112,7 +113,8 @@ pub struct Line {
     rank_at: Time,
     /// It is being held up on purpose, so no overload begins.
     pub(super) is_stopped: bool,
-    pub(super) is_coarse: bool,
+    /// Most of it waits for the network.
+    pub(super) is_congested: bool,
     pub(super) beyond: Beyond,
 }
 
@@ -138,7 +140,8 @@ impl Line {
             usage: self.usage_with(now, ask),
             new_work: self.new_work.at(now),
             is_turn: ask.is_turn,
-            is_overloaded: self.pressures[usize::from(ask.is_patient)].overload.is_full(now) || self.beyond.seconds > crate::knob!(DEEP, 2.5),
+            is_overloaded: self.pressures[usize::from(ask.is_patient)].overload.is_full(now)
+                || self.beyond.seconds > DEEP_S,
             ..Standing::default()
         }
     }
@@ -156,7 +159,7 @@ impl Line {
     /// Notes a request that did not have to wait. If no other does either, there is room to spare.
     pub(super) fn note_unheld(&mut self, now: Time, ask: &Ask) {
         if !ask.is_turn && self.waiters.is_empty() {
-            let seconds = crate::knob!(SPARE, 1.0) * ask.cost / self.served.share(now);
+            let seconds = ask.cost / self.served.share(now);
             self.pressures[usize::from(ask.is_patient)].overload.note_shed(now, -seconds);
         }
     }
@@ -186,21 +189,31 @@ impl Line {
         let account = self.usage.account(now, ask.tenant);
         account.add_waiting(now, 1);
         let kind = usize::from(!ask.is_turn);
-        let usage = account.served.at(now) + account.queued[..=kind].iter().sum::<f32>();
+        let queued = account.queued[..=kind].iter().sum();
         account.queued[kind] += ask.charge();
-        let mut place = ask.place(usage, self.new_work.at(now), now, self.waiters.vacant_key());
-        if self.is_coarse {
-            let usage = self.usage(now, ask.tenant);
-            let is_over = crate::knob!(OVER, 1.0) > 0.0 && self.turns_away(now, ask.tenant);
-            place.1 = (crate::knob!(LEVEL, 1.0) * (1.0 + usage).log2()) as u32 + 100 * u32::from(is_over);
-            if crate::knob!(LIFO, 0.0) == 1.0 || crate::knob!(LIFO, 0.0) == 2.0 && !self.is_overloaded(now, false) {
-                place.2 = Time::ZERO + (Time::ZERO + Duration::from_secs(1 << 30) - now);
-            }
-        }
-        let key = self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0 });
+        let place = self.places(now, ask.tenant)(&ask, queued, now, self.waiters.vacant_key());
+        let key =
+            self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0, is_lone: false });
         self.order.insert(place);
         self.rank(now);
         key
+    }
+
+    /// Gives a tenant's request its place, from the charges of its own before it, its arrival and its key.
+    fn places(&self, now: Time, tenant: TenantTag) -> impl Fn(&Ask, f32, Time, usize) -> Place {
+        let (usage, new_work) = (self.usage(now, tenant), self.new_work.at(now));
+        // A refused turn's bytes come back with the next. So a shortage of network is spread over large
+        // tenants and all costs, and the newest go first while none is shed. Both shorten the recovery.
+        let congestion = self.is_congested.then(|| {
+            let level = (1.0 + usage).log2() as u32 | u32::from(self.turns_away(now, tenant)) << 16;
+            (level, if self.is_overloaded(now, false) { 0 } else { u64::MAX })
+        });
+        move |ask, queued, since, key| {
+            let borne = if ask.is_turn { 0.0 } else { new_work };
+            let halfway = usage + queued.max(0.0) + ask.charge() / 2.0 + borne;
+            let (rank, reversal) = congestion.unwrap_or((halfway.to_bits(), 0));
+            (ask.priority, rank, since.as_nanos() ^ reversal, key)
+        }
     }
 
     /// A request's cost changes when another computes its prefix.
@@ -260,15 +273,18 @@ impl Line {
     /// Whether a request is to be refused. Ask at least once in every [`Self::PATIENCE`].
     pub fn is_shed(&mut self, now: Time, key: usize) -> bool {
         self.rank(now);
-        let Waiter { ask, since, ahead, .. } = self.waiters[key];
-        let usage = self.usage_with(now, &ask);
+        let Waiter { ask, since, ahead, is_lone, .. } = self.waiters[key];
+        let (before, usage) = (self.usage(now, ask.tenant), self.usage_with(now, &ask));
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
         let Some(kept_s) = pressure.overload.kept_s(now) else { return false };
+        if is_lone && !pressure.is_over_share(now, before) {
+            return false;
+        }
         let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
         let per_s = self.served.share(now);
         let is_shed = ahead > kept_s * (per_s + pressure.chance) && now - since >= Self::PATIENCE;
         if is_shed {
-            self.usage.account(now, ask.tenant).wanting_until = since + Duration::from_secs_f32(crate::knob!(WANT, 9.3));
+            self.usage.account(now, ask.tenant).wanting_until = since + DEADLINE;
             pressure.overload.note_shed(now, ask.cost / per_s);
         }
         is_shed
@@ -281,23 +297,21 @@ impl Line {
             return;
         }
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
-        let new_work = self.new_work.at(now);
-        let is_lifo = crate::knob!(LIFO, 0.0) == 1.0 || crate::knob!(LIFO, 0.0) == 2.0 && !self.is_overloaded(now, false);
-        let mut order = Vec::from_iter(self.waiters.iter_mut());
+        let mut waiters = std::mem::take(&mut self.waiters);
+        let mut order = Vec::from_iter(waiters.iter_mut());
         order.sort_by_key(|(_, it)| {
             let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
-            (tenant.0, priority, !is_turn, (crate::knob!(BYCOST, 1.0) * cost.log2()) as i32, if is_lifo { now - it.since } else { it.since - Time::ZERO })
+            (tenant.0, priority, !is_turn, cost.log2() as i32, it.since)
         });
+        let tenants = order.chunk_by(|a, b| a.1.ask.tenant == b.1.ask.tenant).count();
+        let has_floods = order.len() > 2 * tenants;
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
-            let mut usage = self.usage.of(now, own[0].1.ask.tenant);
-            let is_over = crate::knob!(OVER, 1.0) > 0.0 && self.pressures[0].overload.kept_s(now).is_some() && self.pressures[0].is_over_share(now, usage);
-            let level = (crate::knob!(LEVEL, 1.0) * (1.0 + usage).log2()) as u32 + 100 * u32::from(is_over);
+            let place = self.places(now, own[0].1.ask.tenant);
+            let (is_lone, mut queued) = (has_floods && own.len() == 1, 0.0);
             for (key, waiter) in own {
-                waiter.place = waiter.ask.place(usage, new_work, waiter.since, *key);
-                if self.is_coarse {
-                    waiter.place = (waiter.ask.priority, level, if is_lifo { Time::ZERO + (Time::ZERO + Duration::from_secs(1 << 30) - waiter.since) } else { waiter.since }, *key);
-                }
-                usage += waiter.ask.charge();
+                waiter.place = place(&waiter.ask, queued, waiter.since, *key);
+                waiter.is_lone = is_lone;
+                queued += waiter.ask.charge();
             }
         }
         order.sort_unstable_by_key(|(_, it)| it.place);
@@ -308,12 +322,19 @@ impl Line {
             (waiter.ahead, *count) = (*work, *count + 1);
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
+        self.waiters = waiters;
         for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
             let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
-            pressure.chance = crate::knob!(CHANCE, 5.0) * work / count.max(1) as f32;
-            pressure.overload.observe(now, longest, work, self.served.share(now) + pressure.chance, self.beyond);
+            pressure.chance = CHANCE * work / count.max(1) as f32;
+            pressure.overload.observe(
+                now,
+                longest,
+                work,
+                self.served.share(now) + pressure.chance,
+                self.beyond,
+            );
         }
     }
 }
@@ -387,6 +408,47 @@ mod tests {
             turn.into_iter().chain(long).chain([ask(0, 3.0)]).collect()
         });
         assert!(shed.len() > 400 && shed.iter().all(|it| it.0.cost == 3.0));
+    }
+
+    #[test]
+    fn a_long_queue_that_does_not_grow_is_an_overload_only_while_its_tenant_keeps_sending() {
+        for (wait_s, keeps_sending, is_shed) in [(6, 1, true), (6, 0, false), (3, 1, false)] {
+            let count = |step| if step == 0 { 100 * wait_s } else { keeps_sending };
+            assert_eq!(!shed(|step| vec![ask(0, 1.0); count(step)]).is_empty(), is_shed);
+        }
+    }
+
+    /// The step at which a growing line sheds, if the workers' queues shorten faster for so many.
+    fn overload_found_after(draining: u32) -> u32 {
+        let (mut line, mut keys) = (Line::default(), Vec::new());
+        let sheds = |&step: &u32| {
+            let now = Time::ZERO + step * STEP;
+            line.beyond.work = 0.2 * draining.saturating_sub(step) as f32;
+            keys.push(line.join(now, ask(0, 0.1)));
+            keys.iter().any(|&key| line.is_shed(now, key))
+        };
+        (0..).find(sheds).unwrap()
+    }
+
+    #[test]
+    fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_served() {
+        assert!((600..=700).contains(&overload_found_after(500)));
+    }
+
+    #[test]
+    fn a_router_that_keeps_stalling_does_not_stop_others_shedding_for_ever() {
+        assert!(overload_found_after(10_000) <= 1200);
+    }
+
+    #[test]
+    fn a_tenants_only_request_is_not_shed_beside_a_flood_however_long_it_is() {
+        for (open, is_shed) in [(1, false), (3, true)] {
+            let shed = shed(|step| match step {
+                300 => vec![ask(1, 5000.0 / open as f32); open],
+                _ => vec![Ask { weight: 10.0, is_turn: true, ..ask(0, 3.0) }],
+            });
+            assert_eq!(shed.iter().any(|it| it.0.tenant.0 == 1), is_shed, "{open}");
+        }
     }
 
     #[test]

@@ -17,6 +17,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use slab::Slab;
@@ -37,6 +38,9 @@ const FIXED_TOKENS: u32 = 512;
 
 /// A line this long cannot run dry before new requests are ready to join it.
 const AMPLE_LINE: usize = 64;
+
+/// In an overload, no request is sent to wait at a bridge for this long.
+const UNSEATED: Duration = Duration::from_secs(2);
 
 /// An answer under way is charged as this share of a worker, which is about a seat's part of an engine.
 const RENT: f32 = 1.0 / 64.0;
@@ -191,7 +195,8 @@ impl State {
     /// Returns the request's key in the line.
     fn join(&mut self, key: usize) -> usize {
         let Entry { ask, ref mut held, .. } = self.entries[key];
-        self.line.is_coarse = crate::knob!(COARSE, 1.0) > 0.0 && self.window.is_limited();
+        self.line.is_congested =
+            self.window.is_limited() && 2 * self.calls.ready >= self.line.waiting();
         self.line.is_stopped = self.window.is_draining(self.now);
         *held.get_or_insert_with(|| self.line.join(self.now, ask))
     }
@@ -292,6 +297,14 @@ impl Ticket {
             }
             state.is_in_touch() && state.line.is_shed(now, key)
         })
+    }
+
+    /// Whether an overload sheds a request that has left the door, and still waits for a seat.
+    pub fn is_shed_unseated(&self, now: Time) -> bool {
+        let State { entries, line, .. } = &*self.door.0.lock();
+        let Entry { ask, charged, .. } = entries[self.key];
+        let is_new = !ask.is_turn && !ask.is_patient && ask.priority == Priority::Interactive;
+        is_new && charged.is_some_and(|it| now - it >= UNSEATED) && line.turns_away(now, ask.tenant)
     }
 
     /// Notes that an accepted answer can reach no worker, until its `deadline`, or else that

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Line;
 use quillpath_core::scheduler::Meter;
 use quillpath_core::{DEADLINE, Time};
 
@@ -13,7 +14,8 @@ const LEAST_KEPT_S: f32 = 0.25;
 /// It keeps more as it sheds less, or chance would keep an overload going. At this, it is over.
 const MOST_KEPT_S: f32 = 1.5;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-
+/// In a shorter lull, a backlog would reach the workers, where the line cannot order it.
+const FULL_FOR: Duration = Duration::from_secs(8);
 /// A wait this long is no burst's, unless it is getting shorter.
 const STANDING: Duration = Duration::from_secs(5);
 
@@ -49,17 +51,19 @@ impl Overload {
             .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago && it.1 > 0.0));
         let is_lasting = first.zip(middle).is_some_and(|(first, middle)| {
             let has_grown = first.1 < middle.1 && middle.1 < work;
-            let stands = longest.as_secs_f32() + beyond.seconds >= crate::knob!(STAND, STANDING.as_secs_f32());
-            (has_grown || stands) && work > per_s && crate::knob!(BEYOND, 1.0) * (first.1 + first.2) <= work + beyond.work
+            let stands = longest.as_secs_f32() + beyond.seconds >= STANDING.as_secs_f32();
+            (has_grown || stands) && work > per_s && first.1 + first.2 <= work + beyond.work
         });
         if longest >= LASTING / 2 && is_lasting || longest >= DEADLINE - LASTING / 4 {
             self.shed.raise_to(now, 0.5);
         }
-        if self.kept_s(now).is_some() || longest.as_secs_f32() >= crate::knob!(HOLD, 1.0) || now < self.full_until && longest.as_secs_f32() >= crate::knob!(KEEP, 0.25) {
-            self.full_until = now + Duration::from_secs_f32(crate::knob!(LINGER, 8.0));
+        let long = if self.is_full(now) { Line::PATIENCE } else { LASTING / 2 };
+        if longest >= long || self.kept_s(now).is_some() {
+            self.full_until = now + FULL_FOR;
         }
     }
 
+    /// Whether requests have lately had to wait. That begins before an overload, and outlasts its lulls.
     pub fn is_full(&self, now: Time) -> bool {
         now < self.full_until
     }
@@ -68,6 +72,7 @@ impl Overload {
         self.samples.clear();
     }
 
+    /// Room that was to spare counts below zero.
     pub fn note_shed(&mut self, now: Time, seconds: f32) {
         let mut shed = std::mem::take(&mut self.shed);
         shed.add(now, seconds);
@@ -76,6 +81,6 @@ impl Overload {
 
     /// The seconds of work that the line keeps, if it is overloaded.
     pub fn kept_s(&self, now: Time) -> Option<f32> {
-        Some(crate::knob!(LEAST, LEAST_KEPT_S) / self.shed.share(now)).filter(|&it| it < crate::knob!(MOST, MOST_KEPT_S))
+        Some(LEAST_KEPT_S / self.shed.share(now)).filter(|&it| it < MOST_KEPT_S)
     }
 }

@@ -32,7 +32,7 @@ impl Fading {
         };
         let idle_from = self.idle_from.map_or(now, |it| it.min(now)).max(self.since);
         let amount = fade(self.amount, idle_from - self.since, Standing::MEMORY_S);
-        fade(amount, now - idle_from, Standing::MEMORY_S / crate::knob!(HASTE, IDLE_HASTE))
+        fade(amount, now - idle_from, Standing::MEMORY_S / IDLE_HASTE)
     }
 
     pub fn add(&mut self, now: Time, amount: f32) {

@@ -478,8 +478,15 @@ impl Request {
             }
             self.ticket.iter().for_each(|ticket| ticket.seated(now));
         }
+        let is_unseated = self.attempts.iter().all(|it| it.is_hidden && it.own.is_zero());
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
+            Update::Progress(_)
+                if is_unseated
+                    && self.ticket.as_ref().is_some_and(|it| it.is_shed_unseated(now)) =>
+            {
+                Some(Output::Refuse(Refusal::Shed(Obstacle::Workers { excess_s: 0.0 })))
+            }
             Update::Progress(_) => None,
             Update::NeedTokens => self.resend(0, router),
             Update::NeedTokensFrom(block) => self.resend(block as usize, router),

@@ -168,8 +168,8 @@ fn after_its_routers_pause_an_answer_that_runs_as_a_spare_has_the_usual_silence(
 }
 
 #[test]
-fn an_overload_sheds_no_request_that_an_engine_has() {
-    for own in [Duration::ZERO, SECOND] {
+fn an_overload_sheds_an_unstreamed_request_that_waits_for_a_seat_and_none_that_may_run() {
+    for (own, expected) in [(Duration::ZERO, true), (SECOND, false)] {
         let (mut rig, mut held) = (Rig::new(2), Vec::new());
         rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
         rig.start(Cue::Timer);
@@ -181,7 +181,7 @@ fn an_overload_sheds_no_request_that_an_engine_has() {
             rig.pass_in_silence(SECOND / 20);
             assert!(rig.router.now < Time::ZERO + 3 * SECOND, "nothing was shed");
         }
-        assert!(!is_shed(rig.step(Cue::Update(Update::Progress(own)))));
+        assert_eq!(is_shed(rig.step(Cue::Update(Update::Progress(own)))), expected);
     }
 }
 

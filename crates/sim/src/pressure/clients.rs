@@ -153,7 +153,6 @@ impl<'a> Clients<'a> {
                 Some(Outcome::Refused) => (ended.time.end - ended.time.start, None),
                 other => panic!("a request ended as {other:?}"),
             };
-            if quillpath_routing::knob!(DBG, 0.0) > 0.0 && conversation.crowd > 0 && (took.as_secs_f32() > 3.5 || computed.is_none()) { eprintln!("{:.1} ENDED quiet crowd {} at {:.1} took {took:?} {computed:?}", (ended.time.start - Time::ZERO).as_secs_f32(), conversation.crowd, (ended.time.start - self.start).as_secs_f32()); } //DBG
             self.tries.push(Try {
                 crowd: conversation.crowd,
                 is_cached: conversation.is_cached,

@@ -161,17 +161,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "cold_prompt_beside_several_floods")]
     fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_five_floods() {
         let finding = find("flood-long-from-5");
-        assert!(finding.holds(), "cold_prompt_beside_several_floods: {finding}");
+        assert!(finding.holds(), "{finding}");
     }
 
     #[test]
-    #[should_panic(expected = "cold_prompt_beside_several_floods")]
     fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_fifty_floods() {
         let finding = find("flood-long-from-50-within-share");
-        assert!(finding.holds(), "cold_prompt_beside_several_floods: {finding}");
+        assert!(finding.holds(), "{finding}");
     }
 
     #[test]
