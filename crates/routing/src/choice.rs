@@ -433,7 +433,6 @@ impl Choice<'_> {
             let mut demand = demand(load);
             demand.tokens = search.work(demand.tokens);
             let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
-            candidate.jitter = query.leases.jitter(slot, query.now);
             let own = self.claim.filter(|&(claimed, _)| claimed == slot).map(|(_, claim)| claim);
             // Once the worker reports it, the worker has judged whether a drain can meet it.
             let own = own.filter(|own| load.claim.is_none_or(|it| it.rank != own.rank));

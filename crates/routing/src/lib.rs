@@ -139,6 +139,7 @@ pub struct Pool {
     popularity: Mutex<Popularity>,
     history: Mutex<History>,
     pub door: Door,
+    hedges: request::Budget,
     /// Every decision takes this lock, so no endpoint or index is searched under it.
     common: Mutex<Common>,
 }
@@ -172,6 +173,7 @@ impl Pool {
             popularity: Mutex::default(),
             history: Mutex::default(),
             door: Door::default(),
+            hedges: request::Budget::default(),
             common,
         }
     }

@@ -4,8 +4,6 @@
 //! from others. The effect is that short jobs leave a worker while it computes a long one, and gather
 //! on the rest. Long jobs then run at nearly full pace, and no worker idles while one waits.
 
-use std::time::Duration;
-
 use crate::admission::Network;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::scheduler::{Demand, Estimate};
@@ -95,8 +93,6 @@ pub struct Candidate {
     pub is_claimed: bool,
     /// The part of its full pace that `pace` is.
     pub share: f32,
-    /// How late it has lately answered a probe. It may then be slower than it says.
-    pub jitter: Duration,
     /// Lowest wins.
     pub score: f32,
 }
@@ -143,7 +139,6 @@ impl Candidate {
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             is_claimed: false,
             share: load.shortage.map_or(1.0, |it| it.share),
-            jitter: Duration::ZERO,
             score,
         }
     }

@@ -7,6 +7,9 @@ use crate::Route;
 use quillpath_core::Time;
 use quillpath_core::wire::{KvTicket, Leg, Plan, Slot};
 
+/// A request is at no more than so many workers besides the one that it asked last.
+pub(super) const MOST_SPARES: usize = 3;
+
 /// Names one attempt among those of one request. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AttemptId(u32);
@@ -66,6 +69,7 @@ impl AttemptError {
 pub(super) enum Fate {
     Ends,
     Spare,
+    Rival,
     Parked,
 }
 
@@ -91,6 +95,13 @@ pub(super) struct Attempt {
     /// been set aside.
     pub token_time: Option<Duration>,
     pub decoded: Duration,
+    /// It is a spare that [races](super::hedging) the lead.
+    pub is_rival: bool,
+    /// The own time that others in the race have earned, and it has not.
+    behind: Duration,
+    /// The number of its next token, and of the one by which it should be ahead in the race.
+    pub next_token: u32,
+    pub wins_by: u32,
     /// By when the worker should have all that was sent to it.
     pub delivered_by: Time,
 }
@@ -107,6 +118,13 @@ impl Attempt {
         more
     }
 
+    /// Its first tokens have come, after the client was `given` so many.
+    pub fn begin(&mut self, token_time: Duration, given: u32) {
+        // One that is a quarter faster catches up in five times the gap.
+        self.wins_by = given + 5 * (given - self.next_token) + 16;
+        (self.token_time, self.decoded) = (Some(token_time), Duration::ZERO);
+    }
+
     /// An unstreamed answer that has begun is as far along as a stream with its head.
     pub fn may_run(&self) -> bool {
         self.is_hidden && !self.own.is_zero()
@@ -119,6 +137,7 @@ pub(super) struct Booking {
     pub at: Time,
     pub delivered_by: Time,
     pub is_hidden: bool,
+    pub next_token: u32,
 }
 
 /// The *lead* is the attempt that the request's timers follow. The *spares* are earlier ones, whose
@@ -179,7 +198,7 @@ impl Attempts {
     /// Starts the lead.
     pub fn start(&mut self, booking: Booking) {
         assert!(self.lead.is_none(), "the last lead would be left open");
-        let Booking { route, at, delivered_by, is_hidden } = booking;
+        let Booking { route, at, delivered_by, is_hidden, next_token } = booking;
         let id = AttemptId(self.started);
         self.started += 1;
         self.lead = Some(Attempt {
@@ -196,6 +215,10 @@ impl Attempts {
             paused: Duration::ZERO,
             token_time: None,
             decoded: Duration::ZERO,
+            is_rival: false,
+            behind: Duration::ZERO,
+            next_token,
+            wins_by: u32::MAX,
             delivered_by,
         });
         self.command(Command::Start(id, route));
@@ -205,9 +228,9 @@ impl Attempts {
     pub fn give_up_lead(&mut self, error: AttemptError, fate: Fate) {
         match (self.lead.take(), fate) {
             (Some(lead), Fate::Ends) => self.end(lead, error),
-            (Some(lead), Fate::Spare) => {
+            (Some(lead), Fate::Spare | Fate::Rival) => {
                 self.command(Command::Count(error));
-                self.spares.push(lead);
+                self.spares.push(Attempt { is_rival: fate == Fate::Rival, ..lead });
             }
             (Some(lead), Fate::Parked) => {
                 self.command(Command::Count(error));
@@ -275,13 +298,31 @@ impl Attempts {
         self.cancel_spares();
     }
 
+    pub fn is_rival(&self, id: AttemptId) -> bool {
+        self.spares.iter().any(|it| it.id == id && it.is_rival)
+    }
+
+    /// The part of an attempt's new own time that puts the deadline off. Rivals compute the same prompt
+    /// side by side, and earn that time once.
+    pub fn earn_once(&mut self, id: AttemptId, more: Duration) -> Duration {
+        let is_race = self.spares.iter().any(|it| it.is_rival);
+        let Some(own) = self.get_mut(id).filter(|_| is_race) else { return more };
+        let earned = more.saturating_sub(own.behind);
+        own.behind = own.behind.saturating_sub(more);
+        for other in self.iter_mut().filter(|it| it.id != id) {
+            other.behind += earned;
+        }
+        earned
+    }
+
     /// The lead has given the client something.
     pub fn choose_lead(&mut self) {
-        if let Some(lead) = &self.lead
-            && self.chosen != Some(lead.id)
-        {
-            self.chosen = Some(lead.id);
-            self.command(Command::Choose(lead.id));
+        self.lead.as_ref().map(|it| it.id).into_iter().for_each(|id| self.choose(id));
+    }
+
+    pub fn choose(&mut self, id: AttemptId) {
+        if self.chosen.replace(id) != Some(id) {
+            self.command(Command::Choose(id));
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 
-use super::attempts::Booking;
+use super::attempts::{Booking, MOST_SPARES};
 use super::{
     AttemptError, AttemptId, Fate, Head, Input, MAX_FAULTS, Obstacle, Output, Refusal, Request,
     Surroundings,
@@ -28,8 +28,6 @@ const PAUSES: [Duration; 3] =
 
 /// A request is turned down at most so often, or else twice as often as there are engines to ask.
 const TRIES: usize = 4;
-/// It is in at most so many stalled engines besides the one that it asked last.
-const MOST_SPARES: usize = 3;
 /// The last sound engine is asked when this much of the usual deadline is left, beyond twice the
 /// time that it is predicted to need. A stall is reported twice a second.
 const LAST_CALL: Duration = Duration::from_millis(2500);
@@ -70,7 +68,7 @@ impl Request {
         }
     }
 
-    fn promote(&mut self, now: Time, spare: AttemptId) {
+    pub(super) fn promote(&mut self, now: Time, spare: AttemptId) {
         self.attempts.promote(spare);
         self.attempts.lead.iter_mut().for_each(|it| it.heard = now);
         self.obstacle = None;

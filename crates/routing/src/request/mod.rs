@@ -12,7 +12,7 @@
 
 mod attempts;
 mod engine;
-mod lagging;
+mod hedging;
 mod moving;
 mod pauses;
 mod placing;
@@ -27,7 +27,7 @@ use bytes::Bytes;
 
 use self::attempts::{Attempt, Attempts, Fate};
 pub use self::attempts::{AttemptError, AttemptId, Command};
-use self::lagging::Trail;
+pub(crate) use self::hedging::Budget;
 use self::moving::Journey;
 use self::splitting::Split;
 use super::{Obstacle, Pool, Query};
@@ -182,7 +182,6 @@ pub struct Request {
     /// The worker that has just handed it back on the widest terms. It is passed over once, and so
     /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
-    trail: Trail,
     journey: Journey,
     split: Split,
     is_stranded: bool,
@@ -211,7 +210,6 @@ impl Request {
             failed,
             faults,
             full,
-            trail: Trail::default(),
             journey: Journey::default(),
             split: Split::default(),
             is_stranded,
@@ -240,7 +238,6 @@ impl Request {
     /// unstreamed or they may begin a stop string, so all its waits share one deadline.
     pub fn delivered(&mut self, now: Time) {
         (self.waiting_since, self.demands.share.priority) = (now, Priority::Accepted);
-        self.trail.moves = 0;
     }
 
     pub fn next_command(&mut self) -> Option<Command> {
@@ -298,6 +295,7 @@ impl Request {
 
     #[must_use]
     pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Option<Output> {
+        let rival = input.attempt().filter(|&id| self.attempts.is_rival(id));
         let output = self.react(input, router);
         self.settle_split();
         let output = match output {
@@ -321,7 +319,10 @@ impl Request {
         if let Output::Refuse(_) = output {
             self.attempts.cancel_all();
         } else {
-            self.attempts.choose_lead();
+            match rival {
+                Some(id) => self.attempts.choose(id),
+                None => self.attempts.choose_lead(),
+            }
             if self.is_finished() {
                 self.attempts.finish();
             }
@@ -345,6 +346,9 @@ impl Request {
             };
         }
         if let Some(id) = input.attempt().filter(|&id| !self.attempts.is_lead(id)) {
+            if self.attempts.is_rival(id) {
+                return self.take_from_rival(id, input, now);
+            }
             self.take_from_spare(now, id, &input);
             self.attempts.is_lead(id).then_some(())?;
         }
@@ -459,7 +463,8 @@ impl Request {
             let more = attempt.report(now, own);
             let decoded = silence.min(attempt.token_time.unwrap_or_default() - attempt.decoded);
             attempt.decoded += decoded;
-            self.allow(now, more + decoded);
+            let earned = self.attempts.earn_once(id, more);
+            self.allow(now, earned + decoded);
             // It is first in its worker's queue, so there is nothing left to yield to it.
             if self.is_stranded && placing::is_in_reach(router) {
                 self.set_stranded(false);
@@ -497,13 +502,12 @@ impl Request {
                 None
             }
             Update::Began { sources, tokens, token_time, .. } if !is_relayed => {
-                self.attempts.lead.iter_mut().for_each(|it| {
-                    (it.token_time, it.decoded) = (Some(token_time), Duration::ZERO);
-                });
+                let given = self.demands.output.start;
+                self.attempts.lead.iter_mut().for_each(|it| it.begin(token_time, given));
                 self.head.get_or_insert(Head { sources, relay: None });
-                Some(self.take_tokens(now, tokens)?)
+                self.take_tokens(id, now, tokens)?
             }
-            Update::Tokens(tokens) if has_tokens => Some(self.take_tokens(now, tokens)?),
+            Update::Tokens(tokens) if has_tokens => self.take_tokens(id, now, tokens)?,
             Update::RelayHead { status, content_type, sources } if self.head.is_none() => {
                 self.head = Some(Head { sources, relay: Some((status, content_type)) });
                 self.attempts.cancel_spares();
@@ -552,21 +556,38 @@ impl Request {
         None
     }
 
-    fn take_tokens(&mut self, now: Time, tokens: Vec<OutputToken>) -> Result<Output, AttemptError> {
-        if !(self.demands.output.len().min(1)..=self.demands.output.len()).contains(&tokens.len()) {
+    /// Passes on those of an attempt's tokens that no rival has given already.
+    fn take_tokens(
+        &mut self,
+        id: AttemptId,
+        now: Time,
+        mut tokens: Vec<OutputToken>,
+    ) -> Result<Option<Output>, AttemptError> {
+        let Range { start, end } = self.demands.output;
+        let Some(Attempt { token_time: Some(each), decoded, next_token, .. }) =
+            self.attempts.get_mut(id)
+        else {
+            return Err(AttemptError::Failed);
+        };
+        let (owed, known) = ((end - *next_token) as usize, (start - *next_token) as usize);
+        if !(owed.min(1)..=owed).contains(&tokens.len()) {
             return Err(AttemptError::Failed);
         }
-        if let Some(Attempt { token_time: Some(each), decoded, .. }) = &mut self.attempts.lead {
-            let own =
-                each.saturating_mul(tokens.len() as u32).saturating_sub(std::mem::take(decoded));
-            self.allow(now, own);
+        *next_token += tokens.len() as u32;
+        if known >= tokens.len().max(1) {
+            return Ok(None);
         }
+        tokens.drain(..known);
+        let own = each.saturating_mul(tokens.len() as u32).saturating_sub(std::mem::take(decoded));
+        let earned = self.attempts.earn_once(id, own);
+        self.allow(now, earned);
         self.demands.output.start += tokens.len() as u32;
-        // A spare would go on from where `output` began.
-        self.attempts.cancel_spares();
+        if self.attempts.is_lead(id) {
+            self.attempts.cancel_spares();
+        }
         self.set_stranded(false);
         self.refusals = 0;
         self.failed.clear();
-        Ok(Output::Tokens(tokens))
+        Ok(Some(Output::Tokens(tokens)))
     }
 }

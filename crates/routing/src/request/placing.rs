@@ -40,6 +40,9 @@ impl Request {
         let Some(slot) = self.attempts.lead_slot() else {
             return Some(Output::Refuse(self.obstacle.map_or(Refusal::Late, Refusal::Held)));
         };
+        if self.yield_to_rival(router.now(), error) {
+            return None;
+        }
         self.attempts.give_up_lead(error, Fate::Ends);
         self.refusals += u32::from(error == AttemptError::Refused);
         match error {
@@ -146,7 +149,8 @@ impl Request {
         let (delivered_by, is_engine, route) = route?;
         self.obstacle = None;
         let is_hidden = is_engine && !self.demands.is_streamed && route.leg != Leg::Prefill;
-        Ok(Booking { route, at: now, delivered_by, is_hidden })
+        let next_token = self.demands.output.start;
+        Ok(Booking { route, at: now, delivered_by, is_hidden, next_token })
     }
 
     pub(super) fn place(&mut self, router: &mut impl Surroundings) -> Option<Output> {
@@ -236,7 +240,6 @@ impl Request {
         let booking = self.route(router, |it| it.slot != slot && is_better(it));
         let booking = booking.inspect_err(|_| self.failed = failed)?;
         self.forget_unsent_head();
-        self.trail.add(router.now(), slot, router.query(|pool, _| pool.shortage(slot)));
         self.attempts.give_up_lead(error, fate);
         self.attempts.start(booking);
         Ok(())
@@ -263,7 +266,11 @@ impl Request {
         // But going back in vain adds to an unstreamed answer's one wait, or to a held stream's.
         let can_afford = self.demands.is_streamed && heard - self.waiting_since < SILENCE;
         let fate = if token_time.is_some() && can_afford { Fate::Spare } else { Fate::Ends };
-        let is_better = |it: &Candidate| !it.is_suspect || now - heard >= 2 * SILENCE;
+        let rivals = self.attempts.spares().iter().filter(|it| it.is_rival);
+        let rivals = Vec::from_iter(rivals.map(|it| it.slot));
+        let is_better = |it: &Candidate| {
+            !rivals.contains(&it.slot) && (!it.is_suspect || now - heard >= 2 * SILENCE)
+        };
         let outcome = self.try_leaving(AttemptError::Silent, fate, router, is_better);
         self.attempts.get_mut(id).into_iter().for_each(|it| it.is_doubted = is_doubted);
         let obstacle = outcome.err()?;

@@ -40,6 +40,7 @@ fn no_news_leaves_an_attempt_open_or_closes_one_twice() {
         let (rank, share, extra_wait, needs) = Default::default();
         let demands = Demands { rank, share, extra_wait, output: 0..6, is_streamed, needs };
         let (mut driver, router) = (Driver::new(Time::ZERO, demands), &mut rig.router);
+        let mut paces = fastrand::Rng::with_seed(seed);
         for _ in 0..rng.u32(1..40) {
             let input = match rng.choice(&driver.open).filter(|_| rng.u32(..5) > 0) {
                 Some(&id) => any_input(&mut rng, id, is_engine),
@@ -48,6 +49,9 @@ fn no_news_leaves_an_attempt_open_or_closes_one_twice() {
                     Input::Timer
                 }
             };
+            if !is_engine {
+                router.pool.report(router.now, Slot(paces.u32(..6)), at_pace(0.1 + paces.f32()));
+            }
             let action = driver.take(input, router);
             most_open[usize::from(is_engine)] =
                 driver.open.len().max(most_open[usize::from(is_engine)]);

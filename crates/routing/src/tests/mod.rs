@@ -3,6 +3,8 @@
 mod attempts;
 mod driver;
 mod engine;
+mod hedging;
+mod order;
 mod request;
 mod starved;
 mod waits;

@@ -9,7 +9,7 @@ use quillpath_core::wire::{InFlightPrefix, Update};
 
 impl Rig {
     /// Its answer has begun, and returns on which worker.
-    fn begin_answer(&mut self, is_accepted: bool) -> Slot {
+    pub fn begin_answer(&mut self, is_accepted: bool) -> Slot {
         let slot = self.start(Cue::Timer).slot;
         self.step(Cue::Update(began(Duration::ZERO)));
         if is_accepted {
@@ -311,147 +311,12 @@ fn a_job_that_has_a_worker_claims_no_memory() {
 }
 
 #[test]
-fn a_stream_goes_back_to_its_slow_worker_and_stays_if_the_next_is_no_better() {
-    let mut rig = Rig::new(2);
-    let first = rig.begin_answer(true);
-    let lagging = || Cue::Update(Update::Lagging(20 * SECOND));
-    rig.router.pool.report(Time::ZERO, first, at_pace(0.5));
-    let second = rig.start(lagging()).slot;
-    rig.router.pool.report(Time::ZERO, second, at_pace(0.5));
-    assert_eq!(rig.start(lagging()).slot, first);
-    rig.step(Cue::Update(began(Duration::ZERO)));
-    rig.router.pool.report(Time::ZERO, second, at_pace(1.0));
-    assert!(matches!(rig.step(lagging()), Action::Wait));
-}
-
-#[test]
 fn a_stream_goes_back_to_a_worker_that_was_silent_if_the_next_lags() {
     let mut rig = Rig::new(2);
     let first = rig.begin_answer(true);
     rig.router.now += 2 * SECOND;
     assert_ne!(rig.start(Cue::Timer).slot, first);
     assert_eq!(rig.start(Cue::Update(Update::Lagging(20 * SECOND))).slot, first);
-}
-
-#[test]
-fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_is() {
-    for (tokens, left_s, echo_ms, moves) in [
-        (15_000, 4, 500, false),
-        (15_000, 6, 500, true),
-        (90_000, 7, 500, false),
-        (90_000, 20, 500, true),
-        (45_000, 4, 1, true),
-    ] {
-        let mut rig = Rig::new(2).with_prompt(tokens);
-        let slow = rig.start(Cue::Timer).slot;
-        let echo = Time::ZERO + Duration::from_millis(echo_ms);
-        rig.router.leases.echoed(Slot(1 - slow.0), Time::ZERO, echo);
-        rig.router.now += 3 * SECOND;
-        rig.router.pool.report(rig.router.now, slow, at_pace(0.5));
-        let action = rig.step(Cue::Update(Update::Lagging(left_s * SECOND)));
-        assert_eq!(matches!(action, Action::Start(_)), moves);
-    }
-}
-
-/// A long prompt has left one of three workers, and lags on the next with 7.3 s to spare.
-fn moved_in_vain(paces: [f32; 2], max_tokens: u32) -> (Rig, [Slot; 3]) {
-    let (mut rig, (share, extra_wait, needs)) =
-        (Rig::new(3).with_prompt(240_000), Default::default());
-    let (rank, output) = (Rank(1), 0..max_tokens);
-    let demands = Demands { rank, share, extra_wait, output, is_streamed: false, needs };
-    rig.request = Driver::new(rig.router.now, demands);
-    let first = rig.start(Cue::Timer).slot;
-    rig.router.pool.pong(Time::ZERO, first, Time::ZERO);
-    rig.router.pool.report(Time::ZERO, first, at_pace(paces[0]));
-    let second = rig.start(Cue::Update(Update::Lagging(16 * SECOND.div_f32(paces[0])))).slot;
-    rig.router.now += 3 * SECOND;
-    rig.step(Cue::Update(Update::Progress(SECOND)));
-    let shortage = Some(Shortage { share: paces[1], token_s: 0.05 });
-    rig.router.pool.report(rig.router.now, second, Load { shortage, ..at_pace(paces[1]) });
-    (rig, [first, second, Slot(3 - first.0 - second.0)])
-}
-
-#[test]
-fn a_prompt_that_has_moved_in_vain_moves_on_only_if_it_would_be_late() {
-    for (pace, moves) in [(0.75, false), (0.5, true)] {
-        let (mut rig, [.., third]) = moved_in_vain([pace; 2], 16);
-        let action = rig.step(Cue::Update(Update::Lagging(15 * SECOND.div_f32(pace))));
-        assert_eq!(matches!(action, Action::Start(it) if it.slot == third), moves, "{pace}");
-    }
-}
-
-#[test]
-fn a_prompt_that_has_moved_in_vain_prefers_a_mild_shortage_to_a_worker_that_may_stall() {
-    for (pace, goes_back) in [(0.5, true), (0.25, false)] {
-        let (mut rig, [first, _, third]) = moved_in_vain([pace, 0.1], 16);
-        rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
-        let next = rig.start(Cue::Update(Update::Lagging(150 * SECOND))).slot;
-        assert_eq!(next, if goes_back { first } else { third });
-    }
-}
-
-#[test]
-fn a_long_unstreamed_answer_does_not_let_its_prompt_use_up_the_deadline() {
-    let (mut rig, [.., third]) = moved_in_vain([0.75; 2], 300);
-    assert_eq!(rig.start(Cue::Update(Update::Lagging(20 * SECOND))).slot, third);
-}
-
-#[test]
-fn a_prompt_that_is_sure_to_be_late_on_both_its_workers_tries_a_third_that_may_stall() {
-    let (mut rig, [first, _, third]) = moved_in_vain([0.5, 0.1], 16);
-    assert_eq!(rig.start(Cue::Update(Update::Lagging(150 * SECOND))).slot, third, "no jitter");
-
-    let (mut rig, _) = moved_in_vain([0.5, 0.1], 16);
-    rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
-    assert_eq!(rig.start(Cue::Update(Update::Lagging(150 * SECOND))).slot, first);
-    let action = rig.step(Cue::Update(Update::Lagging(32 * SECOND)));
-    assert!(matches!(action, Action::Start(it) if it.slot == third), "lost_bet_shuns_sound_worker");
-}
-
-#[test]
-fn a_prompt_that_has_moved_in_vain_moves_on_if_it_would_be_only_just_late() {
-    let (mut rig, [.., third]) = moved_in_vain([0.65; 2], 1);
-    assert_eq!(rig.start(Cue::Update(Update::Lagging(22 * SECOND))).slot, third);
-}
-
-/// It expects to lose 7.0 s.
-#[test]
-fn a_prompt_does_not_stay_for_less_time_to_spare_than_passes_between_reports() {
-    let (mut rig, [.., third]) = moved_in_vain([0.65; 2], 1);
-    assert_eq!(rig.start(Cue::Update(Update::Lagging(20 * SECOND))).slot, third);
-}
-
-#[test]
-fn a_long_unstreamed_answer_that_has_the_time_does_not_move_a_second_time() {
-    let (mut rig, _) = moved_in_vain([0.79; 2], 100);
-    assert!(matches!(rig.step(Cue::Update(Update::Lagging(19 * SECOND))), Action::Wait));
-}
-
-#[test]
-fn a_prompt_does_not_count_on_a_worker_that_has_frozen_since_it_left() {
-    let (mut rig, [first, _, third]) = moved_in_vain([0.6, 0.2], 16);
-    rig.router.leases.echoed(third, Time::ZERO, Time::ZERO + SECOND / 2);
-    rig.router.leases.link_closed(first);
-    rig.router.leases.answered(first, rig.router.now - 2 * SECOND);
-    rig.router.workers = 0..0;
-    rig.router.leases.answered(third, rig.router.now);
-    assert_eq!(rig.start(Cue::Update(Update::Lagging(75 * SECOND))).slot, third);
-}
-
-#[test]
-fn a_stream_tries_a_worker_again_long_after_it_came_back_from_there() {
-    let (mut rig, lagging) = (streaming(), || Cue::Update(Update::Lagging(20 * SECOND)));
-    let first = rig.begin_answer(true);
-    rig.router.pool.report(Time::ZERO, first, at_pace(0.5));
-    let second = rig.start(lagging()).slot;
-    rig.router.pool.report(Time::ZERO, second, at_pace(0.1));
-    assert_eq!(rig.start(lagging()).slot, first);
-    rig.step(Cue::Update(began(Duration::ZERO)));
-    rig.router.now += 60 * SECOND;
-    rig.request.delivered(rig.router.now);
-    rig.router.pool.report(rig.router.now, first, at_pace(0.5));
-    rig.router.pool.report(rig.router.now, second, at_pace(1.0));
-    assert_eq!(rig.start(lagging()).slot, second);
 }
 
 #[test]
@@ -466,7 +331,7 @@ fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
     }
 }
 
-fn streaming() -> Rig {
+pub(super) fn streaming() -> Rig {
     let (mut rig, (share, extra_wait, needs)) = (Rig::new(2), Default::default());
     let (rank, output) = (Rank(1), 0..1000);
     let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use quillpath_core::BLOCK_TOKENS;
+
+use super::WORKER_PACE;
 use super::clients::Arrivals::{Closed, Open};
 use super::clients::{Arrivals, Crowd};
 
@@ -127,14 +130,16 @@ fn weights(cases: &mut Vec<Case>) {
     }
 }
 
-/// Contexts of 100,000 tokens are each pinned for 6.7 s of compute and 40 s of answer. So 1.6 million
-/// tokens of memory are full at 0.343 of them a second, which is 57% of four workers' compute.
-fn pinned(share: f64) -> Case {
-    let load = Open(0.571 * share, 0.571 * share);
-    let long = Crowd { tenants: 7, answer: 2_000, ..fresh("agent", 100_000, load) };
+/// Contexts of so many tokens are each pinned for their compute and 40 s of answer, and take this
+/// `share` of the memory.
+fn pinned(name: &str, workers: u32, tokens: u32, share: f64) -> Case {
+    const BLOCKS: u32 = 25_000;
+    let pinned_s = f64::from(tokens) / WORKER_PACE + 40.0;
+    let load = share * f64::from(BLOCKS * BLOCK_TOKENS as u32) / pinned_s / WORKER_PACE;
+    let long = Crowd { tenants: 7, answer: 2_000, ..fresh("agent", tokens, Open(load, load)) };
     let small = Crowd { tenants: 7, answer: 16, ..fresh("agent", 1_000, Open(0.03, 0.03)) };
-    let name = format!("pinned-{:.0}", 100.0 * share);
-    Case { blocks_per_worker: 25_000, ..case(name, Aim::Sustained, 4, vec![long, small]) }
+    let name = format!("{name}-{:.0}", 100.0 * share);
+    Case { blocks_per_worker: BLOCKS, ..case(name, Aim::Sustained, workers, vec![long, small]) }
 }
 
 pub fn all() -> Vec<Case> {
@@ -142,7 +147,9 @@ pub fn all() -> Vec<Case> {
     overloads(&mut cases);
     floods(&mut cases);
     weights(&mut cases);
-    cases.extend([0.7, 0.85].map(pinned));
+    cases.extend([0.7, 0.85].map(|share| pinned("pinned", 4, 100_000, share)));
+    // A worker holds 32 of these, as one of the default size does of 100,000 tokens.
+    cases.extend([0.8, 0.85].map(|share| pinned("pinned-many", 24, 12_500, share)));
     cases.extend([
         case("room-editors".into(), Aim::Sustained, 4, vec![editors(7, Open(0.85, 0.85))]),
         case("room-agents".into(), Aim::Sustained, 12, vec![agents(7, Open(0.75, 0.75))]),
