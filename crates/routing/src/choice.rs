@@ -64,7 +64,7 @@ pub struct Search<'a> {
     pub left: Duration,
     /// The service of a request behind it in line that would be let in now, if any.
     pub offered_s: f32,
-    /// An overload sheds requests from its line.
+    /// There is an overload, and the request is not spared by it.
     pub is_shedding: bool,
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,

@@ -22,6 +22,11 @@ const UNDER_SHARE_S: f32 = 2.0;
 const SLIGHT: (u32, f32) = (24, 1.0);
 /// Where requests are few and long, chance alone brings so many at once. They are added to a second's work.
 const CHANCE: f32 = 5.0;
+/// A tenant with a few requests in line is not shed while its unserved work is under this part of the median.
+/// Its dearest request counts as a usual one, since one request is no flood.
+const MINOR: f32 = 1.0 / 3.0;
+/// What was shed in so many seconds counts as unserved.
+const SHED_COUNTS_S: f32 = 4.0;
 /// Workers with so many seconds queued on average are full, even if nothing waits here.
 const DEEP_S: f32 = 2.5;
 
@@ -61,8 +66,8 @@ struct Waiter {
     since: Time,
     /// The work before it at the last ranking.
     ahead: f32,
-    /// It was its tenant's only one then, while others had many.
-    is_lone: bool,
+    /// Its tenant then had only a [`MINOR`] part in the line.
+    is_minor: bool,
 }
 
 /// The usage behind the last few seconds' requests, weighed by their costs.
@@ -193,7 +198,7 @@ impl Line {
         account.queued[kind] += ask.charge();
         let place = self.places(now, ask.tenant)(&ask, queued, now, self.waiters.vacant_key());
         let key =
-            self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0, is_lone: false });
+            self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0, is_minor: false });
         self.order.insert(place);
         self.rank(now);
         key
@@ -246,7 +251,7 @@ impl Line {
         self.waiters.len()
     }
 
-    pub(super) fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
+    fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
         self.pressures[usize::from(is_patient)].overload.kept_s(now).is_some()
     }
 
@@ -254,6 +259,14 @@ impl Line {
     pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
         self.is_overloaded(now, false)
             && self.pressures[0].is_over_share(now, self.usage(now, tenant))
+    }
+
+    /// Whether an overload may cost the request with this key its answer.
+    pub(super) fn may_refuse(&self, now: Time, ask: &Ask, key: Option<usize>) -> bool {
+        let pressure = &self.pressures[usize::from(ask.is_patient)];
+        self.is_overloaded(now, ask.is_patient)
+            && (key.is_none_or(|key| !self.waiters[key].is_minor)
+                || pressure.is_over_share(now, self.usage(now, ask.tenant)))
     }
 
     /// Whether a request would only join the line to be shed. Where waiting itself costs what is
@@ -273,18 +286,19 @@ impl Line {
     /// Whether a request is to be refused. Ask at least once in every [`Self::PATIENCE`].
     pub fn is_shed(&mut self, now: Time, key: usize) -> bool {
         self.rank(now);
-        let Waiter { ask, since, ahead, is_lone, .. } = self.waiters[key];
-        let (before, usage) = (self.usage(now, ask.tenant), self.usage_with(now, &ask));
+        let Waiter { ask, since, ahead, is_minor, .. } = self.waiters[key];
+        let usage = self.usage_with(now, &ask);
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
-        let Some(kept_s) = pressure.overload.kept_s(now) else { return false };
-        if is_lone && !pressure.is_over_share(now, before) {
+        let Some(kept_s) = pressure.overload.kept_s(now).filter(|_| !is_minor) else {
             return false;
-        }
+        };
         let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
         let per_s = self.served.share(now);
         let is_shed = ahead > kept_s * (per_s + pressure.chance) && now - since >= Self::PATIENCE;
         if is_shed {
-            self.usage.account(now, ask.tenant).wanting_until = since + DEADLINE;
+            let account = self.usage.account(now, ask.tenant);
+            account.shed.add(now, ask.charge());
+            account.wanting_until = since + DEADLINE;
             pressure.overload.note_shed(now, ask.cost / per_s);
         }
         is_shed
@@ -303,16 +317,22 @@ impl Line {
             let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
             (tenant.0, priority, !is_turn, cost.log2() as i32, it.since)
         });
-        let tenants = order.chunk_by(|a, b| a.1.ask.tenant == b.1.ask.tenant).count();
-        let has_floods = order.len() > 2 * tenants;
+        let mut unserved = Vec::new();
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
-            let place = self.places(now, own[0].1.ask.tenant);
-            let (is_lone, mut queued) = (has_floods && own.len() == 1, 0.0);
-            for (key, waiter) in own {
+            let tenant = own[0].1.ask.tenant;
+            let shed = SHED_COUNTS_S * self.usage.account(now, tenant).shed.share(now);
+            let (place, mut queued, mut dearest) = (self.places(now, tenant), 0.0, 0.0_f32);
+            for (key, waiter) in own.iter_mut() {
                 waiter.place = place(&waiter.ask, queued, waiter.since, *key);
-                waiter.is_lone = is_lone;
-                queued += waiter.ask.charge();
+                (queued, dearest) =
+                    (queued + waiter.ask.charge(), dearest.max(waiter.ask.charge()));
             }
+            let rest = if own.len() as f32 > CHANCE { f32::MAX } else { shed + queued - dearest };
+            unserved.extend(own.iter().map(|(_, it)| [it.ask.charge(), shed + queued, rest]));
+        }
+        let [usual, typical] = [0, 1].map(|at| median(unserved.iter().map(|it| it[at]).collect()));
+        for ((_, waiter), [.., rest]) in order.iter_mut().zip(unserved) {
+            waiter.is_minor = rest + usual < MINOR * typical;
         }
         order.sort_unstable_by_key(|(_, it)| it.place);
         self.order = order.iter().map(|(_, it)| it.place).collect();
@@ -337,6 +357,11 @@ impl Line {
             );
         }
     }
+}
+
+fn median(mut values: Vec<f32>) -> f32 {
+    values.sort_unstable_by(f32::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(0.0)
 }
 
 #[cfg(test)]

@@ -221,14 +221,14 @@ impl Ticket {
     /// What a decision is to go by: where the request stands, and the state of the network.
     pub fn look(&self, now: Time, priority: Priority) -> (Standing, Network) {
         self.door.at(now, |state| {
-            let Entry { ref mut ask, charged, .. } = state.entries[self.key];
+            let Entry { ref mut ask, charged, held, .. } = state.entries[self.key];
             ask.priority = priority;
             let ask = Ask { cost: charged.map_or(ask.cost, |_| 0.0), ..*ask };
             let (is_heavy, answers) = state.holdings.judge(now, ask.tenant, ask.weight);
             let standing = Standing { is_heavy, answers, ..state.line.standing(now, &ask) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
-            let is_shedding = state.line.is_overloaded(now, ask.is_patient);
+            let is_shedding = standing.is_overloaded && state.line.may_refuse(now, &ask, held);
             (standing, Network { must_yield, is_shedding, ..state.window.network(now) })
         })
     }

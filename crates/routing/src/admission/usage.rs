@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
-use quillpath_core::scheduler::Standing;
+use quillpath_core::scheduler::{Meter, Standing};
 use quillpath_core::{TenantTag, Time};
 
 /// A tenant that has nothing waiting is forgiven so many times as fast. That tells a quiet one from
@@ -50,6 +50,8 @@ pub(super) struct Account {
     pub served: Fading,
     /// The charges of its turns in line, and of its other requests there.
     pub queued: [f32; 2],
+    /// The charges that were shed.
+    pub shed: Meter,
     waiting: u32,
     /// A request that was shed would still be waiting until then.
     pub wanting_until: Time,

@@ -274,7 +274,7 @@ pub struct Network {
     /// The router was cut off, and its links come back one at a time. Until the answers that were
     /// stranded go on, new requests leave them those links.
     pub must_yield: bool,
-    /// An overload sheds requests from the line.
+    /// There is an overload, and the request is not spared by it.
     pub is_shedding: bool,
     pub(super) wants_sample: bool,
     pub(super) delay_s: f32,

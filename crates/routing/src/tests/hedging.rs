@@ -1,5 +1,7 @@
 //! A job whose stand-in is short of CPU.
 
+use std::ops::Range;
+
 use quillpath_core::model::Seed;
 use quillpath_core::wire::Update;
 
