@@ -256,6 +256,9 @@ impl Ticket {
             if !state.window.is_limited() || standing.priority == Priority::Accepted {
                 return true;
             }
+            if state.calls.ready == 0 && state.window.room(now, true) > state.calls.called as f32 {
+                return true;
+            }
             let held = state.join(self.key);
             if !state.calls.has_window(held) {
                 state.calls.await_window(held, FIXED_TOKENS + tokens);
@@ -304,7 +307,7 @@ impl Ticket {
         let State { entries, line, .. } = &*self.door.0.lock();
         let Entry { ask, charged, .. } = entries[self.key];
         let is_new = !ask.is_turn && !ask.is_patient && ask.priority == Priority::Interactive;
-        is_new && charged.is_some_and(|it| now - it >= UNSEATED) && line.turns_away(now, ask.tenant)
+        is_new && charged.is_some_and(|it| now - it >= UNSEATED) && line.is_over_share(now, &ask)
     }
 
     /// Notes that an accepted answer can reach no worker, until its `deadline`, or else that

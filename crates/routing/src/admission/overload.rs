@@ -48,7 +48,7 @@ impl Overload {
             self.samples.push_back(last);
         }
         let [first, middle] = [LASTING, LASTING / 2]
-            .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago && it.1 > 0.0));
+            .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).filter(|it| it.1 > 0.0));
         let is_lasting = first.zip(middle).is_some_and(|(first, middle)| {
             let has_grown = first.1 < middle.1 && middle.1 < work;
             let stands = longest.as_secs_f32() + beyond.seconds >= STANDING.as_secs_f32();

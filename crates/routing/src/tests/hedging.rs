@@ -105,8 +105,8 @@ fn a_streams_second_try_takes_over_at_the_first_token_that_the_client_lacks() {
 fn a_second_try_that_does_not_catch_up_is_cancelled() {
     let (mut rig, [slow, fast]) = racing_stream();
     assert_eq!(
-        [rig.give(slow, 5..20), rig.give(fast, 2..17), rig.give(slow, 20..40)],
-        [20, 20, 40]
+        [rig.give(slow, 5..20), rig.give(fast, 2..17), rig.give(slow, 20..50)],
+        [20, 20, 50]
     );
     assert_eq!(rig.request.open, [slow]);
 }

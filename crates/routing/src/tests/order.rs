@@ -8,33 +8,33 @@ use super::request::{Rig, SECOND, at_pace, full, request};
 use super::*;
 
 /// The rig's request has waited for over a second when so many blocks come free, and a newer one that
-/// needs 80 finds them. Returns that one, once the first has had its turn.
+/// needs 800 finds them. Returns that one, once the first has had its turn.
 fn offer(blocks: usize) -> (Rig, Action, Driver) {
-    let mut rig = Rig::new(1).with_prompt(1_600);
+    let mut rig = Rig::new(1).with_prompt(16_000);
     while rig.router.now < Time::ZERO + 3 * SECOND / 2 {
         rig.router.now += SECOND / 4;
         rig.report_now(&full());
         assert!(matches!(rig.step(Cue::Timer), Action::Wait));
     }
-    rig.report_now(&Load { memory: Occupancy::new(1_200 - blocks, 1_300), ..at_pace(1.0) });
-    let rest = rig.router.keys.split_off(80);
+    rig.report_now(&Load { memory: Occupancy::new(12_000 - blocks, 13_000), ..at_pace(1.0) });
+    let rest = rig.router.keys.split_off(800);
     let mut finder = request(rig.router.now, Duration::ZERO);
     assert!(matches!(finder.step(Cue::Timer, &mut rig.router), Action::Wait));
     assert!(rig.request.is_called(Waker::noop()) && !finder.is_called(Waker::noop()));
     rig.router.keys.extend(rest);
     let action = rig.step(Cue::Timer);
-    rig.router.keys.truncate(80);
+    rig.router.keys.truncate(800);
     (rig, action, finder)
 }
 
 #[test]
 fn room_goes_to_the_first_in_line_whoever_finds_it() {
-    assert!(matches!(offer(100).1, Action::Start(_)));
+    assert!(matches!(offer(1000).1, Action::Start(_)));
 }
 
 #[test]
 fn room_that_the_first_in_line_cannot_use_goes_back_to_its_finder_at_once() {
-    let (mut rig, first, mut finder) = offer(80);
+    let (mut rig, first, mut finder) = offer(800);
     assert!(matches!(first, Action::Wait) && finder.is_called(Waker::noop()));
     assert!(matches!(finder.step(Cue::Timer, &mut rig.router), Action::Start(_)));
 }

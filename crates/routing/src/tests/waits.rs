@@ -316,6 +316,9 @@ fn a_stream_goes_back_to_a_worker_that_was_silent_if_the_next_lags() {
     let first = rig.begin_answer(true);
     rig.router.now += 2 * SECOND;
     assert_ne!(rig.start(Cue::Timer).slot, first);
+    // Until this token, the silent attempt is itself still open.
+    rig.step(Cue::Update(began(Duration::ZERO)));
+    rig.router.pool.report(rig.router.now, Slot(1 - first.0), at_pace(0.5));
     assert_eq!(rig.start(Cue::Update(Update::Lagging(20 * SECOND))).slot, first);
 }
 
