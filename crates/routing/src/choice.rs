@@ -34,6 +34,8 @@ const LAST_CALL: Duration = Duration::from_secs(6);
 /// A worker's backlog of short jobs, or of long ones, is taken to drain with at least this share of its
 /// compute. Short jobs give way to long ones in the end, or go elsewhere.
 const LEAST_SPARE: [f32; 2] = [0.05, 0.25];
+/// Short jobs are left so many times the workers that they keep busy.
+const SHORT_HEADROOM: f32 = 1.5;
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
@@ -99,9 +101,11 @@ impl Search<'_> {
         }
     }
 
-    /// Work that has lost its worker has been let in before.
+    /// Work that has a worker, or has lost one, has been let in before.
     fn is_paced(&self) -> bool {
-        self.standing.is_overloaded && self.standing.priority >= Priority::Interactive
+        self.standing.is_overloaded
+            && !self.is_placed
+            && self.standing.priority >= Priority::Interactive
     }
 
     /// The longest wait at a worker that keeps the deadline.
@@ -184,7 +188,7 @@ impl Pool {
         choice.search.is_shedding = network.is_shedding;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
-        let keeps_order = choice.search.is_paced() && !search.is_placed;
+        let keeps_order = choice.search.is_paced();
         if keeps_order {
             choice.search.offered_s = ticket.offered_s();
         }
@@ -330,7 +334,10 @@ impl Choice<'_> {
             return Ok(());
         }
         let (mut work_s, mut spare) = ([0.0; 2], [f32::EPSILON; 2]);
+        // The workers that have no long job, less those that short jobs need.
+        let mut idle = 0.0;
         for Candidate { estimate: Estimate { lane, .. }, .. } in self.sample().take(SAMPLES[1]) {
+            idle += f32::from(lane.rivals[1] == 0.0) - SHORT_HEADROOM * (1.0 - lane.spare);
             for length in 0..2 {
                 work_s[length] += lane.peers[length];
                 spare[length] += lane.spare.max(LEAST_SPARE[length]);
@@ -339,7 +346,7 @@ impl Choice<'_> {
         let drain_s = work_s[0] / spare[0] + work_s[1] / spare[1];
         let patience_s = QUEUE_S + estimate.service().min(SMALL_PROMPT_S) / 2.0;
         let excess_s = drain_s - patience_s - search.gain().as_secs_f32();
-        if excess_s > 0.0 { Err(Obstacle::Workers { excess_s }) } else { Ok(()) }
+        if excess_s > 0.0 && idle < 0.75 { Err(Obstacle::Workers { excess_s }) } else { Ok(()) }
     }
 
     fn claim_memory(&self, candidates: &[Candidate]) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Pool;
-use crate::admission::Beyond;
+use crate::admission::{Beyond, median};
 use quillpath_core::Time;
 use quillpath_core::scheduler::Claim;
 use quillpath_core::wire::Slot;
@@ -37,8 +37,8 @@ impl Pool {
 
     fn backlog(&self, slots: &[Slot]) -> Beyond {
         let queued_s = |&slot| self.endpoints.read(slot, |it| Some(it.load.compute.seconds()));
-        let seconds = slots.iter().take(WATCHED).filter_map(queued_s).sum::<f32>()
-            / slots.len().clamp(1, WATCHED) as f32;
-        Beyond { work: seconds * slots.len() as f32, seconds }
+        let each = Vec::from_iter(slots.iter().take(WATCHED).filter_map(queued_s));
+        let work = each.iter().sum::<f32>() * slots.len().max(WATCHED) as f32 / WATCHED as f32;
+        Beyond { work, seconds: median(each) }
     }
 }

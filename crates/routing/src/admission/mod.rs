@@ -24,6 +24,7 @@ use slab::Slab;
 
 use self::calls::Calls;
 use self::holdings::{Holdings, Since};
+pub(crate) use self::line::median;
 pub use self::line::{Ask, Line};
 pub use self::link::{LinkDelay, Pong};
 pub use self::overload::Beyond;

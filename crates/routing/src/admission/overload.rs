@@ -23,7 +23,7 @@ const STANDING: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Default)]
 pub struct Beyond {
     pub work: f32,
-    /// How long it will take.
+    /// The median worker's part of it.
     pub seconds: f32,
 }
 

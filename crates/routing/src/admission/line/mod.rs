@@ -27,7 +27,7 @@ const CHANCE: f32 = 5.0;
 const MINOR: f32 = 1.0 / 3.0;
 /// What was shed in so many seconds counts as unserved.
 const SHED_COUNTS_S: f32 = 4.0;
-/// Workers with so many seconds queued on average are full, even if nothing waits here.
+/// Workers with so many seconds queued at the median are full, even if nothing waits here.
 const DEEP_S: f32 = 2.5;
 
 /// What one request asks for.
@@ -365,7 +365,7 @@ impl Line {
     }
 }
 
-fn median(mut values: Vec<f32>) -> f32 {
+pub(crate) fn median(mut values: Vec<f32>) -> f32 {
     values.sort_unstable_by(f32::total_cmp);
     values.get(values.len() / 2).copied().unwrap_or(0.0)
 }
