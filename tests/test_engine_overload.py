@@ -2,13 +2,11 @@
 
 import time
 
-import pytest
 from clients import complete, prompt_of
-from fleet import Broken, promise
+from fleet import promise
 from test_batching import fleet  # noqa: F401
 
 
-@pytest.mark.xfail(reason="turns_shed_on_engines", raises=Broken, strict=False)
 def test_later_turns_are_not_shed_while_openings_get_the_seats(fleet, pool):  # noqa: F811
     """The openings ask for four times the compute, and the later turns for under half of it."""
     _, url = fleet.engine("a", "--max-num-seqs=4", "--tokens-per-s=1000", "--attention-ns=0")

@@ -1,4 +1,4 @@
-"""Known bugs that refuse a request while the fleet has room."""
+"""Requests that must not be refused while the fleet has room."""
 
 import contextlib
 import random
@@ -6,21 +6,15 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import Broken, ask, in_background, metric, promise
+from fleet import ask, in_background, metric, promise
 from stepping import Stepping
 from test_moves import starve
 from test_stalls import bridged, has_answered, ids
 
 # What two stand-ins of the light profile compute in a second.
 FLEET_PACE = 30_000
-
-
-def unsteady(name):
-    """Timing decides whether it shows, so the test may pass."""
-    return pytest.mark.xfail(reason=name, raises=Broken, strict=False)
 
 
 def test_an_unstreamed_answer_that_is_seated_just_in_time_is_not_refused(nodes):
@@ -65,7 +59,6 @@ def long_prompt(router, turn, tokens):
     return answer.status
 
 
-@unsteady("quiet_refused_beside_short_flood")
 def test_a_tenant_that_asks_less_than_its_share_is_answered_beside_a_flood(nodes, pool):
     with flooded(nodes, 1.5) as (router, _):
         answers = []
@@ -126,7 +119,6 @@ def test_a_stream_that_finds_no_memory_after_a_death_can_be_resumed_later(nodes,
         assert text == expected(prompt, 400, "default")
 
 
-@unsteady("weighted_tenant_refused_below_its_share")
 def test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_one(nodes, pool):
     """Four of eight clients are of a tenant with half of all the weight."""
     nodes.list_tenants(*"abcd", large="weight = 4")
@@ -146,7 +138,6 @@ def test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_o
     promise(sum(counts[4:]) >= 0.4 * sum(counts), counts)
 
 
-@unsteady("move_is_a_guess")
 def test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn(nodes, pool):
     """Two freeze for 5.9 s and 4 s, one after the other, and the third is starved more and more."""
     router, _ = nodes.router(), nodes.store()
@@ -176,7 +167,6 @@ def test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn(nodes, po
     promise(set(statuses) == {200}, statuses)
 
 
-@unsteady("slow_prompt_leaves_for_slower_worker")
 def test_a_prompt_that_would_just_make_it_outlasts_a_move_to_a_slower_worker(nodes, pool):
     """The first worker gets 42% of the time, and the second 15% once it has the job."""
     router, untried = nodes.router(), [nodes.worker() for _ in range(2)]

@@ -1,4 +1,4 @@
-# A long prompt is refused when all workers have trouble in turn (open)
+# A long prompt is refused when all workers have trouble in turn
 
 **Found by** an independent test of waits (by a model), as a lead. It repeats, and 9bb35fe showed it in its one run.
 
@@ -10,4 +10,6 @@ No stream that had begun was cut, and the refusal is safe to send again.
 **Fix.** None was tried. A worker that is about to freeze, and an idle one that is short of CPU, look like sound ones. So the same reports can call for a move in one history and for staying in another.
 Only running a job on several workers at once would need no guess, and that [was rejected](lost_bet_shuns_sound_worker.md).
 
-**Test.** `test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn` in `tests/test_open_waits.py` is expected to fail, but may pass.
+**Test.** `test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn` in `tests/test_open_waits.py` shows it.
+
+**Closed** by [racing a second try](../hedging.md).

@@ -1,4 +1,4 @@
-# A long prompt that would just make it is refused after a move to a slower worker (open)
+# A long prompt that would just make it is refused after a move to a slower worker
 
 **Found by** an independent test of the last fixes to waits (by a model).
 
@@ -8,4 +8,6 @@
 
 **Cost.** None, since nothing was changed. [The fix that caused it](nearly_late_prompt_stays_on_slow_worker.md) stays: that bug refused a prompt beside a sound worker.
 
-**Test.** `test_a_prompt_that_would_just_make_it_outlasts_a_move_to_a_slower_worker` is expected to fail, and may pass.
+**Test.** `test_a_prompt_that_would_just_make_it_outlasts_a_move_to_a_slower_worker` shows it.
+
+**Closed** by [racing a second try](../hedging.md).

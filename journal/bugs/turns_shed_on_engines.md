@@ -1,6 +1,6 @@
 # An overload of engines sheds later turns
 
-**Found by** an independent test (by a model). It is open.
+**Found by** an independent test (by a model).
 
 **How it shows.** One tenant offers two batching engines 150% of their compute. They have four seats each and compute 1,000 tokens a second. Openings have 830 tokens and later turns 60.
 Half of the later turns were refused (124 of 241), against 151 of 231 under the old admission. With 32 seats nothing was refused, and unstreamed answers of four tokens took up to 25 s, as they did before.
@@ -9,3 +9,5 @@ Half of the later turns were refused (124 of 241), against 151 of 231 under the 
 Pacing does not hold them back, since a prompt of under 2,048 tokens counts as short however slow the engine is. The door should call requests in the line's order.
 
 **Test.** `tests/test_engine_overload.py`.
+
+**Closed** by [calling requests in the line's order, and forgiving idle tenants sooner](../order.md).

@@ -102,9 +102,10 @@ impl Window {
         draining.is_some_and(|&(since, _)| now - since < MEMORY)
     }
 
-    /// Whether it is not yet known if the delay is a queue's or distance. That takes a few round trips.
+    /// Whether it is shut though no queue is known: the links are clear, or their delay may be distance.
     pub fn is_measuring(&self, now: Time) -> bool {
-        self.is_draining(now) && self.limit.as_ref().is_some_and(|it| it.delay_before_s == 0.0)
+        let is_first = self.limit.as_ref().is_some_and(|it| it.delay_before_s == 0.0);
+        self.is_draining(now) && (is_first || self.is_clear)
     }
 
     fn is_silent(&self, now: Time) -> bool {
