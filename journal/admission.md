@@ -1,6 +1,6 @@
 # One usage number, one test for overload, and shedding by cost
 
-This replaces the rules on overload in [the door](door.md) and the labels in [standing](standing.md).
+This replaces the rules on overload in [the door](door.md) and the labels in [standing](standing.md). [The line's order](order.md) and [hedging](hedging.md) take up what it left open.
 
 ## The problem
 
