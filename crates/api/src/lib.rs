@@ -56,7 +56,7 @@ pub use metering::meter::{JobMeter, Meter};
 pub use metering::observer::{Dispatched, NodeTag, Observer, Outcome, Served, Start, Summary};
 pub use prepare::suit_engines;
 pub use quillpath_node::share::{Backlog, Unread};
-pub use wording::{Wording, Wordings};
+pub use wording::{Shelved, Wording, Wordings};
 
 use self::admission::account::Accounts;
 use self::answer::batch::Batching;

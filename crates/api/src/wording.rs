@@ -28,6 +28,20 @@ pub struct Wording {
 #[derive(Clone, Default)]
 pub struct Wordings(Vec<(Option<Vec<Manner>>, Wording)>);
 
+/// One wording, which a stream keeps in case it has to move. Its body is in pieces, since an allocator
+/// rounds a large block up by as much as a quarter.
+pub struct Shelved(Wordings, Vec<Box<[u8]>>);
+
+const PIECE_BYTES: usize = 16 << 10;
+
+impl Shelved {
+    pub fn restore(self) -> Wordings {
+        let Self(mut wordings, pieces) = self;
+        wordings.0.iter_mut().for_each(|(_, it)| it.body = pieces.concat().into());
+        wordings
+    }
+}
+
 /// The engines for which a request cannot be written, and why.
 pub type Misfits = Vec<(Manner, BadRequest)>;
 
@@ -95,10 +109,12 @@ impl Wordings {
         self.0.iter().map(|(_, it)| it)
     }
 
-    /// Drops those for other kinds of engine.
-    pub fn keep_for(&mut self, manner: Option<Manner>) {
+    /// Keeps only that for one kind of engine.
+    pub fn shelve(self, manner: Option<Manner>) -> Shelved {
         let suits = |all: &Vec<Manner>| manner.is_some_and(|it| all.contains(&it));
-        self.0.retain(|(all, _)| all.as_ref().is_none_or(suits));
+        let mut kept = self.0.into_iter().find(|(all, _)| all.as_ref().is_none_or(suits));
+        let body = kept.as_mut().map(|(_, it)| std::mem::take(&mut it.body)).unwrap_or_default();
+        Shelved(Self(Vec::from_iter(kept)), body.chunks(PIECE_BYTES).map(Box::from).collect())
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -29,7 +29,7 @@ use super::models::{InUse, Model};
 use super::newcomers;
 use super::workers::OpenJob;
 use quillpath_api::{
-    Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Wording, Wordings,
+    Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Shelved, Wording,
 };
 use quillpath_directory::Directory;
 use quillpath_node::clock;
@@ -65,8 +65,8 @@ struct Context {
     /// That of the engine which gives the answer.
     offer: Option<Arc<Offer>>,
     has_tokens: bool,
-    /// The prompt of an engine's stream, until that has to move.
-    folded: Option<Box<Folded>>,
+    /// The prompt and the body of an engine's stream, until that has to move.
+    folded: Option<Box<(Folded, Shelved)>>,
 }
 
 impl Surroundings for Context {
@@ -218,7 +218,8 @@ impl Driver {
     /// Brings up to date what a search for a worker reads.
     async fn look_around(&mut self) {
         if let Some(folded) = self.context.folded.take() {
-            self.context.request.prompt = folded.unfold().into();
+            let Request { prompt, wordings, .. } = &mut self.context.request;
+            (*prompt, *wordings) = (folded.0.unfold().into(), folded.1.restore());
         }
         let Context { shared, model, request, .. } = &self.context;
         if !self.state.is_in_line() && !self.lookup_time.is_zero() {
@@ -350,12 +351,9 @@ impl Context {
     /// Keeps only as much of its request as an engine's stream needs, once that has begun.
     fn lighten(&mut self, can_move: bool) {
         let Request { prompt, wordings, .. } = &mut self.request;
-        if can_move {
-            self.folded = Some(prompt.fold().into());
-            wordings.keep_for(self.offer.as_deref().map(Offer::manner));
-        } else {
-            *wordings = Wordings::default();
-        }
+        let (wordings, manner) =
+            (std::mem::take(wordings), self.offer.as_deref().map(Offer::manner));
+        self.folded = can_move.then(|| (prompt.fold(), wordings.shelve(manner)).into());
         *prompt = Prompt::from_tokens(BlockKey([0; 16]), Vec::new()).into();
         self.has_tokens = false;
     }
