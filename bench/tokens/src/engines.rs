@@ -2,7 +2,7 @@
 //! write for each token.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream};
 use std::time::Instant;
 
 use memchr::memmem;
@@ -39,7 +39,6 @@ struct Answer {
     later: Sequence,
     unsent: usize,
     usage: Option<String>,
-    closes: bool,
 }
 
 fn chunk(text: &str) -> String {
@@ -78,7 +77,6 @@ impl Caller {
         let head = self.input[..end].to_ascii_lowercase();
         self.input.get(end + number_after(&head, "content-length: ").unwrap_or(0)..)?;
         let body = &std::mem::take(&mut self.input)[end..];
-        let closes = memmem::find(&head, b"connection: close").is_some();
         let says = |text: &str| memmem::find(body, text.as_bytes()).is_some();
         let (prompt, unsent) =
             (body.len() / 4, number_after(body, r#"_tokens":"#).unwrap_or(1).max(1));
@@ -104,7 +102,7 @@ impl Caller {
                     head += &chunk(&format!("{OPENING}],\"prompt_token_ids\":[{list}1]}}\n\n"));
                     ids = "[12345]";
                 }
-                return Some(Answer { caller, head, ids, token, later, unsent, usage, closes });
+                return Some(Answer { caller, head, ids, token, later, unsent, usage });
             }
             _ => {
                 let choice = r#"{"index":0,"text":"a","message":{"role":"assistant","content":"a"},"finish_reason":"length"}"#;
@@ -156,12 +154,7 @@ pub fn run(first_port: u16, count: u16) -> anyhow::Result<()> {
             engine.next_step += GAP;
             engine.answers.retain_mut(|answer| {
                 let socket = &mut callers[answer.caller].socket;
-                let goes_on =
-                    socket.write_all(answer.step().as_bytes()).is_ok() && answer.unsent > 0;
-                if !goes_on && answer.closes {
-                    _ = socket.shutdown(Shutdown::Write);
-                }
-                goes_on
+                socket.write_all(answer.step().as_bytes()).is_ok() && answer.unsent > 0
             });
         }
     }

@@ -336,11 +336,7 @@ impl RelayJob {
             Some(Task::Detokenize) => Forecast::default(),
             _ => self.take_turns(inbox, salt.as_deref(), &request).await?,
         };
-        let mut headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
-        if self.relay.client_streams && !self.relay.batch.is_zero() {
-            // Its socket is read once a batch, or as soon as it is closed.
-            headers.push(("connection".into(), "close".into()));
-        }
+        let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let send = |body| self.bridge.engine.send(Method::POST, path, &headers, body);
         let body = take(&mut request.body);
         if !self.relay.trail.is_empty() {

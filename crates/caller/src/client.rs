@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderName, TRANSFER_ENCODING};
-use hyper::{HeaderMap, Method, Request, Response, Version};
+use hyper::{Method, Request, Response, Version};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -85,7 +85,6 @@ impl Client {
             Some(socket) => socket,
             None => self.connect().await.map_err(Unanswered::Unreached)?,
         };
-        let is_last = says(request.headers(), CONNECTION, "close");
         let mut bytes = Bytes::from(self.head(&request)).chain(request.into_body());
         let ((reader, mut writer), mut is_sent) = (socket.split(), false);
         // A server may refuse a request without reading all of it.
@@ -99,9 +98,8 @@ impl Client {
             never = sending => never,
             head = read_head(reader) => head?,
         };
-        let stays_open =
-            head.version() == Version::HTTP_11 && !says(head.headers(), CONNECTION, "close");
-        let home = (is_sent && stays_open && !is_last).then(|| self.clone());
+        let stays_open = head.version() == Version::HTTP_11 && !says(&head, CONNECTION, "close");
+        let home = (is_sent && stays_open).then(|| self.clone());
         let reply = Reply::new(socket, framing(&head).ok_or(Unanswered::Garbled)?, early, home)?;
         Ok(head.map(|()| reply))
     }
@@ -136,15 +134,15 @@ fn take_head(bytes: &mut Vec<u8>) -> Option<Option<Response<()>>> {
     head.body(()).ok().map(Some)
 }
 
-fn says(headers: &HeaderMap, name: HeaderName, word: &str) -> bool {
-    let values = headers.get_all(name).iter().flat_map(|it| it.to_str());
+fn says(head: &Response<()>, name: HeaderName, word: &str) -> bool {
+    let values = head.headers().get_all(name).iter().flat_map(|it| it.to_str());
     values.flat_map(|it| it.split(',')).any(|it| it.trim().eq_ignore_ascii_case(word))
 }
 
 fn framing(head: &Response<()>) -> Option<Framing> {
     Some(match head.headers().get(CONTENT_LENGTH) {
         _ if matches!(head.status().as_u16(), 204 | 304) => Framing::Ended,
-        _ if says(head.headers(), TRANSFER_ENCODING, "chunked") => Framing::Size(None),
+        _ if says(head, TRANSFER_ENCODING, "chunked") => Framing::Size(None),
         Some(length) => match length.to_str().ok()?.parse().ok()? {
             0 => Framing::Ended,
             length => Framing::Length(length),

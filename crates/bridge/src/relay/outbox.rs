@@ -18,6 +18,8 @@ use crate::job::RelayJob;
 const HOLD: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(250)];
 /// The rest of the bridge hears of a stream's events no more often than this.
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
+/// The end of an answer that is younger than this is never put off.
+const YOUTH: Duration = Duration::from_millis(400);
 /// So many bytes of events wait for no others.
 const MOST_BYTES: usize = 32 << 10;
 /// A stream's updates share allocations of this size.
@@ -42,6 +44,8 @@ pub(super) struct Outbox<'a> {
     /// When the latest event that said something came.
     last_said: Option<Time>,
     stepped: Option<Time>,
+    /// Jobs were waiting for the engine then.
+    is_awaited: bool,
     /// The messages since then.
     unheard: u32,
     /// The job's own time at the last keep-alive.
@@ -69,6 +73,7 @@ impl<'a> Outbox<'a> {
             can_move,
             last_said,
             stepped,
+            is_awaited: false,
             unheard: 0,
             own,
         }
@@ -118,11 +123,13 @@ impl<'a> Outbox<'a> {
         }
     }
 
-    /// When the next batch leaves, if the engine's events need not be read before then.
+    /// When the next batch leaves, if the engine's events need not be read before then. That would also
+    /// put off the answer's end, so not while the answer is young or another awaits its seat.
     pub fn may_rest_until(&self, now: Time) -> Option<Time> {
         let batch = self.job.relay.batch;
         let is_flowing = self.last_said.is_some_and(|last| now - last < batch / 2);
-        is_flowing.then(|| next_multiple(now, batch))
+        (is_flowing && !self.is_awaited && now - self.job.came > YOUTH)
+            .then(|| next_multiple(now, batch))
     }
 
     pub fn append(&mut self, data: &[u8]) {
@@ -202,6 +209,7 @@ impl<'a> Outbox<'a> {
         let mut state = job.bridge.state.lock();
         state.pulse.stepped(now);
         state.queue.heard(now, job.ticket, take(&mut self.unheard));
+        self.is_awaited = !state.turns.is_empty();
         let is_leaving = state.is_stopping || state.is_resting;
         drop(state);
         if is_leaving && self.can_move && self.moves_quickly() {
