@@ -41,6 +41,7 @@ CASES = {
     "stand-ins-http1": Case("stand-ins", http2=False),
     "bridges-http2": Case("bridges"),
     "bridges-http1": Case("bridges", http2=False),
+    "bridges-tls": Case("bridges", tls=True),
     "smg": Case("smg", http2=False),
     "full": Case(workers=240, is_full=True),
 }

@@ -51,6 +51,13 @@ fn body(bytes: &[u8]) -> Result<Option<&[u8]>, Error> {
     Ok(rest.get(..length))
 }
 
+/// How much more must come of the frame or piece that `bytes` begin with.
+pub fn lacking(bytes: &[u8]) -> usize {
+    let Some((header, rest)) = bytes.split_first_chunk() else { return 0 };
+    let length = (u32::from_le_bytes(*header) & !PIECE) as usize;
+    if length > MAX_FRAME_BYTES { 0 } else { length.saturating_sub(rest.len()) }
+}
+
 /// The message in a frame that has lost its header.
 pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
     match codec::take(body)? {

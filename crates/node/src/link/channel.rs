@@ -18,7 +18,7 @@ use quillpath_core::wire::{Feature, Release};
 use quillpath_core::{TenantTag, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 use tokio::runtime;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
@@ -38,6 +38,8 @@ pub const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// A link closes if the other end takes none of its bytes for this long.
 pub const STALL_LIMIT: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 64 << 10;
+/// So much of one frame is read straight into its place.
+const LONG_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the link is closed")]
@@ -281,7 +283,11 @@ impl<T: Serialize + Send + 'static> Sender<T> {
         let mut outbox = shared.outbox.lock();
         if outbox.closed || outbox.backlog() + weight <= ROOM_BYTES {
             drop(outbox);
-            _ = self.send(&message);
+            _ = self.queue(|bytes| {
+                // Growing would copy a body again.
+                bytes.reserve(weight + weight / 64);
+                frame::encode(&message, bytes)
+            });
             return None;
         }
         let (gone, left) = oneshot::channel();
@@ -485,13 +491,26 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// Reads more bytes. Returns false at the end of the stream.
     #[inline(never)]
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
-        // The scratch space is on the stack, so thousands of waiting links share it.
-        let mut scratch = [MaybeUninit::uninit(); READ_BYTES];
-        let mut scratch = ReadBuf::uninit(&mut scratch);
-        let outcome = ready!(Pin::new(&mut self.read).poll_read(cx, &mut scratch));
         self.buffer.drain(..take(&mut self.consumed));
-        self.buffer.extend_from_slice(scratch.filled());
-        let has_more = outcome.is_ok() && !scratch.filled().is_empty();
+        let outcome = match frame::lacking(&self.buffer) {
+            lacking @ LONG_BYTES.. => {
+                self.buffer.reserve(lacking.min(ROOM_BYTES) + 1);
+                ready!(pin!(self.read.read_buf(&mut self.buffer)).poll(cx))
+            }
+            _ => {
+                // The scratch space is on the stack, so thousands of waiting links share it.
+                let mut scratch = [MaybeUninit::uninit(); READ_BYTES];
+                let mut scratch = ReadBuf::uninit(&mut scratch);
+                let outcome = ready!(Pin::new(&mut self.read).poll_read(cx, &mut scratch));
+                let bytes = scratch.filled();
+                if self.buffer.is_empty() {
+                    self.buffer.reserve(bytes.len() + frame::lacking(bytes).min(ROOM_BYTES) + 1);
+                }
+                self.buffer.extend_from_slice(bytes);
+                outcome.map(|()| bytes.len())
+            }
+        };
+        let has_more = matches!(outcome, Ok(1..));
         if !has_more && outcome.as_ref().err().is_none_or(is_hang_up) {
             self.shared.was_hung_up.store(true, Ordering::Release);
         }
