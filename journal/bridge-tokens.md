@@ -40,9 +40,37 @@ Each step, in one earlier run, so within a noise of about 15%:
 Batches alone were expected to give most of the gain, and did not: with the ids, nothing was won until reads and hand-overs were batched too.
 The ids' own cost was not measured apart, in the bridge or the engine.
 
-**The aim is missed.** The last profile is flat: 25% in the kernel, 11% in `memmove`, and most of the rest in the first touch of a task's or a socket's memory.
-The next things to try are to read a response's socket in the job's own task, to keep one timer for all streams, and to hash the prompt's ids as they arrive.
+That missed the aim, and its profile was flat: 25% in the kernel, 11% in `memmove`, and most of the rest in the first touch of a task's or a socket's memory.
+
+## A client of our own, and moulds
+
+- The crate `caller` reads a response in its job's task, and takes the chunks' framing out in place. That removes hyper's task, its channel and its buffer, and the merging of chunks.
+- An event that has been parsed leaves a *mould*: its bytes but for one string and one list of ids. Later events that fit it are compared and copied. Any other is parsed, and leaves the next.
+  A seeded test compares the two ways. Streams that have moved, that carry counts or probabilities, or whose calls or stops are watched, are always parsed.
+
+The first moulds gave a client that had asked for ids those of the moulded event. The end-to-end tests showed that before it landed.
+
+CPU-µs a chat over HTTP/2 on an idle machine, at 400 a second, as the range of three runs. SMG took 6,300 to 7,800. The last three rows were timed in turn, and had that day's other work on routers. The others are from separate runs.
+
+| | Router | Bridges | KB a stream | Verdict |
+|---|--:|--:|--:|---|
+| Before, in one run | 1,860 | 3,790 | 242 | |
+| Both of these, which were not timed apart, and shared keys | 1,560 to 1,700 | 2,380 to 2,480 | 196 to 200 | Kept |
+| The same with huge pages in the router, and stacks of small freed blocks | 1,380 to 1,530 | 2,160 to 2,280 | 227 to 240 | |
+| Also the body in pieces, and `Connection: close` | 1,580 to 1,650 | 2,240 to 2,380 | 170 to 186 | Only the pieces are kept |
+| Also stacks of freed blocks of up to 256 KB | 1,490 to 1,560 | 2,060 to 2,220 | 183 to 195 | Not kept, as it needs an unsafe allocator of our own |
+
+**A wrong guess.** A third of a stream's reads fall in its first 0.4 s. If the engine closes the connection at the end, that wakes a quiet socket, so it can be quiet from the first token. But a new connection for each stream cost all that this saved.
+It might still pay on full engines, whose sockets are never quiet. "Keep an engine's connections open after batched streams again" removed it.
+
+**What is left.** On a busy machine the kernel is 45% of a bridge: reads and the acknowledgements that they send 23%, waking 9% and writes 5%. Events are 5%, and copies 6%.
+So the floor above was too low. A read of a socket that has left the caches costs about 8 µs, and the kernel's share alone is about 1 ms a chat.
 
 ## Memory
 
-A movable stream costs its router the body, 4 bytes a token and about 140 bytes. Its bridge keeps 4 bytes a token too. Neither keeps the prompt's ids.
+A movable stream costs its router the body, 4 bytes a token and about 140 bytes. Its bridge keeps the body and 4 bytes a token too. Neither keeps the prompt's ids.
+
+With a body of 1 KB a stream takes 20 KB, so two other things made up 242 KB with one of 131:
+
+- Its keys were about 42 KB. It now holds the memo's pages, which have them, and joins those again only to move.
+- The allocator gave the body a block of 164 KB. Copying it into pieces of 16 KiB costs about 100 µs, nearly all in touching cold memory.

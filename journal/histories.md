@@ -23,6 +23,8 @@ It is exact because of three things.
 The seeded test grows sessions in three formats with edits, rewinds, reminders and changed settings, and compares every recalled turn with the plain path. It also passed on trl 1.21's published templates, of which about a third were recalled,
 among them Qwen 2.5 and 3, Qwen3-Coder, GLM 4.5 to 5 and Nemotron. Qwen 3.5 and later, DeepSeek, Gemma, Llama, Mistral and gpt-oss were not.
 
+Those fail for different reasons. Qwen 3.5 counts images in a variable that any message could change, so a proof would have to know that steps have none. gpt-oss and Gemma 4 search other messages from each one. No wider proof was built.
+
 An independent test (by a model) compared routers with and without the memo, and found four holes that the seeded sessions never reached. Each now has a test.
 
 | Hole | Fix |

@@ -112,6 +112,9 @@ Asking for usage in every event would be exact, but costs vLLM a walk over the w
 So the bridge counts both ways once a moved answer has ended. A count above zero shows the second kind. Otherwise, if the two differ, it has the engine write one token of the reasoning again, and sees whether that counts.
 One call to `/detokenize` finds every token that ends within a character. None of this adds to the pause.
 
+On live vLLM 0.32 with `deepseek_r1`, all of 100 moved answers then had the unbroken count. In 8 of them the reasoning had `<think>` as text: that parser passes the tag on if it shares an event with other text, and did so before the break in the one that we read.
+With `qwen3` no two runs need agree, since merged events change the engine's own count. Those that we read were within 2 of one unbroken answer's 36 and 17.
+
 ## Pauses
 
 With scripted engines, whose first token takes no time:

@@ -27,6 +27,28 @@ Reading past hyper had gained 5 to 7%. Neither was built.
 **The bridge** read the messages six times. It now skips them 64 bytes at a time, and takes the old path only if they have the name of a media id or an escape that could spell one.
 If routers lack the template and the engine renders chats, the bridge still parses a converted chat whole to mark it. That case was not timed.
 
+## What the body's passes cost
+
+The same chat with only 1.2 KB shows the most that removing passes could gain. On an idle machine it cost 401 to 454 µs at 800 a second, the seen chat of 118 KB 560 to 654, and that of 92908b1b 616 to 809.
+**So with no pass at all the ratio would be about 0.65, and the target is 0.5.** A refusal of 1.2 KB costs 126 to 138 µs, which is 0.29 of 92908b1b's long one, beside 148 to 153 for ours.
+
+| Pass, on a busy machine | Share of a seen chat |
+|---|--:|
+| The kernel's copy, and hyper's pieces into one | 3.0%, 2.8% |
+| Looking for a salt | 2.1% |
+| Unescaping, checking UTF-8, and the copy into a template's string | 4.9%, 0.3%, 2.2% |
+| The template's output | 1.4% |
+| Naming and finding pages, and copying their keys | 3.9%, 1.6% |
+| Tokenising and chaining the new text, which the short chat has too | 9.0% |
+
+The rest is over a thousand functions, each run once on a thread that has slept, from cold caches. Filling fewer threads would cut that, and no pass would.
+
+| Tried | Gain by itself |
+|---|---|
+| One scratch buffer for each thread's parsers | None that could be measured. Kept |
+| Stacks of freed blocks, so that a body's buffers are warm | 0 to 3%, and none for a refusal. Not kept |
+| Having the kernel drop a refused body unread | Not built. It could gain at most a tenth, and only on HTTP/1.1 without TLS |
+
 ## Twice the load
 
 If a refusal costs r answers, a router that must refuse the rest of twice its load answers (1 - 2r) / (1 - r) of its most. So 90% needs r under 0.09, which holds for streamed chats and not for answers of one token.
