@@ -13,6 +13,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use quillpath_core::PROMISED_WAIT;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_engine::SaltCheck;
@@ -157,6 +158,20 @@ impl Bridge {
             if is_wanted {
                 return;
             }
+        }
+    }
+
+    /// On a slow engine, a routine trial's prompt lets a burst of requests begin first.
+    async fn give_way(&self, tokens: u32) {
+        let until = Instant::now() + PROMISED_WAIT;
+        let is_in_the_way = || {
+            let state = self.state.lock();
+            state.isolation.check() != SaltCheck::Pending
+                && state.queue.time_for(2 * tokens) > UNMISSED
+                && state.queue.has_prompts()
+        };
+        while Instant::now() < until && is_in_the_way() {
+            sleep(TICK).await;
         }
     }
 

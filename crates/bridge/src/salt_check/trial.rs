@@ -170,6 +170,7 @@ impl Bridge {
             };
             timeout(PATIENCE, reply).await.context("no answer")?
         };
+        self.give_way(prompt.len() as u32).await;
         self.state.lock().queue.begin_trial(now(), prompt.len() as u32);
         let reply = send(prompt).await;
         self.state.lock().queue.end_trial();

@@ -91,6 +91,11 @@ impl Queue {
         }
     }
 
+    /// Whether any request waits for its first token.
+    pub fn has_prompts(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
     /// Notes that the engine is sent a trial's prompt. Turns beside it would make it seem slow.
     pub fn begin_trial(&mut self, now: Time, tokens: u32) {
         self.trial_until = self.free_at().max(now) + self.time_for(tokens);
