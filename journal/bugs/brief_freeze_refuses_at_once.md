@@ -9,6 +9,8 @@
 **Fix.** A dead engine refuses connections and a frozen one does not, so the bridge can tell them apart. For the first 9 s of a silence it reports that its engine is down but may wake.
 Routers use it as a last resort, as they do a stalled one. Requests wait in the bridge, and move as soon as another engine can take them.
 
+The fault check then found credit 9 s into a freeze: a router counts a long prompt that it has just sent as work in flight. It no longer does so at a last resort.
+
 **Cost.** If every engine's host vanishes, clients get their refusals after up to 9 s and not 2.
 
 **Test.** `test_a_request_outlasts_a_brief_freeze_of_the_only_engine`, which sends requests throughout the freeze.

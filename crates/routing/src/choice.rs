@@ -465,7 +465,8 @@ impl Choice<'_> {
             let load = endpoint.is_open().then_some(&mut endpoint.load)?;
             let demand = Demand { tenant: estimate.compute.tenant, standing, tokens };
             load.add(&demand);
-            if let Some(prefix) = prefix {
+            // A stalled engine is a last resort, which computes nothing and so earns no credit.
+            if let Some(prefix) = prefix.filter(|_| !load.stalled) {
                 pool.in_flight.add(slot, &prefix);
                 load.in_flight.push(prefix.clone());
                 let job = Unacknowledged { demand, prefix, sent: query.now };
