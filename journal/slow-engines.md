@@ -26,6 +26,17 @@ These were not timed one by one. A hang within a small prompt of 2.75 s still sh
 With openings of 830 tokens the burst needs about 10.5 s of each engine. In one run no engine was called stalled, but four first turns were refused, and four later ones of the same conversations were shed.
 Round robin's run beside it did not finish. A router's deadline is 9.3 s, so what round robin begins in the last 0.7 s of the ten can still be refused.
 
+Near that limit, these are the first turns of 14 that began within ten seconds, in alternate runs on a busy host.
+
+| Opening, tokens | Round robin | Its last first token, s | Through a router |
+|--:|---|---|---|
+| 440 | 14, 14, 14 | 9.3, 9.9, 9.3 | 12, 12, 9 |
+| 490 | 9, 11, 9 | 10.6, 10.4, 10.7 | 12, 12, 13 |
+| 830 | 6 | 18.5 | 6 |
+
+The engines' shares differed by one answer at most, and a prompt took about 1.4 s either way. So the first row is mostly the deadline's slack, which stays: the fault check's refusals take up to 9.42 s as it is.
+Its last run may have met a salt trial. A routine trial on a slow engine now waits up to 10 s for waiting prompts. That was not timed.
+
 ## Equal engines
 
 Bridges that started together measured 5,000 to 13,400 tokens/s on equal engines. Those that seemed slow got no traffic, and so no second measurement.

@@ -23,6 +23,21 @@ def test_a_slow_engine_that_freezes_within_such_a_step_is_noticed_in_three_secon
     eventually(lambda: not metric(nodes["bridge-0"], "bridge_engine_up"), "it to be noticed", 3)
 
 
+def test_a_routine_trial_of_a_slow_engine_waits_for_a_prompt_that_came_during_it(nodes):
+    def on_probe(_, body):
+        if len(engine.tokens(body)) > 100:
+            trials.append(time.monotonic())
+
+    trials = []
+    router, [engine] = bridged(nodes, 1, on_request=lambda *_: time.sleep(2))
+    # The bridge times it again with each trial.
+    engine.pace, engine.on_probe = 600, on_probe
+    eventually(lambda: trials, "a trial")
+    asked = time.monotonic()
+    assert has_answered(ask(router, ids(1, 30), stream=True), 4)
+    assert not [it for it in trials if asked + 0.5 < it < asked + 2]
+
+
 def test_equal_engines_share_light_traffic_though_two_were_timed_beside_other_work(nodes):
     router = nodes.router()
     engines = [nodes.engine(owner="llamacpp", pace=it) for it in (6500, 7000, 13_400, 13_400)]
