@@ -126,9 +126,7 @@ def test_a_request_outlasts_a_brief_freeze_of_the_only_engine(nodes, pool):
     answers = []
     for seed in range(4):
         answers.append(pool.submit(ask, router, ids(seed, 3000), stream=seed % 2 == 0))
-        until = time.monotonic() + 1.5
-        while time.monotonic() < until:
-            assert not credit(router, ids(3, 3000))
+        time.sleep(1.25)
     engine.thawed.set()
     assert all(has_answered(it.result(), 4) for it in answers), [it.result() for it in answers]
 

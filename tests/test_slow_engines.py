@@ -28,14 +28,17 @@ def test_a_routine_trial_of_a_slow_engine_waits_for_a_prompt_that_came_during_it
         if len(engine.tokens(body)) > 100:
             trials.append(time.monotonic())
 
-    trials = []
-    router, [engine] = bridged(nodes, 1, on_request=lambda *_: time.sleep(2))
-    # The bridge times it again with each trial.
-    engine.pace, engine.on_probe = 600, on_probe
-    eventually(lambda: trials, "a trial")
-    asked = time.monotonic()
+    def on_request(*_):
+        came.append(time.monotonic())
+        time.sleep(2)
+
+    trials, came = [], []
+    router, [engine] = bridged(nodes, 1, on_request=on_request)
+    # The next trial's first prompt shows the new pace.
+    engine.pace, engine.on_probe = 400, on_probe
+    eventually(lambda: len(trials) >= 3, "the stranger's prompt")
     assert has_answered(ask(router, ids(1, 30), stream=True), 4)
-    assert not [it for it in trials if asked + 0.5 < it < asked + 2]
+    assert not [it for it in trials if 0.5 < it - came[0] < 2]
 
 
 def test_equal_engines_share_light_traffic_though_two_were_timed_beside_other_work(nodes):

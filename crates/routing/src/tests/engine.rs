@@ -248,6 +248,16 @@ fn an_unstreamed_answer_that_has_begun_waits_for_the_only_bridge() {
 }
 
 #[test]
+fn a_prompt_that_waits_at_a_stalled_engine_is_no_work_in_flight() {
+    for stalled in [false, true] {
+        let mut rig = Rig::new(1).with_prompt(8000);
+        rig.report_all(&Load { stalled, ..at_pace(1.0) });
+        rig.start(Cue::Timer);
+        assert!(rig.router.pool.loads().all(|(_, load)| load.in_flight.is_empty() == stalled));
+    }
+}
+
+#[test]
 fn an_old_load_that_comes_with_a_job_brings_back_no_work_in_flight() {
     let pool = Rig::new(1).router.pool;
     pool.report(Time::ZERO, Slot(0), Load { down: true, ..at_pace(1.0) });
