@@ -98,6 +98,7 @@ An independent test (by a model) then led to these changes:
 
 With SIGTERM to a live vLLM under 24 streams, 13 moved and all 24 were right. The bridged fault check cut no stream while any engine lived. With all engines frozen it found waits of 17 s,
 since the silence was first set aside as the answer's own time, and the move then had a whole deadline. That time is now taken back.
+A later run ended 30 of 3,171 streams in errors. All were open while every engine, or every bridge, was frozen for 12 s, and ended at their deadline.
 
 ## The count of reasoning
 

@@ -56,6 +56,7 @@ An engine that has had no request is also timed again with each trial, and the f
 | 200 to 217 | 9 | 10 of 18 | Other tests took the same cores |
 | 300 to 349 | 10 | 41 of 50 | Mostly starved too, but the traces led to the last row of the causes |
 | 400 to 449 | 7 | 50 of 50 | With that fix, and on a quieter host, so the fix's own share is unknown |
+| 500 to 549 | 7, on four | 50 of 50 | With [inferred first tokens](unstreamed-first-token.md) |
 
 The starved runs showed one more fault, which has since been fixed. If every engine missed its health checks for 2 s, requests without a token [got a 503 at once](bugs/brief_freeze_refuses_at_once.md), though they might have begun in time.
 
