@@ -16,6 +16,8 @@ const MOST_KEPT_S: f32 = 1.5;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// In a shorter lull, a backlog would reach the workers, where the line cannot order it.
 const FULL_FOR: Duration = Duration::from_secs(8);
+/// A fleet is catching up while all that waits is under this part of its recent peak.
+const NEAR_PEAK: f32 = 0.95;
 /// A wait this long is no burst's, unless it is getting shorter.
 const STANDING: Duration = Duration::from_secs(5);
 
@@ -42,17 +44,18 @@ pub(super) struct Overload {
 impl Overload {
     /// Notes the line's longest wait so far, the work in it, and the work that begins in a second.
     pub fn observe(&mut self, now: Time, longest: Duration, work: f32, per_s: f32, beyond: Beyond) {
-        while self.samples.pop_front_if(|it| now - it.0 > LASTING + LASTING / 2).is_some() {}
+        while self.samples.pop_front_if(|it| now - it.0 > 3 * LASTING).is_some() {}
         let last = (now, work, beyond.work);
         if self.samples.back().is_none_or(|it| now - it.0 >= SAMPLE_INTERVAL) {
             self.samples.push_back(last);
         }
         let [first, middle] = [LASTING, LASTING / 2]
             .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).filter(|it| it.1 > 0.0));
+        let peak = self.samples.iter().map(|it| it.1 + it.2).fold(0.0, f32::max);
         let is_lasting = first.zip(middle).is_some_and(|(first, middle)| {
             let has_grown = first.1 < middle.1 && middle.1 < work;
             let stands = longest.as_secs_f32() + beyond.seconds >= STANDING.as_secs_f32();
-            (has_grown || stands) && work > per_s && first.1 + first.2 <= work + beyond.work
+            (has_grown || stands) && work > per_s && work + beyond.work >= NEAR_PEAK * peak
         });
         if longest >= LASTING / 2 && is_lasting || longest >= DEADLINE - LASTING / 4 {
             self.shed.raise_to(now, 0.5);

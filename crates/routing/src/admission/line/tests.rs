@@ -87,7 +87,7 @@ fn overload_found_after(draining: u32) -> u32 {
 
 #[test]
 fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_served() {
-    assert!((600..=700).contains(&overload_found_after(500)));
+    assert!((700..=800).contains(&overload_found_after(500)));
 }
 
 #[test]
