@@ -326,8 +326,13 @@ impl Ticket {
         self.door.at(now, State::call);
     }
 
-    /// The request has no worker to go to, so it gives up any call.
+    /// The request stays with the worker that it has, so it leaves the line.
     pub fn step_aside(&self, now: Time) {
+        self.door.at(now, |state| state.release(self.key));
+    }
+
+    /// The request has no worker to go to, so it gives up any call.
+    pub fn decline(&self, now: Time) {
         self.door.at(now, |state| {
             state.entries[self.key].held.inspect(|&held| state.calls.decline(now, held));
             state.call();

@@ -181,7 +181,7 @@ impl Request {
         let now = router.now();
         let ticket = self.ticket.as_ref().expect("it has looked for a worker");
         if obstacle != Obstacle::Network {
-            ticket.step_aside(now);
+            ticket.decline(now);
         }
         let is_new = self.head.is_none();
         let has_fallback = self.demands.needs.as_ref().is_some_and(Needs::has_fallback);

@@ -432,6 +432,20 @@ fn a_stream_that_begins_while_its_prompt_waits_for_the_window_leaves_the_line() 
     assert!(matches!(rig.step(Cue::Timer), Action::Wait));
 }
 
+#[test]
+fn a_job_that_the_window_keeps_from_moving_does_not_stay_in_line() {
+    let mut rig = Rig::new(8);
+    rig.start(Cue::Timer);
+    let mut others = Vec::new();
+    while rig.router.pool.door.held() == 0 {
+        rig.router.now += SECOND / 50;
+        others.push_mut(request(rig.router.now, Duration::ZERO)).step(Cue::Timer, &mut rig.router);
+    }
+    assert!(matches!(rig.step(Cue::Update(Update::Overtaken(9 * SECOND))), Action::Wait));
+    drop(others);
+    assert_eq!(rig.router.pool.door.held(), 0);
+}
+
 /// Sends orders whose pings only one worker answers, until a request has to wait for the window.
 fn in_line() -> Rig {
     let mut rig = Rig::new(64);
