@@ -69,7 +69,7 @@ pub struct Standing {
     pub new_work: f32,
     /// Its prompt is mostly cached. Any other is new work.
     pub is_turn: bool,
-    /// Its router has found an overload, in which fairness counts for more than short waits.
+    /// Its router has found the fleet full, so fairness counts for more than short waits.
     pub is_overloaded: bool,
     /// Its tenant keeps more requests open than most, so it may not take the last of anything.
     pub is_heavy: bool,

@@ -11,19 +11,12 @@ use quillpath_core::wire::Slot;
 /// The most nodes that one router follows.
 pub const MAX_SLOTS: u32 = 32_768;
 
-/// A round trip that differs from the last by more than the first of these is remembered for the second.
-const PUNCTUAL: Duration = Duration::from_millis(200);
-const LATENESS_MEMORY: Duration = Duration::from_secs(5);
-
 /// When each of a node's two leases ends. Each has one writer, so neither needs a lock.
 #[derive(Default)]
 struct Ends {
     /// Written by whoever reads the node's link.
     responsive: AtomicU64,
     round_trip: AtomicU64,
-    /// The most by which that has lately changed, and until when that is held against it.
-    jitter: AtomicU64,
-    unpunctual: AtomicU64,
     /// Written by whoever applies the node's events.
     credited: AtomicU64,
 }
@@ -74,31 +67,8 @@ impl Leases {
 
     /// The same for a probe, whose echo has just come.
     pub fn echoed(&self, slot: Slot, sent: Time, now: Time) {
-        // A node that wakes may echo only the latest probe, which then looks punctual.
-        let last = Time::from_nanos(self.ends(slot).responsive.load(Ordering::Acquire)) - LEASE;
-        let skipped = (sent - last).saturating_sub(super::PROBE_INTERVAL);
         self.answered(slot, sent.min(now));
-        let before = self.round_trip(slot);
         self.ends(slot).round_trip.store((now - sent).as_nanos() as u64, Ordering::Relaxed);
-        let change = (now - sent + skipped).abs_diff(before);
-        if change > PUNCTUAL {
-            let most = change.max(self.recent_jitter(slot, now));
-            self.ends(slot).jitter.store(most.as_nanos() as u64, Ordering::Relaxed);
-            self.ends(slot).unpunctual.store((now + LATENESS_MEMORY).as_nanos(), Ordering::Relaxed);
-        }
-    }
-
-    /// By how much its recent echoes' round trips differed, or zero if they were about the same.
-    /// Nothing else shows that an idle node stalls.
-    pub fn jitter(&self, slot: Slot, now: Time) -> Duration {
-        let overdue = if self.is_fresh(slot, now) { Duration::ZERO } else { LEASE };
-        self.recent_jitter(slot, now).max(overdue)
-    }
-
-    fn recent_jitter(&self, slot: Slot, now: Time) -> Duration {
-        let Ends { jitter, unpunctual, .. } = self.ends(slot);
-        let is_recent = now.as_nanos() < unpunctual.load(Ordering::Relaxed);
-        Duration::from_nanos(if is_recent { jitter.load(Ordering::Relaxed) } else { 0 })
     }
 
     /// That of the latest probe that the node answered.
