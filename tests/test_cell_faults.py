@@ -85,7 +85,12 @@ def test_a_stream_outlasts_a_cut_in_one_direction_and_then_in_both(world, pool):
             if len(answer.events) == 1:
                 cuts.enter_context(world.cut("ab"))
 
-        answer = ask(router, prompt, "acme", on_event=cut, **whole)
+        counted = whole | {"stream_options": {"include_usage": True}}
+        answer = ask(router, prompt, "acme", on_event=cut, **counted)
+        # The next cell has had to compute it all, but the client was told otherwise.
+        computed = int(answer.headers["x-quillpath-tokens"].split("computed=")[1])
+        usage = answer.events[-2][2]["usage"]
+        assert usage["prompt_tokens_details"]["cached_tokens"] == len(prompt) - computed > 0
         assert answer.is_whole and answer.text == expected(prompt, TOKENS)
         assert max(b[0] - a[0] for a, b in itertools.pairwise(answer.events)) < 10
         assert {start.text + it.result().text for it in rests} == {answer.text}

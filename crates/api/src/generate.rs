@@ -123,6 +123,8 @@ impl<B: Backend> Service<B> {
             let started = try_join(self.start(request, output_tokens, &mut tally), earlier).await;
             let ((answer, usage), earlier) =
                 started.map_err(|error| self.bar_since(&admitted.asked).unwrap_or(error))?;
+            let told = head.visit.as_ref().and_then(|it| it.cached_tokens);
+            let usage = Usage { cached_tokens: told.unwrap_or(usage.cached_tokens), ..usage };
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
@@ -512,4 +514,11 @@ pub fn source_headers<A: Answer>(
     [(WORKER, header_value(answer.worker().to_owned())), (TOKENS, header_value(sources))]
         .into_iter()
         .chain(answer.version().map(|name| (VERSION, header_value(name.to_owned()))))
+}
+
+/// The cached tokens that [`source_headers`] gave.
+pub fn cached_in(headers: &[(String, bytes::Bytes)]) -> Option<u32> {
+    let (_, sources) = headers.iter().find(|(name, _)| TOKENS == **name)?;
+    let (cached, _) = str::from_utf8(sources).ok()?.rsplit_once(',')?;
+    cached.split(',').map(|it| it.split_once('=')?.1.parse::<u32>().ok()).sum()
 }

@@ -52,6 +52,7 @@ pub struct Visit {
     key: Option<KeyHash>,
     pub home_key: HomeKey,
     is_accepted: bool,
+    pub cached_tokens: Option<u32>,
 }
 
 /// A request may wait for a worker, and the router may only then hear what it has missed.
@@ -142,8 +143,8 @@ impl Head {
     }
 
     pub fn forwarded(self, request: &Forwarded) -> Self {
-        let &Forwarded { key, home_key, is_accepted, answer_id, .. } = request;
-        let visit = Some(Box::new(Visit { key, home_key, is_accepted }));
+        let &Forwarded { key, home_key, is_accepted, cached_tokens, answer_id, .. } = request;
+        let visit = Some(Box::new(Visit { key, home_key, is_accepted, cached_tokens }));
         Self { tenant: Ok(request.tenant.clone()), visit, answer_id, ..self }
     }
 

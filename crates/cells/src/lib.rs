@@ -86,6 +86,7 @@ pub struct Cells {
     forwarded: Counter,
     spilled: Counter,
     pub moved_streams: Counter,
+    pub retries: Counter,
 }
 
 impl Cells {
@@ -101,7 +102,7 @@ impl Cells {
         let me = CellRouter { cell: cell.into(), region, address: network.advertised() };
         let file = folder.map(|it| StateFile::new(it, "cells.json"));
         let saved = file.as_ref().map(StateFile::load).transpose()?.unwrap_or_default();
-        let (forwarded, spilled, moved_streams) = Default::default();
+        let (forwarded, spilled, moved_streams, retries) = Default::default();
         let cells = Arc::new(Self {
             state: State::new(args, &me, &saved).into(),
             me,
@@ -122,6 +123,7 @@ impl Cells {
             forwarded,
             spilled,
             moved_streams,
+            retries,
         });
         directory.belong_to(cells.clone());
         Ok(Some(cells))
@@ -137,6 +139,7 @@ impl Cells {
             ("cell_forwarded", "Requests sent to a router of another cell", &self.forwarded),
             ("cell_spilled", "Cold conversations given to a less busy cell", &self.spilled),
             ("cell_moved_streams", "Streams resumed after losing their cell", &self.moved_streams),
+            ("cell_retries", "Requests sent again after losing a router or cell", &self.retries),
         ] {
             registry.register(name, help, counter.clone());
         }

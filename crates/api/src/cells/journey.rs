@@ -21,6 +21,7 @@ use crate::admission::account::Reservation;
 use crate::answer::resume::last_id;
 use crate::error::ApiError;
 use crate::format::{Envelope, Shape, Sink};
+use crate::generate::cached_in;
 use crate::head::Head;
 use crate::prepare::Received;
 use crate::service::Service;
@@ -52,6 +53,7 @@ pub struct Journey<B> {
     waiting_since: Time,
     /// The last piece of a stream that has gone to the client.
     sent: Option<Bytes>,
+    cached_tokens: Option<u32>,
     can_move: bool,
 }
 
@@ -84,6 +86,7 @@ impl<B: Backend> Journey<B> {
             may_spill: true,
             waiting_since: arrived,
             sent: None,
+            cached_tokens: None,
             can_move: true,
         };
         journey.hold(0)?;
@@ -110,6 +113,9 @@ impl<B: Backend> Journey<B> {
         if let Some(id) = self.sent.as_deref().and_then(last_id) {
             self.head.last_event_id = Some(id.into());
         }
+        if self.failures > 0 || !self.shunned.is_empty() {
+            self.cells.retries.inc();
+        }
         let request = Forwarded {
             cell: self.cell.clone(),
             tenant: self.tenant.clone(),
@@ -123,6 +129,7 @@ impl<B: Backend> Journey<B> {
             is_accepted,
             age: clock::now() - self.waiting_since,
             body: self.body.clone(),
+            cached_tokens: self.cached_tokens.filter(|_| is_accepted),
         };
         let reply = match self.is_here() {
             true => Some(self.service.visit(&self.cells, request, &self.connection, true)),
@@ -148,7 +155,11 @@ impl<B: Backend> Journey<B> {
                 ReplyPart::Head { .. } if self.sent.is_some() => Box::pin(self.recover()).await?,
                 // Its last worker may have gone only just now.
                 ReplyPart::Head { status: 503, .. } if self.shunned.is_empty() && self.leave() => {}
-                part @ (ReplyPart::Head { .. } | ReplyPart::Body { .. }) => return Ok(part),
+                ReplyPart::Head { status, headers } => {
+                    self.cached_tokens = cached_in(&headers);
+                    return Ok(ReplyPart::Head { status, headers });
+                }
+                part @ ReplyPart::Body { .. } => return Ok(part),
                 ReplyPart::Elsewhere(cell) if std::mem::take(&mut self.may_spill) => {
                     self.go_to(if self.shunned.contains(&cell) { self.cell.clone() } else { cell })
                 }

@@ -130,6 +130,9 @@ pub struct Forwarded {
     /// How much of its time has gone, counting the way there and back.
     pub age: Duration,
     pub body: Bytes,
+    /// What an accepted request's client was told had come from a cache. Its usage repeats that.
+    #[serde(default)]
+    pub cached_tokens: Option<u32>,
 }
 
 /// Part of the reply to a [`Forwarded`] request.
