@@ -137,10 +137,11 @@ class CellFaults:
 
     @contextlib.asynccontextmanager
     async def cut(self, ways: list[str]) -> AsyncIterator[None]:
-        """For "ab", every packet from a's nodes to b's is lost. It excuses no breach."""
+        """For "ab", every packet from a's nodes to b's is lost. That excuses no wait and no
+        refusal, but a request that is sent again may hit the copies of its own first try."""
         pairs = (product(self.fleet.within(way[0]), self.fleet.within(way[1])) for way in ways)
         async with self.fleet.cut(pair for some in pairs for pair in some):
-            with self.faults.during(Fault(f"cut {' '.join(ways)}")):
+            with self.faults.during(Fault("cut cells", ways, "parted")):
                 yield
                 states = await self.states()
         self.faults.audit("harness", "routers notice a cut", states.keys() != {"live"}, states)

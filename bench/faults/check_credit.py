@@ -240,7 +240,12 @@ def check_given(
     faults = record.faults_between(asked - SETTLING, answered + 0.5)
     over = [f for f in faults if f.effect in ABSENCES and f.nodes == [router] and f.end < asked]
     troubled = {node for f in faults if f.effect and f not in over for node in f.nodes}
+    cells = record.setup.get("cells", {})
     for node, holding in holdings.items():
+        if cells.get(node) != cells.get(router):
+            if node in credited:
+                verdict.breach("staleness", f"{router} credited {node}, which is in another cell")
+            continue
         held = holding.held_throughout(asked - CREDIT_DELAY, answered)
         if held and not {node, router} & troubled and asked < holding.salt_retired:
             verdict.count("credit_due")

@@ -21,7 +21,7 @@ MARKER_TOKENS = 2100
 ANSWER_SECONDS = 1.5
 # The ends of attempts after which a worker may have computed some of the prompt.
 CAUSES = ("silent", "failed", "link_lost", "slow")
-LOSSES = [f'setbacks_total{{cause="{cause}"}}' for cause in CAUSES]
+LOSSES = [f'setbacks_total{{cause="{cause}"}}' for cause in CAUSES] + ["cell_retries_total"]
 
 
 @dataclass
