@@ -85,12 +85,7 @@ def test_a_stream_outlasts_a_cut_in_one_direction_and_then_in_both(world, pool):
             if len(answer.events) == 1:
                 cuts.enter_context(world.cut("ab"))
 
-        counted = whole | {"stream_options": {"include_usage": True}}
-        answer = ask(router, prompt, "acme", on_event=cut, **counted)
-        # The next cell has had to compute it all, but the client was told otherwise.
-        computed = int(answer.headers["x-quillpath-tokens"].split("computed=")[1])
-        usage = answer.events[-2][2]["usage"]
-        assert usage["prompt_tokens_details"]["cached_tokens"] == len(prompt) - computed > 0
+        answer = ask(router, prompt, "acme", on_event=cut, **whole)
         assert answer.is_whole and answer.text == expected(prompt, TOKENS)
         assert max(b[0] - a[0] for a, b in itertools.pairwise(answer.events)) < 10
         assert {start.text + it.result().text for it in rests} == {answer.text}
@@ -103,6 +98,20 @@ def test_a_stream_outlasts_a_cut_in_one_direction_and_then_in_both(world, pool):
         assert [cell_of(it.result()) == "b" for it in sides] == [False, True]
         assert all(it.result().ended < 10 for it in sides)
     eventually(lambda: cell_of(answered(world["b"], ours)) == "a", "the links to heal")
+
+
+def test_a_stream_that_changes_cells_keeps_its_count_of_cached_tokens(world):
+    world.start("ab", worker=PACED)
+    prompt = prompt_at(world["a"], "b")
+
+    def kill(answer):
+        if len(answer.events) == 1:
+            world.kill("b")
+
+    counted = {"stream": True, "stream_options": {"include_usage": True}}
+    answer = ask(world["a"], prompt, "acme", max_tokens=TOKENS, on_event=kill, **counted)
+    assert answer.headers["x-quillpath-tokens"].endswith("computed=8")
+    assert answer.events[-2][2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 192
 
 
 def test_an_engines_stream_outlasts_a_short_cut_and_ends_in_an_error_with_its_cell(world):
