@@ -15,6 +15,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use crate::Cells;
+use crate::policy::map::Map;
 
 /// Chunks gather for this long, and then wait as long again, for their worker to save them.
 const GATHER: Duration = Duration::from_millis(500);
@@ -30,31 +31,37 @@ pub(crate) type Gathered = HashMap<Arc<str>, HashSet<Ends>>;
 
 /// One prompt's chunks, and where they are to go.
 pub struct Copying {
-    cell: Arc<str>,
+    cells: Vec<Arc<str>>,
     chunks: Vec<Ends>,
 }
 
+/// Where a conversation goes if the cell that is `serving` it is lost, or its home, which alone
+/// remembers that it has spilled.
+pub(crate) fn heirs(map: &Map, serving: &Arc<str>, key: HomeKey, model: &str) -> Vec<Arc<str>> {
+    let without = |lost| map.home(key, Some(model), std::slice::from_ref(lost));
+    let lost = std::iter::once(serving).chain(map.home(key, Some(model), &[]));
+    let mut heirs = Vec::from_iter(lost.filter_map(without).filter(|it| *it != serving).cloned());
+    heirs.dedup();
+    heirs
+}
+
 impl Cells {
-    /// `None` unless copies are wanted, and another cell would take this conversation.
+    /// `None` unless copies are wanted.
     pub fn copying(&self, key: HomeKey, model: &str, prompt: &[BlockKey]) -> Option<Copying> {
         self.to_copy.as_ref()?;
-        let cell = self
-            .view
-            .read()
-            .map
-            .home(key, Some(model), std::slice::from_ref(&self.me.cell))?
-            .clone();
+        let cells = heirs(&self.view.read().map, &self.me.cell, key, model);
         let ends = |keys: &[BlockKey]| (keys[0].short_hash(), keys[keys.len() - 1].short_hash());
-        Some(Copying { cell, chunks: prompt.chunks(CHUNK_BLOCKS).map(ends).collect() })
+        Some(Copying { cells, chunks: prompt.chunks(CHUNK_BLOCKS).map(ends).collect() })
     }
 
     /// Call it once the prompt has been computed.
-    pub fn copy(&self, Copying { cell, chunks }: Copying) {
-        if let Some(to_copy) = &self.to_copy {
+    pub fn copy(&self, Copying { cells, chunks }: Copying) {
+        let Some(to_copy) = &self.to_copy else { return };
+        for cell in cells {
             let mut to_copy = to_copy.lock();
             let gathered = to_copy.entry(cell).or_default();
             let room = MAX_GATHERED.saturating_sub(gathered.len());
-            gathered.extend(chunks.into_iter().take(room));
+            gathered.extend(chunks.iter().take(room));
         }
     }
 

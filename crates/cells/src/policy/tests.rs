@@ -133,6 +133,20 @@ fn homes_follow_weights_within_a_region_and_a_lost_cell_moves_only_its_own() {
 }
 
 #[test]
+fn a_conversation_has_blocks_where_it_goes_next_even_if_it_has_spilled() {
+    let map = map(&[("a", 1.0), ("b", 1.0), ("c", 1.0), ("d", 1.0)]);
+    for (key, serving) in (0..200).map(HomeKey).zip(map.sites.iter().map(Site::name).cycle()) {
+        let home = map.home(key, Some("m"), &[]).unwrap();
+        let heirs = crate::copies::heirs(&map, serving, key, "m");
+        assert!(heirs.len() == 1 || serving != home);
+        for lost in [home, serving] {
+            let next = map.home(key, Some("m"), std::slice::from_ref(lost)).unwrap();
+            assert!(next == serving || heirs.contains(next));
+        }
+    }
+}
+
+#[test]
 fn a_filling_cell_gains_conversations_evenly_even_if_it_is_alone_in_its_region() {
     for (other, whole) in [("b", 0.5), ("B", 1.0)] {
         let (mut map, mut last) = (map(&[("a", 1.0), (other, 1.0)]), Vec::new());
