@@ -36,9 +36,13 @@ impl AdminClient {
             let token = std::fs::read_to_string(path).with_context(cause)?;
             bearer(token.trim_start_matches('\u{feff}').trim()).with_context(cause)
         });
+        Ok(Self::with(authorization.transpose()?))
+    }
+
+    pub(crate) fn with(authorization: Option<HeaderValue>) -> Self {
         // Idle connections to a thousand nodes would only use up files.
         let http = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
-        Ok(Self { http, authorization: authorization.transpose()? })
+        Self { http, authorization }
     }
 
     /// The body of a successful `GET` of `path` from the admin API at the URL `admin`.

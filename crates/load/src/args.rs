@@ -15,6 +15,7 @@ Examples:
   quillpath load --cluster cluster --rate 100
   quillpath load --cluster cluster --workload agents --search --report report.html
   quillpath load --cluster cluster --sessions 150 --search
+  quillpath load --url http://gateway:8000 --real-engines --workers 4 --search
   quillpath load --url http://a:8000,http://b:8000 --workers 16 --trace trace.jsonl --json";
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -133,7 +134,7 @@ pub struct TargetArgs {
     #[arg(long, value_name = "DIR")]
     pub cluster: Vec<PathBuf>,
 
-    /// The routers, separated by commas. Any OpenAI-compatible router over stand-ins will do
+    /// The routers, separated by commas. Any OpenAI-compatible router will do
     #[arg(long, value_delimiter = ',', value_parser = base_url)]
     pub url: Vec<String>,
 
@@ -144,6 +145,15 @@ pub struct TargetArgs {
     /// How many workers there are, which sets the populations and the ceiling
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100_000))]
     pub workers: Option<u32>,
+
+    /// The workers are real engines. Their speed and memory are measured, and their text is not
+    /// checked [default: if the --cluster has only bridges, and no --profile is given]
+    #[arg(long, conflicts_with = "profile")]
+    pub real_engines: bool,
+
+    /// The real engines' context window, to which the traffic is cut down [default: as listed]
+    #[arg(long, value_name = "TOKENS", value_parser = value_parser!(u32).range(1024..))]
+    pub window: Option<u32>,
 
     /// The workers' fast memory [default: 200000]
     #[arg(long, value_name = "B", value_parser = value_parser!(u32).range(1..))]
@@ -161,7 +171,7 @@ pub struct TargetArgs {
     #[arg(long, value_enum)]
     pub profile: Option<Profile>,
 
-    /// The model's name [default: stand-in]
+    /// The model's name [default: stand-in, or the first that is listed for real engines]
     #[arg(long)]
     pub model: Option<String>,
 

@@ -8,6 +8,7 @@ mod check;
 mod client;
 mod conversations;
 mod crew;
+mod engines;
 pub mod measure;
 mod notice;
 mod report;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::TokenSources;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -191,6 +192,20 @@ impl Sender<'_> {
             progress.inc(1);
         }
         Ok(())
+    }
+
+    /// Sends one request until it is answered. Returns its time to a first token, and its sources.
+    pub fn one(&mut self, request: Request) -> anyhow::Result<(Duration, Option<TokenSources>)> {
+        let ((finished, result), client) = (mpsc::channel(), self.client.clone());
+        self.crew.employ(1)?;
+        let began = Instant::now();
+        self.crew
+            .spawn(async move |pool| _ = finished.send(insist(&client, &pool, &request).await));
+        match self.next(&result)?.0 {
+            Ending::Answered { first_token, sources, .. } => Ok((first_token - began, sources)),
+            Ending::Refused { .. } => bail!("a lone request was refused for {LONGEST_REFUSAL:?}"),
+            Ending::Failed(cause) => bail!("a lone request failed: {cause}"),
+        }
     }
 
     /// Checks the answers so far, and returns how many there were and the wrong ones.

@@ -22,7 +22,7 @@ use crate::spelling::Spelling;
 use crate::start_times::{self, Start};
 use crate::target::Target;
 use crate::traffic::{Traffic, Turn};
-use crate::{Request, Segment};
+use crate::{Request, Segment, engines};
 
 /// Lets the workers' last events reach the routers before a timed step.
 const SETTLE: Duration = Duration::from_secs(1);
@@ -39,6 +39,8 @@ struct Session<'a> {
     traffic: Traffic,
     sender: Sender<'a>,
     workers: Workers,
+    /// How real engines' caches were left when they were measured.
+    engine_tiers: Option<FastTiers>,
     run: Run,
     /// The index of the next filler that no generator has sent.
     next_filler: u64,
@@ -49,7 +51,9 @@ struct Session<'a> {
 pub fn drive(args: &Args, runtime: Handle, interrupted: &AtomicBool) -> anyhow::Result<Run> {
     let mut session = Session::new(args, runtime, interrupted)?;
     let rates = session.rates()?;
-    session.greet()?;
+    if !session.target.has_engines {
+        session.greet()?;
+    }
     let sent = if args.search {
         session.search(rates[0])
     } else if let Some(times) = &args.start_times {
@@ -68,19 +72,43 @@ pub fn drive(args: &Args, runtime: Handle, interrupted: &AtomicBool) -> anyhow::
     session.finish()
 }
 
+fn sender<'a>(
+    args: &Args,
+    target: &Target,
+    runtime: Handle,
+    interrupted: &'a AtomicBool,
+) -> anyhow::Result<Sender<'a>> {
+    let spelling = match args.format {
+        Format::Ids => Spelling::token_ids(),
+        Format::Chat => Spelling::chat(&Tokenizer::load(target.tokenizer.as_deref())?)
+            .context("cannot write chat text for this tokeniser; use --format ids")?,
+    };
+    let accounts = Accounts::new(target.tenants.as_deref(), args.target.one_tenant)?;
+    let stream = !args.no_stream;
+    let client = Arc::new(Client::new(target, stream, spelling, accounts)?);
+    Ok(Sender {
+        runtime,
+        crew: Crew::new(args.http2.map(usize::from)),
+        client,
+        interrupted,
+        claims: Vec::new(),
+        failures: [].into(),
+    })
+}
+
 impl<'a> Session<'a> {
     fn new(args: &'a Args, runtime: Handle, interrupted: &'a AtomicBool) -> anyhow::Result<Self> {
-        let target = Target::new(args.target.clone())?;
-        let spelling = match args.format {
-            Format::Ids => Spelling::token_ids(),
-            Format::Chat => Spelling::chat(&Tokenizer::load(target.tokenizer.as_deref())?)
-                .context("cannot write chat text for this tokeniser; use --format ids")?,
-        };
-        let accounts = Accounts::new(target.tenants.as_deref(), args.target.one_tenant)?;
-        let stream = !args.no_stream;
-        let client = Arc::new(Client::new(&target, stream, spelling, accounts)?);
+        let mut target = Target::new(args.target.clone())?;
+        let (stream, mut engine_tiers) = (!args.no_stream, None);
+        if target.has_engines {
+            let accounts = Accounts::new(target.tenants.as_deref(), args.target.one_tenant)?;
+            runtime.block_on(engines::read_model(&mut target, args, &accounts))?;
+            let mut sender = sender(args, &target, runtime.clone(), interrupted)?;
+            engine_tiers = Some(engines::measure(&mut target, args, &mut sender)?);
+        }
+        let sender = sender(args, &target, runtime, interrupted)?;
         let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000_000));
-        let traffic = Traffic::new(args, seed, target.fleet, client.clone())?;
+        let traffic = Traffic::new(args, seed, target.fleet, target.window, sender.client.clone())?;
         let trace_name = args.trace.as_ref().and_then(|path| path.file_name());
         let setup = Setup {
             traffic: match trace_name {
@@ -98,6 +126,7 @@ impl<'a> Session<'a> {
             http2: args.http2,
             decode_pace: target.decode_pace,
             retries: args.retry,
+            real_engines: target.has_engines.then_some(traffic.fit),
         };
         Ok(Self {
             args,
@@ -105,14 +134,8 @@ impl<'a> Session<'a> {
             target,
             next_filler: traffic.fillers(),
             traffic,
-            sender: Sender {
-                runtime,
-                crew: Crew::new(args.http2.map(usize::from)),
-                client,
-                interrupted,
-                claims: Vec::new(),
-                failures: [].into(),
-            },
+            sender,
+            engine_tiers,
             run: Run::new(setup, args.shard.unwrap_or(Shard::WHOLE)),
         })
     }
@@ -167,7 +190,7 @@ impl<'a> Session<'a> {
         ensure!(
             self.sender.check(&self.target.model)?.1.is_empty(),
             "the answer to a first request is wrong; do --profile, --tenants, --one-tenant and \
-             --tokenizer match the cluster?"
+             --tokenizer match the cluster? Real engines need --real-engines"
         );
         Ok(())
     }
@@ -298,7 +321,9 @@ impl<'a> Session<'a> {
     }
 
     fn fills(&self) -> bool {
-        !self.args.no_fill && self.traffic.fillers() > 0
+        !self.args.no_fill
+            && self.traffic.fillers() > 0
+            && self.engine_tiers != Some(FastTiers::Full)
     }
 
     fn send_warm_up(&mut self, requests: Vec<Request>) -> anyhow::Result<()> {
@@ -391,6 +416,9 @@ impl<'a> Session<'a> {
     }
 
     fn finish(mut self) -> anyhow::Result<Run> {
+        if self.target.has_engines {
+            self.sender.claims.clear();
+        }
         let (checked, wrong) = self.sender.check(&self.target.model)?;
         for (step, index) in wrong.iter().filter_map(|claim| claim.record) {
             self.run.steps[step as usize].records[index as usize].outcome = Outcome::Wrong;
@@ -415,8 +443,8 @@ impl<'a> Session<'a> {
     }
 
     fn fast_tiers(&self) -> FastTiers {
-        if !self.leads() {
-            return FastTiers::Unverified;
+        if !self.leads() || self.target.has_engines {
+            return self.engine_tiers.unwrap_or(FastTiers::Unverified);
         }
         match self.sender.runtime.block_on(self.workers.fewest_blocks()) {
             Some(blocks) if blocks >= self.full_blocks() => FastTiers::Full,

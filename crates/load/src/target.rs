@@ -9,6 +9,7 @@ use serde::Deserialize;
 
 use crate::Fleet;
 use crate::args::{Profile, TargetArgs};
+use crate::engines::LEAST_SPEED;
 use crate::zones::Zone;
 
 pub struct Target {
@@ -21,6 +22,8 @@ pub struct Target {
     pub fleet: Fleet,
     /// An answer's tokens a second, at the workers' speed.
     pub decode_pace: Option<f64>,
+    pub has_engines: bool,
+    pub window: Option<u32>,
     pub profile: Profile,
     pub model: ModelSpec,
     pub tokenizer: Option<PathBuf>,
@@ -57,11 +60,17 @@ impl Target {
         ensure!(is_plain, "the cluster's routers serve HTTPS, and load does not speak TLS");
         let worker_admins =
             or_found(args.worker_admin, with_role("worker").map(|n| n.admin.clone()).collect());
-        let workers = args.workers.unwrap_or(worker_admins.len() as u32);
+        let engines = with_role("bridge").flat_map(|node| node.values("--engines"));
+        let engines = engines.flat_map(|list| list.split(',')).count();
+        let has_engines =
+            args.real_engines || engines > 0 && worker_admins.is_empty() && args.profile.is_none();
+        let workers =
+            args.workers.unwrap_or(if has_engines { engines } else { worker_admins.len() } as u32);
         ensure!(workers > 0, "say how many workers there are, with --workers N");
         let blocks = flag("worker", "--blocks-per-worker").and_then(|text| text.parse().ok());
         let number = |name| flag("worker", name).and_then(|text| text.parse().ok());
-        let speed = args.speed.or(number("--speed")).unwrap_or(1.0);
+        let speed =
+            args.speed.or(number("--speed")).unwrap_or(if has_engines { LEAST_SPEED } else { 1.0 });
         let decode_pace = args.decode_tokens_per_s.or(number("--decode-tokens-per-s"));
         let profile =
             flag("worker", "--profile").and_then(|text| Profile::from_str(text, false).ok());
@@ -79,7 +88,9 @@ impl Target {
                 blocks_per_worker: args.blocks_per_worker.or(blocks).unwrap_or(200_000),
                 speed,
             },
-            decode_pace: decode_pace.map(|pace| pace * speed),
+            decode_pace: decode_pace.map(|pace| if has_engines { pace } else { pace * speed }),
+            has_engines,
+            window: args.window.filter(|_| has_engines),
             profile,
             model: profile.spec(model),
             tokenizer: args.tokenizer.or(path("router", "--tokenizer")),
@@ -89,11 +100,17 @@ impl Target {
 }
 
 impl Node {
-    /// The last value of `name`, given as `--name value` or `--name=value`.
     fn flag(&self, name: &str) -> Option<&str> {
-        self.argv.iter().enumerate().rev().find_map(|(at, word)| match word.strip_prefix(name)? {
-            "" => self.argv.get(at + 1).map(String::as_str),
-            rest => rest.strip_prefix('='),
+        self.values(name).last()
+    }
+
+    /// Each is given as `--name value` or `--name=value`.
+    fn values(&self, name: &str) -> impl Iterator<Item = &str> {
+        self.argv.iter().enumerate().filter_map(move |(at, word)| {
+            match word.strip_prefix(name)? {
+                "" => self.argv.get(at + 1).map(String::as_str),
+                rest => rest.strip_prefix('='),
+            }
         })
     }
 }

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quillpath_core::MAX_PROMPT_TOKENS;
+
 use crate::args::{Args, Shard};
 use crate::client::Client;
 use crate::conversations::{Conversation, Conversations};
+use crate::engines::Fit;
 use crate::measure::{Demand, Ledger, MINIMUM_RUN, Offer, Pins};
 use crate::trace::Trace;
 use crate::zones::{Regions, Workloads};
@@ -43,6 +46,7 @@ pub struct Traffic {
     source: Source,
     client: Arc<Client>,
     ledger: Ledger,
+    pub fit: Fit,
     fleet: Fleet,
     regions: Regions,
     shard: Shard,
@@ -52,12 +56,24 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(args: &Args, seed: u64, fleet: Fleet, client: Arc<Client>) -> anyhow::Result<Self> {
+    pub fn new(
+        args: &Args,
+        seed: u64,
+        fleet: Fleet,
+        window: Option<u32>,
+        client: Arc<Client>,
+    ) -> anyhow::Result<Self> {
         let (regions, zones) = (Regions::new(&client.zones, fleet), client.zones.len());
-        let source = match &args.trace {
-            Some(path) => Source::Trace { trace: Trace::open(path)?.into(), disguise: args.seed },
+        let trace = args.trace.as_deref().map(Trace::open).transpose()?;
+        let longest = match &trace {
+            Some(it) => it.warm_up.iter().chain(&it.timed).map(Request::prompt_tokens).max(),
+            None => args.sessions.is_empty().then(|| args.workload.longest_prompt()),
+        };
+        let fit = Fit::new(window, longest.unwrap_or(MAX_PROMPT_TOKENS as u32));
+        let source = match trace {
+            Some(trace) => Source::Trace { trace: trace.into(), disguise: args.seed },
             None if !args.sessions.is_empty() => Source::Sessions { seed },
-            None => Source::Workload(regions.workloads(args.workload, fleet, seed)),
+            None => Source::Workload(regions.workloads(args.workload, fit.enlarge(fleet), seed)),
         };
         if let Source::Trace { trace, .. } = &source
             && let Some(last) =
@@ -70,6 +86,7 @@ impl Traffic {
         }
         Ok(Self {
             source,
+            fit,
             regions,
             client,
             ledger: Ledger::new(&fleet),
@@ -119,7 +136,7 @@ impl Traffic {
 
     pub fn fill(&self, indexes: impl Iterator<Item = u64>) -> Vec<Request> {
         let Source::Workload(workload) = &self.source else { return Vec::new() };
-        indexes.map(|index| dress(workload.filler(index), None, &self.client)).collect()
+        indexes.map(|index| dress(workload.filler(index), None, self.fit, &self.client)).collect()
     }
 
     /// For a step at `rate`.
@@ -135,7 +152,7 @@ impl Traffic {
                 // Answers leave nothing in a cache, and paced ones would slow the warm-up.
                 request.output_tokens = 1;
             }
-            let request = dress(request, disguise, &self.client);
+            let request = dress(request, disguise, self.fit, &self.client);
             self.ledger.enter(&request);
             request
         });
@@ -162,7 +179,7 @@ impl Traffic {
         let mut conversations = self.retries.then(Conversations::default);
         let mut requests: Box<dyn Iterator<Item = _>> = Box::new(requests.map(|request| {
             let conversation = conversations.as_mut().map(|all| all.enter(&request));
-            (dress(request, disguise, &self.client), conversation)
+            (dress(request, disguise, self.fit, &self.client), conversation)
         }));
         if let Some(lead) = self.notice {
             let all = with_notice(requests.map(|it| it.0).collect(), self.ledger.clone(), lead);
@@ -203,7 +220,8 @@ impl Traffic {
 }
 
 /// Makes a request's segments say exactly which tokens the server will see.
-fn dress(mut request: Request, disguise: Option<u64>, client: &Client) -> Request {
+fn dress(mut request: Request, disguise: Option<u64>, fit: Fit, client: &Client) -> Request {
+    fit.apply(&mut request);
     if let Some(disguise) = disguise {
         request.segments.iter_mut().for_each(|segment| segment.id = mix(segment.id, disguise));
     }

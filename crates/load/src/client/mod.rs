@@ -52,6 +52,7 @@ pub struct Client {
     sent: AtomicU64,
     /// The fields of a body that every request shares, up to the value of `max_tokens`.
     opening: String,
+    has_engines: bool,
     stream: bool,
     compute_pace: f64,
     pub decode_pace: Option<f64>,
@@ -111,13 +112,15 @@ impl Client {
         let model = serde_json::json!(target.model.name);
         let streaming =
             if stream { r#""stream":true,"stream_options":{"include_usage":true},"# } else { "" };
-        let opening = format!(r#"{{"model":{model},{streaming}"max_tokens":"#);
+        let length = if target.has_engines { r#""ignore_eos":true,"# } else { "" };
+        let opening = format!(r#"{{"model":{model},{streaming}{length}"max_tokens":"#);
         Ok(Self {
             routers,
             spares,
             zones: target.zones.clone(),
             sent: 0.into(),
             opening,
+            has_engines: target.has_engines,
             stream,
             compute_pace: target.fleet.compute_pace(),
             decode_pace: target.decode_pace,
@@ -164,7 +167,10 @@ impl Client {
                         tenant: account.tenant,
                         answer: progress.reply.answer(progress.sources.is_some()),
                         first_token: progress.first_token.unwrap_or_else(Instant::now),
-                        sources: progress.sources,
+                        sources: match self.has_engines {
+                            true => progress.reply.engine_sources(progress.sources),
+                            false => progress.sources,
+                        },
                     };
                 }
                 Err(Fault::Final(ending)) => break ending,
@@ -266,16 +272,16 @@ impl Client {
             };
             reply.push(frame.data_ref().map_or(&[], |data| data)).map_err(failed)?;
             if self.stream {
-                let before = reply.text_bytes();
+                let before = self.tokens_in(reply);
                 reply.read_events().map_err(failed)?;
-                if reply.text_bytes() > before {
+                if self.tokens_in(reply) > before {
                     let now = Instant::now();
                     let first = *progress.first_token.get_or_insert_with(|| {
                         on_first_token();
                         now
                     });
                     if let Some(pace) = self.decode_pace {
-                        progress.ages.reach(reply.text_bytes() / TOKEN_BYTES, now - first, pace);
+                        progress.ages.reach(self.tokens_in(reply), now - first, pace);
                     }
                     deadline = now + patience;
                 }
@@ -286,6 +292,10 @@ impl Client {
             true => Err(failed("the stream ended cleanly, but without [DONE]".into())),
             false => reply.read_body().map_err(failed),
         }
+    }
+
+    fn tokens_in(&self, reply: &Reply) -> usize {
+        if self.has_engines { reply.pieces } else { reply.text_bytes() / TOKEN_BYTES }
     }
 
     /// A frozen router is worth leaving. A lone one that is only slow would get the work twice.

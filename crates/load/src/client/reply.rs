@@ -34,12 +34,31 @@ struct Choice<'a> {
 struct Message<'a> {
     #[serde(borrow)]
     content: Option<Cow<'a, str>>,
+    #[serde(borrow)]
+    reasoning: Option<Cow<'a, str>>,
+    #[serde(borrow)]
+    reasoning_content: Option<Cow<'a, str>>,
+}
+
+impl Message<'_> {
+    fn has_token(&self) -> bool {
+        [&self.content, &self.reasoning, &self.reasoning_content]
+            .into_iter()
+            .flatten()
+            .any(|it| !it.is_empty())
+    }
 }
 
 #[derive(Deserialize)]
 struct Usage {
     prompt_tokens: u32,
     completion_tokens: u32,
+    prompt_tokens_details: Option<Details>,
+}
+
+#[derive(Deserialize)]
+struct Details {
+    cached_tokens: Option<u32>,
 }
 
 /// The JSON on either side of an event's text. Most events of a stream differ in nothing else, and
@@ -72,6 +91,9 @@ pub struct Reply {
     text: String,
     finish_reason: Option<String>,
     usage: Option<(u32, u32)>,
+    cached_tokens: Option<u32>,
+    /// The events that had a token, even if it has no text of its own or is reasoning.
+    pub pieces: usize,
     /// The id of the last whole event that had one.
     pub last_event_id: Option<Vec<u8>>,
     pub saw_done: bool,
@@ -132,6 +154,20 @@ impl Reply {
         self.event_id.clear();
     }
 
+    /// By a real engine's own count. A router's header has only what it `predicted`.
+    pub fn engine_sources(&self, predicted: Option<TokenSources>) -> Option<TokenSources> {
+        let (prompt, predicted) = (self.usage?.0, predicted.unwrap_or_default());
+        let cached = self.cached_tokens?;
+        let store = predicted.store.min(cached);
+        let peer = predicted.peer.min(cached - store);
+        Some(TokenSources {
+            fast: cached - store - peer,
+            peer,
+            store,
+            computed: prompt.saturating_sub(cached),
+        })
+    }
+
     pub fn answer(&self, must_have_usage: bool) -> Answer {
         let usage = self.usage.or(must_have_usage.then_some((0, 0)));
         Answer::new(&self.text, self.finish_reason.as_deref() == Some("length"), usage)
@@ -157,6 +193,7 @@ impl Reply {
     fn read_chunk(&mut self, json: &[u8]) -> Result<(), String> {
         if let Some(text) = self.mould.as_ref().and_then(|mould| mould.text_of(json)) {
             self.text += text;
+            self.pieces += 1;
             return Ok(());
         }
         self.mould = None;
@@ -167,6 +204,8 @@ impl Reply {
         }
         let is_one_choice = chunk.choices.len() == 1;
         for choice in chunk.choices {
+            let has_token = choice.delta.as_ref().is_some_and(Message::has_token);
+            self.pieces += usize::from(has_token || choice.text.is_some());
             let text = choice.text.or(choice.delta.and_then(|d| d.content)).unwrap_or_default();
             // A stream that is resumed after its last token gives the same reason again.
             let reason = choice.finish_reason.or_else(|| self.finish_reason.clone());
@@ -179,6 +218,9 @@ impl Reply {
             self.text += &text;
             self.finish_reason = reason;
         }
+        let cached =
+            chunk.usage.as_ref().and_then(|it| it.prompt_tokens_details.as_ref()?.cached_tokens);
+        self.cached_tokens = cached.or(self.cached_tokens);
         self.usage = chunk.usage.map(|u| (u.prompt_tokens, u.completion_tokens)).or(self.usage);
         Ok(())
     }

@@ -108,6 +108,8 @@ impl Report {
             FastTiers::NotFull => {
                 warnings.push("some fast tier was not full at the start".to_owned())
             }
+            FastTiers::Unverified if run.setup.real_engines.is_some() => warnings
+                .push("the engines were not seen to evict, so no rate is called sustained".into()),
             FastTiers::Unverified => warnings.push(
                 "the fast tiers were not seen to be full; --cluster lets the workers be asked"
                     .into(),

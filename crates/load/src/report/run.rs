@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fleet;
 use crate::args::{Format, Profile, Shard};
+use crate::engines::Fit;
 use crate::measure::{Ages, Record, Summary};
 
-const FILE_HEADER: &[u8] = b"quillpath load records 4\n";
+const FILE_HEADER: &[u8] = b"quillpath load records 5\n";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setup {
@@ -27,6 +28,8 @@ pub struct Setup {
     /// An answer's tokens a second, at the workers' speed. Absent if decoding is free.
     pub decode_pace: Option<f64>,
     pub retries: bool,
+    /// Present if the workers are real engines, whose text is not checked.
+    pub real_engines: Option<Fit>,
 }
 
 /// The state of the workers' fast memory when the timed steps began.

@@ -38,6 +38,7 @@ fn run_of(fast_tiers: FastTiers, tenant: &str, mishap: impl Fn(u64) -> Option<Ou
         http2: None,
         decode_pace: None,
         retries: false,
+        real_engines: None,
     };
     let (duration, records) = (Duration::from_secs(60), (0..600).map(record).collect());
     let steps = vec![Step { duration, records, ..Step::default() }];

@@ -4,7 +4,7 @@ use std::fmt;
 
 use super::{FastTiers, Report, StepReport};
 use crate::args::{Format, Profile};
-use crate::measure::{Quantiles, Summary};
+use crate::measure::{MINIMUM_RUN, Quantiles, Summary};
 
 pub fn time(seconds: f64) -> String {
     match seconds {
@@ -56,15 +56,19 @@ fn spread(Quantiles { p50, p90, p99, max }: Quantiles) -> String {
 impl Report {
     pub(super) fn title(&self) -> String {
         let (setup, fleet) = (&self.setup, &self.setup.fleet);
+        let kind = match setup.profile {
+            _ if setup.real_engines.is_some() => "real engines",
+            Profile::Light => "light workers",
+            Profile::Full => "full workers",
+        };
         format!(
-            "{}{} as {}, on {} {} workers of {} blocks at speed {}",
+            "{}{} as {}, on {} {kind} of {} blocks at speed {}",
             setup.traffic,
             setup.seed.map_or(String::new(), |seed| format!(" (seed {seed})")),
             if setup.format == Format::Chat { "chat text" } else { "token ids" },
             fleet.workers,
-            if setup.profile == Profile::Light { "light" } else { "full" },
             fleet.blocks_per_worker,
-            fleet.speed,
+            (1000.0 * fleet.speed).round() / 1000.0,
         )
     }
 
@@ -72,7 +76,12 @@ impl Report {
     pub(super) fn rows(&self) -> Vec<(&'static str, String)> {
         let mut rows = self.main_step().map_or(Vec::new(), StepReport::rows);
         if self.steps.len() > 1 && self.sustained_rate.is_none() {
-            rows.insert(0, ("Sustained", "none of the rates that were tried".to_owned()));
+            let kept = self.steps.iter().map(|it| &it.summary).filter(|it| it.breaches.is_empty());
+            let whole = kept.filter(|it| it.offer.seconds >= MINIMUM_RUN.as_secs_f64());
+            let best = whole.map(|it| it.offer.rate).reduce(f64::max);
+            let best =
+                best.map_or(String::new(), |rate| format!(", though {rate:.1}/s kept the limits"));
+            rows.insert(0, ("Sustained", format!("none of the rates that were tried{best}")));
         }
         let fast_tiers = match self.fast_tiers {
             FastTiers::Full => "full on every worker",
@@ -81,7 +90,15 @@ impl Report {
             FastTiers::ColdStart => "the trace starts cold",
         };
         rows.push(("Fast tiers", fast_tiers.to_owned()));
-        rows.push(("Answers", format!("{} checked, {} wrong", self.checked, self.wrong)));
+        if let Some(fit) = self.setup.real_engines.filter(|it| it.prompt_scale < 1.0) {
+            let scale = percent(fit.prompt_scale);
+            rows.push(("Prompts", format!("cut to {scale} of their length, to fit the window")));
+        }
+        let answers = match self.setup.real_engines {
+            Some(_) => "their text was not checked, since the engines are real".into(),
+            None => format!("{} checked, {} wrong", self.checked, self.wrong),
+        };
+        rows.push(("Answers", answers));
         rows.extend(self.failures.iter().map(|(cause, n)| ("Failure", format!("{n} × {cause}"))));
         rows.extend(self.warnings.iter().map(|warning| ("Warning", warning.clone())));
         rows

@@ -5,6 +5,7 @@ use std::fmt;
 use clap::ValueEnum;
 
 use super::draw::Length;
+use super::population::{LARGEST_REPOSITORY, SYSTEM_PROMPT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Kind {
@@ -62,6 +63,8 @@ pub(super) struct Shape {
     pub takes_turns: bool,
 }
 
+pub(super) const NOISY_TAIL: Length = Length { median: 500, longest: 8_000 };
+
 const EDITOR: Shape = Shape {
     tenants: 0.83,
     repositories: 21.0,
@@ -87,6 +90,12 @@ impl Kind {
     /// step, and needs longer to show its effect.
     pub fn short_step_share(self) -> f64 {
         if self.has_burst() { 0.4 } else { 0.2 }
+    }
+
+    pub fn longest_prompt(self) -> u32 {
+        let Shape { longest_history, turn, tail, .. } = self.shape();
+        let tail = if self == Self::NoisyTenant { NOISY_TAIL } else { tail };
+        SYSTEM_PROMPT + LARGEST_REPOSITORY + longest_history + turn.longest + tail.longest
     }
 
     pub(super) fn shape(self) -> Shape {
@@ -117,7 +126,7 @@ impl Kind {
             Self::HotPrefix => Shape {
                 tenants: 0.0,
                 repositories: 0.0,
-                smallest_repository: super::population::LARGEST_REPOSITORY,
+                smallest_repository: LARGEST_REPOSITORY,
                 partial_share: 0.0,
                 cold_share: 0.0,
                 tail: Length { median: 185, longest: 3_000 },

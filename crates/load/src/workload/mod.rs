@@ -14,7 +14,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use quillpath_core::Tenant;
 
-use self::draw::{Length, exponential};
+use self::draw::exponential;
 pub use self::kind::Kind;
 use self::kind::Shape;
 use self::population::{LARGEST_REPOSITORY, Population};
@@ -49,7 +49,7 @@ impl Workload {
                 Some(("crowd", Shape { users: 40.0, tail: shape.tail, ..Kind::HotPrefix.shape() }))
             }
             Kind::NoisyTenant => {
-                let tail = Length { median: 500, longest: 8_000 };
+                let tail = kind::NOISY_TAIL;
                 Some((
                     "noisy",
                     Shape { tenants: 0.0, repositories: 2.0, users: 10.0, tail, ..shape },

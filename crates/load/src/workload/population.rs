@@ -10,7 +10,7 @@ use super::draw::{Weighted, log_normal};
 use super::kind::Shape;
 use crate::{Request, Segment};
 
-const SYSTEM_PROMPT: u32 = 6_000;
+pub const SYSTEM_PROMPT: u32 = 6_000;
 pub const LARGEST_REPOSITORY: u32 = 30_000;
 /// How steeply a repository's users, and a tenant's repositories, fall off with its rank.
 const ZIPF_EXPONENT: f64 = 0.8;
