@@ -21,9 +21,10 @@ TARGET = 0.7
 TOLERANCE = 0.1
 # The figure covers 10 s, so that is how often it is read.
 PERIOD_S = 10
-# So many readings are averaged, unless the last is too far from those to be chance.
-READINGS, LEAP = 6, 1.35
-MOST_GROWTH, MOST_SHRINKING = 1.5, 0.75
+# It goes by the median of so many readings, unless the fleet is full.
+READINGS, FULL = 7, 1.0
+# A full fleet's figure overstates how many workers are missing.
+MOST_GROWTH = 1.5
 COMPUTE_PACE = 15_000
 # Each workload's ceiling for one worker, in requests a second.
 CEILINGS = {"steady": 34.5, "hot-prefix": 34, "agents": 8.5}
@@ -40,11 +41,12 @@ def metric(admin: str, name: str) -> float:
 class Stage(ExitStack):
     """A cluster, the workers that are added to it, and its clients."""
 
-    def __init__(self, workload: str, workers: int) -> None:
+    def __init__(self, args: argparse.Namespace, workers: int) -> None:
         super().__init__()
-        self.workload = workload
+        self.workload, self.rate = args.workload, TARGET * CEILINGS[args.workload] * args.speed
         flags = ["--profile=light", "--test-hooks", "--routers=2", "--stores=1"]
         flags += [f"--blocks-per-worker={BLOCKS}", "--store-blocks=8000000"]
+        flags += [f"--speed={args.speed}"]
         self.first = self.enter_context(cluster.up(*flags, "--workers", workers))
         self.added: dict[str, subprocess.Popen[bytes]] = {}
         self.host = f"127.{random.randrange(1, 255)}.{random.randrange(255)}.1"
@@ -70,7 +72,7 @@ class Stage(ExitStack):
     def warm_up(self, workers: int, seconds: int) -> list[str]:
         """Returns the command of a load that needs so many workers."""
         load = [cluster.binary(), "load", "--json", "--no-fill", f"--cluster={self.first.folder}"]
-        load += [f"--workers={workers}", f"--rate={workers * TARGET * CEILINGS[self.workload]}"]
+        load += [f"--workers={workers}", f"--rate={workers * self.rate}"]
         load += [f"--workload={self.workload}"]
         load += [f"--duration={seconds}", f"--seed={random.randrange(10**9)}"]
         subprocess.run([*load, "--only-step=0"], check=True, stdout=subprocess.DEVNULL)
@@ -86,14 +88,14 @@ class Autoscaler:
 
     def decide(self, workers: int, saturation: float) -> int:
         wish = workers * saturation / TARGET
-        is_leap = not 1 / LEAP < wish / statistics.fmean(self.wishes or [workers]) < LEAP
-        self.wishes = [wish] if is_leap else [*self.wishes, wish][-READINGS:]
-        wanted = statistics.fmean(self.wishes)
+        if saturation >= FULL:
+            self.wishes = []
+            return round(min(wish, workers * MOST_GROWTH))
+        self.wishes = [*self.wishes, wish][-READINGS:]
+        wanted = statistics.median(self.wishes)
         # Fewer readings leave more to chance.
-        if abs(wanted / workers - 1) <= TOLERANCE * (READINGS / len(self.wishes)) ** 0.5:
-            return workers
-        self.wishes = []
-        return round(min(max(wanted, workers * MOST_SHRINKING), workers * MOST_GROWTH))
+        is_clear = abs(wanted / workers - 1) > TOLERANCE * READINGS / len(self.wishes)
+        return round(wanted) if is_clear else workers
 
 
 def sleep_until(moment: float) -> None:
@@ -107,23 +109,25 @@ def outcome(clients: list[subprocess.Popen[bytes]]) -> tuple[list[Any], dict[str
     return steps, {fate: sum(step[fate] for step in steps) for fate in fates}
 
 
-def follow(workload: str, workers: int, phase_s: int) -> dict[str, Any]:
-    with Stage(workload, workers // 2) as stage:
+def follow(args: argparse.Namespace, workers: int, phase_s: int) -> dict[str, Any]:
+    with Stage(args, workers // 2) as stage:
         surge, base = stage.warm_up(2 * workers, phase_s), stage.warm_up(workers, 3 * phase_s)
         stage.resize(workers)
         start, autoscaler, sizes = int(time.time()) + 5, Autoscaler(), []
         starts = [(base, start), (surge, start + phase_s)]
         clients = [stage.spawn([*load, f"--start-at={at}"]) for load, at in starts]
-        print("Second  Workers  Saturation")
+        print("Second  Workers  Saturation  Refused")
         for second in range(PERIOD_S, 3 * phase_s + 1, PERIOD_S):
             sleep_until(start + second)
             sizes.append(stage.workers)
             saturation = stage.saturation()
-            print(f"{second:6}  {stage.workers:7}  {saturation:10.2f}", flush=True)
+            refused = stage.first.routers[0].call("/status").json()["cluster"]["recent"]["refusals"]
+            print(f"{second:6}  {stage.workers:7}  {saturation:10.2f}  {refused or ''}", flush=True)
             stage.resize(autoscaler.decide(stage.workers, saturation))
         steps, fates = outcome(clients)
     # The clients know what no router could avoid computing.
-    low, more = (it["rate"] * it["mean_never_seen"] / COMPUTE_PACE / TARGET for it in steps)
+    pace = COMPUTE_PACE * args.speed * TARGET
+    low, more = (it["rate"] * it["mean_never_seen"] / pace for it in steps)
     needed, length = [low, low + more, low], phase_s // PERIOD_S
     ended = sizes[length - 1 :: length]
     moves = [b > a for a, b in itertools.pairwise(sizes[length - 1 :]) if a != b]
@@ -137,8 +141,8 @@ def follow(workload: str, workers: int, phase_s: int) -> dict[str, Any]:
     }
 
 
-def welcome(workload: str, workers: int, seconds: int) -> dict[str, Any]:
-    with Stage(workload, workers) as stage:
+def welcome(args: argparse.Namespace, workers: int, seconds: int) -> dict[str, Any]:
+    with Stage(args, workers) as stage:
         load = stage.warm_up(workers, 2 * PERIOD_S + seconds)
         start = int(time.time()) + 3
         client = stage.spawn([*load, f"--start-at={start}"])
@@ -173,13 +177,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=9, help="those that the first load needs")
     parser.add_argument("--workload", choices=CEILINGS, default="steady")
+    parser.add_argument("--speed", type=float, default=1, help="lower it if cores are few")
     parser.add_argument("--newcomers", action="store_true")
     parser.add_argument("--quick", action="store_true", help="hold each load for 80 s, not 150 s")
     args = parser.parse_args()
     if args.newcomers:
-        print(json.dumps(welcome(args.workload, args.workers, 40)))
+        print(json.dumps(welcome(args, args.workers, 40)))
     else:
-        print(json.dumps(follow(args.workload, args.workers, 80 if args.quick else 150)))
+        print(json.dumps(follow(args, args.workers, 80 if args.quick else 150)))
 
 
 if __name__ == "__main__":
