@@ -68,9 +68,16 @@ fn demand(workers: &[&NodeStatus], begun: Shares) -> Shares {
     }
     let open = workers.iter().filter(|it| it.state.takes_requests()).count();
     let [done, mut demand] = [done, waiting].map(|it| it.times(1.0 / open.max(1) as f32));
-    demand.compute += done.compute.max(begun.compute);
-    demand.links += done.links.max(begun.links);
+    demand.compute = with_queue(done.compute.max(begun.compute), demand.compute);
+    demand.links = with_queue(done.links.max(begun.links), demand.links);
     demand
+}
+
+/// Some work is always under way, and will count once it is done. So a queue adds only what the idle
+/// time could not clear.
+fn with_queue(done: f32, queued: f32) -> f32 {
+    let idle = (1.0 - done).max(0.0);
+    (done + (queued - idle).max(0.0)).max(queued)
 }
 
 impl ModelStatus {

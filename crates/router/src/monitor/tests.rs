@@ -232,6 +232,16 @@ fn saturation_counts_what_workers_do_even_if_no_answer_begins() {
 }
 
 #[test]
+fn a_queue_counts_only_as_far_as_idle_time_could_not_clear_it() {
+    let percent = |computing| {
+        let mut load = Load { effort: Effort::new(computing, 0.0, 0.0), ..Load::default() };
+        load.compute.add(&Work::new(TenantTag::of("acme"), Standing::default(), 2.0, 15_000.0));
+        (100.0 * model(load, Requests::default(), 0).saturation).round()
+    };
+    assert_eq!([0.0, 0.7, 0.9, 1.0].map(percent), [20.0, 70.0, 100.0, 120.0]);
+}
+
+#[test]
 fn saturation_is_that_of_the_fuller_role() {
     let (mut roster, loads) = (Roster::default(), [(Slot(0), Load::default())].into_iter());
     roster.update(at(0), vec![], vec![worker("a", true), worker("b", true)], &loads.collect());
