@@ -16,7 +16,8 @@ use quillpath_core::wire::{Plan, Slot, Terms};
 
 /// It is compared with so many workers.
 const SAMPLE: usize = 64;
-/// A fleet that computes for less of its time than this has no need of help.
+/// A fleet that computes for less of its time than this has no need of help. Workers count by their
+/// work, or many newcomers would make it seem idle.
 const BUSY: f32 = 0.3;
 /// It has its share with this part of the mean worker's turns.
 const ENOUGH: f32 = 0.8;
@@ -28,19 +29,20 @@ impl Pool {
     /// Whether a worker lacks its share of a busy fleet's turns, and could fetch something now.
     pub fn lacks_work(&self, slot: Slot) -> bool {
         let work = |it: &Endpoint| {
-            it.is_open().then(|| [1.0, it.load.effort.compute(), it.load.compute.short_share])
+            let busy = it.load.effort.compute();
+            it.is_open().then_some([1.0, busy, busy * busy, it.load.compute.short_share])
         };
         let slots = Arc::clone(&self.common.lock().slots);
         let sample = slots.iter().filter_map(|&it| self.endpoints.read(it, work)).take(SAMPLE);
-        let add = |sums: [f32; 3], it: [f32; 3]| std::array::from_fn(|at| sums[at] + it[at]);
-        let [workers, computing, turns] = sample.fold([0.0; 3], add);
+        let add = |sums: [f32; 4], it: [f32; 4]| std::array::from_fn(|at| sums[at] + it[at]);
+        let [workers, computing, weighted, turns] = sample.fold([0.0; 4], add);
         let is_idle = |it: &Endpoint| {
             let can_fetch = it.load.paces.peer > 0.0 && it.load.inbound.seconds() < MOST_BACKLOG_S;
             Some(
                 it.is_open() && can_fetch && it.load.compute.short_share < ENOUGH * turns / workers,
             )
         };
-        computing >= BUSY * workers && self.endpoints.read(slot, is_idle) == Some(true)
+        weighted > BUSY * computing && self.endpoints.read(slot, is_idle) == Some(true)
     }
 
     /// Notice for a `newcomer` of the blocks that a request found on its `route`, unless it has them
