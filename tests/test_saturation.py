@@ -5,7 +5,7 @@ import itertools
 import pytest
 from clients import expected, prompt_of, quillpath
 from cluster import eventually
-from fleet import ask, metric, repeating
+from fleet import ask, credit, metric, repeating
 
 
 def status(router):
@@ -73,7 +73,11 @@ def test_a_new_worker_fetches_a_busy_fleets_hot_prefix_and_takes_its_requests(no
 
     with repeating(turn, turn):
         eventually(lambda: metric(router, "saturation") > 0.5, "the fleet to be busy")
-        new = nodes.worker()
+        # It is too slow for any request to be worth a copy, until it has fetched one unasked.
+        new = nodes.worker("--speed", 0.2)
+        eventually(lambda: credit(router, prefix, "acme").get(new.name) == 24_000, "its copy")
+        assert not [it for it in answers if it[1].worker == new.name]
+        new.call("/test/speed", {"speed": 1})
         taken = eventually(lambda: [it for it in answers if it[1].worker == new.name], "its turn")
     prompt, first = taken[0]
     assert first.text == expected(prompt, 4)
