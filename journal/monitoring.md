@@ -89,7 +89,73 @@ it is too late. The figure adds queued work, spread over 10 s, to the work done,
 | 94% | 1.12 to 1.21 | Broken |
 | 138% | 1.43 to 1.99 | Broken, with 34% refused |
 
-It overstates an overload, so the example autoscaler grows by at most half at a time. No autoscaler has been run on it.
+It overstates an overload, so the example autoscaler grows by at most half at a time.
+
+### Asking the workers
+
+That figure counted the tokens of answers that began. Four workers at full pace for clients that left after 2 s read 24%, and healthy.
+Streams that an engine had slowed from 20 tokens a second to 8 read 38%.
+
+| Option | Why not |
+|---|---|
+| Routers add up what cancelled jobs computed | It misses moved jobs, spills, a want of CPU and decoding. It is kept only to name the tenant |
+| Running totals in each load report | Several bytes each, and a new router needs two reports |
+| **Each worker reports three shares of its last 10 s** (chosen) | One byte when idle and three at most, in reports that are sent anyway |
+
+A step takes a fixed time, and more for each answer and prompt in it. So `1 - pace / pace alone` is the share of the time that goes on
+the part which grows. It rises in proportion to the load, as an autoscaler needs, where the slowdown itself does not. It reaches 1 only when streams stand
+still, so two thirds count as full. A half was the first choice, but prefill slows streams too, and a fleet held at 0.7 would then have computed for 35% of its time.
+On vLLM 0.32 with two shared cores, in one run:
+
+| Streams | 1 | 2 | 4 | 8 | 16 | 32 |
+|---|--:|--:|--:|--:|--:|--:|
+| Tokens a second, each | 16.2 | 15.0 | 14.6 | 12.1 | 9.0 | 5.6 |
+| Seats | 1% | 2% | 3% | 6% | 12% | 25% |
+| Decoding | 0 | 16% | 16% | 41% | 72% | 88% |
+
+Only streams show their pace. An engine with nothing but unstreamed answers is judged by its compute, seats and memory.
+
+No fixed wait tells a time-out from a change of mind, since a client may allow 2 s or 0.5 s. So from a saturation of 0.9, every client that leaves with no token counts.
+
+### Closing the loop
+
+`bench/run autoscale` reads only the figure, every 10 s, while a load that needs 9.1 workers triples and falls back. These are single runs of a development build, on two cores of an overloaded machine.
+
+| Autoscaler | Workers at each phase's end, for 9.1, 27.5 and 9.1 | Turns (the load has one) |
+|---|---|--:|
+| The mean of six readings, begun afresh after a leap | 10, 28, 8 | 3: one low reading passed for a leap |
+| The median of seven | 9, 25, 10 | 1 |
+| The same at `--speed 0.4` | 11, 32, 11 | 1 |
+
+The first two flatter it: at the peak, routers ran out of CPU and refused much of the load. Such refusals rightly add no workers.
+The third showed that the figure read high. Work under way was counted once in the queue and again when done, and slow workers have more of it.
+A queue now counts only as far as the idle time could not clear it.
+
+### New workers
+
+Requests follow their blocks, so the guess was that new workers would always be slow to get any. That depends on the traffic. Three workers joined nine at 70%, in one run each.
+The figures are a new worker's requests over the mean of all, in each 10 s.
+
+| Workload | Before | With copies |
+|---|---|---|
+| `steady`, where cold prompts bring their sessions along | 0.16, 0.46, 0.96, 1.29 | Not run |
+| `agents` | 0.04, 0.44, 0.65, 0.94 | 1.00, 1.17, 1.09, 1.21 |
+| `hot-prefix` | 0, 0, 0, 0 | 0.92, 1.02, 1.00, 0.97 |
+
+| Option | Why not |
+|---|---|
+| A discount on a newcomer's score | The request itself waits for the copy. Not built |
+| Peers or routers keep a list of hot prefixes | Routers have only short hashes, and a fetch needs keys, so it takes new messages. Not built |
+| **Some requests also give the newcomer notice of the prefix that they found** (chosen) | A sample of requests is weighted by heat already. With no newcomer, a request reads one flag |
+
+Copies stop once it has 80% of the mean worker's turns, or after a minute. They begin only in a busy fleet. That was first judged by the plain mean, in which
+one idle newcomer made an engine at 50% look like a fleet at 25%. Workers now count by their work.
+
+## A router that stops
+
+The cluster's rate was the sum of each router's last 10 s, for as long as that was heard from within 4 s. A stopped router's window therefore stood still while
+the others' filled with its clients, and then vanished whole. Each router now keeps the single seconds that it has heard, and those of a stopped one age out in turn. Summaries carry
+them, so that a router which comes back agrees at once.
 
 ## Selected text
 
