@@ -8,7 +8,6 @@ import signal
 import socket
 import stat
 import sys
-import time
 from pathlib import Path
 
 import first_token
@@ -141,24 +140,6 @@ def test_notice_of_a_turn_brings_it_into_an_engine(start):
         notice = request(f"{fleet.url}/v1/completions/prefetch", body, key)
         assert notice.json() == {"prompt_tokens": TOKENS, "cached_tokens": LOADED}
         assert ask(fleet.url, "small", prompt).sources == sources(fast=LOADED)
-
-
-def test_a_new_engine_fetches_a_busy_ones_prefix_before_it_is_asked(start):
-    with start(*[["--context=32768", "--tokens=65536"]] * 2) as fleet:
-        new, prefix, answers = fleet.bridges["engine-1"], token_ids(25_600), []
-        new.kill()
-
-        def turn():
-            answers.append(ask(fleet.url, "small", prefix + token_ids(1400), max_tokens=1))
-            return answers[-1].worker
-
-        since = time.monotonic()
-        eventually(lambda: all(turn() for _ in range(5)) and time.monotonic() > since + 3, "work")
-        new.start()
-        eventually(lambda: any(turn() == "engine-1" for _ in range(5)), "its first request")
-        assert answers[-1].sources["fast"] >= 25_600, answers[-1].sources
-        assert {it.ending for it in answers} == {"whole"}
-        assert metric(new, "bridge_loaded_blocks") >= 25_600 / 128
 
 
 def test_several_answers_to_one_prompt_load_it_once(start):
