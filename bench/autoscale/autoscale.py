@@ -93,9 +93,9 @@ class Autoscaler:
             return round(min(wish, workers * MOST_GROWTH))
         self.wishes = [*self.wishes, wish][-READINGS:]
         wanted = statistics.median(self.wishes)
-        # Fewer readings leave more to chance.
+        # Fewer readings leave more to chance, and the first after an overload have its backlog.
         is_clear = abs(wanted / workers - 1) > TOLERANCE * READINGS / len(self.wishes)
-        return round(wanted) if is_clear else workers
+        return round(wanted) if is_clear and 2 * len(self.wishes) > READINGS else workers
 
 
 def sleep_until(moment: float) -> None:
