@@ -212,12 +212,16 @@ def gateway(fleet: Fleet, peer: str, *flags: object) -> None:
     listen = ["--host=127.0.0.1", "--port=8000", "--prometheus-host=127.0.0.1"]
     workers = ["--worker-startup-check-interval=1", "--worker-urls", *fleet.engines]
     if fleet.prefillers:
-        roles = (f"--{fleet.role(n)} {url}" for n, url in enumerate(fleet.engines))
-        workers[1:] = ["--pd-disaggregation", *" ".join(roles).split()]
+        workers[1:] = ["--pd-disaggregation"]
     # A retry would compute a prompt twice, and a breaker would take out a merely busy engine.
     plain = ["--disable-retries", "--disable-circuit-breaker"]
     flags += tuple(f"--{it}" for it in fleet.overrides)
     fleet.spawn_router(peers.python(peer), "-m", module, *listen, *plain, *flags, *workers)
+    # Its --prefill flag cannot name the connector, without which it asks for no ticket.
+    for n, url in enumerate(fleet.engines if fleet.prefillers else []):
+        fleet.await_ok(f"{FRONT}/workers")
+        kind = {"runtime_type": "vllm", "kv_connector": "NixlConnector"}
+        cluster.request(f"{FRONT}/workers", {"url": url, "worker_type": fleet.role(n), **kind})
     all_healthy = fleet.workers
     fleet.await_ok(f"{FRONT}/workers", lambda text: text.count('"is_healthy":true') >= all_healthy)
 

@@ -20,8 +20,7 @@ FLEETS = {
     "unsplit-chunked": ("chunked", "bridged"),
     "split": ("batching-nixl", "bridged+prefillers={}"),
     "smg-split": ("batching-nixl", "smg+prefillers={}"),
-    "smg-tuned-split": ("batching-nixl", "smg-tuned+prefillers={}"),
-    "smg-load-split": ("batching-nixl", "smg+prefillers={}+decode-policy=power_of_two"),
+    "smg-tuned-split": ("batching-nixl", "smg-tuned+prefillers={}+decode-policy=round_robin"),
 }
 COLUMNS = ["first p50", "first p99", "gaps>50ms", "gaps>200ms", "unanswered", "computed"]
 Segments = list[list[int]]
@@ -69,6 +68,13 @@ def run(args: argparse.Namespace, case: str, fleet: str, seed: int) -> Result:
     figures += [step["refused"] + step["failed"]]
     figures += [counts["computed"] / step["requests"] / step["mean_never_seen"]]
     figures = [float("inf") if it is None else it for it in figures]
+    print(
+        case,
+        fleet,
+        *(f"{it:.2f}" for it in figures),
+        f"cores {step['cores_busy']:.0%}",
+        file=sys.stderr,
+    )
     return {"case": case, "fleet": fleet, "figures": figures, "wrong": report["wrong"]}
 
 
@@ -76,7 +82,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/run split", description=__doc__)
     add = parser.add_argument
     add("--quick", action="store_true", help="one run of the first case")
-    cases = ["documents/6/5", "documents/9/5", "documents/9/3", "agents/14/3", "agents/20/3"]
+    cases = ["documents/8/5", "agents/14/4"]
     add("--cases", nargs="+", default=cases, help="as WORKLOAD/RATE/PREFILLERS")
     add("--fleets", nargs="+", default=list(FLEETS), choices=FLEETS)
     add("--workers", type=int, default=8)

@@ -70,7 +70,8 @@ def measure(fleet: Fleet, flags: list[str]) -> dict[str, Any]:
     marks = [totals(fleet)]
     for line in load.stderr:
         print(line, end="", file=sys.stderr, flush=True)
-        marks = [*(marks if "/s for" in line or len(marks) > 1 else []), totals(fleet)]
+        if not line.startswith("answers to come"):
+            marks = [*(marks if "/s for" in line or len(marks) > 1 else []), totals(fleet)]
     load.wait()
     report: dict[str, Any] = json.loads((fleet.folder / "report").read_text())
     for step, before, after in zip(report["steps"], marks, marks[1:], strict=False):

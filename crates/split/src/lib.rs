@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use serde_json::{Value, from_slice, from_str};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -53,17 +53,8 @@ impl<'a> Fields<'a> {
     /// The body without some of its fields, and with those of another object.
     fn write(mut self, without: &[&str], with: Self) -> Result<Bytes> {
         self.0.retain(|name, _| !without.contains(&&**name));
-        let merged;
-        let mut all: BTreeMap<_, &RawValue> = with.0;
-        // The plug-in's permit shares this field.
-        if let Some((own, added)) = self.0.get(vllm::PARAMS).zip(all.get_mut(vllm::PARAMS)) {
-            let mut both = Fields::read(own.get().as_bytes())?.0;
-            both.extend(Fields::read(added.get().as_bytes())?.0);
-            merged = to_raw_value(&both)?;
-            *added = &merged;
-        }
-        self.0.into_iter().for_each(|(name, value)| _ = all.entry(name).or_insert(value));
-        Ok(serde_json::to_vec(&all)?.into())
+        self.0.extend(with.0);
+        Ok(serde_json::to_vec(&self.0)?.into())
     }
 }
 
@@ -98,17 +89,16 @@ mod tests {
 
     #[test]
     fn a_ticket_goes_whole_to_its_own_prompt_and_to_no_other() {
-        let body = json!({"prompt": "a", "stream": true, "kv_transfer_params": {"quillpath": 7}});
+        let body = json!({"prompt": "a", "stream": true});
         let prefill = vllm::Prefill::new(&bytes(body.clone())).unwrap();
-        let asked = json!({"quillpath": 7, "do_remote_decode": true, "do_remote_prefill": false});
+        let asked = json!({"do_remote_decode": true, "do_remote_prefill": false});
         let sent = json!({"prompt": "a", "max_tokens": 1, "kv_transfer_params": asked});
         assert_eq!(value(&prefill.body), sent);
 
-        let mut given = json!({"do_remote_prefill": true, "remote_block_ids": [[1]], "novel": 1,
+        let given = json!({"do_remote_prefill": true, "remote_block_ids": [[1]], "novel": 1,
             "remote_lease_extension": 4});
         let (ticket, life) = prefill.ticket(&bytes(json!({"kv_transfer_params": given}))).unwrap();
         assert_eq!(life, Duration::from_secs(3));
-        given["quillpath"] = 7.into();
         let decoded = value(&with_ticket(&bytes(body), &ticket).unwrap());
         assert_eq!(decoded, json!({"prompt": "a", "stream": true, "kv_transfer_params": given}));
         assert!(with_ticket(br#"{"prompt":"b"}"#, &ticket).is_err());

@@ -11,7 +11,7 @@ use serde_json::{Deserializer, Value, from_slice, from_str, json};
 
 use super::{Fields, sealed};
 
-pub(super) const PARAMS: &str = "kv_transfer_params";
+const PARAMS: &str = "kv_transfer_params";
 const ASK: &[u8] = br#"{"max_tokens":1,
     "kv_transfer_params":{"do_remote_decode":true,"do_remote_prefill":false}}"#;
 const OF_THE_ANSWER: [&str; 5] =

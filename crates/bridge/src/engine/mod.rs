@@ -163,6 +163,11 @@ impl Engine {
         }
     }
 
+    /// Whether it caches none of the bridge's own prompts, however long they are.
+    pub fn forgets_trials(&self) -> bool {
+        self.needs_room.load(Relaxed)
+    }
+
     pub async fn check_health(&self) -> anyhow::Result<()> {
         self.show_life("/health").await.map(drop)
     }

@@ -86,7 +86,9 @@ impl Bridge {
                 }
                 None => break,
             };
-            let Some(hit) = hit else { break };
+            let Some(hit) = hit.filter(|&it| is_hit(it) || !self.engine.forgets_trials()) else {
+                break;
+            };
             if is_hit(hit) {
                 let planted = Planted { salt, prompt };
                 if let Meter::Answers = meter {
