@@ -242,3 +242,9 @@ def test_a_pods_label_gives_its_role(nodes):
     await_roles(router.answers("/ready"), "prefill", "decode")
     assert ask(router, prompt_of(1, 1000)).text == ANSWER
     assert (len(exchange.used), exchange.breaches) == (1, [])
+
+
+def test_an_unstreamed_request_is_refused_when_sglangs_only_prefiller_hangs(split):
+    rig = split(owner="sglang")
+    rig.prefillers[0].ranks[0].awake.clear()
+    assert ask(rig.router, prompt_of(1, 2000), timeout=15).status in (429, 503)

@@ -130,6 +130,11 @@ impl Listing {
         })
     }
 
+    /// A decoder of SGLang's keeps none, unless its events say so.
+    pub fn keeps_prompts(&self) -> bool {
+        self.role != Some(EngineRole::Decode)
+    }
+
     /// What to ask the engine for. The client's own word may be an alias that only routers know.
     pub fn name_for(&self, model: &str, adapter: Option<&str>) -> String {
         match (adapter, &self.base) {

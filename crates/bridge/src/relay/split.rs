@@ -115,7 +115,9 @@ impl RelayJob {
             state.queue.own_time(now(), self.ticket)
         });
         self.router.send(self.id, Update::Progress(own));
-        let usage = Usage::find(reply).as_ref().map(Counted::of);
+        // A moved stream's prompt is longer than the router's.
+        let usage = Usage::find(reply).filter(|_| self.relay.trail.is_empty());
+        let usage = usage.as_ref().map(Counted::of);
         self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast))
     }
 
@@ -228,8 +230,7 @@ impl RelayJob {
             state.pulse.stepped(now());
             let (usage, hashes) = (usage?, &self.relay.short_hashes);
             let uncounted = Counts { cached: None, ..usage.counts };
-            // Unless its events say otherwise, a decoder of SGLang's keeps no prompts.
-            if !state.listing.kind.is_sglang() {
+            if state.listing.keeps_prompts() {
                 state.mirror.answered(hashes, self.stamp, uncounted.computed(ours));
             }
             state.queue.finished(now(), self.ticket, uncounted, usage.completion_tokens);

@@ -120,13 +120,19 @@ impl Request {
                 Ok(None)
             }
             // These come twice a second, so the source needs no timer.
-            Input::Update(_, Update::Progress(_)) if !self.is_answering() => {
+            Input::Update(_, Update::Progress(own)) if !self.is_answering() => {
                 let silent = |heard: Time| now - heard.max(self.woke) > SILENCE;
                 match self.attempts.source.as_ref().filter(|it| silent(it.heard)) {
                     Some(source) => {
                         let (id, slot) = (source.id, source.slot);
                         router.query(|pool, _| pool.suspect(now, slot));
                         self.take_from_source(id, Input::LinkLost(id), router)
+                    }
+                    // An unstreamed answer has not begun while its prompt is being computed.
+                    None if self.split.handover.as_ref().is_some_and(|it| !it.is_ready) => {
+                        let decoder = self.attempts.get_mut(id).into_iter();
+                        decoder.for_each(|it| (it.heard, it.own) = (now, own));
+                        Ok(None)
                     }
                     None => Err(input),
                 }
