@@ -39,10 +39,12 @@ These are 150 overloaded seeds with steps of 160 and 600 ms. Each row adds to th
 With stalls, the longest wait is now 9.7 s. Counting other clients against a request's seat cut the late ones beside them from 68 to none, or from 30 to 14 with declared seats. No answer was lost after 2 s of decoding.
 Steps of a second still make about 100 of 19,000 requests late, by up to 2 s, since the step that shows may be the one before theirs.
 
-## Two faults beside it
+## Faults beside it
+
+**A trial could earn a waiting stream time.** If a reading fell within a salt trial, the stream seemed to run and the blocks to be its own, so it counted as a large prompt. It now takes two readings in a row.
 
 **Short jobs starved a sliced prompt.** While its slice of 0.1 s ran it was not in the order, so hits filled the window of 0.2 s behind it, however long it had waited.
-A small prompt that needs more than a third of the engine to keep its deadline now keeps its place during its slices. Doing so for every prompt would delay hits for nothing.
+A small prompt that needs more than a third of the engine to keep its deadline now keeps its place during its slices. In the queue's test, one of 45,000 tokens took 12.8 s before. Doing so for every prompt would delay hits for nothing.
 
 **The trial of passing raced.** Its tiny prompt could reach the scheduler before the cold one, which then seemed to be passed. Tiny prompts now follow one another until the cold one ends.
 In an engine that keeps order just one of them is slow. A yes must come twice, which costs such an engine another 0.8 s at its start.

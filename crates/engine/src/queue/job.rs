@@ -112,6 +112,8 @@ pub struct Running {
     pub is_aside: bool,
     /// The engine's events or counts show that it is being computed.
     pub runs: bool,
+    /// They had at the reading before, too. One alone may have counted a trial instead.
+    pub ran: bool,
     /// They have shown that, and so long after it was sent that they cannot be from before.
     pub is_under_way: bool,
     /// The engine has counted more requests as waiting than were sent after it.

@@ -276,6 +276,7 @@ impl Queue {
                 && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
             is_aside: false,
             runs: false,
+            ran: false,
             has_waited: false,
             step: seconds(self.speed.step_seconds(tokens)),
             is_under_way: false,

@@ -166,7 +166,7 @@ impl Queue {
             let Some(turn) = job.turn else { continue };
             let is_first =
                 !has_answers && turn.sent >= self.latest_computed && now >= self.own_blocks_until;
-            let runs = if has_gauges { turn.runs } else { is_first };
+            let runs = if has_gauges { turn.runs && turn.ran } else { is_first };
             if runs && pulse.published_at() > last.max(turn.sent) {
                 job.proven = job.own;
             }

@@ -199,6 +199,7 @@ impl Queue {
             let behind = behind + later.map(|it| it.seats).sum::<u32>();
             let may_wait = if turn.sent < self.latest_served { 0 } else { behind };
             turn.has_waited |= gauges.waiting > behind;
+            turn.ran = turn.runs;
             turn.runs = turn.first_seen.is_some()
                 || !turn.is_aside && gauges.running > earlier && gauges.waiting <= may_wait;
             turn.is_under_way |=

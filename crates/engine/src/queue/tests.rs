@@ -716,6 +716,17 @@ fn a_prompt_that_routers_cannot_count_has_its_time_set_aside_while_the_engine_pu
 }
 
 #[test]
+fn a_trial_that_one_reading_counts_earns_a_waiting_request_no_time() {
+    let times = own_times(20, true, None, |pulse, now| {
+        let is_tried = now == at(5000);
+        pulse.stepped(now);
+        is_tried.then(|| pulse.published(now, now));
+        counts(is_tried.into(), 0)
+    });
+    assert_eq!(times[9], 0);
+}
+
+#[test]
 fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too() {
     // A trial passes it in each of the first seconds, and a probe in each of the rest.
     let own_time = |trials: u64| {
