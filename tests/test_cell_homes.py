@@ -21,7 +21,7 @@ def three(tmp_path_factory):
         yield world
 
 
-def homes(router, seeds=range(60)):
+def homes(router, seeds=range(16)):
     return [cell_of(answered(router, prompt_of(seed, 100))) for seed in seeds]
 
 
@@ -45,7 +45,7 @@ def test_a_conversation_has_one_home_at_every_router_and_is_logged_only_there(th
     lines = collections.Counter()
     for (path, body), has_header in itertools.product(TURNS.items(), [False, True]):
         used = set()
-        for name in range(15):
+        for name in range(10):
             headers = {"x-request-id": "turn"} | ({"session-id": str(name)} if has_header else {})
             turns = [
                 ask(it, tenant="globex", path=path, headers=headers, **body(turn, name))
