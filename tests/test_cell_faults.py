@@ -191,3 +191,16 @@ def test_limits_hold_for_the_whole_fleet_and_one_cell_can_use_them_all(world, po
     with world.isolated("a"):
         assert status(routers[0], "ample") == 200
         assert "lost" not in str(routers[0].call("/status").json()["cells"])
+
+
+def test_a_request_keeps_its_cell_when_one_of_that_cells_routers_freezes(world, pool):
+    world.start("ab", routers=2)
+    prompts = [prompt_of(seed, 80) for seed in range(20)]
+
+    def home(prompt):
+        return cell_of(answered(world["a"], prompt))
+
+    before = list(map(home, prompts))
+    assert all(world.cells["b"].logged(it) for it in world.cells["b"].of("router"))
+    with world["b"].paused():
+        assert list(pool.map(home, prompts)) == before

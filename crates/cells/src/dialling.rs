@@ -66,7 +66,12 @@ impl Cells {
                     self.hear_usage(&usage);
                     link.acknowledged.send_modify(|it| *it = answered.unwrap_or(0).max(*it));
                 }
-                (FromCell::Profile(new), _) => {
+                (FromCell::Profile(new), old) => {
+                    // It may have restarted.
+                    if old.is_none() && new.router.cell == self.me.cell {
+                        let spilled = self.places.lock().spilled();
+                        spilled.into_iter().for_each(|it| link.send(ToCell::Spilled(it.0, it.1)));
+                    }
                     let peers = &mut self.state.lock().peers;
                     new.reaches.iter().for_each(|router| peers.learn(clock::now(), router));
                     profile = Some(new);

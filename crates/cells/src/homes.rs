@@ -58,6 +58,13 @@ impl Cells {
         }
     }
 
+    /// Whether some router of another cell still answers, and takes requests.
+    pub fn reaches(&self, cell: &str) -> bool {
+        let view = self.view.read();
+        let route = view.routes.get(cell).filter(|it| it.is_direct);
+        route.is_some_and(|it| it.links.iter().any(|link| !link.is_silent()))
+    }
+
     /// Sends a request to a router of its cell, or one that will pass it on. The first router says
     /// how many have `failed`. Any other says nothing, and its request takes no further detour.
     pub fn call(&self, request: Forwarded, failed: Option<usize>) -> Option<Call> {

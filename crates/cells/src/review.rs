@@ -34,8 +34,8 @@ pub struct State {
     pub helm: Helm,
     pub profile: Arc<CellProfile>,
     pub pulse: Pulse,
-    /// What each other cell last said itself, and when. It serves while a third passes requests on.
-    last_heard: HashMap<Arc<str>, (Arc<CellProfile>, Course, Time)>,
+    /// What each other cell last said itself. It serves while a third passes requests on.
+    last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
     /// What the log last said of each cell.
     pub logged: HashMap<Arc<str>, CellState>,
     used_at: Option<Time>,
@@ -140,7 +140,7 @@ impl Cells {
         let is_in_use = state.used_at.is_some_and(|at| now - at < IDLE);
         let view = self.view.read();
         let direct = view.routes.iter().filter(|(_, route)| route.is_direct);
-        let passes_to = direct.map(|(cell, _)| cell.clone()).collect();
+        let passes_to = direct.map(|(cell, _)| (cell.clone(), view.courses[cell])).collect();
         state.pulse = Pulse { takes_requests, workers, is_in_use, course: None, queues, passes_to };
 
         // Of two cells, neither can tell which is the one that is cut off.
@@ -231,19 +231,20 @@ impl Cells {
             let Some((best, course)) = best.zip(course) else { continue };
             let route = Route { links: open.map(|it| it.link.clone()).collect(), is_direct: true };
             add(&best.profile, course, best.pulse.queues.clone(), Some(route));
-            state.last_heard.insert(cell.clone(), (best.profile.clone(), course, now));
+            state.last_heard.insert(cell.clone(), best.profile.clone());
         }
         let known = state.peers.0.values().filter_map(|it| Some(&it.router.as_ref()?.cell));
         let known = HashSet::from_iter(known);
         state.last_heard.retain(|cell, _| known.contains(cell));
-        for (cell, (profile, course, heard_at)) in &state.last_heard {
-            let helpers = cells.values().flatten().filter(|it| it.pulse.passes_to.contains(cell));
-            if !cells.contains_key(cell)
+        for (cell, profile) in state.last_heard.iter().filter(|it| !cells.contains_key(it.0)) {
+            let helpers = cells.values().flatten().filter_map(|helper| {
+                let (_, course) = helper.pulse.passes_to.iter().find(|it| it.0 == *cell)?;
+                Some((helper.link.clone(), *course))
+            });
+            let (links, courses): (Vec<_>, Vec<_>) = helpers.unzip();
+            if let Some(course) = helm::latest(courses.into_iter())
                 && misfit(&state.profile.models, &profile.models).is_none()
-                && helpers.clone().next().is_some()
             {
-                let links = helpers.map(|it| it.link.clone()).collect();
-                let course = helm::after(*course, now - *heard_at);
                 add(profile, course, Vec::new(), Some(Route { links, is_direct: false }));
             }
         }

@@ -123,7 +123,7 @@ impl Cells {
                 routers: addresses.cloned().collect(),
                 workers: pulses.map(|it| it.workers).max().unwrap_or(0),
                 weight: site.map_or(0.0, |it| it.weight),
-                fill: site.map_or(0.0, |it| it.fill),
+                fill: site.map_or((condition == CellState::Live).into(), |it| it.fill),
                 problem,
             }
         };

@@ -163,7 +163,14 @@ impl<B: Backend> Journey<B> {
                 ReplyPart::Elsewhere(cell) if std::mem::take(&mut self.may_spill) => {
                     self.go_to(if self.shunned.contains(&cell) { self.cell.clone() } else { cell })
                 }
-                ReplyPart::InDoubt => _ = self.can_move && self.leave(),
+                ReplyPart::InDoubt if !self.can_move => {}
+                // Only one of its routers may be lost, and the cell still has the cache.
+                ReplyPart::InDoubt if self.failures == 0 && self.cells.reaches(&self.cell) => {
+                    self.failures += 1;
+                    self.excuse_compute();
+                    self.ask();
+                }
+                ReplyPart::InDoubt => _ = self.leave(),
                 ReplyPart::Failed | ReplyPart::Elsewhere(_) => Box::pin(self.recover()).await?,
             }
         }

@@ -93,7 +93,7 @@ impl Map {
         self.site(cell).and_then(|it| it.queue(model)).is_some_and(|it| it.seconds > FULL_S)
     }
 
-    /// A cell that would begin cold work much sooner than its `home`.
+    /// A cell that would begin cold work sooner than its `home`.
     pub fn relief(&self, home: &str, model: Option<&str>, key: HomeKey) -> Option<&Arc<str>> {
         let own = Some(self.site(home)?.queue(model)?.seconds).filter(|&it| it > BUSY_S)?;
         let best = |is_near| {

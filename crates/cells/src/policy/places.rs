@@ -47,6 +47,12 @@ impl Places {
         self.newer.insert(key, place);
     }
 
+    /// Those that are elsewhere.
+    pub fn spilled(&self) -> Vec<(HomeKey, Arc<str>)> {
+        let older = self.older.iter().filter(|it| it.1.is_some() && !self.newer.contains_key(it.0));
+        older.chain(&self.newer).filter_map(|(&key, it)| Some((key, it.clone()?.0))).collect()
+    }
+
     /// Where a request is to be answered that has come to its `home`.
     pub fn find(
         &mut self,

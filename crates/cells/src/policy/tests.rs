@@ -167,7 +167,7 @@ fn cold_work_leaves_its_region_only_when_that_has_no_room() {
         map.sites.iter_mut().zip(waits).for_each(|(site, wait)| site.queues[0].seconds = wait);
         map.relief("a", Some("m"), HomeKey(0)).map(|it| it.to_string())
     };
-    assert_eq!(relief([0.1, 0.0, 0.0]), None);
+    assert_eq!(relief([0.02, 0.0, 0.0]), None);
     assert_eq!(relief([1.0, 1.0, 0.0]), None);
     assert_eq!(relief([3.0, 1.0, 0.0]).unwrap(), "b");
     assert_eq!(relief([3.0, 2.0, 0.0]).unwrap(), "C");

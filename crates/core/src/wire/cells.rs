@@ -55,7 +55,7 @@ pub struct Pulse {
     /// One for each model of the profile.
     pub queues: Vec<CellQueue>,
     /// The other cells to which it would pass a request on.
-    pub passes_to: Vec<Arc<str>>,
+    pub passes_to: Vec<(Arc<str>, Course)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
