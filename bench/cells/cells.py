@@ -90,10 +90,10 @@ def rates(options: argparse.Namespace) -> Iterator[Figures]:
                 }
 
 
-def chat_cost(cells: list[Cluster], options: argparse.Namespace, *flags: object) -> Figures:
+def chat_cost(cells: list[Cluster], options: argparse.Namespace, rate: int) -> Figures:
     """Each of these cells' routers is sent the same chats. Gives the first one's cost."""
-    router, rate, seconds = cells[0].routers[0], 50, options.seconds // 3
-    chats = ["--format=chat", "--no-fill", "--seed", options.seed, *flags]
+    router, seconds = cells[0].routers[0], options.seconds // 3
+    chats = ["--format=chat", "--no-fill", "--seed", options.seed]
     chats += ["--rate", rate, "--duration", seconds]
     with ThreadPoolExecutor(len(cells)) as pool:
         list(pool.map(lambda it: load([it], *chats, "--only-step=0"), cells))
@@ -108,7 +108,7 @@ def chat_cost(cells: list[Cluster], options: argparse.Namespace, *flags: object)
     return {"cpu_ms_a_chat": 1000 * spent / rate / seconds, "resident_mb": resident_mb(router)}
 
 
-QUICK_WORKER = ["--speed=10", "--stores=0"]
+QUICK_WORKER = ["--speed=50", "--stores=0"]
 
 
 def forwarding(options: argparse.Namespace) -> Iterator[Figures]:
@@ -117,14 +117,14 @@ def forwarding(options: argparse.Namespace) -> Iterator[Figures]:
         with fleet(cells, 1, *QUICK_WORKER, apart=True) as started:
             if name == "forwarded":
                 started[0].routers[0].call("/cell/drain", {"seconds": 0})
-            yield {"chats": name, **chat_cost(started[:1], options)}
+            yield {"chats": name, **chat_cost(started[:1], options, 800)}
 
 
 def growth(options: argparse.Namespace) -> Iterator[Figures]:
     """A router among two cells and among eight, with the same load for each and no forwarding."""
     for cells in 2, 8:
         with fleet(cells, 1, *QUICK_WORKER, apart=True) as started:
-            yield {"cells": cells, **chat_cost(started, options)}
+            yield {"cells": cells, **chat_cost(started, options, 60)}
 
 
 def turn(router: Node, conversation: int) -> tuple[str | None, float]:

@@ -1,0 +1,85 @@
+# Cells
+
+## The problem
+
+A cluster knew nothing of place. With its nodes dealt to three zones, 67% of jobs and store traffic crossed between them, and moving a million tokens of real
+KV costs about $2 against $0.06 for computing them. Every router also links to every worker, which ends near 10,000. So a fleet is now several clusters,
+and only prompts and answers cross.
+
+## Forwarding
+
+Routers dial each other on the links that nodes already use, which brings the secret, TLS and the wire's rules for free. Each stream has a window of 128 KiB.
+
+- **Only the first router chooses.** The first design had a home forward what it spills. A home now replies with a cell's name. That sends the body twice, but
+  no stream is relayed twice and nothing can loop. A third cell passes a request on only to the cell named in it.
+- **The first router authenticates, and the home does the rest.** It sends the tenant and the key's hash, after any news of the ledger. Charging at the first router would
+  have needed the tokens.
+- **A request that stays at home takes the same path,** so it too can leave a cell whose workers die. That costs 5 to 18% of a chat.
+- **A stream moves by `Last-Event-ID`.** Its closing events repeat the last token's id, so a home sends them in one message with the end. An engine's stream would
+  need its token trail at the first router, which is not built.
+
+A forwarded chat costs 0.70 to 0.80 CPU-ms, against 1.06 to 1.12 for one that is answered: 0.68, where the target is 0.5. I had guessed that not tokenising would be
+enough, but a seen chat is hardly tokenised anyway. The kernel has 48% of the cost, mostly in waking threads, copies have 8%, and finding the key under 10%.
+The roofline is a plain proxy: nginx takes 0.43 of a chat in `docs/benchmarks/router.md`. A link for each thread would spare the wakings, but a router with one thread had the
+same ratio (0.82 against 1.17 ms), so I did not build that. Next to try: writing the body without a copy, and sending only what the home's memo lacks.
+
+## Homes
+
+Weighted rendezvous hashing, of a key that is found in the raw JSON.
+
+| Key | Why not, or why |
+|---|---|
+| The tenant | A huge one fills one cell |
+| The body's first bytes | Cache markers move, and Claude Code's billing line changes at each request. So only text counts |
+| The first prefix that is not hot, from 1 KiB on | Every tenant begins in one cell, and moves cold when it grows |
+| Text to the first user message's end, up to 16,000 tokens | Chosen. On recorded agents it cost 1.6% more compute, offline |
+
+A session header overrides that. It splits a repository between cells, but it is the client's own word, and holds when openings change.
+A plain prompt has no first message, so it moves once, when it passes 64 KiB.
+
+A key with an eighth of a cell's requests is hot, and the first deeper key that is not takes its place. Routers tell each other of hot keys, which stay so for an hour.
+A request that is longer than the last of its key counts an eighth, or one quick conversation would turn hot and wander.
+
+## Spill
+
+A home spills only a key that it has not seen, and that its index says is cold or that is a chat's first turn. It tells its cell's other routers.
+The measure is the work queued for each worker. Each run is one step of 40 s:
+
+| Spill from, and to a queue of at most | 12 workers at 89%: p90, p99 (s), compute | 24 workers at 91%, short of CPU |
+|---|---|---|
+| One cluster | 0.12, 0.72, 1.002 | 2.6, 5.7, 1.014 |
+| 0.25 s, 75% (chosen) | 0.13, 0.82, 1.020 | 0.94, 4.7, 1.032 |
+| 0.05 s, 95% | 0.19, 2.15, 1.034 | 0.54, 2.4, 1.009 |
+| 0.3 s, 97%, with turns' share of the lane added | | 1.6, 5.2, 1.033 |
+| The same, with keys hot from a 32nd | | 2.8, 8.3, 1.076 |
+
+I first took the right column at its word and chose eager spilling. Then the one cluster came in behind the cells, which showed that those runs measured the machine.
+With CPU to spare, eager spilling was worse. These are single runs, so the thresholds deserve a search on a quiet machine.
+
+## Ramps
+
+A cell publishes its own course, so all routers agree. Letting each observer ramp a cell that it had missed was rejected: one router that was cut off would ramp all the others.
+A router that has been out for 10 s forgets its course, and takes its siblings' if they have one. So only a cell that was out as a whole starts again from nothing.
+Filling is a gate on each key and not a weight, since a cell alone in its region would get everything at any weight.
+
+## Limits
+
+| Option | Why not |
+|---|---|
+| One arbiter for the fleet | A distant round trip for each request |
+| Fixed parts | One cell could not use a whole limit, and `open_requests = 1` has no parts |
+| Telling usage after the fact | A burst gets the limit once in each cell |
+
+So a cell may run ahead of what the others have acknowledged by an equal part of what is left. A request beyond that waits for one exchange, in place of a refusal.
+In a partition each side has the whole limit. Reserving the unreachable cells' parts would cut tenants short just when a cell has died.
+
+## The ledger
+
+Only its tenants cross. Merging models too would let one cell's definition turn another's workers away, and their listings grow with the fleet.
+A router that reaches no other cell serves after 2.5 s, since a survivor must be able to restart. The purge that it may lack is still pending.
+
+## Faults
+
+Three cells of two routers, 60 ms apart, took 2,800 paced streams of a limited tenant. Meanwhile one cell's packets were dropped for 15 s, two cells were cut apart, a router
+was paused for 4 s, every router was restarted, and a cell was killed. None was refused, failed or wrong. That run showed that a cell which is reached through a third could not be drained, so the third now passes
+its course on.
