@@ -83,3 +83,6 @@ A router that reaches no other cell serves after 2.5 s, since a survivor must be
 Three cells of two routers, 60 ms apart, took 2,800 paced streams of a limited tenant. Meanwhile one cell's packets were dropped for 15 s, two cells were cut apart, a router
 was paused for 4 s, every router was restarted, and a cell was killed. None was refused, failed or wrong. That run showed that a cell which is reached through a third could not be drained, so the third now passes
 its course on.
+
+A test that grew quicker found another fault. A router that had not yet saved the end of a drain brought the drain back when its whole cell restarted.
+Routers now save the highest edition that they have known, and ignore older drains.

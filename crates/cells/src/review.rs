@@ -50,6 +50,8 @@ pub struct Saved {
     /// By the address that is dialled.
     routers: BTreeMap<Arc<str>, CellRouter>,
     drained: Option<Course>,
+    #[serde(default)]
+    edition: u64,
 }
 
 #[derive(Default)]
@@ -83,6 +85,7 @@ impl State {
             peers.0.entry(address.as_str().into()).or_default().is_given = true;
         }
         let mut helm = Helm::new(Duration::from_secs(args.cell_ramp_s.into()));
+        helm.edition = saved.edition;
         saved.drained.into_iter().for_each(|course| helm.hear(now, course));
         let profile =
             CellProfile { router: me.clone(), models: vec![], reaches: vec![], stores: vec![] }
@@ -266,7 +269,7 @@ impl Cells {
             let routers = peers.filter_map(|(at, it)| Some((at.clone(), it.router.clone()?)));
             let drained = state.helm.course(clock::now()).filter(helm::is_draining);
             let drained = drained.map(|it| helm::after(it, Duration::MAX));
-            Saved { routers: routers.collect(), drained }
+            Saved { routers: routers.collect(), drained, edition: state.helm.edition }
         };
         if current != *saved {
             file.save_in_background(current.clone()).await?;

@@ -31,6 +31,8 @@ pub struct Sight {
 pub struct Helm {
     ramp: Duration,
     course: Option<(Time, Course)>,
+    /// The highest that it has known, even before a restart.
+    pub edition: u64,
     last_in: Option<Time>,
     gathers_until: Time,
     last_whole: Time,
@@ -64,7 +66,7 @@ pub fn is_draining(course: &Course) -> bool {
 impl Helm {
     pub fn new(ramp: Duration) -> Self {
         let (course, last_in, gathers_until, last_whole) = Default::default();
-        Self { ramp, course, last_in, gathers_until, last_whole }
+        Self { ramp, edition: 0, course, last_in, gathers_until, last_whole }
     }
 
     pub fn course(&self, now: Time) -> Option<Course> {
@@ -78,13 +80,14 @@ impl Helm {
 
     /// `others` is the latest course of the cell's other routers.
     pub fn review(&mut self, now: Time, sight: Sight, others: Option<Course>) {
+        let known = self.edition;
         // If only this router was out, the others still have the course.
         if self.last_in.is_some_and(|at| now - at > LONG_ABSENCE) {
             self.course.take_if(|(_, it)| !is_draining(it));
         }
         others
             .into_iter()
-            .filter(|it| sight.is_in || is_draining(it))
+            .filter(|it| if is_draining(it) { it.edition >= known } else { sight.is_in })
             .for_each(|it| self.hear(now, it));
         if !sight.is_in {
             return;
@@ -95,7 +98,9 @@ impl Helm {
             let is_full = !sight.are_others_in_use || is_start && sight.is_warm;
             let rising = Ramp { value: 0.0, target: 1.0, left: self.ramp };
             let fill = if is_full { steady(1.0) } else { rising };
-            Course { edition: is_full.into(), weight: steady(sight.size), fill }
+            // It yields to a course that others still follow, but not to a drain that was undone.
+            let edition = self.edition.saturating_sub(1) + u64::from(is_full);
+            Course { edition, weight: steady(sight.size), fill }
         });
         let (size, planned) = (sight.size, course.weight.target);
         if size >= planned * (1.0 - TOLERANCE) {
@@ -108,7 +113,7 @@ impl Helm {
             course.weight = Ramp { target: size, left, ..course.weight };
             course.edition += 1;
         }
-        self.course = Some((now, course));
+        (self.course, self.edition) = (Some((now, course)), self.edition.max(course.edition));
     }
 
     /// An operator's order to fill to `target`. The date makes it overrule courses not yet heard of.
@@ -116,7 +121,8 @@ impl Helm {
         let unset = Course { edition: 0, weight: steady(1.0), fill: steady(0.0) };
         let old = self.course(now).unwrap_or(unset);
         let left = time.unwrap_or(self.ramp.mul_f32((target - old.fill.value).abs()));
-        let edition = (old.edition + 1).max(unix_time.as_millis() as u64);
+        let edition = (old.edition.max(self.edition) + 2).max(unix_time.as_millis() as u64);
+        self.edition = edition;
         let fill = Ramp { target, left, ..old.fill };
         self.course = Some((now, Course { edition, fill, ..old }));
     }

@@ -228,6 +228,18 @@ fn a_weight_follows_only_lasting_changes_and_a_drain_outlasts_an_absence() {
     assert_eq!(sail(&mut helm, 500..600, warm)[1], 0.0);
 }
 
+#[test]
+fn a_router_that_missed_a_fill_does_not_drain_its_restarted_cell() {
+    let [mut stale, mut told, mut restarted] = [(); 3].map(|()| Helm::new(Duration::ZERO));
+    stale.steer(at(0), Duration::from_secs(9), 0.0, None);
+    told.review(at(0), IN_USE, stale.course(at(0)));
+    told.steer(at(0), Duration::from_secs(9), 1.0, None);
+    restarted.edition = told.edition;
+    restarted.review(at(1), IN_USE, stale.course(at(1)));
+    stale.review(at(1), IN_USE, restarted.course(at(1)));
+    assert_eq!([restarted, stale].map(|it| it.course(at(1)).unwrap().fill.target), [1.0; 2]);
+}
+
 /// Cells spend whatever their leases cover, while counts cross links that stall at random.
 #[test]
 fn leases_never_add_up_to_more_than_a_limit_and_leave_little_unused() {
