@@ -200,7 +200,11 @@ def test_a_request_keeps_its_cell_when_one_of_that_cells_routers_freezes(world, 
     def home(prompt):
         return cell_of(answered(world["a"], prompt))
 
-    before = list(map(home, prompts))
-    assert all(world.cells["b"].logged(it) for it in world.cells["b"].of("router"))
+    def homes_once_both_answer():
+        homes, cell = list(map(home, prompts)), world.cells["b"]
+        return all(map(cell.logged, cell.of("router"))) and homes
+
+    # A cell is live as soon as one of its routers is.
+    before = eventually(homes_once_both_answer, "both routers to get requests")
     with world["b"].paused():
         assert list(pool.map(home, prompts)) == before
