@@ -28,6 +28,15 @@ These are simulated, on seeds 1 to 3, on which the constants were chosen. The co
 | The line also keeps some requests for chance: six, not three | 27 of 38 runs held | 29. Five were kept |
 | A minor part | Five floods of turns: 0.12% of the quiet tenant's refused | None on three seeds |
 
+## After a router's pause
+
+Through bridges, one quick fault check answered 93% after the pause, against a limit of 95%. The backlog drained unevenly, and two seconds of it passed for growth.
+Two changes followed: an overload needs all that waits to be near its peak of 6 s, and chance was weighed by cost. The next run answered 100%.
+But the second change found a mild overload later, so that refusals took 1.25 s at p90 where they had taken 0.8. It was taken out again, and the first alone has had no whole run.
+
+With both, 58 of 71 cases held on seed 11, against 43 before this work. Seven of the misses are beside fifty floods, where the quiet tenant asks for four times its share.
+On real processes at 150% from one tenant, no later turn was refused, their p90 was 0.04 s, the median refusal took 0.3 s, and none came afterwards.
+
 ## The network needs another order
 
 Seconds to recover on links of 1.5 times, on seeds 1 to 5. The limit is 3.

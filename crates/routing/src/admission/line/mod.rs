@@ -342,23 +342,25 @@ impl Line {
         }
         order.sort_unstable_by_key(|(_, it)| it.place);
         self.order = order.iter().map(|(_, it)| it.place).collect();
-        let mut lines = [(Duration::ZERO, 0.0, 0, 0.0); 2];
+        let mut lines = [(Duration::ZERO, 0.0, 0); 2];
         for (_, waiter) in order {
-            let (longest, work, count, squares) = &mut lines[usize::from(waiter.ask.is_patient)];
-            *squares += waiter.ask.cost.powi(2);
+            let (longest, work, count) = &mut lines[usize::from(waiter.ask.is_patient)];
             (waiter.ahead, *count) = (*work, *count + 1);
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
         self.waiters = waiters;
-        for (pressure, (longest, work, count, squares)) in self.pressures.iter_mut().zip(lines) {
+        for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
             let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
             pressure.chance = CHANCE * work / count.max(1) as f32;
-            // A few long prompts among many short ones make a line grow by chance too.
-            let chance = CHANCE * squares / work.max(f32::EPSILON);
-            let per_s = self.served.share(now) + chance;
-            pressure.overload.observe(now, longest, work, per_s, self.beyond);
+            pressure.overload.observe(
+                now,
+                longest,
+                work,
+                self.served.share(now) + pressure.chance,
+                self.beyond,
+            );
         }
     }
 }
