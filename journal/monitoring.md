@@ -131,6 +131,9 @@ The first two flatter it: at the peak, routers ran out of CPU and refused much o
 The third showed that the figure read high. Work under way was counted once in the queue and again when done, and slow workers have more of it.
 A queue now counts only as far as the idle time could not clear it.
 
+Two more runs had a script apply that rule to the workers' figures in `/status`. With phases of 80 s, the backlog of the overload sent the autoscaler to 44 workers, and the phases ended at 11, 36 and 9.
+It now waits for four readings after an overload. At `--speed 0.5` it then ended at 9, 32 and 10, for 9.1, 28.1 and 9.1, with one turn.
+
 ### New workers
 
 Requests follow their blocks, so the guess was that new workers would always be slow to get any. That depends on the traffic. Three workers joined nine at 70%, in one run each.
