@@ -3,10 +3,12 @@
 import argparse
 import json
 import random
+import re
 import shlex
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -71,6 +73,14 @@ def timed_step(load: list[str], roles: Roles, args: argparse.Namespace) -> dict[
     }
 
 
+def refusals(fleet: cluster.Cluster) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    metrics = "".join(router.call("/metrics").text for router in fleet.routers)
+    for cause, count in re.findall(r'quillpath_refusals_total\{cause="(\w+)"} (\d+)', metrics):
+        counts[cause] += int(count)
+    return counts
+
+
 def measure(fleet: cluster.Cluster, args: argparse.Namespace) -> dict[str, dict[str, Any]]:
     roles: Roles = {}
     for node in fleet.nodes:
@@ -85,7 +95,9 @@ def measure(fleet: cluster.Cluster, args: argparse.Namespace) -> dict[str, dict[
     report = json.loads(subprocess.check_output([*load, "--only-step=0"]))
     phases["warm-up"] = meter.read() | {"fast_tiers": report["fast_tiers"]}
     for number, rate in enumerate(args.rate, 1):
-        phases[f"{rate}/s"] = timed_step([*load, f"--only-step={number}"], roles, args)
+        before = refusals(fleet)
+        step = timed_step([*load, f"--only-step={number}"], roles, args)
+        phases[f"{rate}/s"] = step | {"causes": refusals(fleet) - before}
     return phases
 
 

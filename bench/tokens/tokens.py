@@ -6,7 +6,9 @@ import os
 import resource
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from itertools import cycle
 from statistics import median
 
 import peers
@@ -26,6 +28,12 @@ class Case:
     tokens: int = 200
     # The client sends as many chats as the router takes.
     is_full: bool = False
+    # It fills each connection before it opens another.
+    is_packed: bool = False
+    # It then sends so many times that, whatever the router does.
+    overload: float = 0
+    # Each core has a router, a client and workers of its own.
+    is_apart: bool = False
 
 
 CASES = {
@@ -45,7 +53,13 @@ CASES = {
     "smg": Case("smg", http2=False),
     "full": Case(workers=240, is_full=True),
 }
+USUAL_CASES = list(CASES)
 CASES["full-http1"] = replace(CASES["full"], http2=False)
+CASES["full-links"] = replace(CASES["full"], workers=2400)
+CASES["full-packed"] = replace(CASES["full"], is_packed=True)
+CASES["full-apart"] = replace(CASES["full"], is_apart=True)
+CASES["twice"] = replace(CASES["full"], overload=2)
+CASES["twice-http1"] = replace(CASES["twice"], http2=False)
 FAILURES = ("refused", "broken", "wrong")
 COLUMNS = {
     "chats_per_s": "Chats/s",
@@ -63,8 +77,23 @@ COLUMNS = {
 }
 
 
+def run_apart(program: str, cores: int, args: argparse.Namespace) -> dict[str, float]:
+    def run_one(pair: tuple[int, int]) -> dict[str, float]:
+        argv = ["taskset", "--cpu-list", ",".join(map(str, pair)), sys.executable, sys.argv[0]]
+        argv += ["--quick", "--only=full", "--cores=1", f"--seconds={args.seconds}"]
+        lines = subprocess.check_output(argv, env={**os.environ, "QUILLPATH_BIN": program})
+        return dict(json.loads(lines.splitlines()[-1])["full on 1"])
+
+    with ThreadPoolExecutor(cores) as pool:
+        rows = list(pool.map(run_one, zip(CORES[:cores], cycle(CORES[cores:]))))
+    totals = ("chats_per_s", "router_cores", "other_cores", *FAILURES)
+    return {it: sum(row[it] for row in rows) / (1 if it in totals else cores) for it in COLUMNS}
+
+
 def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[str, float]:
     program, *flags = command.split()
+    if case.is_apart:
+        return run_apart(program, cores, args)
     with Stage(cores) as stage:
         if case.behind in ("bridges", "smg"):
             stage.start_engines()
@@ -86,10 +115,15 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
         ]
         settle, load = ANSWER_SECONDS + 0.5, [f"--rate={args.rate * cores}"]
         if case.is_full:
-            threads = min(cores, len(stage.others) * 2 // 3)
+            threads = max(1, min(cores, len(stage.others) * 2 // 3))
             load = [f"--rate={args.full_rate * cores}", f"--most-waiting={64 * cores}"]
+            client.append(f"--spread={1 if case.is_packed or not case.http2 else 3 * cores}")
             settle, load = 2 * ANSWER_SECONDS, [*load, f"--threads={threads}"]
         seen = stage.measure(settle, args.seconds, *client, *load, f"--tokens={case.tokens}")
+        if case.overload:
+            rate = case.overload * seen["tokens"] / case.tokens / seen["seconds"]["wall"]
+            load = [f"--rate={rate}", f"--threads={threads}", f"--tokens={case.tokens}"]
+            seen = stage.measure(settle, args.seconds, *client, *load)
     chats, used, endings = max(1, seen["tokens"]) / case.tokens, seen["seconds"], seen["endings"]
     wall = used.pop("wall")
     return {
@@ -115,7 +149,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/run tokens", description=__doc__)
     add = parser.add_argument
     add("--quick", action="store_true", help="one round")
-    add("--only", nargs="+", choices=CASES, default=[it for it in CASES if it != "full-http1"])
+    add("--only", nargs="+", choices=CASES, default=USUAL_CASES)
     add("--beside", nargs="+", default=[], metavar="NAME=COMMAND", help="other builds, with flags")
     add("--cores", nargs="+", type=int, default=[min(4, len(CORES) // 2)], help="the router's")
     add("--rate", type=float, default=100, help="chats a second for each of those")

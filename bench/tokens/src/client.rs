@@ -38,6 +38,9 @@ pub struct Args {
     /// Use HTTP/2, with up to so many streams on a connection
     #[arg(long)]
     http2: Option<usize>,
+    /// Spread the chats over at least so many connections that have room, as a balancer would
+    #[arg(long, default_value_t = 1)]
+    spread: usize,
     /// Use TLS, and trust this certificate
     #[arg(long)]
     certificate: Option<PathBuf>,
@@ -151,9 +154,8 @@ impl Client<'_> {
         Ok(Connection { socket, is_plain: self.tls.is_none(), protocol, input: Vec::new(), out })
     }
 
-    /// Like a gateway, it opens a connection only when the others are full.
     fn drive(&self, tally: &Mutex<Tally>) -> Result<()> {
-        let Args { rate, most_waiting, http2, threads, .. } = *self.args;
+        let Args { rate, most_waiting, http2, threads, spread, .. } = *self.args;
         let (mut poller, mut buffer) = (Poller::new()?, vec![0; 1 << 18]);
         // Each free place for a stream names its connection.
         let (mut connections, mut free) = (Vec::<Option<Connection>>::new(), VecDeque::new());
@@ -173,11 +175,12 @@ impl Client<'_> {
             let now = Instant::now();
             while due <= now {
                 if most_waiting.is_none_or(|most| tally.waiting < most.div_ceil(threads)) {
-                    if free.is_empty() {
+                    while free.len() <= (spread.div_ceil(threads) - 1) * http2.unwrap_or(1) {
                         free.extend(std::iter::repeat_n(connections.len(), http2.unwrap_or(1)));
                         connections.push(None);
                     }
-                    let key = free.pop_front().expect("one has been added");
+                    let place = if spread > 1 { fastrand::usize(..free.len()) } else { 0 };
+                    let key = free.swap_remove_front(place).expect("one has been added");
                     let it = match &mut connections[key] {
                         Some(open) => open,
                         closed => closed.insert(self.connect(&poller, key)?),

@@ -1,5 +1,6 @@
 //! One node's two links, from its hello to their end.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,8 @@ use super::indexer::{Input, Queue};
 use super::members::Node;
 use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
-use quillpath_node::link::{Network, Peer, Receiver, STALL_LIMIT, Sender, Urgency};
+use quillpath_node::ledger::unix_time;
+use quillpath_node::link::{Network, Peer, Receiver, STALL_LIMIT, Sender, Urgency, at_once};
 
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
 /// behind all of its writes.
@@ -45,7 +47,6 @@ pub struct Reception {
     groups: Groups,
     job_runtime: Handle,
     stream_runtime: Handle,
-    opened: Instant,
 }
 
 impl Reception {
@@ -64,7 +65,6 @@ impl Reception {
             groups: Groups::default(),
             job_runtime: Handle::current(),
             stream_runtime,
-            opened: Instant::now(),
         }))
     }
 
@@ -230,7 +230,7 @@ impl Reception {
                 let courier = watcher.map(|_| &*self.courier);
                 let session = Session { directory, queue, courier, slot, parts };
                 let is_proxied = receiver.peer().is_proxied;
-                session.serve(&sender, receiver, self.opened).await;
+                session.serve(&sender, receiver, last_probe(&name)).await;
 
                 directory.leases.link_closed(slot);
                 directory.followed.leave(slot);
@@ -320,6 +320,17 @@ async fn admit(
     }
 }
 
+/// The latest time at which a node was due a probe. Routers whose clocks agree probe it together, so
+/// that it wakes once for all.
+fn last_probe(name: &str) -> Instant {
+    let mut group = BuildHasherDefault::<DefaultHasher>::new().hash_one(name) as u32 % PROBE_PHASES;
+    if std::env::var_os("TRIAL_APART").is_some() {
+        group = fastrand::u32(..PROBE_PHASES);
+    }
+    let shifted = unix_time() + PROBE_INTERVAL * group / PROBE_PHASES;
+    Instant::now() - Duration::from_nanos_u128(shifted.as_nanos() % PROBE_INTERVAL.as_nanos())
+}
+
 struct Session<'a> {
     directory: &'a Directory,
     queue: &'a Queue,
@@ -334,11 +345,10 @@ impl Session<'_> {
         &self,
         sender: &Sender<FromRouter>,
         mut receiver: Receiver<ToRouter>,
-        epoch: Instant,
+        first_probe: Instant,
     ) {
         let (members, slot) = (&self.directory.members, self.slot);
-        let phase = epoch + PROBE_INTERVAL * (slot.0 % PROBE_PHASES) / PROBE_PHASES;
-        let mut probes = interval_at(phase, PROBE_INTERVAL);
+        let mut probes = interval_at(first_probe, PROBE_INTERVAL);
         probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut prober = Prober::default();
         loop {
@@ -350,7 +360,7 @@ impl Session<'_> {
                         Turn::Unlist => members.lock().set_answering(slot, false),
                         Turn::Probe => {}
                     }
-                    let _ = sender.send(&FromRouter::Probe(clock::now()));
+                    let _ = at_once(|| sender.send(&FromRouter::Probe(clock::now())));
                     continue;
                 }
                 message = receiver.recv() => message,

@@ -25,9 +25,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// How long a closed-loop request may go on being refused.
 const LONGEST_REFUSAL: Duration = Duration::from_secs(120);
 const CLOSED_LOOP_FAILURES: usize = 3;
-/// What takes about a quarter of a thread: in a second of a step, either of the first two.
+/// What takes about a third of a thread: in a second of a step, either of the first two.
 const REQUESTS_A_THREAD: f64 = 1_500.0;
-const TOKENS_A_THREAD: f64 = 40_000.0;
+const TOKENS_A_THREAD: f64 = 70_000.0;
 const CLOSED_LOOPS_A_THREAD: usize = 256;
 const MOST_CAUSES: usize = 20;
 /// How long a step's last answers are waited for without a word.

@@ -58,15 +58,28 @@ pub fn without_huge_pages(main: impl Future<Output = anyhow::Result<()>>) -> any
     block_on(&mut Builder::new_multi_thread(), main)
 }
 
-/// A router has no huge pages either. The allocator gives freed memory back only after seconds,
-/// and only while it is in use, so a router would keep what its last burst took.
-pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    std::thread::Builder::new().name("allocator".into()).spawn(|| {
-        loop {
-            std::thread::sleep(Duration::from_secs(1));
+/// Thousands of streams spend a quarter of their time on finding small pages, so a router that has them
+/// takes huge ones. Any other does not, and has the allocator give freed memory back. By itself that
+/// happens only while it is in use, so a router would keep what its last burst took.
+fn tend_memory() {
+    const LOOKS_A_SECOND: u32 = 4;
+    const MANY_BATCHES_A_SECOND: usize = 8_000;
+    for look in (0..LOOKS_A_SECOND).cycle() {
+        std::thread::sleep(Duration::from_secs(1) / LOOKS_A_SECOND);
+        // The API sets this while requests hold over half of their memory.
+        let is_scarce = mimalloc::option_get(mimalloc::sys::mi_option_purge_delay) == 0;
+        let batches = quillpath_node::cores::take_batches() * LOOKS_A_SECOND as usize;
+        let is_crowded = batches >= MANY_BATCHES_A_SECOND && !is_scarce;
+        let is_crowded = is_crowded && !quillpath_node::trial::on(b'h');
+        allow_huge_pages(is_crowded);
+        if look == 0 && !is_crowded {
             mimalloc::collect(true);
         }
-    })?;
+    }
+}
+
+pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    std::thread::Builder::new().name("allocator".into()).spawn(tend_memory)?;
     thread_local!(static TIDIED: Cell<Instant> = Cell::new(Instant::now()));
     // Only a thread itself can give up its empty pages.
     let tidy = || {
@@ -76,7 +89,8 @@ pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resu
         }
     };
     block_on(Builder::new_multi_thread().on_thread_park(tidy), async {
-        quillpath_node::cores::start(tidy).context("cannot start the threads for clients")?;
+        quillpath_node::cores::start(crate::allocator::keep_freed_blocks, tidy)
+            .context("cannot start the threads for clients")?;
         main.await
     })
 }

@@ -13,7 +13,7 @@ use quillpath_stand_in::{Caller, News, Output, StandIn, Worker};
 use tokio::sync::Notify;
 
 use quillpath_node::clock::{self, Alarm};
-use quillpath_node::link::{Dialler, Listener, Network, Receiver, Sender};
+use quillpath_node::link::{self, Dialler, Listener, Network, Receiver, Sender};
 
 /// The most links that a worker keeps to peers, and the most from them. Past that the idlest is
 /// closed, so connections grow with the fleet's size and not with its square.
@@ -153,7 +153,7 @@ impl Host {
 
     async fn drive(self: Arc<Self>, mut alarm: Alarm, on_news: impl Fn(News)) {
         loop {
-            let (due, news) = self.step();
+            let (due, news) = link::at_once(|| self.step());
             on_news(news);
             match due {
                 // Sockets get their turn between slices, even when the lane is behind.

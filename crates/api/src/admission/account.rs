@@ -42,7 +42,7 @@ pub struct Account {
 pub struct Reservation {
     pub account: Arc<Account>,
     memory: Room,
-    _connection: Claim,
+    pub claim: Claim,
 }
 
 impl Accounts {
@@ -83,9 +83,9 @@ impl Accounts {
     ) -> Result<Reservation, ApiError> {
         let account = self.of(tenant);
         let claim = connection.claim_seat(tenant, &account.connections);
-        let _connection = claim.ok_or(RefusalKind::Connections)?;
+        let claim = claim.ok_or(RefusalKind::Connections)?;
         let memory = account.memory.take(REQUEST_BYTES)?;
-        Ok(Reservation { account, memory, _connection })
+        Ok(Reservation { account, memory, claim })
     }
 }
 

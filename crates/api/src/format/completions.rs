@@ -169,6 +169,10 @@ impl Format for Completions {
         out.put(&error.event(Dialect::OpenAi));
     }
 
+    fn stencil(&self) -> &str {
+        &self.opening
+    }
+
     fn keeps_call_ids(&self) -> bool {
         true
     }

@@ -3,6 +3,7 @@
 use std::mem::take;
 
 use bytes::Bytes;
+use quillpath_node::cores::footprint;
 use serde::Serialize;
 
 #[derive(Default)]
@@ -74,6 +75,7 @@ impl Sink {
     }
 
     pub fn take(&mut self) -> Bytes {
+        footprint::note(self.id.as_str());
         take(&mut self.bytes).into()
     }
 

@@ -4,6 +4,7 @@
 //! stream's memory stays in one core's cache, and tasks run in the order in which they became ready.
 //! A process that has not [started](start) these runs everything on its one runtime.
 
+pub mod footprint;
 mod rounds;
 
 use std::cell::Cell;
@@ -39,15 +40,22 @@ struct Core {
 }
 
 /// Starts as many as the current runtime has threads. They last as long as the process, and each
-/// calls `on_idle` when it runs out of work.
-pub fn start(on_idle: fn()) -> io::Result<()> {
+/// calls `on_start` first, and `on_idle` when it runs out of work.
+pub fn start(on_start: fn(), on_idle: fn()) -> io::Result<()> {
     let start = |_| {
+        let on_idle = move || {
+            on_idle();
+            if crate::trial::on(b'n') {
+                std::thread::sleep(Duration::from_micros(700));
+            }
+        };
         let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build()?;
         let (rounds, connections) = Default::default();
         let core = Core { runtime: runtime.handle().clone(), rounds, connections };
         let core = &*Box::leak(Box::new(core));
         runtime.spawn(core.rounds.run());
         std::thread::Builder::new().name("clients".into()).spawn(move || {
+            on_start();
             HERE.set(Some(core));
             runtime.block_on(std::future::pending::<()>())
         })?;
@@ -76,6 +84,11 @@ pub(crate) fn mean_lateness() -> Duration {
     rounds().inspect(|it| it.keep_measuring());
     let sum: Duration = all().iter().map(|it| it.rounds.lateness()).sum();
     sum.checked_div(all().len() as u32).unwrap_or_default()
+}
+
+/// How many batches of tokens have been handed to streams since the last call.
+pub fn take_batches() -> usize {
+    all().iter().map(|it| it.rounds.woken.swap(0, Relaxed)).sum()
 }
 
 /// Each one's runtime in turn.

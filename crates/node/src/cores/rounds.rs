@@ -5,7 +5,7 @@
 //! another, and an HTTP/2 connection, which queues behind its own, writes once for all of them.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -14,12 +14,16 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
+use super::footprint;
 use crate::lateness::BUSY;
 
 const PAUSE: Duration = Duration::from_millis(4);
 /// A round lets other work pass after about so many streams, so that a first token need not wait for
 /// the rest. Once the next round is due, it lets nothing pass.
 const SLICE: usize = 8;
+/// A task's first bytes are fetched from memory while so many others are woken.
+const AHEAD: usize = 2;
+const TASK_BYTES: usize = 768;
 /// The runtime's timers are late by up to this much on an idle thread.
 const TIMER_GRAIN: Duration = Duration::from_micros(2100);
 /// Each round has this part in the lateness, and counts as no later than this. One pause of the whole
@@ -32,6 +36,8 @@ pub struct Rounds {
     waiting: Mutex<Waiting>,
     wanted: Notify,
     lateness_us: AtomicU32,
+    /// Since this was last taken.
+    pub(super) woken: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -106,6 +112,7 @@ impl Rounds {
                     waiting.is_running = is_running;
                 }
                 due = now + PAUSE;
+                self.woken.fetch_add(round.len(), Relaxed);
                 wake_in_slices(&mut round, due).await;
             }
         }
@@ -122,7 +129,11 @@ impl Rounds {
 async fn wake_in_slices(round: &mut Vec<Woken>, due: Instant) {
     round.sort_by_key(|it| it.connection);
     let (mut in_slice, mut last) = (0, 0);
-    for Woken { connection, waker } in round.drain(..) {
+    let fetch = |it: &Woken| footprint::fetch((it.waker.data().addr(), TASK_BYTES));
+    let mut round = round.drain(..);
+    let ahead = if crate::trial::on(b'f') { usize::MAX } else { AHEAD };
+    while let Some(Woken { connection, waker }) = round.next() {
+        round.as_slice().get(ahead).into_iter().for_each(fetch);
         if in_slice >= SLICE && (connection == 0 || connection != last) {
             in_slice = 0;
             if Instant::now() < due {

@@ -249,6 +249,13 @@ impl Connection {
     }
 }
 
+impl Claim {
+    /// Whether its connection has more requests in flight than curl or Python's clients put on one.
+    pub fn is_a_gateways(&self) -> bool {
+        self.0.state.lock().claims > 100
+    }
+}
+
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();

@@ -21,6 +21,7 @@ static PLACES: Semaphore = Semaphore::const_new(1024);
 /// A request's body, whose rest is read and discarded if it is dropped early.
 #[derive(Default)]
 pub struct Lingering {
+    /// `None` once it is unwanted.
     body: Option<Incoming>,
     is_http2: bool,
 }
@@ -28,6 +29,11 @@ pub struct Lingering {
 impl Lingering {
     pub fn new(body: Incoming, version: Version) -> Self {
         Self { body: Some(body), is_http2: version == Version::HTTP_2 }
+    }
+
+    /// Has the stream reset after its response, so that the client sends no more (RFC 9113, section 8.1).
+    pub fn decline(&mut self) {
+        self.body = None;
     }
 }
 

@@ -3,6 +3,7 @@
 mod connections;
 mod departure;
 mod drain;
+mod express;
 mod frames;
 mod linger;
 mod origin;
@@ -23,11 +24,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::{Body, Incoming};
 use hyper::header::EXPECT;
 use hyper::server::conn::{http1, http2};
-use hyper::service::service_fn;
+use hyper::service::{Service, service_fn};
 use hyper::{Request, Response, Version};
 use hyper_util::rt::TokioIo;
 use socket2::SockRef;
@@ -52,6 +53,7 @@ pub use self::streams::Claimed;
 use self::connections::Connections;
 use self::departure::{Probes, Probing};
 use self::drain::{Peer, until};
+use self::express::{Express, Line, Shared};
 use self::frames::{Paced, Traffic};
 use self::socket::{Ending, Socket};
 use self::streams::{Places, StreamTasks, Watched};
@@ -352,7 +354,16 @@ impl<H: Handler> Server<H> {
                 None => socket.write_all(&traffic.goaway()).await.is_ok(),
             }
         } else {
-            let socket = Probing::new(&mut socket, probes.clone(), ending.half_closed());
+            let (express, line) = (Express::new(), Line::new(&mut socket));
+            express.run(&line, async {
+            // Probes must see every write.
+            let barred = express.clone();
+            let half_closed = ending.half_closed().map(move |()| barred.bar()).boxed();
+            let socket = Probing::new(Shared(&line, &express), probes.clone(), half_closed);
+            let service = service_fn(|request: Request<Incoming>| {
+                let (express, has_chunks) = (express.clone(), request.version() == Version::HTTP_11);
+                service.call(request).map_ok(move |response| express.take(response, has_chunks))
+            });
             let mut protocol = pin!(
                 http1::Builder::new()
                     .half_close(true)
@@ -377,6 +388,7 @@ impl<H: Handler> Server<H> {
                 may_linger = self.drive(step, draining.cancelled(), pending(), connection) => may_linger,
                 () = departed => false,
             }
+}).await
         };
         // The end of an answer may still be with the kernel. An HTTP/2 client goes on writing as it
         // reads, which would reset a closed connection and lose that end.

@@ -19,15 +19,19 @@ use quillpath_core::{TenantTag, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
 use tracing::{debug, warn};
 
-use super::Urgency;
 use super::backoff::Limit;
-use super::handshake::{Peer, Proved, Stream};
+use super::handshake::{Peer, Proved};
 use super::line::{Encode, Leaving, Line, Place, Progress, Waiting};
+use super::{Urgency, direct};
 use crate::clock;
 
 /// A message that is sent in turn waits in the line if it would take the backlog past this.
@@ -45,12 +49,17 @@ const LONG_BYTES: usize = 8 << 10;
 #[error("the link is closed")]
 pub struct Closed;
 
+type Secure = Box<TlsStream<TcpStream>>;
+type Outlet = (Either<OwnedWriteHalf, WriteHalf<Secure>>, Limit);
+
 #[derive(Default)]
-struct Outbox {
+pub(super) struct Outbox {
+    /// A writer without TLS leaves this here while it has nothing to do. Dropping it ends the stream.
+    pub idle: Option<Outlet>,
     /// Messages that leave before `queued`, each with the bytes that were queued before it.
-    deferred: VecDeque<(Vec<u8>, Encode)>,
+    pub deferred: VecDeque<(Vec<u8>, Encode)>,
     deferred_bytes: usize,
-    queued: Vec<u8>,
+    pub queued: Vec<u8>,
     line: Line,
     /// When a part of the line last left.
     line_moved: Time,
@@ -80,12 +89,12 @@ impl Outbox {
 }
 
 #[derive(Default)]
-struct Shared {
-    outbox: Mutex<Outbox>,
-    writer: AtomicWaker,
+pub(super) struct Shared {
+    pub outbox: Mutex<Outbox>,
+    pub writer: AtomicWaker,
     reader: AtomicWaker,
     /// The outbox has emptied, a receipt has come, or the link has closed.
-    drained: Notify,
+    pub drained: Notify,
     was_hung_up: AtomicBool,
 }
 
@@ -131,7 +140,17 @@ pub fn open<Out, In>(
     Proved { stream, urgency, runtime, peer }: Proved,
 ) -> (Sender<Out>, Receiver<In>) {
     let limit = Limit::of(&stream);
-    let (read, mut write) = tokio::io::split(stream);
+    let (read, write) = match stream {
+        Either::Left(tcp) => {
+            let (read, write) = tcp.into_split();
+            (Either::Left(read), Either::Left(write))
+        }
+        Either::Right(tls) => {
+            let (read, write) = tokio::io::split(tls);
+            (Either::Right(read), Either::Right(write))
+        }
+    };
+    let mut outlet = Some((write, limit));
     let shared = Arc::new(Shared::default());
     let writer = shared.clone();
     runtime.spawn(async move {
@@ -139,36 +158,43 @@ pub fn open<Out, In>(
             biased;
             () = writer.wait(|outbox| outbox.closed.then_some(())) => {}
             // After a reset the other end's last words may still wait to be read.
-            Err(error) = write_until_finished(&writer, &mut write, limit) => {
-                writer.close(error.kind() != io::ErrorKind::TimedOut);
+            Err(error) = write_until_finished(&writer, &mut outlet) => {
+                if outlet.is_some() {
+                    writer.close(error.kind() != io::ErrorKind::TimedOut);
+                }
             }
         }
         // The other end must learn of the close even while someone here still holds the receiver.
-        let _ = timeout(STALL_LIMIT, write.shutdown()).await;
+        if let Some((write, _)) = &mut outlet {
+            let _ = timeout(STALL_LIMIT, write.shutdown()).await;
+        }
     });
     let sender = Sender { handle: Arc::new(Handle(shared.clone(), peer)), messages: PhantomData };
     let (frames, buffer, consumed, messages) = Default::default();
     (sender, Receiver { shared, runtime, urgency, peer, read, frames, buffer, consumed, messages })
 }
 
-async fn write_until_finished(
-    shared: &Shared,
-    write: &mut WriteHalf<Stream>,
-    mut limit: Limit,
-) -> io::Result<()> {
+async fn write_until_finished(shared: &Shared, outlet: &mut Option<Outlet>) -> io::Result<()> {
     let mut leaving: Option<Leaving> = None;
-    loop {
+    let write = loop {
         let next = shared.wait(|outbox| {
+            if outbox.idle.is_some() {
+                *outlet = outbox.idle.take();
+            }
             let (bytes, deferred) = outbox.take_next();
             outbox.writing = bytes.len();
             if deferred.is_some() {
                 return Some((bytes, deferred, false, Default::default()));
             }
             let has_line = leaving.is_some() || !outbox.line.is_empty();
-            (outbox.writing > 0 || has_line || outbox.finished)
-                .then(|| (bytes, None, has_line, outbox.line.call(leaving.is_none())))
+            if outbox.writing > 0 || has_line || outbox.finished {
+                return Some((bytes, None, has_line, outbox.line.call(leaving.is_none())));
+            }
+            outbox.idle = outlet.take_if(|it| matches!(it.0, Either::Left(_)) && !outbox.closed);
+            None
         });
         let (mut bytes, deferred, has_line, (light, heavy)) = next.await;
+        let (write, limit) = outlet.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         let unfit = |error| {
             warn!("closing a link: {error}");
             io::ErrorKind::InvalidData
@@ -178,7 +204,7 @@ async fn write_until_finished(
             // A fast link never makes the writer wait, and other links share its thread.
             tokio::task::yield_now().await;
         } else if bytes.is_empty() && !has_line {
-            break;
+            break write;
         }
         for Waiting { encode, .. } in light {
             encode(&mut bytes).map_err(unfit)?;
@@ -195,7 +221,7 @@ async fn write_until_finished(
         timeout(STALL_LIMIT, write.flush()).await??;
         shared.outbox.lock().writing = 0;
         shared.drained.notify_waiters();
-    }
+    };
     // Closing with unread input would reset the connection and lose our last bytes, so the other
     // end gets time to close first.
     timeout(STALL_LIMIT, write.shutdown()).await??;
@@ -370,12 +396,15 @@ impl<T> Sender<T> {
         if outbox.closed {
             return Err(Closed);
         }
+        let (is_idle, is_first) = (outbox.idle.is_some(), outbox.queued.is_empty());
         let appended = append(&mut outbox.queued);
         let backlog = outbox.backlog();
         drop(outbox);
         match appended {
             Ok(()) if backlog <= MAX_BACKLOG_BYTES => {
-                shared.writer.wake();
+                if !(is_idle && direct::takes_over(shared, is_first)) {
+                    shared.writer.wake();
+                }
                 return Ok(());
             }
             Ok(()) => warn!("closing a link that is over {MAX_BACKLOG_BYTES} bytes behind"),
@@ -422,7 +451,7 @@ pub struct Receiver<T> {
     runtime: runtime::Handle,
     urgency: Urgency,
     peer: Peer,
-    read: ReadHalf<Stream>,
+    read: Either<OwnedReadHalf, ReadHalf<Secure>>,
     frames: frame::Reader,
     buffer: Vec<u8>,
     consumed: usize,

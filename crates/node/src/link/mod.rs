@@ -4,6 +4,7 @@ mod backoff;
 mod bulk;
 mod channel;
 mod dialler;
+mod direct;
 mod handshake;
 mod keys;
 mod line;
@@ -31,6 +32,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+pub use self::direct::at_once;
 pub use quillpath_core::wire::Urgency;
 
 pub use self::backoff::resending_time;

@@ -355,3 +355,24 @@ async fn a_slow_connection_leaves_the_handshake_its_own_time() {
     });
     network.dial::<Bytes, Bytes>(&address).await.unwrap();
 }
+
+#[tokio::test]
+async fn messages_that_are_written_at_once_keep_their_order_as_the_socket_fills() {
+    for certificate in [None, Some(certificate())] {
+        let ((sender, _unread), (_back, mut receiver)) =
+            pair(network(Some(SECRET), certificate.as_ref())).await;
+        let message = |number: u32| Bytes::from(number.to_le_bytes().repeat(2500));
+        let mut unaided = 0;
+        for number in (0..3000).step_by(2) {
+            tokio::task::yield_now().await;
+            at_once(|| (number..number + 2).for_each(|it| sender.send(&message(it)).unwrap()));
+            unaided += usize::from(sender.backlog() == 0);
+        }
+        assert!(sender.backlog() > 0 && (unaided > 0) == certificate.is_none());
+        drop(sender);
+        for number in 0..3000 {
+            assert!(receiver.recv().await == Some(message(number)));
+        }
+        assert!(receiver.recv().await.is_none());
+    }
+}

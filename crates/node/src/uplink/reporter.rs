@@ -12,7 +12,7 @@ use quillpath_index::stream::{self, SNAPSHOT_WINDOW_BYTES};
 
 use super::{Holder, RouterId, Shared};
 use crate::clock::{self, Alarm};
-use crate::link::Sender;
+use crate::link::{self, Sender};
 
 impl stream::Link for Sender<ToRouter> {
     /// The task that reads a closed link removes it.
@@ -56,7 +56,7 @@ impl Reporter {
             let has_changed = shared.changed.swap(false, Ordering::AcqRel);
             let (events, load) = (self.holder.take_events(), self.holder.load());
             state.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
-            state.report(clock::now(), events, load, has_changed);
+            link::at_once(|| state.report(clock::now(), events, load, has_changed));
         }
     }
 

@@ -32,7 +32,7 @@ use quillpath_api::{
     Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Shelved, Wording,
 };
 use quillpath_directory::Directory;
-use quillpath_node::clock;
+use quillpath_node::{clock, link};
 
 pub struct Driver {
     state: routing::Request,
@@ -377,12 +377,12 @@ impl Context {
         let manner = offer.as_ref().map(|it| it.manner());
         let wording = request.wordings.for_engine(manner);
         let order = self.order(route, state, wording).await?;
-        let mut job = shared.workers.begin(slot, model, order, request)?;
+        let begin = || shared.workers.begin(slot, model, order, request);
+        let mut job = link::at_once(|| begin().inspect(|job| job.ping(ping)))?;
         let window = offer.as_ref().and_then(|it| it.window);
         let bodiless = wording.map(|it| Wording { body: Default::default(), ..it.clone() });
         job.exchange = bodiless.map(|wording| Exchange { wording, window }.into());
         job.offer = offer;
-        job.ping(ping);
         Some(job)
     }
 

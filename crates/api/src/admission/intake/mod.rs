@@ -16,7 +16,7 @@ use self::decoder::{Decoder, Encoding};
 use super::account::Reservation;
 use crate::error::ApiError;
 use crate::prepare::Received;
-use quillpath_node::http::{Lingering, MAX_BODY_BYTES};
+use quillpath_node::http::{BUFFER_BYTES, Lingering, MAX_BODY_BYTES};
 
 /// Other tenants get a turn after this much copying,
 const TURN_BYTES: usize = 256 * 1024;
@@ -71,8 +71,12 @@ impl Upload {
         (self.body.size_hint().lower() as usize).min(MAX_BODY_BYTES)
     }
 
-    /// Reads a refused body and keeps none of it, which costs less than a new connection.
+    /// Reads a refused body and keeps none of it, which costs less than a new connection. Over HTTP/2
+    /// that takes a third of what an answer does, so a gateway is told not to send a long one.
     pub async fn discard(&mut self, room: &Reservation, limit: Duration) {
+        if room.claim.is_a_gateways() && self.declared_bytes() > BUFFER_BYTES {
+            return self.body.decline();
+        }
         let discard = async {
             let mut length = 0;
             while let Some(frame) = self.body.frame().await {
