@@ -323,10 +323,7 @@ async fn admit(
 /// The latest time at which a node was due a probe. Routers whose clocks agree probe it together, so
 /// that it wakes once for all.
 fn last_probe(name: &str) -> Instant {
-    let mut group = BuildHasherDefault::<DefaultHasher>::new().hash_one(name) as u32 % PROBE_PHASES;
-    if std::env::var_os("TRIAL_APART").is_some() {
-        group = fastrand::u32(..PROBE_PHASES);
-    }
+    let group = BuildHasherDefault::<DefaultHasher>::new().hash_one(name) as u32 % PROBE_PHASES;
     let shifted = unix_time() + PROBE_INTERVAL * group / PROBE_PHASES;
     Instant::now() - Duration::from_nanos_u128(shifted.as_nanos() % PROBE_INTERVAL.as_nanos())
 }

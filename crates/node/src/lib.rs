@@ -14,5 +14,4 @@ pub mod secret;
 pub mod share;
 pub mod shutdown;
 pub mod state;
-pub mod trial;
 pub mod uplink;

@@ -35,9 +35,7 @@ thread_local! {
 
 /// Only for a thread that lasts as long as the process, since its stacks are never emptied.
 pub fn keep_freed_blocks() {
-    if std::env::var_os("TRIAL_NO_STACKS").is_none() {
-        STACKS.with(|stacks| stacks.room.iter().for_each(|room| room.set(DEPTH)));
-    }
+    STACKS.with(|stacks| stacks.room.iter().for_each(|room| room.set(DEPTH)));
 }
 
 /// A small block's class, and what every block of that is allocated as. The sizes are mimalloc's own.

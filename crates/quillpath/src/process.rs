@@ -70,7 +70,6 @@ fn tend_memory() {
         let is_scarce = mimalloc::option_get(mimalloc::sys::mi_option_purge_delay) == 0;
         let batches = quillpath_node::cores::take_batches() * LOOKS_A_SECOND as usize;
         let is_crowded = batches >= MANY_BATCHES_A_SECOND && !is_scarce;
-        let is_crowded = is_crowded && !quillpath_node::trial::on(b'h');
         allow_huge_pages(is_crowded);
         if look == 0 && !is_crowded {
             mimalloc::collect(true);

@@ -77,11 +77,7 @@ impl Timing {
         }
         let mut due = self.next_at;
         if self.gap < self.batch {
-            let last = due + self.gap * (unsent - 1);
-            due = round_up(due, self.batch, epoch);
-            if last < due && !crate::trial::on(b'l') {
-                due = last;
-            }
+            due = round_up(due, self.batch, epoch).min(due + self.gap * (unsent - 1));
         }
         self.held = due - self.next_at;
         round_up(due.min(now + PROGRESS_INTERVAL), TICK, epoch)
@@ -94,15 +90,7 @@ fn round_up(time: Time, step: Duration, epoch: Time) -> Time {
 
 impl Answer {
     fn next_tick(&mut self, now: Time, epoch: &mut Option<Time>) -> Time {
-        self.timing.next_tick(
-            now,
-            self.unsent.len() as u32,
-            *epoch.get_or_insert_with(|| {
-                let grid = std::env::var("TRIAL_GRID")
-                    .map_or(1, |it| it.parse::<u64>().unwrap() * 1_000_000);
-                Time::from_nanos(now.as_nanos() / grid * grid)
-            }),
-        )
+        self.timing.next_tick(now, self.unsent.len() as u32, *epoch.get_or_insert(now))
     }
 
     pub fn take_due(&mut self, now: Time) -> Vec<OutputToken> {

@@ -27,8 +27,6 @@ mod steer;
 mod tests;
 #[cfg(test)]
 mod torture;
-#[path = "../../node/src/trial.rs"]
-mod trial;
 
 pub use config::{Config, Discipline, Tactics};
 pub use decode::Timing;

@@ -184,7 +184,6 @@ impl<K: Kernel> Worker<K> {
         let ahead = job.keys_from(start);
         let next_staged = job.staging.ranges().next().filter(|it| start < it.start);
         let slice = (SLICE.as_secs_f32() * self.paces.compute) as usize / BLOCK_TOKENS + 1;
-        let slice = if self.jobs.len() == 1 && crate::trial::on(b's') { 8 * slice } else { slice };
         let most = slice.min(self.kernel.slice_blocks());
         let count = next_staged.map_or(ahead.len(), |it| it.start - start).min(most);
         let staged = tail.and_then(|it| Some((job.key_at(start - 1)?, Some(it.last_record()))));

@@ -23,9 +23,6 @@ pub struct Footprint([Place; PLACES]);
 
 impl Footprint {
     pub fn around<T>(&mut self, work: impl FnOnce() -> T) -> T {
-        if crate::trial::on(b'f') {
-            return work();
-        }
         self.0.into_iter().for_each(fetch);
         COUNT.set(0);
         let outcome = work();

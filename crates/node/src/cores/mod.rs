@@ -43,12 +43,6 @@ struct Core {
 /// calls `on_start` first, and `on_idle` when it runs out of work.
 pub fn start(on_start: fn(), on_idle: fn()) -> io::Result<()> {
     let start = |_| {
-        let on_idle = move || {
-            on_idle();
-            if crate::trial::on(b'n') {
-                std::thread::sleep(Duration::from_micros(700));
-            }
-        };
         let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build()?;
         let (rounds, connections) = Default::default();
         let core = Core { runtime: runtime.handle().clone(), rounds, connections };

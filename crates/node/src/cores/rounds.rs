@@ -131,9 +131,8 @@ async fn wake_in_slices(round: &mut Vec<Woken>, due: Instant) {
     let (mut in_slice, mut last) = (0, 0);
     let fetch = |it: &Woken| footprint::fetch((it.waker.data().addr(), TASK_BYTES));
     let mut round = round.drain(..);
-    let ahead = if crate::trial::on(b'f') { usize::MAX } else { AHEAD };
     while let Some(Woken { connection, waker }) = round.next() {
-        round.as_slice().get(ahead).into_iter().for_each(fetch);
+        round.as_slice().get(AHEAD).into_iter().for_each(fetch);
         if in_slice >= SLICE && (connection == 0 || connection != last) {
             in_slice = 0;
             if Instant::now() < due {

@@ -133,7 +133,7 @@ impl<B: Chunks> Express<B> {
         let (express, mut footprint) = (&**self, Footprint::default());
         poll_fn(move |cx| {
             let whole = &mut Context::from_waker(&rouse);
-            if !crate::trial::on(b'x') && footprint.around(|| express.pass_on(line, cx, whole)) {
+            if footprint.around(|| express.pass_on(line, cx, whole)) {
                 return Poll::Pending;
             }
             express.task.lock().clone_from(cx.waker());

@@ -17,9 +17,6 @@ thread_local! {
 
 /// What `send` queues leaves when it returns, in one write for each link.
 pub fn at_once<T>(send: impl FnOnce() -> T) -> T {
-    if crate::trial::on(b'd') {
-        return send();
-    }
     IS_GATHERING.set(true);
     let outcome = send();
     IS_GATHERING.set(false);

@@ -137,7 +137,6 @@ impl StoreFetch {
         let credited = stored_to.min(wanted.end).saturating_sub(base) / CHUNK_BLOCKS;
         // Most prompts end in a few new blocks, and asking for those would add to a slow store's queue.
         let is_hopeless = sources.placement.is_empty()
-            || stored_to <= wanted.start && wanted.len() < CHUNK_BLOCKS && crate::trial::on(b'q')
             || credited == 0 && sources.delays.store.get(now) > 4 * head_start;
         let chunk = |start| Chunk {
             lacking: bits(start, &wanted),
