@@ -14,7 +14,6 @@ use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
 use pin_project_lite::pin_project;
 
-use quillpath_node::cores::footprint;
 use quillpath_node::http::{BUFFER_BYTES, Claimed};
 
 pub const EVENT_STREAM: &str = "text/event-stream";
@@ -107,7 +106,6 @@ impl<S: Stream<Item = Bytes>> Body for Events<S> {
     type Error = Infallible;
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled {
-        footprint::note(&*self);
         let this = self.project();
         if this.rest.is_empty() {
             match ready!(this.events.poll_next(cx)) {

@@ -9,7 +9,6 @@ use async_stream::stream;
 use bytes::Bytes;
 use futures_util::Stream;
 use hyper::Response;
-use quillpath_node::cores::footprint;
 
 use super::batch::Batching;
 use crate::body::{Reply, event_stream};
@@ -119,8 +118,6 @@ fn events(
                 // Boxed, so that an open stream carries no room for it.
                 Box::pin(end(ending, &mut writer, &mut tally)).await;
             }
-            footprint::note(&*writer.format);
-            footprint::note(writer.format.stencil());
             yield writer.out.take();
         }
     }

@@ -169,10 +169,6 @@ impl Format for Completions {
         out.put(&error.event(Dialect::OpenAi));
     }
 
-    fn stencil(&self) -> &str {
-        &self.opening
-    }
-
     fn keeps_call_ids(&self) -> bool {
         true
     }

@@ -128,11 +128,6 @@ pub trait Format: Send {
 
     fn fail(&mut self, out: &mut Sink, error: &ApiError);
 
-    /// What it copies into every delta.
-    fn stencil(&self) -> &str {
-        ""
-    }
-
     /// Whether clients take a call's arguments for a JSON object, and not for text.
     fn needs_objects(&self) -> bool {
         false

@@ -3,7 +3,6 @@
 use std::mem::take;
 
 use bytes::Bytes;
-use quillpath_node::cores::footprint;
 use serde::Serialize;
 
 #[derive(Default)]
@@ -75,7 +74,6 @@ impl Sink {
     }
 
     pub fn take(&mut self) -> Bytes {
-        footprint::note(self.id.as_str());
         take(&mut self.bytes).into()
     }
 

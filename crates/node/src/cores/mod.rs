@@ -4,7 +4,6 @@
 //! stream's memory stays in one core's cache, and tasks run in the order in which they became ready.
 //! A process that has not [started](start) these runs everything on its one runtime.
 
-pub mod footprint;
 mod rounds;
 
 use std::cell::Cell;

@@ -14,16 +14,12 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
-use super::footprint;
 use crate::lateness::BUSY;
 
 const PAUSE: Duration = Duration::from_millis(4);
 /// A round lets other work pass after about so many streams, so that a first token need not wait for
 /// the rest. Once the next round is due, it lets nothing pass.
 const SLICE: usize = 8;
-/// A task's first bytes are fetched from memory while so many others are woken.
-const AHEAD: usize = 2;
-const TASK_BYTES: usize = 768;
 /// The runtime's timers are late by up to this much on an idle thread.
 const TIMER_GRAIN: Duration = Duration::from_micros(2100);
 /// Each round has this part in the lateness, and counts as no later than this. One pause of the whole
@@ -129,10 +125,7 @@ impl Rounds {
 async fn wake_in_slices(round: &mut Vec<Woken>, due: Instant) {
     round.sort_by_key(|it| it.connection);
     let (mut in_slice, mut last) = (0, 0);
-    let fetch = |it: &Woken| footprint::fetch((it.waker.data().addr(), TASK_BYTES));
-    let mut round = round.drain(..);
-    while let Some(Woken { connection, waker }) = round.next() {
-        round.as_slice().get(AHEAD).into_iter().for_each(fetch);
+    for Woken { connection, waker } in round.drain(..) {
         if in_slice >= SLICE && (connection == 0 || connection != last) {
             in_slice = 0;
             if Instant::now() < due {

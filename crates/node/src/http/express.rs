@@ -20,8 +20,6 @@ use hyper::header::CONTENT_LENGTH;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::cores::footprint::{self, Footprint};
-
 pub(super) trait Chunks:
     Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static
 {
@@ -130,14 +128,13 @@ impl<B: Chunks> Express<B> {
         connection: F,
     ) -> impl Future<Output = F::Output> {
         let (rouse, mut connection) = (Waker::from(self.clone()), Box::pin(connection));
-        let (express, mut footprint) = (&**self, Footprint::default());
         poll_fn(move |cx| {
             let whole = &mut Context::from_waker(&rouse);
-            if footprint.around(|| express.pass_on(line, cx, whole)) {
+            if self.pass_on(line, cx, whole) {
                 return Poll::Pending;
             }
-            express.task.lock().clone_from(cx.waker());
-            express.is_roused.swap(false, Ordering::AcqRel);
+            self.task.lock().clone_from(cx.waker());
+            self.is_roused.swap(false, Ordering::AcqRel);
             connection.as_mut().poll(whole)
         })
     }
@@ -149,8 +146,6 @@ impl<B: Chunks> Express<B> {
         cx: &mut Context<'_>,
         whole: &mut Context<'_>,
     ) -> bool {
-        footprint::note(self);
-        footprint::note(line);
         let State { body, stage, is_barred } = &mut *self.state.lock();
         if *is_barred || self.is_roused.load(Ordering::Acquire) {
             return false;

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Connection;
 use super::unread::{age, unread_for};
-use crate::cores::footprint;
 
 /// Bytes cannot have lain in the socket for longer than since the last read, so after a shorter time
 /// the kernel is not asked.
@@ -94,8 +93,6 @@ impl Socket {
         cx: &mut Context<'_>,
         write: impl Fn(&TcpStream) -> io::Result<usize>,
     ) -> Poll<io::Result<usize>> {
-        footprint::note(self);
-        footprint::note(&*self.tcp);
         let written = attempt(|| self.tcp.poll_write_ready(cx), || write(&self.tcp));
         if written.is_pending() {
             let stall = || wait_out(Instant::now(), self.write_time).boxed();

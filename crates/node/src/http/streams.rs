@@ -24,7 +24,6 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use super::Connection;
 use super::departure::Exchange;
 use super::socket::wait_out;
-use crate::cores::footprint::Footprint;
 use crate::share::{Budget, Room, Share};
 
 /// Short responses, such as errors, that may wait on one connection. Nobody is charged for them.
@@ -82,9 +81,8 @@ impl StreamTasks {
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamTasks {
     fn execute(&self, stream: F) {
-        let (write_time, footprint) = (self.write_time, Footprint::default());
-        let stream =
-            Timed { stream, footprint, write_time, stall: None, _running: self.running.token() };
+        let write_time = self.write_time;
+        let stream = Timed { stream, write_time, stall: None, _running: self.running.token() };
         crate::cores::spawn_stream(self.connection, WAITING.scope(Cell::new(None), stream));
     }
 }
@@ -93,7 +91,6 @@ pin_project! {
     struct Timed<F> {
         #[pin]
         stream: F,
-        footprint: Footprint,
         write_time: Duration,
         // The start of the wait for the client, and a timer for its end.
         stall: Option<(Instant, BoxFuture<'static, ()>)>,
@@ -106,7 +103,7 @@ impl<F: Future<Output = ()>> Future for Timed<F> {
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         let this = self.project();
-        if this.footprint.around(|| this.stream.poll(cx)).is_ready() {
+        if this.stream.poll(cx).is_ready() {
             return Poll::Ready(());
         }
         let since = WAITING.with(Cell::get);

@@ -11,7 +11,7 @@ use quillpath_core::wire::{Order, Slot, UNREPORTED_TOKENS, Update};
 use smallvec::SmallVec;
 
 use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
-use quillpath_node::cores::{self, Seat, footprint};
+use quillpath_node::cores::{self, Seat};
 
 /// An engine's first token may follow a piece that gives only the role.
 const FIRST_PIECES: usize = 2;
@@ -168,7 +168,6 @@ impl Updates {
     }
 
     pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<News>> {
-        footprint::note(&*self.0);
         let queue = &mut *self.0.lock();
         if !queue.tokens.is_empty() {
             let tokens = std::mem::take(&mut queue.tokens).into_vec();
