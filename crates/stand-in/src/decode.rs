@@ -14,6 +14,11 @@ use quillpath_core::wire::{PROGRESS_INTERVAL, Update};
 
 /// Tokens leave on ticks of this length, never early, so that many answers share one write.
 const TICK: Duration = Duration::from_millis(5);
+/// Batches leave at multiples of this on the machine's clock, so its workers share timers' interrupts
+/// and a router reads many links at each wake-up.
+const GRID: Duration = Duration::from_millis(10);
+/// Among so many answers, a last token also waits for its batch.
+const MANY_ANSWERS: usize = 5;
 /// A job that has lost this much time to its worker's want of CPU may do better elsewhere.
 pub const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
@@ -89,8 +94,10 @@ fn round_up(time: Time, step: Duration, epoch: Time) -> Time {
 }
 
 impl Answer {
-    fn next_tick(&mut self, now: Time, epoch: &mut Option<Time>) -> Time {
-        self.timing.next_tick(now, self.unsent.len() as u32, *epoch.get_or_insert(now))
+    fn next_tick(&mut self, now: Time, epoch: &mut Option<Time>, answers: usize) -> Time {
+        let on_grid = || Time::from_nanos(now.as_nanos() - now.as_nanos() % GRID.as_nanos() as u64);
+        let unsent = if answers < MANY_ANSWERS { self.unsent.len() as u32 } else { u32::MAX };
+        self.timing.next_tick(now, unsent, *epoch.get_or_insert_with(on_grid))
     }
 
     pub fn take_due(&mut self, now: Time) -> Vec<OutputToken> {
@@ -124,7 +131,7 @@ impl Decoder {
         if answer.unsent.is_empty() {
             return cache.release(answer.pin);
         }
-        let tick = answer.next_tick(now, &mut self.epoch);
+        let tick = answer.next_tick(now, &mut self.epoch, self.answers.len() + 1);
         self.answers.insert(ticket, (tick, answer));
         self.ticks.insert((tick, ticket));
     }
@@ -138,6 +145,7 @@ impl Decoder {
         }
         while let Some(&(_, ticket)) = self.ticks.first().filter(|&&(tick, _)| tick <= now) {
             self.ticks.pop_first();
+            let answers = self.answers.len();
             let (tick, answer) = self.answers.get_mut(&ticket).expect("a tick has its answer");
             let tokens = answer.take_due(now);
             let progress = Update::Progress(Duration::ZERO);
@@ -152,7 +160,7 @@ impl Decoder {
             if answer.unsent.is_empty() {
                 self.cancel(ticket..=ticket, cache);
             } else {
-                *tick = answer.next_tick(now, &mut self.epoch);
+                *tick = answer.next_tick(now, &mut self.epoch, answers);
                 self.ticks.insert((*tick, ticket));
             }
             if was_turn {
@@ -235,6 +243,15 @@ mod tests {
             decoder.poll(Time::from_nanos(micros * 1000), &mut cache, &mut out);
         }
         assert_eq!((out.messages.len(), decoder.len()), (4, 1));
+    }
+
+    #[test]
+    fn only_among_many_answers_does_a_last_token_wait_for_a_batch_on_the_grid() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let timing = Timing::new(at(1023), Some(50.0), Duration::from_millis(90));
+        let mut answer = Answer { seed: Seed([0; 32]), unsent: 0..1, pin: Pin::before(0), timing };
+        let ticks = [1, MANY_ANSWERS].map(|answers| answer.next_tick(at(1003), &mut None, answers));
+        assert_eq!(ticks, [at(1025), at(1090)]);
     }
 
     #[test]
