@@ -136,6 +136,15 @@ impl Shared {
     }
 }
 
+/// A socket ends with its runtime, even if its writer was idle and a sender is left.
+struct Writing(Arc<Shared>);
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        self.0.outbox.lock().idle = None;
+    }
+}
+
 pub fn open<Out, In>(
     Proved { stream, urgency, runtime, peer }: Proved,
 ) -> (Sender<Out>, Receiver<In>) {
@@ -152,13 +161,14 @@ pub fn open<Out, In>(
     };
     let mut outlet = Some((write, limit));
     let shared = Arc::new(Shared::default());
-    let writer = shared.clone();
+    let writing = Writing(shared.clone());
     runtime.spawn(async move {
+        let writer = &writing.0;
         tokio::select! {
             biased;
             () = writer.wait(|outbox| outbox.closed.then_some(())) => {}
             // After a reset the other end's last words may still wait to be read.
-            Err(error) = write_until_finished(&writer, &mut outlet) => {
+            Err(error) = write_until_finished(writer, &mut outlet) => {
                 if outlet.is_some() {
                     writer.close(error.kind() != io::ErrorKind::TimedOut);
                 }
