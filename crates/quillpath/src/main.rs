@@ -1,6 +1,5 @@
 //! The `quillpath` command.
 
-mod allocator;
 mod cell;
 mod cli;
 mod client;
@@ -18,12 +17,11 @@ mod usage;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     // Before anything is allocated, which is before the subcommand is known.
     process::allow_huge_pages(false);
-    allocator::keep_freed_blocks();
     quillpath_node::release::set_commit(env!("BUILT_FROM"));
     let cli = cli::Cli::read(std::env::args_os()).unwrap_or_else(|error| error.exit());
     let log = logs::start(&cli.log);

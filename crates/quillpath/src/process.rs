@@ -88,8 +88,7 @@ pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resu
         }
     };
     block_on(Builder::new_multi_thread().on_thread_park(tidy), async {
-        quillpath_node::cores::start(crate::allocator::keep_freed_blocks, tidy)
-            .context("cannot start the threads for clients")?;
+        quillpath_node::cores::start(tidy).context("cannot start the threads for clients")?;
         main.await
     })
 }

@@ -39,8 +39,8 @@ struct Core {
 }
 
 /// Starts as many as the current runtime has threads. They last as long as the process, and each
-/// calls `on_start` first, and `on_idle` when it runs out of work.
-pub fn start(on_start: fn(), on_idle: fn()) -> io::Result<()> {
+/// calls `on_idle` when it runs out of work.
+pub fn start(on_idle: fn()) -> io::Result<()> {
     let start = |_| {
         let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build()?;
         let (rounds, connections) = Default::default();
@@ -48,7 +48,6 @@ pub fn start(on_start: fn(), on_idle: fn()) -> io::Result<()> {
         let core = &*Box::leak(Box::new(core));
         runtime.spawn(core.rounds.run());
         std::thread::Builder::new().name("clients".into()).spawn(move || {
-            on_start();
             HERE.set(Some(core));
             runtime.block_on(std::future::pending::<()>())
         })?;
