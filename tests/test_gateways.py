@@ -10,7 +10,7 @@ import pytest
 from clients import expected
 from fleet import in_background, key, pair, promise
 
-DATA, HEADERS, SETTINGS, PING, GOAWAY, WINDOW_UPDATE = 0, 1, 4, 6, 7, 8
+DATA, HEADERS, RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE = 0, 1, 3, 4, 6, 7, 8
 END_STREAM, END_HEADERS, PADDED = 1, 4, 8
 PROMPT, TOKENS = [1, 2, 3], 50
 BODY = json.dumps({"prompt": PROMPT, "max_tokens": TOKENS, "stream": True}).encode()
@@ -32,7 +32,7 @@ class Gateway:
     def __init__(self, link, reader):
         self.link, self.reader, self.numbers = link, reader, itertools.count(1, 2)
         self.data, self.ended, self.pongs = collections.defaultdict(bytes), set(), 0
-        self.granted = collections.Counter()
+        self.granted, self.resets = collections.Counter(), {}
         link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0))
 
     def take_numbers(self, count):
@@ -45,6 +45,8 @@ class Gateway:
             payload = self.reader.read(int.from_bytes(header[:3]))
             promise(kind != GOAWAY, payload)
             self.pongs += kind == PING
+            if kind == RST_STREAM:
+                self.resets[stream] = int.from_bytes(payload)
             if kind == WINDOW_UPDATE:
                 self.granted[stream] += int.from_bytes(payload)
             if kind == DATA:
@@ -59,9 +61,9 @@ class Gateway:
         self.read_until(lambda: self.pongs > before)
         sender.join()
 
-    def begin_answer(self):
+    def begin_answer(self, tenant="acme"):
         stream = next(self.numbers)
-        self.link.sendall(frame(HEADERS, END_HEADERS, stream, head(key("acme"))))
+        self.link.sendall(frame(HEADERS, END_HEADERS, stream, head(key(tenant))))
         self.link.sendall(frame(DATA, END_STREAM, stream, BODY))
         self.read_until(lambda: self.data[stream])
         return stream
@@ -75,7 +77,7 @@ class Gateway:
 
 @pytest.fixture
 def gateway(nodes):
-    nodes.list_tenants("acme")
+    nodes.list_tenants("acme", spent="requests_per_minute = 1")
     router = nodes.router()
     nodes.worker("--decode-tokens-per-s", 25)
     nodes.ready()
@@ -142,3 +144,20 @@ def test_a_body_in_tiny_padded_pieces_is_answered_and_gets_its_windows_back(gate
     gateway.read_until(lambda: gateway.granted[stream] == 10 * len(pieces))
     gateway.deliver(frame(DATA, END_STREAM, stream))
     assert gateway.text_of(stream) == expected(PROMPT, TOKENS)
+
+
+def test_a_gateway_is_told_not_to_send_a_long_body_that_is_refused(gateway):
+    def refusal():
+        [stream], long = gateway.take_numbers(1), {"content-length": "100000"}
+        gateway.deliver(frame(HEADERS, END_HEADERS, stream, head(key("spent") | long)))
+        return stream
+
+    assert gateway.text_of(gateway.begin_answer("spent")) == expected(PROMPT, TOKENS)
+    alone = refusal()
+    waiting = gateway.take_numbers(110)
+    gateway.deliver(b"".join(frame(HEADERS, END_HEADERS, it, head(key("acme"))) for it in waiting))
+    answer, among_many = gateway.begin_answer(), refusal()
+    gateway.read_until(lambda: among_many in gateway.resets)
+    assert json.loads(gateway.data[among_many])["error"]["code"] == "rate_limit_exceeded"
+    assert gateway.resets == {among_many: 0} and alone not in gateway.ended
+    assert gateway.text_of(answer) == expected(PROMPT, TOKENS)
