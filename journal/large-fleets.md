@@ -110,4 +110,4 @@ A block still takes about 14% more CPU in the light profile, and 23% in the full
 ## Left open
 
 A lone job wakes its worker every 8 ms, and each short turn asks a store for blocks that it nearly never has. By our count, each is under a tenth of a worker's cost.
-Neither the number of routers nor [the divided index](partitions.md) was measured again.
+[many-cores.md](many-cores.md) goes on from here.

@@ -53,7 +53,7 @@ Nothing steals work now, so a gateway's one connection could fill its thread whi
 
 ## Sixteen cores
 
-Three runs gave 4,400, 5,100 and 7,800 chats a second, the last against 1,031 on one core. The router used only 5.7, 7.6 and 11.2 cores, at 1,300 to 1,490 µs a chat against 968. So something other than its CPU held it back, and we did not find what. The host withheld 107, 98 and 41 CPU-seconds in those runs, in the order of their results. The router was also still growing by gigabytes, and a virtual machine's first touch of a page is slow. A longer warm-up is the next thing to try. Even with all 16 in use, that cost would give only 11 times one core.
+Three runs gave 4,400, 5,100 and 7,800 chats a second, the last against 1,031 on one core. The router used only 5.7, 7.6 and 11.2 cores, at 1,300 to 1,490 µs a chat against 968. So something other than its CPU held it back, and we did not find what. The host withheld 107, 98 and 41 CPU-seconds in those runs, in the order of their results. The router was also still growing by gigabytes, and a virtual machine's first touch of a page is slow. It was [the benchmark's client](many-cores.md#sixteen-cores). Even with all 16 in use, that cost would give only 11 times one core.
 
 ## What went wrong on the way
 
