@@ -60,6 +60,8 @@ CPU-µs a chat over HTTP/2 on an idle machine, at 400 a second, as the range of 
 | Also the body in pieces, and `Connection: close` | 1,580 to 1,650 | 2,240 to 2,380 | 170 to 186 | Only the pieces are kept |
 | Also stacks of freed blocks of up to 256 KB | 1,490 to 1,560 | 2,060 to 2,220 | 183 to 195 | Not kept, as it needs an unsafe allocator of our own |
 
+With what was kept, and room made once for a link's long messages, a router took 1,540 to 1,700 and its bridges 2,370 to 2,550, so the last gained nothing measurable. That is 0.55 of SMG's, or 0.60 over HTTP/1.1, at an age of 96 and 102 ms. A stream took 169 KB, or 248.
+
 **A wrong guess.** A third of a stream's reads fall in its first 0.4 s. If the engine closes the connection at the end, that wakes a quiet socket, so it can be quiet from the first token. But a new connection for each stream cost all that this saved.
 It might still pay on full engines, whose sockets are never quiet. "Keep an engine's connections open after batched streams again" removed it.
 

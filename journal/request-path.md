@@ -32,6 +32,8 @@ If routers lack the template and the engine renders chats, the bridge still pars
 The same chat with only 1.2 KB shows the most that removing passes could gain. On an idle machine it cost 401 to 454 µs at 800 a second, the seen chat of 118 KB 560 to 654, and that of 92908b1b 616 to 809.
 **So with no pass at all the ratio would be about 0.65, and the target is 0.5.** A refusal of 1.2 KB costs 126 to 138 µs, which is 0.29 of 92908b1b's long one, beside 148 to 153 for ours.
 
+A later three runs were worse: 1.09 for the seen chat with a floor of 0.75, and 0.37 for the refusal with a floor of 0.30. So on an idle machine a seen chat costs more than at 92908b1b. We have not found why.
+
 | Pass, on a busy machine | Share of a seen chat |
 |---|--:|
 | The kernel's copy, and hyper's pieces into one | 3.0%, 2.8% |
