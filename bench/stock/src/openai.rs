@@ -133,8 +133,8 @@ async fn complete<B: Backend>(
     let has_ids = body.stream && extras.return_token_ids == Some(true);
     let prompt_ids = has_ids.then(|| serde_json::to_string(&tokens).ok()).flatten();
     let done = ids::split_answer(&mut tokens);
-let gives_ticket = extras.kv_transfer_params["do_remote_decode"] == true;
-let remote_cached = extras.kv_transfer_params["remote_prefill_cached_tokens"].as_u64();
+    let gives_ticket = extras.kv_transfer_params["do_remote_decode"] == true;
+    let remote_cached = extras.kv_transfer_params["remote_prefill_cached_tokens"].as_u64();
     let mut answer = Answer {
         job: api.backend.start(
             &body.cache_salt,
@@ -147,7 +147,7 @@ let remote_cached = extras.kv_transfer_params["remote_prefill_cached_tokens"].as
         is_chat: kind == Kind::Chat,
         prompt,
         cached: 0,
-remote_cached,
+        remote_cached,
         wanted,
         left: wanted,
         prompt_ids,
@@ -187,7 +187,7 @@ struct Answer<J> {
     prompt: usize,
     cached: u32,
     /// A decoder reports its prefiller's hits.
- remote_cached: Option<u64>,
+    remote_cached: Option<u64>,
     wanted: u32,
     left: u32,
     /// Only if ids were asked for: the prompt's until they are sent, and the next token's place.

@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         scheduler: Scheduler::new(args.model.spec(), args.limits, connector).into(),
         arrivals,
         speed: 1.0.into(),
-has_nixl: args.connector.nixl,
+        has_nixl: args.connector.nixl,
     });
     let (stepper, publisher) = (engine.clone(), args.sockets.publisher()?);
     std::thread::spawn(move || stepper.take_steps(&arrived, &publisher));

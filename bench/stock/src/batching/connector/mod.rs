@@ -73,7 +73,9 @@ impl Args {
             let bridge = bridge::Bridge::new(path.clone(), page_bytes, blocks / PAGE_BLOCKS);
             return Ok((Some(Box::new(bridge.context("cannot make shared memory")?)), None));
         }
-if self.nixl { return Ok((Some(Box::new(nixl::Nixl::new(model.clone()))), None)); }
+        if self.nixl {
+            return Ok((Some(Box::new(nixl::Nixl::new(model.clone()))), None));
+        }
         if self.stores.is_empty() {
             return Ok((None, None));
         }
