@@ -1,4 +1,4 @@
-# A long prompt is refused when all workers have trouble in turn
+# A long prompt is refused when all workers have trouble in turn (open)
 
 **Found by** an independent test of waits (by a model), as a lead. It repeats, and 9bb35fe showed it in its one run.
 
@@ -12,4 +12,4 @@ Only running a job on several workers at once would need no guess, and that [was
 
 **Test.** `test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn` in `tests/test_open_waits.py` shows it.
 
-**Closed** by [racing a second try](../hedging.md).
+**Narrowed** by [racing a second try](../hedging.md), and first taken for closed after four passes. The last of the four prompts was then refused in 2 of 11 runs, against 9 of 12 before. Those two were not traced, and the test is again expected to fail.
