@@ -74,6 +74,14 @@ In turn nothing failed, a prefiller was killed, a decoder was killed, a prefille
 A killed engine took longer to return than a lease lasts, so those rounds show only that nothing stays pinned for good.
 SGLang's prefiller asks for pinned memory and a CUDA event even on a CPU, and both were stubbed. Its decoder needs `--disaggregation-decode-retraction-backup cpu_tensor`. What differs in 1.0, and data-parallel ranks, were only read in its source.
 
+## What an independent test (by a model) found
+
+**Errors quoted tickets.** Only a decoder's 500 was hidden, but SGLang's 400 can repeat the whole request. Every error of either side is now cut where a ticket's field is named.
+
+**A copy that neither ends nor fails.** With both vLLMs healthy, a stream was refused at its deadline, and an unstreamed request was still waiting after 25 s. The decoder's bridge now gives the split up 3 s before the last moment at which the prompt could be computed.
+vLLM counts such requests as deferred, but does not name them. A count that never falls to 0 would not do as proof, since a busy decoder always has some copies under way, and its long unstreamed answers would all begin again.
+So the count must also exceed the streams that lack a token and the requests of the last 2 s. Two limits follow. A few hung copies among many sound ones can hide, and wait for NIXL to fail. And a sound unstreamed answer beside a hung one begins again, once.
+
 ## Wrong guesses
 
 - That SMG's `--prefill` and `--decode` flags were enough. Over HTTP it then asks for no ticket, both engines compute the prompt, and its median first token took 5 s. Its workers must be registered with `kv_connector`.
@@ -85,4 +93,4 @@ SGLang's prefiller asks for pinned memory and a CUDA event even on a CPU, and bo
 - A moved stream on vLLM is computed by its new decoder, since a continuation may take several requests. On SGLang it gets only its first plan.
 - vLLM does not show that NIXL is its only connector, so several tenants need `--trust-engine-cache`. The plug-in declines a second connector, so a split fleet cannot use the store.
 - The copy's time counts against the ten seconds.
-- No health is kept for a pair. If two vLLMs cannot reach each other, each request fails there once and is then computed whole.
+- No health is kept for a pair. If two vLLMs cannot reach each other, each request fails or waits there once and is then computed whole. [SGLang's are refused](bugs/sglang_pair_is_cut.md).

@@ -217,6 +217,12 @@ impl RelayJob {
                 queue.review(now, pulse);
                 own = queue.own_time(now, self.ticket);
             }
+            if self.gives_up_copy(&mut state, now) && !is_streaming {
+                if (self.bridge.metrics.tickets_missing.inc() + 1).is_power_of_two() {
+                    tracing::warn!("a prefiller's blocks did not reach the engine in time");
+                }
+                return Ok(Update::Unsplit);
+            }
             // After a pause only its router knows how much time it has.
             let is_late = self.came > state.pulse.woke_at()
                 && state.queue.given_up_at(self.ticket).is_some_and(|at| at <= now);

@@ -1,6 +1,7 @@
 //! What a bridge's tasks share, and the face that it shows to routers.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -127,6 +128,8 @@ pub struct Handle {
     _wanted: oneshot::Sender<()>,
     tokens: Option<oneshot::Sender<Vec<u32>>>,
     pub kv_ticket: Option<oneshot::Sender<Unused>>,
+    /// The time in which that ticket's blocks should come.
+    pub copy: Option<Range<Time>>,
     /// The uncached prompt tokens that the engine has been sent.
     pub computed: u32,
     /// Its prompt's blocks, if some are to be loaded.
@@ -486,9 +489,9 @@ impl Bridge {
         state.keepsake_age.1 += u64::from(relay.prompt_tokens);
         state.turns.insert(ticket, give_turn);
         let loading = state.join_loads(&mut relay, cached_anywhere > held);
-        let give_tokens = Some(give_tokens);
+        let (give_tokens, kv_ticket, copy) = (Some(give_tokens), None, None);
         let handle =
-            Handle { _wanted: wanted, tokens: give_tokens, kv_ticket: None, computed: 0, loading };
+            Handle { _wanted: wanted, tokens: give_tokens, kv_ticket, copy, computed: 0, loading };
         state.jobs.insert((router.id(), id), handle);
         let stamp = state.mirror.admit(&relay.short_hashes);
         if relied_on.is_some() && !state.mirror.shares_blocks() {

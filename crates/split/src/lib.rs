@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use memchr::memmem;
 use serde_json::value::RawValue;
 use serde_json::{Value, from_slice, from_str};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,6 +19,17 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// under this name, over the fields that bridges may write.
 const SEAL: &str = "prompt_hash";
 const SEALED: [&str; 4] = ["prompt", "messages", "chat_template_kwargs", "reasoning_effort"];
+/// The names of a ticket's fields, or their beginnings.
+const TICKET_NAMES: [&str; 8] = [
+    "kv_transfer_params",
+    "remote_block",
+    "remote_engine",
+    "remote_host",
+    "remote_request",
+    "bootstrap_host",
+    "bootstrap_port",
+    "bootstrap_room",
+];
 
 /// A JSON object whose values stay as they were written.
 struct Fields<'a>(BTreeMap<String, &'a RawValue>);
@@ -69,6 +81,30 @@ pub fn with_ticket(body: &[u8], ticket: &[u8]) -> Result<Bytes> {
     ensure!(ticket.text(SEAL).parse() == Ok(body.seal()), "the ticket is for another prompt");
     ticket.0.remove(SEAL);
     body.write(&[], ticket)
+}
+
+/// An engine's error may quote its request, after the reason. So each text ends where a ticket begins.
+pub fn without_ticket(error: Bytes) -> Bytes {
+    let Some(start) = ticket_in(&error) else { return error };
+    let Ok(mut json) = from_slice(&error) else { return error.slice(..start) };
+    cut_tickets(&mut json);
+    json.to_string().into()
+}
+
+fn ticket_in(text: &[u8]) -> Option<usize> {
+    TICKET_NAMES.iter().filter_map(|name| memmem::find(text, name.as_bytes())).min()
+}
+
+fn cut_tickets(json: &mut Value) {
+    match json {
+        Value::String(text) => text.truncate(ticket_in(text.as_bytes()).unwrap_or(text.len())),
+        Value::Array(items) => items.iter_mut().for_each(cut_tickets),
+        Value::Object(fields) => {
+            fields.retain(|name, _| ticket_in(name.as_bytes()).is_none());
+            fields.values_mut().for_each(cut_tickets);
+        }
+        _ => {}
+    }
 }
 
 #[cfg(test)]

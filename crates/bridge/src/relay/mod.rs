@@ -141,6 +141,7 @@ impl RelayJob {
     }
 
     pub(super) fn judge_error(&self, status: u16, content_type: String, body: Bytes) -> Update {
+        let body = self.without_ticket(body);
         match status {
             // It is full or shutting down, which says nothing of the request.
             408 | 429 => self.hand_back(),

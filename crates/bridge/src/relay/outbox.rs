@@ -249,6 +249,7 @@ impl<'a> Outbox<'a> {
         }
         self.salvage().await;
         self.job.note_engine_error(status);
+        let error = self.job.without_ticket(error);
         match status {
             408 | 429 | 503 if self.can_move => self.job.hand_back(),
             500.. if self.can_move => Update::Failed,

@@ -7,13 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use hyper::Method;
+use quillpath_core::Time;
 use quillpath_core::offer::{EngineKind, EngineRole};
 use quillpath_core::task::Task;
 use quillpath_core::wire::{KvTicket, Leg, Update};
 use quillpath_engine::Counts;
 use quillpath_node::clock::now;
 use quillpath_splice::has_media;
-use quillpath_split::{sglang, vllm, with_ticket};
+use quillpath_split::{sglang, vllm, with_ticket, without_ticket};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -74,6 +75,10 @@ impl RelayJob {
 
     pub(super) fn hide_ticket(&self, json: Bytes) -> Bytes {
         if self.bridge.given_role().is_some() { vllm::hide_ticket(json) } else { json }
+    }
+
+    pub(super) fn without_ticket(&self, error: Bytes) -> Bytes {
+        if self.relay.leg == Leg::Whole { error } else { without_ticket(error) }
     }
 
     /// The last update of a prefiller's job, if its request cannot be split.
@@ -206,6 +211,9 @@ impl RelayJob {
             && let Some(ticket) = unused.ticket.take_if(|it| now() - asked < it.life)
         {
             bridge.metrics.tickets_used.inc();
+            if ticket.is_ready {
+                self.time_copy(&mut bridge.state.lock(), now());
+            }
             // The engine reports the prefiller's hits, which include any slices of this prompt.
             let (cached, at_first_try) = (ticket.cached, ticket.is_ready.then_some(ticket.cached));
             *forecast = Forecast { cached, at_first_try, is_prefilled: true, ..*forecast };
@@ -221,6 +229,22 @@ impl RelayJob {
         *forecast = Forecast { cached: self.held, at_first_try: None, ..*forecast };
         bridge.change(|state| state.queue.starts_from(now(), self.ticket, self.held));
         Ok(Continue(body))
+    }
+
+    fn time_copy(&self, state: &mut State, now: Time) {
+        let lacking = self.relay.prompt_tokens.saturating_sub(self.held);
+        let patience = state.queue.copy_patience(self.came + self.relay.time_left - now, lacking);
+        if let Some(job) = state.jobs.get_mut(&(self.router.id(), self.id)) {
+            job.copy = Some(now..now + patience);
+        }
+    }
+
+    /// Whether to do without the prefiller's blocks. That is judged once, so no older answer is lost.
+    pub(crate) fn gives_up_copy(&self, state: &mut State, now: Time) -> bool {
+        self.relay.leg == Leg::Decode
+            && (state.jobs.get_mut(&(self.router.id(), self.id)))
+                .and_then(|job| job.copy.take_if(|it| it.end <= now))
+                .is_some_and(|copy| state.queue.awaits_copy(now, self.ticket, copy.start))
     }
 
     /// Learns from a decoder's answer, whose hits are the prefiller's and say nothing of this engine.

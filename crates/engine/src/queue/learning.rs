@@ -22,6 +22,7 @@ impl Queue {
         let before = std::mem::replace(&mut self.seats.gauges, gauges);
         self.find_running(now);
         self.find_queue(now, before);
+        self.watch_copies(now);
         // A stall steers requests by itself, and says nothing of the rate at which the engine goes on.
         if !self.seats.seemed_full && !self.seats.is_full() && !self.is_stalled {
             self.bound_rate(now);

@@ -5,6 +5,7 @@
 //! rest to the [order](scheduler::next) that workers use too. A turn is a whole request, or a
 //! [slice](slicing) of a cold prompt.
 
+mod copies;
 mod effort;
 mod job;
 mod learning;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 
+use self::copies::Copies;
 use self::effort::Exertion;
 pub use self::job::Entry;
 use self::job::{Answer, Form, Hidden, OwedStep, QueuedJob, Running};
@@ -92,6 +94,7 @@ pub struct Queue {
     slicing: Slicing,
     seats: Seats,
     shared: SharedTier,
+    copies: Copies,
     /// The seconds that an answer keeps its seat.
     answer_time: Median,
     /// When the engine is predicted to have computed all that it was given, its latency aside.

@@ -15,12 +15,12 @@ use quillpath_core::scheduler::Priority;
 
 /// A first token is due within the deadline, its compute included, unless the prompt has more
 /// tokens to compute than this, or is predicted or seen to need more seconds.
-const LARGE: (u32, f32) = (45_000, 4.0);
+pub(super) const LARGE: (u32, f32) = (45_000, 4.0);
 /// While nothing shows, a prompt's own time may be so many times the prediction.
 const MOST_OVERRUN: f32 = 10.0;
 /// A job that has waited this long is taken to have as long again to go. Moving it any sooner would
 /// set off recomputes over every cold prompt.
-const HELD_UP: Duration = Duration::from_secs(3);
+pub(super) const HELD_UP: Duration = Duration::from_secs(3);
 /// A request that is sent so long after a step has begun has no part in it.
 const NEXT_STEP: Duration = Duration::from_millis(100);
 /// An unstreamed answer can begin again elsewhere, so it waits for an engine only as long as that
