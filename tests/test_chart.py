@@ -78,6 +78,16 @@ def test_the_program_has_every_flag_and_variable_that_its_containers_are_given()
         assert set(given) <= set(re.findall(r"(?m)^ +(--[-a-z]+)", usage))
 
 
+def test_bridges_are_told_the_label_that_has_their_pods_roles():
+    engines = {"selector": "app=vllm", "roleLabel": "llm-d.ai/role"}
+    containers = (
+        it["spec"]["containers"][0]
+        for it in pods(render({"engines": engines} | OWN_SECRETS)).values()
+    )
+    (bridge,) = (it for it in map(flags, containers) if "bridge" in it)
+    assert bridge["--engine-role-label"] == "llm-d.ai/role"
+
+
 def test_a_cell_keeps_to_its_zone_and_its_copies_to_different_nodes():
     specs = [it["spec"] for it in pods(render(EVERYTHING | OWN_SECRETS | CELL)).values()]
     assert all(it["nodeSelector"]["topology.kubernetes.io/zone"] == "eu-1a" for it in specs)
