@@ -16,14 +16,14 @@ use foldhash::{HashMap, HashSet};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use quillpath_catalog::{Arrival, Listed, RunRef};
 use quillpath_core::wire::{ChunkName, ChunkOffer, Member};
 use quillpath_node::args::store_size;
 use tokio::task::yield_now;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
+use super::budget::Budget;
 use super::handover::{SETTLE, list};
 use super::parcel::{Parcel, send};
 use super::peers::{NoOffer, Peers};
@@ -92,13 +92,12 @@ impl Drop for Uncopied<'_> {
 pub struct Copier<'a> {
     shard: &'a Arc<Shard>,
     peers: &'a Peers,
-    /// When the budget will have paid for all that has been sent.
-    paid_until: Mutex<Instant>,
+    budget: Budget,
 }
 
 impl<'a> Copier<'a> {
     pub fn new(shard: &'a Arc<Shard>, peers: &'a Peers) -> Self {
-        Self { shard, peers, paid_until: Mutex::new(Instant::now()) }
+        Self { shard, peers, budget: Budget::new(shard.settings.copies.copy_bytes_per_s) }
     }
 
     /// It never ends.
@@ -229,10 +228,10 @@ impl<'a> Copier<'a> {
                 bytes += parcel.bytes;
                 step.push(parcel);
             }
-            self.pay(bytes).await;
+            self.budget.spend(bytes).await;
+            self.shard.metrics.copied_bytes.inc_by(bytes as u64);
             let sent = Vec::from_iter(step.iter().map(|it| it.run));
             let (_, outcome) = send(self.shard, self.peers, store, step, arrival).await;
-            self.shard.metrics.copied_bytes.inc_by(bytes as u64);
             if !arrival.may_evict()
                 && self.offer(store, &sent, arrival, false).await?.len() == sent.len()
             {
@@ -287,16 +286,5 @@ impl<'a> Copier<'a> {
         let state = self.shard.state.lock();
         let offer = state.catalog.offer_of(run, by_keys)?;
         (offer.label.owner.is_some() && !state.gone.covers(offer.label.owner)).then_some(offer)
-    }
-
-    /// Waits until the budget allows so many more bytes.
-    async fn pay(&self, bytes: usize) {
-        let cost = bytes as f64 / self.shard.settings.copies.copy_bytes_per_s as f64;
-        let due = {
-            let mut until = self.paid_until.lock();
-            *until = (*until).max(Instant::now() - GATHER) + Duration::from_secs_f64(cost);
-            *until
-        };
-        sleep_until(due).await;
     }
 }

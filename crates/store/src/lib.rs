@@ -4,6 +4,7 @@
 //! holds no block secret, so records are opaque here and workers check them.
 
 pub mod backup;
+mod budget;
 mod bulk;
 mod cleaning;
 mod copies;
