@@ -66,8 +66,17 @@ def test_load_sends_each_line_of_a_trace_to_its_zone(tmp_path):
     [
         (["--cells", "3"], "not their number"),
         (["--cells", "eu/a,us/a"], "names a twice"),
+        (["--cell-copies"], "--cell <NAME>"),
         (["--store-copies", "2"], "as many --stores"),
     ],
 )
 def test_up_names_a_mistake(tmp_path, flags, cause):
     assert cause in quillpath("up", "--dir", tmp_path, "--port", 0, *flags).stderr
+
+
+def test_cells_share_the_disk(tmp_path):
+    def free(*flags):
+        refusal = quillpath("up", "--dir", tmp_path, "--port", 0, "--store-bytes", "1PB", *flags)
+        return int(re.search(r"(\d+) MB are free", refusal.stderr)[1])
+
+    assert free("--cells", "a,b,c,d,e,f,g,h") < free() / 2

@@ -30,7 +30,7 @@ pub struct CellArgs {
     // A lost cell's conversations then stay warm. It is off because paid links between zones cost
     // far more than computing again, and it doubles the disk. Turn it on where such links are free.
     // See journal/copies.md.
-    #[arg(long)]
+    #[arg(long, requires = "cell")]
     pub cell_copies: bool,
 }
 

@@ -25,13 +25,14 @@ pub fn plan(
     let mut claim = Ports::new(outside.ip);
     let (for_routers, for_others) = take_ports(clusters, &mut claim)?;
     folder.check_prefixes(&Vec::from_iter(clusters.iter().map(Args::prefix)))?;
+    let disk = disk_for_each_store(clusters, folder)?;
     let (mut nodes, mut for_others) = (Vec::new(), for_others.into_iter());
     let each = for_routers.len() / clusters.len();
     for (number, mut args) in clusters.iter().cloned().enumerate() {
         let ours = &for_routers[number * each..][..each];
         let theirs = for_routers.chunks(3).map(|ports| ports[2]).filter(|it| !ours.contains(it));
         args.place.cell_peers.extend(theirs.map(|port| outside.reach(port)));
-        nodes.extend(plan_cluster(&args, asked_stores, folder, ours, &mut for_others)?);
+        nodes.extend(plan_cluster(&args, asked_stores, disk, folder, ours, &mut for_others)?);
     }
     Ok((nodes, claim))
 }
@@ -39,6 +40,7 @@ pub fn plan(
 fn plan_cluster(
     args: &Args,
     asked_stores: u16,
+    store_disk: u64,
     folder: &Folder,
     for_routers: &[u16],
     for_others: impl Iterator<Item = u16>,
@@ -67,8 +69,9 @@ fn plan_cluster(
     ];
     for (role, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
         let shared = role_flags(role, args, folder, &routers)?;
-        let sizes =
-            (role == Role::Store).then(|| store_sizes(args, asked_stores, folder)).transpose()?;
+        let sizes = (role == Role::Store)
+            .then(|| store_sizes(args, asked_stores, store_disk))
+            .transpose()?;
         for number in 0..count {
             let name = format!("{prefix}{}-{number}", role.as_str());
             let http = (role == Role::Router).then(&mut port);
@@ -135,17 +138,23 @@ fn take_ports(clusters: &[Args], claim: &mut Ports) -> anyhow::Result<(Vec<u16>,
     Ok((ports, others))
 }
 
-/// The flag for the size of a store that was `asked` for, and that for one which only has data here.
-/// The latter take nothing from a size that was given, or the former would evict.
-fn store_sizes(
-    args: &Args,
-    asked: u16,
-    folder: &Folder,
-) -> anyhow::Result<[(&'static str, u64); 2]> {
-    let data = |number| folder.stores().join(format!("{}store-{number}", args.prefix()));
-    let folders: Vec<_> = (0..args.stores).map(data).collect();
-    let each = quillpath_store::disk_for_each(&folder.stores(), &folders)?;
-    let disk = each.saturating_mul(args.stores.into());
+/// The stores of all the clusters share this host's disks.
+fn disk_for_each_store(clusters: &[Args], folder: &Folder) -> anyhow::Result<u64> {
+    let folders = Vec::from_iter(clusters.iter().flat_map(|args| {
+        (0..args.stores).map(|it| folder.stores().join(format!("{}store-{it}", args.prefix())))
+    }));
+    if folders.is_empty() {
+        return Ok(0);
+    }
+    quillpath_store::disk_for_each(&folder.stores(), &folders)
+}
+
+/// The flag for the size of a store that was asked for, and that for one which only has data here.
+type StoreSizes = [(&'static str, u64); 2];
+
+/// Only the stores that were `asked` for share a size that was given, or they would evict.
+fn store_sizes(args: &Args, asked: u16, disk_for_each: u64) -> anyhow::Result<StoreSizes> {
+    let disk = disk_for_each.saturating_mul(args.stores.into());
     let default = ("default-blocks", capacity::blocks_per_store(args, disk)?);
     let asked = u64::from(asked.max(1));
     let given = match (args.store_bytes, args.store_blocks) {
