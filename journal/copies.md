@@ -31,6 +31,8 @@ A whole chunk is offered by its hash, in eight bytes. That says nothing of a par
 
 The roofline is one more write of each new block, and a test holds the bytes to that. Agents write 3,100 tokens a second for each worker. With a real model's 130 KB a token that is 400 MB/s, so such a fleet must raise `--copy-bytes-per-s` to what its links can spare. The default is not tuned.
 
+The budget first charged each step before its wait, so an exchange that gave up after ten seconds left its debt behind. An independent test (by a model) overloaded 16 stores that had 1 MB/s each and kept eight copies of an engine's blocks. After 20 s they sent 0.07 to 0.6 MB/s. A step is now charged when it is sent, and they hold 1.0 MB/s.
+
 ## A repair must not evict
 
 Blocks that a worker has just used are the newest anywhere, so their copy evicts like any write. A repair sends blocks of any age, and the stores share no clock by which to compare them.
