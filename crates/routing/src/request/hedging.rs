@@ -24,6 +24,8 @@ const SLIGHTLY_FASTER: f32 = 1.01;
 /// One router's hedges may take this share of the fleet's time, and so many seconds of one worker's at once.
 const SHARE: f32 = 0.05;
 const BURST_S: f32 = 60.0;
+/// So much more is kept for requests that have lost half of their deadline. A stream is only slowed.
+const RESERVE_S: f32 = 60.0;
 /// A stream's hedge goes before all new requests, and must not take their whole deadline.
 const LONGEST_FOR_STREAM: Duration = Duration::from_millis(7_400);
 
@@ -32,13 +34,13 @@ const LONGEST_FOR_STREAM: Duration = Duration::from_millis(7_400);
 pub(crate) struct Budget(Mutex<(f32, Time)>);
 
 impl Pool {
-    /// Returns whether any of the budget is left.
-    fn spend_on_hedge(&self, now: Time, service_s: f32) -> bool {
+    /// Returns how much of the budget is spent.
+    fn spend_on_hedge(&self, now: Time, service_s: f32) -> f32 {
         let workers = self.common.lock().slots.len() as f32;
         let (spent_s, at) = &mut *self.hedges.0.lock();
         let earned_s = SHARE * workers * (now - std::mem::replace(at, now)).as_secs_f32();
         *spent_s = (*spent_s - earned_s).max(0.0) + service_s;
-        *spent_s < BURST_S
+        *spent_s
     }
 }
 
@@ -65,11 +67,14 @@ impl Request {
 
     fn hedge(&mut self, mut left_s: f32, pace: f32, router: &mut impl Surroundings) {
         let (now, asked) = (router.now(), Vec::from_iter(self.attempts.iter().map(|it| it.slot)));
-        if asked.len() > MOST_SPARES || !router.query(|pool, _| pool.spend_on_hedge(now, 0.0)) {
+        let is_pressed = self.deadline() - now < DEADLINE / 2;
+        let spent_s = router.query(|pool, _| pool.spend_on_hedge(now, 0.0));
+        let budget_s = BURST_S + if is_pressed { RESERVE_S } else { 0.0 };
+        if asked.len() > MOST_SPARES || spent_s >= budget_s {
             return;
         }
-        let is_pressed = self.head.is_some() && self.deadline() - now < DEADLINE / 2;
-        let faster = pace * if is_pressed { SLIGHTLY_FASTER } else { FASTER };
+        let faster =
+            pace * if is_pressed && self.head.is_some() { SLIGHTLY_FASTER } else { FASTER };
         let Some(lead) = &mut self.attempts.lead else { return };
         lead.is_doubted = true;
         if lead.token_time.is_none() && !self.demands.is_streamed {

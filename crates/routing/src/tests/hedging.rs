@@ -125,3 +125,18 @@ fn a_fleet_that_is_slow_all_over_spends_a_twentieth_of_its_time_on_second_tries(
     // Each takes 10 s, and the first minute's worth is free.
     assert_eq!(hedges, 6 + 20);
 }
+
+#[test]
+fn a_job_that_is_running_out_of_time_gets_another_try_after_others_have_spent_the_budget() {
+    let mut rig = Rig::new(2).with_prompt(150_000);
+    let stuck = (0..10).find_map(|_| {
+        (0..2).for_each(|slot| rig.router.pool.pong(rig.router.now, Slot(slot), rig.router.now));
+        rig.report_now(&at_pace(0.75));
+        rig.request = request(rig.router.now, Duration::ZERO);
+        let slot = rig.start(Cue::Timer).slot;
+        rig.lag(slot).is_none().then_some(slot)
+    });
+    rig.router.now += 5 * SECOND;
+    rig.report_now(&at_pace(1.0));
+    assert!(rig.lag(stuck.unwrap()).is_some());
+}
