@@ -26,7 +26,7 @@ struct Reading {
 #[derive(Default)]
 struct Job {
     computed: u32,
-    /// It began while an earlier one was open, on an engine.
+    /// It began while an earlier one was open.
     is_racing: bool,
     has_answered: bool,
 }
@@ -58,6 +58,11 @@ impl Meter {
     /// second one. So of engines that have a request at once, only one is paid.
     pub(super) fn expect_races(&self) {
         self.0.reading.lock().has_races = true;
+    }
+
+    /// The same for the job that was opened last. A stand-in races on after its count is known.
+    pub fn note_race(&self) {
+        self.0.reading.lock().jobs.last_mut().into_iter().for_each(|it| it.is_racing = true);
     }
 
     pub(super) fn computed(&self) -> u32 {
@@ -95,6 +100,13 @@ impl JobMeter {
     /// Replaces the job's count.
     pub fn set(&mut self, computed: u32) {
         self.job().computed = computed;
+    }
+
+    /// The same as its stand-in answers. In a race, the first to do so is paid.
+    pub fn began(self, computed: u32) {
+        let jobs = &mut self.meter.0.reading.lock().jobs;
+        let has_answered = !jobs.iter().any(|it| it.has_answered);
+        jobs[self.place] = Job { computed, has_answered, ..jobs[self.place] };
     }
 
     /// The same as its engine answers, unless its bridge has reported none because the new count

@@ -379,6 +379,9 @@ impl Context {
         let order = self.order(route, state, wording).await?;
         let begin = || shared.workers.begin(slot, model, order, request);
         let mut job = link::at_once(|| begin().inspect(|job| job.ping(ping)))?;
+        if !model.spec.is_engine() && !self.jobs.is_empty() {
+            request.meter.iter().for_each(|meter| meter.note_race());
+        }
         let window = offer.as_ref().and_then(|it| it.window);
         let bodiless = wording.map(|it| Wording { body: Default::default(), ..it.clone() });
         job.exchange = bodiless.map(|wording| Exchange { wording, window }.into());

@@ -265,7 +265,8 @@ impl Watcher for Workers {
                 tenant.inspect(|it| self.metrics.abandoned(it, &worker.model.spec, computed));
             }
             Update::Began { sources, .. } => {
-                worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.set(sources.computed));
+                let meter = worker.meters.lock().remove(&id);
+                meter.into_iter().for_each(|it| it.began(sources.computed));
             }
             Update::RelayHead { sources, .. } => {
                 let meter = worker.meters.lock().remove(&id);
