@@ -32,7 +32,7 @@ These are simulated, on seeds 1 to 3, on which the constants were chosen. The co
 
 Through bridges, one quick fault check answered 93% after the pause, against a limit of 95%. The backlog drained unevenly, and two seconds of it passed for growth.
 Two changes followed: an overload needs all that waits to be near its peak of 6 s, and chance was weighed by cost. The next run answered 100%.
-But the second change found a mild overload later, so that refusals took 1.25 s at p90 where they had taken 0.8. It was taken out again, and the first alone has had no whole run.
+But the second change found a mild overload later, so that refusals took 1.25 s at p90 where they had taken 0.8. It was taken out again, and the first alone [was not enough](burst-or-overload.md).
 
 With both, 58 of 71 cases held on seed 11, against 43 before this work. Seven of the misses are beside fifty floods, where the quiet tenant asks for four times its share.
 On real processes at 150% from one tenant, no later turn was refused, their p90 was 0.04 s, the median refusal took 0.3 s, and none came afterwards.

@@ -36,9 +36,14 @@ impl Pool {
     }
 
     fn backlog(&self, slots: &[Slot]) -> Beyond {
-        let queued_s = |&slot| self.endpoints.read(slot, |it| Some(it.load.compute.seconds()));
-        let each = Vec::from_iter(slots.iter().take(WATCHED).filter_map(queued_s));
+        let queued = |&slot| {
+            self.endpoints
+                .read(slot, |it| Some((it.load.compute.seconds(), it.load.compute.has_belated())))
+        };
+        let (each, belated): (Vec<_>, Vec<_>) =
+            slots.iter().take(WATCHED).filter_map(queued).unzip();
         let work = each.iter().sum::<f32>() * slots.len().max(WATCHED) as f32 / WATCHED as f32;
-        Beyond { work, seconds: median(each) }
+        let has_belated = belated.contains(&true);
+        Beyond { work, seconds: median(each), has_belated, workers: slots.len() }
     }
 }

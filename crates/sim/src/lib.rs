@@ -19,6 +19,8 @@ mod nodes;
 #[cfg(test)]
 mod overload;
 pub mod pressure;
+#[cfg(test)]
+mod waking;
 mod world;
 
 pub use cluster::{Cluster, Setup};

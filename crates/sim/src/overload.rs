@@ -36,7 +36,7 @@ impl Sent {
     }
 }
 
-fn setup(seed: u64) -> Setup {
+pub(crate) fn setup(seed: u64) -> Setup {
     Setup {
         fleet: FLEET,
         routers: 2,

@@ -36,6 +36,9 @@ pub(super) struct Flow {
     waited: f32,
     /// Those by which its first job and its last are ordered.
     pub lengths: [f32; 2],
+    /// Some job of it is.
+    #[serde(default)]
+    is_belated: bool,
 }
 
 impl Flow {
@@ -58,6 +61,7 @@ impl Flow {
             slack: (0.03 + each + 2.0 * each * each).min(2.0),
             waited,
             lengths: [each * youth; 2],
+            is_belated: standing.is_belated,
         }
     }
 
@@ -72,6 +76,7 @@ impl Flow {
     pub fn add(&mut self, newer: &Self) {
         self.seconds += newer.seconds;
         self.is_overloaded = newer.is_overloaded;
+        self.is_belated |= newer.is_belated;
         (self.usage, self.new_work) = (newer.usage, newer.new_work);
         if newer.slack - newer.waited < self.slack - self.waited {
             (self.slack, self.waited) = (newer.slack, newer.waited);
@@ -150,6 +155,11 @@ impl Backlog {
     /// The same by tenant. A tenant may come more than once.
     pub fn by_tenant(&self) -> impl Iterator<Item = (TenantTag, f32)> {
         self.flows.iter().map(|flow| (flow.tenant, flow.seconds))
+    }
+
+    /// Whether any of it is [belated](Standing::is_belated).
+    pub fn has_belated(&self) -> bool {
+        self.flows.iter().any(|flow| flow.is_belated)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -74,6 +74,9 @@ pub struct Standing {
     /// Its tenant keeps more requests open than most, so it may not take the last of anything.
     pub is_heavy: bool,
     pub answers: Answers,
+    /// It gathered with others while its router stood still or was starting, and they all come at once.
+    #[serde(default)]
+    pub is_belated: bool,
 }
 
 impl Standing {

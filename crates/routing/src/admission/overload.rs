@@ -20,6 +20,12 @@ const FULL_FOR: Duration = Duration::from_secs(8);
 const NEAR_PEAK: f32 = 0.95;
 /// A wait this long is no burst's, unless it is getting shorter.
 const STANDING: Duration = Duration::from_secs(5);
+/// No overload begins until so many seconds of the fleet's work wait, or of what this line is being served.
+/// Less than that keeps every deadline, and chance or a brief fault can bring it.
+const DEEP_S: [f32; 2] = [3.0, 4.0];
+/// No overload begins for this long after a woken router's requests reach the workers. Nor is another
+/// pause excused for half as long again, or a router that keeps stalling would stop all shedding.
+const CATCHING_UP: Duration = Duration::from_secs(10);
 
 /// The work that has left a line, and waits further on.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +33,10 @@ pub struct Beyond {
     pub work: f32,
     /// The median worker's part of it.
     pub seconds: f32,
+    /// Some of it gathered during a router's pause or start. More waits unseen in that router's line.
+    pub has_belated: bool,
+    /// Zero if it is not workers that the line waits for.
+    pub workers: usize,
 }
 
 /// A line is overloaded once it has grown for two seconds, holds over a second of work, and has kept a
@@ -39,6 +49,8 @@ pub(super) struct Overload {
     /// The work that was shed, in the seconds that serving it would have taken.
     shed: Meter,
     full_until: Time,
+    /// When the fleet last began to catch up with a router's pause.
+    woken: Option<Time>,
 }
 
 impl Overload {
@@ -52,12 +64,26 @@ impl Overload {
         let [first, middle] = [LASTING, LASTING / 2]
             .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).filter(|it| it.1 > 0.0));
         let peak = self.samples.iter().map(|it| it.1 + it.2).fold(0.0, f32::max);
+        let is_deep = work + beyond.work >= DEEP_S[0] * beyond.workers as f32
+            || work >= DEEP_S[1] * per_s
+            || longest >= STANDING
+            || self.kept_s(now).is_some();
         let is_lasting = first.zip(middle).is_some_and(|(first, middle)| {
             let has_grown = first.1 < middle.1 && middle.1 < work;
             let stands = longest.as_secs_f32() + beyond.seconds >= STANDING.as_secs_f32();
-            (has_grown || stands) && work > per_s && work + beyond.work >= NEAR_PEAK * peak
+            (has_grown || stands)
+                && is_deep
+                && work > per_s
+                && work + beyond.work >= NEAR_PEAK * peak
         });
-        if longest >= LASTING / 2 && is_lasting || longest >= DEADLINE - LASTING / 4 {
+        self.woken.take_if(|it| now - *it >= CATCHING_UP + CATCHING_UP / 2);
+        if beyond.has_belated && self.kept_s(now).is_none() {
+            self.woken.get_or_insert(now);
+        }
+        let is_excused = self.woken.is_some_and(|it| now - it < CATCHING_UP)
+            && work < STANDING.as_secs_f32() * beyond.workers as f32;
+        if longest >= LASTING / 2 && is_lasting && !is_excused || longest >= DEADLINE - LASTING / 4
+        {
             self.shed.raise_to(now, 0.5);
         }
         let long = if self.is_full(now) { Line::PATIENCE } else { LASTING / 2 };
@@ -85,5 +111,28 @@ impl Overload {
     /// The seconds of work that the line keeps, if it is overloaded.
     pub fn kept_s(&self, now: Time) -> Option<f32> {
         Some(LEAST_KEPT_S / self.shed.share(now)).filter(|&it| it < MOST_KEPT_S)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds until a line before eight workers is overloaded, if it grows by so much in each.
+    fn found_after(growth: f32, has_belated: bool) -> u64 {
+        let (mut overload, beyond) =
+            (Overload::default(), Beyond { has_belated, workers: 8, ..Beyond::default() });
+        let is_found = |&passed: &Duration| {
+            let (now, work) = (Time::ZERO + passed, growth * passed.as_secs_f32());
+            overload.observe(now, passed.min(LASTING), work, 1.0, beyond);
+            overload.kept_s(now).is_some()
+        };
+        (0..100).map(|step| step * SAMPLE_INTERVAL).find(is_found).unwrap().as_secs()
+    }
+
+    #[test]
+    fn routers_that_keep_waking_excuse_a_growing_line_for_ten_seconds_and_a_flood_not_at_all() {
+        assert_eq!([found_after(1.0, false), found_after(1.0, true)], [4, 10]);
+        assert_eq!(found_after(16.0, true), 2);
     }
 }

@@ -171,6 +171,8 @@ pub struct Request {
     relinked: Time,
     /// Its deadline was put off for a stall, and no worker has reported time of its own since.
     was_spared: bool,
+    /// The router kept it from the door, and it has had no token since.
+    is_belated: bool,
     /// What held it when it last looked for a worker, and when it is to look again.
     obstacle: Option<Obstacle>,
     retry_at: Time,
@@ -204,6 +206,7 @@ impl Request {
             woke,
             relinked: Time::ZERO,
             was_spared: false,
+            is_belated: false,
             obstacle,
             retry_at,
             refusals,

@@ -16,6 +16,15 @@ const READING: Duration = Duration::from_millis(500);
 const REPLYING: Duration = Duration::from_millis(150);
 
 impl Request {
+    /// Call before each look for a worker. A router that stands still, or has just started, keeps
+    /// requests from their first.
+    pub(super) fn note_lateness(&mut self, now: Time) {
+        self.is_belated = match self.ticket {
+            None => now - self.waiting_since >= LONG,
+            Some(_) => self.is_belated && self.head.is_none(),
+        };
+    }
+
     /// A stall is no silence of a worker, and does not break an answer that has begun.
     pub(super) fn note_stall(&mut self, stall: Range<Time>, router: &mut impl Surroundings) {
         if stall.end <= self.woke {

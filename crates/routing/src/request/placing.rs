@@ -106,6 +106,7 @@ impl Request {
         router: &mut impl Surroundings,
         is_wanted: impl Fn(&Candidate) -> bool,
     ) -> Result<Booking, Obstacle> {
+        self.note_lateness(router.now());
         let (now, Demands { rank, share, needs, extra_wait, .. }) = (router.now(), &self.demands);
         let search = Search {
             rank: *rank,
@@ -146,7 +147,8 @@ impl Request {
         {
             self.set_stranded(true);
         }
-        let (delivered_by, is_engine, route) = route?;
+        let (delivered_by, is_engine, mut route) = route?;
+        route.terms.standing.is_belated = self.is_belated;
         self.obstacle = None;
         let is_hidden = is_engine && !self.demands.is_streamed && route.leg != Leg::Prefill;
         let next_token = self.demands.output.start;

@@ -359,7 +359,10 @@ impl Line {
                 longest,
                 work,
                 self.served.share(now) + pressure.chance,
-                self.beyond,
+                Beyond {
+                    workers: if self.is_congested { 0 } else { self.beyond.workers },
+                    ..self.beyond
+                },
             );
         }
     }
