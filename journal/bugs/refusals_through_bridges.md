@@ -38,7 +38,7 @@ With its first form 100% and 72% were, and with its last 99.7%. In that last run
 A whole run of `fleet,light` with the last form answered 99.1%, and had no breach but three of the alarms below.
 One with the first form refused nothing while there was room. It had one refusal after 10.4 s beside long answers, which was not traced and did not repeat, and [two alarms about tenants](own_first_try_counts_as_hit.md).
 
-**Open: after a router wakes.** An independent test (by a model) traced two runs of `--quick --bridged` on a busy machine, from the clients' records alone. In both, the backlog of a router's pause of 6.5 s nearly filled the engines for 8 s or more, while one of the eight was away.
+**After a router wakes.** The first of these has since been [traced and fixed](../burst-or-overload.md) on stand-ins, by rules that bridges share. An independent test (by a model) traced two runs of `--quick --bridged` on a busy machine, from the clients' records alone. In both, the backlog of a router's pause of 6.5 s nearly filled the engines for 8 s or more, while one of the eight was away.
 
 - One run refused 31 requests where the check expects room. Shedding began 3.5 s after the waking, and hit only the tenant with half the traffic, though nothing answered then had waited for over 4.3 s. The backlog probably passes for an overload, since the other router's line grows behind it.
 - In the other, a cold context of 2 s took 11 s, so a request was refused with most of it computed. Its engine spent the rest of that time on short prompts.
