@@ -87,6 +87,22 @@ The same test was then repeated with 7e0dbcba, in which a holder counts once in 
 | Workers' warm-up | 925 to 988 | 445 to 554 |
 | Whole run, CPU-s | 2,874 to 2,931 | 1,726 to 1,952 |
 
+It was repeated once more with db0626b7, which also has the changes of [many-cores.md](many-cores.md), at 1,500 chats a second. A chat then cost just under half as much as before.
+
+| Range of three runs | 92908b1b | db0626b7 |
+|---|--:|--:|
+| Chats measured | 44,673 to 45,168 | 44,924 to 45,009 |
+| Refused, failed or wrong | 0 | 0 |
+| Routers, CPU-ms a chat | 6.40 to 6.49 | 3.18 to 3.41 |
+| Workers | 8.66 to 8.96 | 3.87 to 4.06 |
+| Stores | 0.46 to 0.49 | 0.25 to 0.27 |
+| Clients | 2.26 to 2.29 | 0.91 to 0.97 |
+| Extra wait at p99, ms | 39 to 246 | 13 to 15 |
+| Routers' memory, GB | 1.67 to 1.84 | 1.17 to 1.21 |
+| Routers' warm-up, CPU-s | 271 to 381 | 150 to 164 |
+| Workers' warm-up | 712 to 1,109 | 399 to 436 |
+| Whole run, CPU-s | 2,530 to 3,095 | 1,505 to 1,590 |
+
 ## What failed
 
 - **Lower priority for workers.** On six shared cores, starved routers lost their leases in a warm-up, so we took that for the cause. At full size it doubled the warm-up, which is how we found the storm.
