@@ -112,6 +112,8 @@ A moved answer's count was first the tokens between the tags before the break, p
 Asking for usage in every event would be exact, but costs vLLM a walk over the whole answer at each token. Counting for ourselves in every stream would change what unbroken answers say.
 So the bridge counts both ways once a moved answer has ended. A count above zero shows the second kind. Otherwise, if the two differ, it has the engine write one token of the reasoning again, and sees whether that counts.
 One call to `/detokenize` finds every token that ends within a character. None of this adds to the pause.
+At first a failed recount failed the stream: an independent test (by a model) lost a whole answer to a 503 for that one token, even when the client wanted no usage.
+Now only a client that wants usage causes a recount, and the first count stands if that fails or takes 5 s.
 
 On live vLLM 0.32 with `deepseek_r1`, all of 100 moved answers then had the unbroken count. In 8 of them the reasoning had `<think>` as text: that parser passes the tag on if it shares an event with other text, and did so before the break in the one that we read.
 With `qwen3` no two runs need agree, since merged events change the engine's own count. Those that we read were within 2 of one unbroken answer's 36 and 17.

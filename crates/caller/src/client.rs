@@ -85,6 +85,7 @@ impl Client {
             Some(socket) => socket,
             None => self.connect().await.map_err(Unanswered::Unreached)?,
         };
+        let has_body = !request.body().is_empty();
         let mut bytes = Bytes::from(self.head(&request)).chain(request.into_body());
         let ((reader, mut writer), mut is_sent) = (socket.split(), false);
         // A server may refuse a request without reading all of it.
@@ -99,7 +100,9 @@ impl Client {
             head = read_head(reader) => head?,
         };
         let stays_open = head.version() == Version::HTTP_11 && !says(&head, CONNECTION, "close");
-        let home = (is_sent && stays_open).then(|| self.clone());
+        // A server that has not read a body may take it for a request, and quote it to the next.
+        let is_read = is_sent && (head.status().is_success() || !has_body);
+        let home = (is_read && stays_open).then(|| self.clone());
         let reply = Reply::new(socket, framing(&head).ok_or(Unanswered::Garbled)?, early, home)?;
         Ok(head.map(|()| reply))
     }
@@ -183,6 +186,7 @@ mod tests {
             ("1 200 OK\r\nTransfer-Encoding: Chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n", true),
             ("1 200 OK\r\ncontent-length: 2\r\n\r\nabc", false),
             ("1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\nab", false),
+            ("1 429 \r\ncontent-length: 2\r\n\r\nab", false),
             ("0 200 OK\r\ncontent-length: 2\r\n\r\nab", false),
             ("1 200 OK\r\n\r\nab", false),
         ] {

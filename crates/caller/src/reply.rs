@@ -64,6 +64,11 @@ impl Reply {
         }
     }
 
+    /// Whether only a close ends it, so that it would look whole even if it were cut.
+    pub fn hides_cuts(&self) -> bool {
+        self.framing == Framing::UntilClosed
+    }
+
     /// Reads to its end or to an error, and keeps nothing.
     pub async fn discard(&mut self) {
         while let Ok(true) = self.read(&mut Vec::new()).await {}

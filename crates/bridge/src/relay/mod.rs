@@ -20,6 +20,7 @@ use hyper::header::CONTENT_TYPE;
 use quillpath_caller::Reply;
 use quillpath_core::wire::{EngineResponse, EngineUsage, Relay, Update};
 use quillpath_engine::Counts;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -76,6 +77,7 @@ impl RelayJob {
         Outgoing { truncation, calls, .. }: Outgoing,
     ) -> anyhow::Result<Update> {
         let content_type = content_type(&response);
+        let may_be_cut = response.body().hides_cuts() && content_type.starts_with(JSON);
         let receiving = async {
             let Some(mut watch) = calls else { return read_whole(response.into_body()).await };
             // The ids that only the bridge has asked for do not count.
@@ -93,6 +95,9 @@ impl RelayJob {
         };
         let correct = self.may_hit_own_work(forecast).then(|| self.corrector(forecast));
         let reading = work_on(body, move |body| {
+            if may_be_cut {
+                serde_json::from_slice::<IgnoredAny>(&body)?;
+            }
             Choices::default().read(&body)?;
             let Some(usage) = Usage::find(&body) else { return Ok((None, body)) };
             let corrected = correct.map(|correct| correct(&usage));

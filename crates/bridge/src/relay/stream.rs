@@ -20,6 +20,9 @@ use crate::body::{Outgoing, Usage, streamed_error, with_trailing_fields};
 use crate::ending::{Aborted, Choices, says_nothing};
 use crate::job::RelayJob;
 
+/// The end of a moved answer waits so long for its exact count of reasoning, which may need a seat.
+const RECOUNT_TIME: Duration = Duration::from_secs(5);
+
 pub(super) struct Stream<'a> {
     job: &'a RelayJob,
     forecast: Forecast,
@@ -225,6 +228,7 @@ impl<'a> Stream<'a> {
         let Outgoing { wants_usage, tracing, truncation, calls, running, .. } = &mut self.request;
         let hiding = tracing.and_then(|it| it.hiding);
         let is_watched = self.seam.is_some()
+            || self.choices.have_finished()
             || self.scanner.is_some()
             || truncation.is_some()
             || calls.is_some();
@@ -237,9 +241,14 @@ impl<'a> Stream<'a> {
         }
         if let Some((seam, planner)) = self.seam.as_deref_mut()
             && self.choices.have_finished()
+            && *wants_usage
         {
             self.outbox.trail.take().into_iter().for_each(|it| planner.finish(it));
-            data = Box::pin(seam.recount(data, planner)).await?;
+            // The count that it has is close, and no reason to lose a whole answer.
+            let recounting = Box::pin(timeout(RECOUNT_TIME, seam.recount(data.clone(), planner)));
+            if let Ok(Ok(exact)) = recounting.await {
+                data = exact;
+            }
         }
         let mut running = running.as_mut().filter(|_| has_usage);
         if let Some(running) = &mut running {
