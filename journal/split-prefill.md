@@ -81,6 +81,7 @@ SGLang's prefiller asks for pinned memory and a CUDA event even on a CPU, and bo
 **A copy that neither ends nor fails.** With both vLLMs healthy, a stream was refused at its deadline, and an unstreamed request was still waiting after 25 s. The decoder's bridge now gives the split up 3 s before the last moment at which the prompt could be computed.
 vLLM counts such requests as deferred, but does not name them. A count that never falls to 0 would not do as proof, since a busy decoder always has some copies under way, and its long unstreamed answers would all begin again.
 So the count must also exceed the streams that lack a token and the requests of the last 2 s. Two limits follow. A few hung copies among many sound ones can hide, and wait for NIXL to fail. And a sound unstreamed answer beside a hung one begins again, once.
+Routers also take the time of the hung copy for an unstreamed answer's own, so a queue after it can add up to more than ten seconds. They should take that time back, as after a hand-back.
 
 ## Wrong guesses
 

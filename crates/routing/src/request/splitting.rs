@@ -20,7 +20,7 @@ use quillpath_core::wire::{KvTicket, Leg, Slot, Update};
 
 #[derive(Default)]
 pub(super) struct Split {
-    /// Either side has said so, or a decoder has failed with a ticket.
+    /// A prefiller has said so, or a decoder has failed with a ticket.
     is_ruled_out: bool,
     /// Only a decoder can free the blocks of a ticket that is not used.
     decoder: Option<Slot>,
@@ -99,10 +99,7 @@ impl Request {
             Input::Update(_, Update::Prefilled(ticket)) => Ok(self.prefilled(id, ticket, router)),
             Input::Update(_, Update::Unsplit) if lead.is_some() => {
                 self.split.is_ruled_out = true;
-                // An unstreamed answer whose blocks never came had not begun after all.
-                if let Some(decoder) = self.attempts.lead.take().filter(|it| it.is_hidden) {
-                    self.waiting_since = self.waiting_since - decoder.own;
-                }
+                self.attempts.lead = None;
                 self.attempts.command(Command::Forget(id));
                 Ok(self.place(router))
             }
