@@ -78,6 +78,8 @@ SGLang's prefiller asks for pinned memory and a CUDA event even on a CPU, and bo
 
 **Errors quoted tickets.** Only a decoder's 500 was hidden, but SGLang's 400 can repeat the whole request. Every error of either side is now cut where a ticket's field is named.
 
+**A rejected request's prefill was free.** vLLM's prefiller never sees `stop` or `min_tokens`, so only the decoder finds them invalid, and its error erased the charge. It no longer does. If the decoder rejects the request as it parses it, the blocks still stay pinned for their lease.
+
 **A copy that neither ends nor fails.** With both vLLMs healthy, a stream was refused at its deadline, and an unstreamed request was still waiting after 25 s. The decoder's bridge now gives the split up 3 s before the last moment at which the prompt could be computed.
 vLLM counts such requests as deferred, but does not name them. A count that never falls to 0 would not do as proof, since a busy decoder always has some copies under way, and its long unstreamed answers would all begin again.
 So the count must also exceed the streams that lack a token and the requests of the last 2 s. Two limits follow. A few hung copies among many sound ones can hide, and wait for NIXL to fail. And a sound unstreamed answer beside a hung one begins again, once.

@@ -86,3 +86,11 @@ def test_an_error_that_quotes_its_request_shows_no_ticket(split, owner):
         assert answer.status == (200 if stream else 400) and "a bad effort" in answer.body
         assert not any(it in answer.body for it in ("remote_", "bootstrap_"))
         del engine.on_request
+
+
+def test_a_prefill_is_charged_although_vllms_decoder_rejects_its_request(nodes, split):
+    rig = split()
+    rig.decoders[0].on_request = lambda handler, _: handler.reply({"message": "too few"}, 400)
+    assert ask(rig.router, prompt_of(1, 3000), min_tokens=-1).status == 400
+    (line,) = eventually(lambda: nodes.logged(rig.router), "the log")
+    assert (line["outcome"], line["prompt_tokens"]["computed"]) == ("invalid", 3000)

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use hyper::Response;
 use hyper::header::CONTENT_TYPE;
 use quillpath_caller::Reply;
-use quillpath_core::wire::{EngineResponse, EngineUsage, Relay, Update};
+use quillpath_core::wire::{EngineResponse, EngineUsage, Relay, TokenSources, Update};
 use quillpath_engine::Counts;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -277,7 +277,11 @@ impl RelayJob {
 
     fn send_head(&self, status: u16, content_type: String, cached: u32) {
         let found = self.found();
-        let sources = found.loaded.with_counts(self.relay.prompt_tokens, cached);
+        let sources = match status {
+            // Routers drop the charge for an error's tokens, and the prefiller's must stand.
+            400.. if self.follows_prefill() => TokenSources::default(),
+            _ => found.loaded.with_counts(self.relay.prompt_tokens, cached),
+        };
         if let Some(at) = found.loaded_at {
             self.router.send(self.id, Update::Fetched(quillpath_node::clock::now() - at));
         }

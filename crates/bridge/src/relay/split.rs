@@ -69,6 +69,11 @@ impl RelayJob {
         self.relay.leg == Leg::Prefill && Task::at(&self.relay.path).is_none()
     }
 
+    /// Whether another engine had computed its prompt before it came.
+    pub(super) fn follows_prefill(&self) -> bool {
+        self.relay.leg == Leg::Decode && !self.is_on_sglang()
+    }
+
     fn is_on_sglang(&self) -> bool {
         self.bridge.state.lock().listing.kind.is_sglang()
     }

@@ -268,6 +268,10 @@ impl Watcher for Workers {
                 let meter = worker.meters.lock().remove(&id);
                 meter.into_iter().for_each(|it| it.began(sources.computed));
             }
+            // A decoder's error does not stand in for its prefiller's work.
+            Update::RelayHead { status: 400.., sources, .. } if sources.computed == 0 => {
+                worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.set(0));
+            }
             Update::RelayHead { sources, .. } => {
                 let meter = worker.meters.lock().remove(&id);
                 meter.into_iter().for_each(|mut it| it.correct(sources.computed));
