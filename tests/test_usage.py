@@ -169,3 +169,36 @@ def test_no_name_is_a_formula_in_a_spreadsheet_or_a_command_in_a_terminal(tmp_pa
     rows, _ = usage("--by", "user", log)
     assert {it[0] for it in rows} == {f"'{it}" for it in names} | {'a;"b",\n\x1b[2J'}
     assert "\x1b" not in quillpath("usage", "--by", "user", log).stdout
+
+
+SLIPS = {
+    '{ key = "sk-a", nmae = "one" }': True,
+    '{ kye = "sk-a", name = "one" }': True,
+    '{ key = "sk-a, name = "one" }': True,
+    '{ key = sk-a", name = "one" }': True,
+    '{ name = "#1", key = "sk-a }': True,
+    '{ key = "sk-a", name = "one"': True,
+    'key = "sk-a", name = "one" }': True,
+    '{ key = "sk-a", name = "one", models = ["coder"] }': True,
+    '{ key = "sk-new", name = "one", old = "sk-a" }': False,
+    '{ key = "sk-new", name = "sk-a" }': False,
+    '# { key = "sk-a", name = "one" }': False,
+}
+
+
+def test_a_slip_in_a_named_key_revokes_just_the_keys_that_have_gone(nodes):
+    def listing(first, *more):
+        keys = [first, '{ key = "sk-b", name = "two" }', '"sk-c"', *more]
+        return "keys = [\n" + ",\n".join(keys) + "\n]"
+
+    good = listing('{ key = "sk-a", name = "one" }', '"sk-gone"')
+    list_keys(nodes, acme=good)
+    router, _ = serve(nodes)
+    working = {}
+    for slip in SLIPS:
+        list_keys(nodes, acme=good, other=["sk-d"])
+        eventually(lambda: takes(router, "sk-gone") and takes(router, "sk-d"), "the good file")
+        list_keys(nodes, acme=listing(slip) + "\nweigth = 2", other=["sk-d"])
+        eventually(lambda: not takes(router, "sk-gone"), "the bad file")
+        working[slip] = "".join(it for it in "abcd" if takes(router, f"sk-{it}"))
+    assert working == {slip: "a" * stays + "bcd" for slip, stays in SLIPS.items()}

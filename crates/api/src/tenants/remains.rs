@@ -48,6 +48,15 @@ struct Entry {
     is_in_keys: bool,
     /// The keys under other settings. They count if `keys` is missing, and so may be misspelt.
     elsewhere: Vec<KeyHash>,
+    named_key: Option<NamedKey>,
+}
+
+/// An open table in the list of keys. Its `key` is to it as `keys` is to an entry.
+#[derive(Default)]
+struct NamedKey {
+    has_key: bool,
+    is_in_unknown_field: bool,
+    elsewhere: Vec<KeyHash>,
 }
 
 impl Reader<'_> {
@@ -68,6 +77,9 @@ impl Reader<'_> {
         }
         let mut path = Vec::new();
         for (at, token) in tokens.iter().enumerate() {
+            if let Token::Mark(mark) = token {
+                self.pass(*mark);
+            }
             let Some(word) = token.word() else { continue };
             match tokens.get(at + 1) {
                 Some(Token::Mark(TokenKind::Dot)) => path.push(word),
@@ -78,17 +90,48 @@ impl Reader<'_> {
                 }
                 _ => {
                     path.clear();
-                    self.see(word);
+                    let naming = [Token::Word("name".into()), Token::Mark(TokenKind::Equals)];
+                    if !tokens[..at].ends_with(&naming) {
+                        self.see(word);
+                    }
                 }
             }
         }
         let is_between_keys = |it: char| !it.is_ascii_graphic() || "\"'[]{},".contains(it);
         garbled.split(is_between_keys).filter(|it| !it.is_empty()).for_each(|it| self.see(it));
+        if !garbled.is_empty() {
+            self.end_named_key();
+        }
+    }
+
+    fn pass(&mut self, mark: TokenKind) {
+        use TokenKind::{LeftCurlyBracket, RightCurlyBracket, RightSquareBracket};
+        if matches!(mark, LeftCurlyBracket | RightCurlyBracket | RightSquareBracket) {
+            self.end_named_key();
+        }
+        if mark == LeftCurlyBracket && self.entry.is_in_keys {
+            self.entry.named_key = Some(NamedKey::default());
+        }
+    }
+
+    fn end_named_key(&mut self) {
+        if let Some(last) = self.entry.named_key.take().filter(|it| !it.has_key) {
+            last.elsewhere.iter().for_each(|key| _ = self.revoked.remove(key));
+        }
     }
 
     fn assign(&mut self, path: &[&str], is_table: bool) {
-        // A named key's table is a part of the list.
-        if self.entry.is_in_keys && matches!(path, ["key" | "name"]) && !is_table {
+        let is_field = matches!(path, ["key" | "name"]) && !is_table;
+        if is_table || path.last() == Some(&"keys") {
+            self.end_named_key();
+        }
+        if let Some(named) = &mut self.entry.named_key {
+            named.has_key |= matches!(path, ["key"]);
+            named.is_in_unknown_field = !is_field;
+            return;
+        }
+        // Its opening brace is missing.
+        if self.entry.is_in_keys && is_field {
             return;
         }
         let name = match path {
@@ -107,8 +150,9 @@ impl Reader<'_> {
     fn see(&mut self, word: &str) {
         let key = hash(word.as_bytes());
         let Some(owner) = self.listing.keys.get(&key) else { return };
-        match self.entry.name.as_deref() {
-            Some(name) if *name != **owner => {}
+        match (self.entry.name.as_deref(), &mut self.entry.named_key) {
+            (Some(name), _) if *name != **owner => {}
+            (_, Some(named)) if named.is_in_unknown_field => named.elsewhere.push(key),
             _ if self.entry.is_in_keys => _ = self.revoked.remove(&key),
             _ => self.entry.elsewhere.push(key),
         }
@@ -145,6 +189,7 @@ struct Line<'a> {
 impl<'a> Line<'a> {
     fn of(line: &'a str) -> Self {
         let (source, mut tokens, mut garbled) = (Source::new(line), Vec::new(), None);
+        let mut value = 0;
         for token in source.lex() {
             let Some(raw) = source.get(token) else { break };
             let text = &line[token.span().start()..token.span().end()];
@@ -163,15 +208,18 @@ impl<'a> Line<'a> {
                     error.is_none()
                 }
                 kind => {
+                    if kind == TokenKind::Equals {
+                        value = token.span().end();
+                    }
                     tokens.push(Token::Mark(kind));
                     continue;
                 }
             };
             if !is_whole {
                 // A quote that is missing shifts every string after the last equals sign.
-                let value = line[..token.span().start()].rfind('=').map_or(0, |at| at + 1);
-                let ends = OTHER_COMMENTS.iter().chain(&["#"]).filter_map(|it| line.find(it));
-                garbled = line.get(value..ends.min().unwrap_or(line.len()));
+                let rest = &line[value..];
+                let ends = OTHER_COMMENTS.iter().chain(&["#"]).filter_map(|it| rest.find(it));
+                garbled = rest.get(..ends.min().unwrap_or(rest.len()));
                 break;
             }
             tokens.push(Token::Word(word));
