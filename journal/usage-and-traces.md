@@ -11,6 +11,7 @@
 | **`{ key = …, name = … }` in the list of keys** | Chosen. The name goes with its key, and is no part of the tenant's id, so naming a key keeps the cache |
 
 A file with a mistake is read line by line to see which keys it still has. That reader took `key =` for another setting, and would have revoked every named key after any typo. It has a test.
+An independent test (by a model) found that a misspelt field in one named key still revoked the keys after it, and a missing quote that key itself. The reader now follows each named key's braces.
 
 A tenant that is kept to some models gets the same 403 for one that does not exist, since an adapter's name can be another tenant's business.
 
@@ -24,6 +25,8 @@ That took 36 MB, as a million lines did. The aim was a minute, so no threads wer
 `tracing-opentelemetry` was weighed and not built. A stage is no lexical scope here, and its layer would run for each poll of a stream. The log's entry already follows a request from its head to its last byte, and exists only when wanted. So the trace lives in it, and calls the SDK directly.
 
 Only a worker knows when a fetch ended. It could export a span itself, but then thousands of workers would each need an exporter and a trusted clock. It sends one small update with the age of its last fetched block, in the same write as its first token, and only if it fetched.
+
+The SDK logs every batch that fails, so a receiver that refused them filled the log in step with the traffic. It now hears of one failure a minute.
 
 Both of OTLP's transports are built in. HTTP is the standard's default, and llm-d's and SMG's guides use gRPC.
 Phoenix 20.26 received every span over each, and read the `gen_ai` attributes as a model's name and token counts.

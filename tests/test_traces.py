@@ -18,7 +18,7 @@ CALLER = "00f067aa0ba902b7"
 
 
 class Receiver(service.TraceServiceServicer):
-    def __init__(self, nodes, protocol="http/protobuf"):
+    def __init__(self, nodes, protocol="http/protobuf", status=200):
         self.batches, address, export = [], nodes.address(), self.Export
         self.environment = {
             "OTEL_EXPORTER_OTLP_ENDPOINT": f"http://{address}",
@@ -37,7 +37,7 @@ class Receiver(service.TraceServiceServicer):
             def do_POST(self):
                 body = self.rfile.read(int(self.headers["content-length"]))
                 export(messages.ExportTraceServiceRequest.FromString(body), None)
-                self.send_response(200), self.end_headers()
+                self.send_response(status), self.end_headers()
 
         server = ThreadingHTTPServer((nodes.host, int(address.split(":")[1])), Handler)
         threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
@@ -144,3 +144,14 @@ def test_without_an_exporter_the_log_has_the_callers_trace(nodes):
     router = nodes.router()
     nodes.worker(), nodes.ready()
     assert traced(router, [1])[0] == logged(nodes, router)
+
+
+def test_a_receiver_that_refuses_every_batch_is_logged_once(nodes):
+    environment = {"OTEL_BSP_MAX_EXPORT_BATCH_SIZE": "1"}
+    receiver = Receiver(nodes, status=401)
+    router = nodes.router(env=receiver.environment | environment)
+    nodes.worker(), nodes.ready()
+    assert {traced(router, [1])[1].status for _ in range(5)} == {200}
+    eventually(lambda: len(receiver.batches) >= 30, "the batches")
+    router.stop()
+    assert sum("ExportError" in it for it in router.log().splitlines()) == 1

@@ -3,6 +3,7 @@
 //! Spans go into a bounded queue that a thread of its own sends. A full queue drops them, so a
 //! receiver that is down or slow holds no request up.
 
+mod quiet;
 mod request;
 
 use std::collections::HashMap;
@@ -19,6 +20,7 @@ use opentelemetry_sdk::propagation::TraceContextPropagator;
 use opentelemetry_sdk::resource::EnvResourceDetector;
 use opentelemetry_sdk::trace::{SdkTracer, SdkTracerProvider};
 
+use self::quiet::Quiet;
 pub use self::request::{Choice, Ending, Trace};
 
 pub struct Exporter {
@@ -76,8 +78,9 @@ impl Exporter {
             Some("grpc") => builder.with_tonic().build(),
             Some(_) => bail!("OTEL_EXPORTER_OTLP_PROTOCOL must be http/protobuf or grpc"),
         };
+        let exporter = exporter.context("cannot export traces as OTEL_* asks")?;
         let provider = SdkTracerProvider::builder()
-            .with_batch_exporter(exporter.context("cannot export traces as OTEL_* asks")?)
+            .with_batch_exporter(Quiet::new(exporter))
             .with_resource(resource(version))
             .build();
         Ok(Some(Self { tracer: provider.tracer("quillpath"), provider }))
