@@ -20,6 +20,9 @@ also overrule the listings of versions that are stalled or away.
 
 A share outlasts its version's bridges, so one that is deployed again under the same name gets its old share. `unset` ends that.
 
+Cells did not trade their ledgers' models, so a rollback held in one cell and the command said nothing. An independent test (by a model) found that.
+They now trade shares, and each takes those of the models that it has defined. The command waits only for its own cell, and one that is cut off follows once it is back.
+
 ## Asking for a version
 
 A listing named a version only if it had a share, so a router could not tell a misspelt one from one that was restarting. Listings

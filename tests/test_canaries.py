@@ -105,3 +105,21 @@ def test_each_version_has_figures_of_its_own(nodes):
     assert counted("time_between_tokens_seconds_count", "v2") == 1
     gap = counted("time_between_tokens_seconds_sum", "v2")
     assert 0.02 < gap == pytest.approx(versions(other)["v2"]["between_tokens_seconds"], 0.001)
+
+
+def test_shares_hold_in_every_cell_even_one_that_comes_late_or_is_cut_off(world):
+    def follows(cell, percent):
+        eventually(lambda: versions(world[cell])["v2"]["percent"] == percent, f"{cell} to hear")
+
+    world.start("ab", worker=None)
+    canary(world.cells["a"])
+    assert share(world["a"], "v2=100").returncode == 0
+    assert world["b"].call("/status").json()["cluster"]["models"] == []
+    canary(world.cells["b"])
+    world.ready()
+    follows("b", 100)
+    answers = [ask(world["a"], [it] * 40, "acme", max_tokens=1) for it in range(20)]
+    assert {it.headers[HEADER] for it in answers} == {"v2"}
+    with world.isolated("b"):
+        share(world["b"], "v2=0")
+    follows("a", 0)

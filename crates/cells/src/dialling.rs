@@ -60,7 +60,8 @@ impl Cells {
             match (message, &profile) {
                 (FromCell::Reply(id, part), _) => link.deliver(id, part),
                 (FromCell::Ledger(part), _) => {
-                    self.directory.ledger().merge(&part.sent_by_clock(receiver.peer().ahead_ms))
+                    let ledger = self.directory.ledger();
+                    ledger.merge(&part.applied_to(&ledger.get()));
                 }
                 (FromCell::Usage(answered, usage), _) => {
                     self.hear_usage(&usage);

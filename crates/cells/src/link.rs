@@ -23,7 +23,7 @@ use crate::{SILENCE, TICK};
 /// A stream's home sends no more while its client has yet to take this much.
 pub const WINDOW_BYTES: usize = 128 << 10;
 
-/// Keeps the other end of a link up to date with the ledger's tenants.
+/// Keeps the other end of a link up to date with the ledger's tenants and versions' shares.
 pub struct LedgerFeed {
     ledger: SharedLedger,
     sent: Arc<Ledger>,
@@ -33,14 +33,14 @@ impl LedgerFeed {
     /// Also gives what an end with that outline lacks.
     pub fn new(ledger: &SharedLedger, theirs: &Outline) -> (Self, Ledger) {
         let sent = ledger.get();
-        let lacking = sent.beyond(theirs).without_models();
+        let lacking = sent.beyond(theirs).for_other_cells();
         (Self { ledger: ledger.clone(), sent }, lacking)
     }
 
     pub fn news(&mut self) -> Option<Ledger> {
         let before = std::mem::replace(&mut self.sent, self.ledger.get());
         let has_changed = !Arc::ptr_eq(&before, &self.sent);
-        let news = has_changed.then(|| self.sent.news_for(&before).without_models());
+        let news = has_changed.then(|| self.sent.news_for(&before).for_other_cells());
         news.filter(|it| !it.is_empty())
     }
 }

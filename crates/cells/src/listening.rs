@@ -143,7 +143,13 @@ impl Cells {
                     }
                     caller.send(FromCell::Pulse(time, pulse.into()));
                 }
-                ToCell::Ledger(part) => ledger.merge(&part.sent_by_clock(receiver.peer().ahead_ms)),
+                ToCell::Ledger(part) => {
+                    // It may not have had those models when it was sent their shares.
+                    if part.has_models() {
+                        caller.send_ledger(ledger.get().only_shares());
+                    }
+                    ledger.merge(&part.applied_to(&ledger.get()));
+                }
                 ToCell::Usage(usage) => caller
                     .send(FromCell::Usage(Some(usage.serial), self.trade_usage(&usage).into())),
                 ToCell::Hot(keys) => {

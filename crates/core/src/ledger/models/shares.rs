@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::table::Entry;
+use super::{Model, Models};
+use crate::ledger::table::{Entry, Table};
 use crate::ledger::{Ledger, after};
 
 /// Percentages by version. They overrule those of the versions' bridges.
@@ -26,7 +27,33 @@ impl Entry for Share {
     }
 }
 
+impl Model {
+    fn with_only(&self, shares: &Table<Share>) -> Self {
+        Self { names: Table::new(), shares: shares.clone(), ..*self }
+    }
+}
+
 impl Ledger {
+    /// Only the models, without their other names.
+    pub fn only_shares(&self) -> Self {
+        let bare = self.models.0.iter().map(|(name, it)| (name.clone(), it.with_only(&it.shares)));
+        Self { cluster: self.cluster, models: Models(bare.collect()), ..Self::default() }
+    }
+
+    pub fn for_other_cells(self) -> Self {
+        Self { models: self.only_shares().models, ..self }
+    }
+
+    /// Another cell's news as it applies to `ours`. Each cell defines its own models, and takes only
+    /// the shares of those.
+    pub fn applied_to(self, ours: &Self) -> Self {
+        let known = self.models.0.iter().filter_map(|(name, theirs)| {
+            Some((name.clone(), ours.models.0.get(name)?.with_only(&theirs.shares)))
+        });
+        let models = Models(known.collect());
+        Self { models, ..self }
+    }
+
     /// Only a model that has been defined has shares.
     pub fn set_share(
         &mut self,
