@@ -116,6 +116,8 @@ On vLLM 0.32 with two shared cores, in one run:
 Only streams show their pace. An engine with nothing but unstreamed answers is judged by its compute, seats and memory.
 
 No fixed wait tells a time-out from a change of mind, since a client may allow 2 s or 0.5 s. So from a saturation of 0.9, every client that leaves with no token counts.
+An independent test (by a model) showed that one tenant could then cause an outage verdict while another had every answer, since a client that leaves at once can ask again at once.
+If most cancelled requests are one tenant's and the others are mostly answered, the verdict is now only degraded. That tenant can still double the saturation of a full fleet.
 
 ### Closing the loop
 

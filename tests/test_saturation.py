@@ -44,6 +44,24 @@ def test_a_fleet_that_computes_for_clients_who_give_up_is_full_and_unwell(nodes,
         eventually(lambda: 0.9 < counted_share() <= 1, "the worker's own count")
 
 
+def test_one_tenant_that_keeps_giving_up_is_no_outage_while_others_are_answered(nodes):
+    nodes.list_tenants("hasty", "calm")
+    router, _, seeds = nodes.router(), nodes.worker(), itertools.count()
+    nodes.ready()
+
+    def client(tenant, tokens, timeout):
+        return lambda: ask(router, prompt_of(next(seeds), tokens), tenant, timeout=timeout)
+
+    def outnumbered():
+        seen = status(router)
+        (model,) = seen["cluster"]["models"]
+        return model["timed_out"] > 1.5 * model["requests"]["answered"] > 10 and seen["health"]
+
+    with repeating(client("calm", 2000, 60), *[client("hasty", 6000, 0.2)] * 4):
+        health = eventually(outnumbered, "most requests to time out")
+    assert health["level"] == "degraded" and "time out" in str(health["problems"]), health
+
+
 def test_streams_that_slow_each_other_down_fill_an_engine(nodes):
     router, engine = nodes.router(), nodes.engine(token_time=0.02)
     nodes.bridge(engine)

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use counts::{Counts, Interval, Misses, ModelCounts, Requests, Tokens};
 pub use misses::{Losses, NodeTag, Sighting};
 pub use resources::{Capacity, Shares};
-pub use tenants::{TenantTraffic, notable};
+pub use tenants::{TenantTraffic, hastiest, notable};
 pub use versions::Versions;
 pub use waits::Quantiles;
 

@@ -79,13 +79,22 @@ impl TenantTraffic {
     }
 }
 
+/// The tenant that cancels most requests, if any does.
+pub fn hastiest(tenants: &[TenantTraffic]) -> Option<&TenantTraffic> {
+    let cancelling = tenants.iter().filter(|it| it.cancelled_per_second > 0.0);
+    cancelling.max_by(|a, b| a.cancelled_per_second.total_cmp(&b.cancelled_per_second))
+}
+
 /// So many of the heaviest tenants, heaviest first, and then up to a third as many of the others
-/// that are refused most. A tenant that is always refused uses nothing.
+/// that cancel or are refused most. Such a tenant may use nothing.
 pub fn notable(mut tenants: Vec<TenantTraffic>, count: usize) -> Vec<TenantTraffic> {
     tenants.sort_by(|a, b| b.weight().total_cmp(&a.weight()).then_with(|| a.name.cmp(&b.name)));
+    let hasty = hastiest(&tenants).map(|it| it.name.clone());
+    let is_hasty = |tenant: &TenantTraffic| hasty.as_ref() == Some(&tenant.name);
     let mut others = tenants.split_off(count.min(tenants.len()));
-    others.retain(|tenant| tenant.refused_per_second > 0.0);
+    others.retain(|tenant| tenant.refused_per_second > 0.0 || is_hasty(tenant));
     others.sort_by(|a, b| b.refused_per_second.total_cmp(&a.refused_per_second));
+    others.sort_by_key(|tenant| !is_hasty(tenant));
     tenants.extend(others.into_iter().take(count / 3));
     tenants
 }

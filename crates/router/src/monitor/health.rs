@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, NodeStatus, State};
+use crate::metrics::{TenantTraffic, hastiest};
 use quillpath_api::RefusalKind;
 
 /// The shares of requests that may be refused or fail before the service is degraded, and is out.
@@ -152,7 +153,7 @@ fn unserved(cluster: &Cluster) -> Vec<(Level, String)> {
     let unserved = refused + requests.failed + timed_out;
     let share = |count| count as f64 / (requests.answered + unserved).max(1) as f64;
     let level = match share(unserved) {
-        OUTAGE_SHARE.. => Level::Outage,
+        OUTAGE_SHARE.. if !serves_all_but_one(cluster, refused, timed_out) => Level::Outage,
         DEGRADED_SHARE.. => Level::Degraded,
         _ => return Vec::new(),
     };
@@ -171,4 +172,21 @@ fn unserved(cluster: &Cluster) -> Vec<(Level, String)> {
         (timed_out, format!("{}% of requests time out before a first token.", percent(timed_out))),
     ];
     texts.into_iter().filter(|(count, _)| *count > 0).map(|(_, text)| (level, text)).collect()
+}
+
+/// Whether one tenant cancels most of the cancelled requests, and the others are mostly answered.
+/// A client that gives up at once can ask again at once, and so outnumber everyone.
+fn serves_all_but_one(cluster: &Cluster, refused: u64, timed_out: u64) -> bool {
+    let Cluster { tenants, recent, .. } = cluster;
+    let Some(hasty) = hastiest(tenants) else { return false };
+    let count = |rate: f32| (rate * recent.seconds).round() as u64;
+    let answers = |it: &TenantTraffic| {
+        count(it.requests_per_second - it.refused_per_second - it.cancelled_per_second)
+    };
+    let its_cancelled = count(hasty.cancelled_per_second);
+    let cancelled = recent.requests.cancelled.saturating_sub(its_cancelled);
+    let unserved = refused + recent.requests.failed + timed_out.min(cancelled);
+    its_cancelled > cancelled
+        && tenants.iter().any(|it| it.name != hasty.name && answers(it) > 0)
+        && unserved < recent.requests.answered.saturating_sub(answers(hasty))
 }
