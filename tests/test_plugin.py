@@ -8,6 +8,7 @@ import signal
 import socket
 import stat
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import first_token
@@ -140,6 +141,39 @@ def test_notice_of_a_turn_brings_it_into_an_engine(start):
         notice = request(f"{fleet.url}/v1/completions/prefetch", body, key)
         assert notice.json() == {"prompt_tokens": TOKENS, "cached_tokens": LOADED}
         assert ask(fleet.url, "small", prompt).sources == sources(fast=LOADED)
+
+
+def test_a_new_engine_fetches_a_busy_ones_prefix_before_it_is_asked(start):
+    with start(*[["--context=32768", "--tokens=65536"]] * 2) as fleet, ThreadPoolExecutor() as pool:
+        new, prefix = fleet.bridges["engine-1"], token_ids(25_600)
+        new.kill()
+
+        def work():
+            """Only the old engine has this name. Its work takes time, but little CPU."""
+            prompts = [token_ids(1900) for _ in range(6)]
+            answers = pool.map(lambda it: ask(fleet.url, "engine-0", it), prompts)
+            assert {it.ending for it in answers} == {"whole"}
+
+        def is_busy():
+            work()
+            nodes = request(f"{fleet.admin}/status").json()["nodes"]
+            return any((it.get("load") or {}).get("computing_share", 0) > 0.4 for it in nodes)
+
+        def has_fetched():
+            work()
+            # No queue is left, so this request gains nothing by a copy of its own.
+            turn = ask(fleet.url, "small", prefix + token_ids(8))
+            assert turn.sources["fast"] == 25_600, turn
+            return "engine-1" in holders(fleet, prefix)
+
+        assert ask(fleet.url, "engine-0", prefix).ending == "whole"
+        eventually(is_busy, "the old engine to be busy")
+        new.start()
+        eventually(has_fetched, "its copy")
+        eventually(lambda: metric(new, "bridge_loaded_blocks") >= 25_600 / 128, "the whole copy")
+        first = ask(fleet.url, "engine-1", prompt := prefix + token_ids(8))
+        assert first.sources == {"fast": 25_600, "peer": 0, "store": 0, "computed": 8}
+        assert first.text == ask(fleet.url, "engine-0", prompt).text != ""
 
 
 def test_several_answers_to_one_prompt_load_it_once(start):
