@@ -10,12 +10,13 @@ The measures need three facts that a stand-in's flags give: the compute pace, th
 | **Measure through the router** (chosen) | It needs a router that sends a repeated prompt to its blocks |
 
 The pace is the median of five cold prompts of the workload's usual cold length, since attention makes it depend on the length.
-Each is then repeated. If all five hit, `load` sends fresh prompts, a fifth more in each round, and tries the oldest after each. When
-several in a row miss, the caches have been seen to evict, and the tokens sent so far give their size roughly: 5,889 for a live vLLM with room for 5,120.
+Each is then repeated. If all five hit, `load` sends fresh prompts, a fifth more in each round, and repeats 24 of all ages after each. Once a quarter
+of those miss, the share that hit gives the caches' size.
 A hit is the engine's own count if it gives one, and otherwise a first token in under half of the cold time.
 
-On two mock engines of 480,000 tokens each, the pace was right (14,972 for 15,000) and the size read 1,152,000. The workload then overflows the caches, and the rate
-reads low. The guess was that their eviction favours the prompts that have been tried before. But trying only the others had not ended after a minute either, so the cause is open.
+At first it repeated only the oldest, and stopped when several in a row missed. That read 5,889 tokens for a live vLLM with room for 5,120, but 1,152,000 for mock engines with 480,000.
+Those evict as stand-ins do, and keep some old prompts however many follow. Trying only prompts that had been sent once had not ended after a minute.
+On two such engines of 128,000 tokens, the old rule read 276,000 and the sample 108,000. On two that evict their oldest, they read 144,000 and 120,000. Each is one run, and none was on a live engine.
 
 Behind a router that ignores prefixes, a miss shows nothing. The run goes on with a given size, and reports the highest rate that kept
 the limits without calling it sustained.

@@ -1,6 +1,7 @@
 """`quillpath load` on engines whose answers it cannot check."""
 
 import json
+from collections import OrderedDict
 
 from clients import quillpath
 from cluster import up
@@ -23,6 +24,20 @@ def test_it_measures_a_clusters_engines_fills_them_and_fits_its_traffic_to_them(
     assert step["answered"] == step["requests"] > 0 and step["tokens"]["hit_rate"] > 0.7
     assert all(it["ignore_eos"] for it in engine.seen)
     assert WINDOW / 2 < max(len(it["prompt"]) + it["max_tokens"] for it in engine.seen) <= WINDOW
+
+
+class KeepsItsOldest(OrderedDict):
+    def popitem(self, last):
+        return super().popitem(last=True)
+
+
+def test_it_sizes_a_cache_that_does_not_evict_its_oldest_prompts(nodes):
+    engine = nodes.engine(**SMALL)
+    engine.ranks[0].cache = KeepsItsOldest()
+    flags = ["--url", f"http://{engine.address}", "--workers", 1, "--rate", 20, "--duration", 0.5]
+    ended = quillpath("load", *flags, "--real-engines", "--seed", 1, "--json")
+    assert ended.returncode == 0, ended.stderr
+    assert 0.8 < json.loads(ended.stdout)["fleet"]["blocks_per_worker"] / BLOCKS < 1.25
 
 
 def test_it_says_what_it_could_not_check_behind_a_router_that_loses_prompts(nodes):

@@ -1,6 +1,5 @@
 //! Finding out what real engines can do, from outside, so that any router may stand before them.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -18,6 +17,8 @@ use crate::{AdminClient, Fleet, Request, Segment};
 /// A workload's usual cold prompt, beside its longest one.
 const COLD_TOKENS: [u32; 2] = [24_000, 44_000];
 const TIMINGS: usize = 5;
+/// So many prompts are repeated to see what part of all is still held.
+const SAMPLE: usize = 24;
 /// The time that a router is given to hear of a prompt's blocks.
 const SETTLE: Duration = Duration::from_millis(300);
 /// Until the speed is known, requests are waited for as if it were this.
@@ -91,7 +92,7 @@ struct Gauge<'a, 'b> {
     /// The time that one takes on an idle fleet.
     cold: Duration,
     /// In the order in which they were last sent.
-    sent: VecDeque<Request>,
+    sent: Vec<Request>,
 }
 
 /// Sets the speed and the memory that flags do not give, and leaves the engines' caches full.
@@ -106,7 +107,7 @@ pub fn measure(target: &mut Target, args: &Args, sender: &mut Sender) -> anyhow:
         return Ok(FastTiers::Unverified);
     }
     let tokens = Fit::new(target.window, COLD_TOKENS[1]).tokens(COLD_TOKENS[0]);
-    let mut gauge = Gauge { sender, tokens, cold: Duration::ZERO, sent: VecDeque::new() };
+    let mut gauge = Gauge { sender, tokens, cold: Duration::ZERO, sent: Vec::new() };
     let (fleet, finds_prompts) = (&mut target.fleet, gauge.time()?);
     let pace = f64::from(tokens) / gauge.cold.as_secs_f64();
     eprintln!("an engine computes {pace:.0} tokens a second, on a cold prompt of {tokens}");
@@ -139,7 +140,7 @@ impl Gauge<'_, '_> {
             zone: None,
         };
         self.sender.client.spelling.frame(&mut request);
-        self.sent.push_back(request.clone());
+        self.sent.push(request.clone());
         request
     }
 
@@ -161,24 +162,33 @@ impl Gauge<'_, '_> {
         Ok(repeats.into_iter().all(|it| self.is_hit(it)))
     }
 
-    /// Sends ever more prompts until the oldest are gone. Returns about how many the fleet holds,
-    /// unless that is over twice what was thought.
+    /// Sends ever more prompts until a quarter are gone. Returns about how many the fleet holds,
+    /// unless that is far more than was thought.
     fn fill(&mut self, fleet: &Fleet) -> anyhow::Result<Option<usize>> {
         let workers = fleet.workers as usize;
-        'filling: while self.sent.len() as u64 * u64::from(self.tokens) < 2 * fleet.fast_tokens() {
+        while self.sent.len() as u64 * u64::from(self.tokens) < 3 * fleet.fast_tokens() {
             let more = workers.max(self.sent.len() / 5);
             let fillers = Vec::from_iter((0..more).map(|_| self.fresh()));
             self.sender.closed_loop("filling", fillers, 2 * workers)?;
-            for _ in 0..(2 * workers).clamp(3, 32) {
-                let oldest = self.sent[0].clone();
-                self.sent.rotate_left(1);
-                let outcome = self.sender.one(oldest)?;
-                if self.is_hit(outcome) {
-                    continue 'filling;
-                }
+            let held = self.count_held()?;
+            if 4 * held <= 3 * self.sent.len() {
+                return Ok(Some(held.max(1)));
             }
-            return Ok(Some(self.sent.len() - more / 2));
         }
         Ok(None)
+    }
+
+    /// Repeats prompts of all ages, since not every cache evicts its oldest. The newest go first,
+    /// because a miss evicts another.
+    fn count_held(&mut self) -> anyhow::Result<usize> {
+        let (all, mut hits) = (self.sent.len(), 0);
+        let tries = all.min(SAMPLE);
+        for part in (0..tries).rev() {
+            let request = self.sent.remove((2 * part + 1) * all / (2 * tries));
+            self.sent.push(request.clone());
+            let outcome = self.sender.one(request)?;
+            hits += usize::from(self.is_hit(outcome));
+        }
+        Ok(all * hits / tries)
     }
 }
