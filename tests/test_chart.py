@@ -268,6 +268,7 @@ def test_a_rollback_brings_back_no_key_and_hands_no_engine_over(api, tmp_path):
     assert engines_tenant(api) == ("default", first["id"])
 
     limits = {"weight": 0.5, "priority": "batch", "computed_tokens_per_minute": 50_000_000}
+    limits["models"] = ["coder", "org/sql"]
     values = {"tenants": {"list": [{"name": "default"}, {"name": "acme", **limits}]}}
     values["engines"] = {"tenant": "acme"}
     api.add_secret(
