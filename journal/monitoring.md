@@ -136,6 +136,9 @@ A queue now counts only as far as the idle time could not clear it.
 Two more runs had a script apply that rule to the workers' figures in `/status`. With phases of 80 s, the backlog of the overload sent the autoscaler to 44 workers, and the phases ended at 11, 36 and 9.
 It now waits for four readings after an overload. At `--speed 0.5` it then ended at 9, 32 and 10, for 9.1, 28.1 and 9.1, with one turn.
 
+An independent test (by a model) then ran the benchmark once, unchanged, on an optimised build and three cores. It ended at 10, 27 and 10 workers, for 9.1, 26.5 and 9.1, with one turn and at most 32.
+No answer of 157,088 was wrong, and no request failed. 6,283 were refused: three quarters in the 40 s that the fleet took to grow, and the rest while routers were behind with tokenising.
+
 ### New workers
 
 Requests follow their blocks, so the guess was that new workers would always be slow to get any. That depends on the traffic. Three workers joined nine at 70%, in one run each.
