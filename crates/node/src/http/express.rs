@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
+use std::mem::take;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -37,6 +38,9 @@ pub(super) struct Express<B> {
 struct State<B> {
     /// Absent once it has ended.
     body: Option<B>,
+    /// What it gave last, until it is known whether more follows. hyper writes a last chunk together with
+    /// the body's end, so a client that stops reading at that chunk can still keep its connection.
+    latest: Bytes,
     stage: Stage,
     is_barred: bool,
 }
@@ -95,7 +99,8 @@ impl<S: AsyncWrite + Unpin> Line<S> {
 impl<B: Chunks> Express<B> {
     pub fn new() -> Arc<Self> {
         let task = Waker::noop().clone().into();
-        let state = State { body: None, stage: Stage::Closed, is_barred: false }.into();
+        let (body, latest, is_barred) = Default::default();
+        let state = State { body, latest, stage: Stage::Closed, is_barred }.into();
         Arc::new(Self { is_roused: true.into(), task, state })
     }
 
@@ -146,17 +151,21 @@ impl<B: Chunks> Express<B> {
         cx: &mut Context<'_>,
         whole: &mut Context<'_>,
     ) -> bool {
-        let State { body, stage, is_barred } = &mut *self.state.lock();
+        let State { body, latest, stage, is_barred } = &mut *self.state.lock();
         if *is_barred || self.is_roused.load(Ordering::Acquire) {
             return false;
         }
         while let (Stage::Open, Some(open)) = (*stage, body.as_mut()) {
-            let Poll::Ready(frame) = Pin::new(open).poll_frame(cx) else { return true };
-            match frame.and_then(|Ok(frame)| frame.into_data().ok()) {
-                Some(data) if data.is_empty() || line.lock().send(&data, whole) => {}
-                Some(_) => *stage = Stage::Closed,
-                None => *body = None,
+            let next = Pin::new(open).poll_frame(cx);
+            if matches!(next, Poll::Ready(None)) {
+                *body = None;
+                break;
             }
+            if !latest.is_empty() && !line.lock().send(&take(latest), whole) {
+                *stage = Stage::Closed;
+            }
+            let Poll::Ready(Some(Ok(frame))) = next else { return *stage == Stage::Open };
+            *latest = frame.into_data().unwrap_or_default();
         }
         false
     }
@@ -181,9 +190,12 @@ impl<B: Chunks> Body for Lent<B> {
         _: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let waker = &self.0.task.lock().clone();
-        let State { body, stage, .. } = &mut *self.0.state.lock();
+        let State { body, latest, stage, .. } = &mut *self.0.state.lock();
         let poll = |body: &mut B| Pin::new(body).poll_frame(&mut Context::from_waker(waker));
-        let polled = body.as_mut().map_or(Poll::Ready(None), poll);
+        let polled = match latest.is_empty() {
+            true => body.as_mut().map_or(Poll::Ready(None), poll),
+            false => Poll::Ready(Some(Ok(Frame::data(take(latest))))),
+        };
         *stage = if polled.is_pending() { Stage::Flushing.max(*stage) } else { Stage::Closed };
         polled
     }
@@ -192,7 +204,7 @@ impl<B: Chunks> Body for Lent<B> {
 impl<B> Drop for Lent<B> {
     fn drop(&mut self) {
         let state = &mut *self.0.state.lock();
-        (state.body, state.stage) = (None, Stage::Closed);
+        (state.body, state.latest, state.stage) = (None, Bytes::new(), Stage::Closed);
     }
 }
 
@@ -275,10 +287,17 @@ mod tests {
             }
         });
         let (express, line) = (Express::new(), Line::new(near));
+        let hypers_last = Arc::new(Mutex::new(None));
         let service = service_fn(async |_| {
             let paced = |it| sleep(Duration::from_millis(20)).map(|()| Ok(Frame::data(it)));
             let body = StreamBody::new(stream::iter(chunks()).then(paced)).boxed_unsync();
-            Ok::<_, Infallible>(express.clone().take(Response::new(body), true))
+            let last = hypers_last.clone();
+            let note = move |frame: Frame<Bytes>| {
+                *last.lock() = frame.data_ref().cloned();
+                frame
+            };
+            let response = express.clone().take(Response::new(body), true);
+            Ok::<_, Infallible>(response.map(|body| body.map_frame(note)))
         });
         let socket = TokioIo::new(Shared(&line, &express));
         let mut connection = server::conn::http1::Builder::new().serve_connection(socket, service);
@@ -288,6 +307,7 @@ mod tests {
         });
         express.run(&line, counted).await.unwrap();
         client.await.unwrap();
+        assert!(*hypers_last.lock() == chunks().next_back(), "the end had a write of its own");
         runs.into_inner()
     }
 

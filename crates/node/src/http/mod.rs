@@ -355,40 +355,45 @@ impl<H: Handler> Server<H> {
             }
         } else {
             let (express, line) = (Express::new(), Line::new(&mut socket));
-            express.run(&line, async {
-            // Probes must see every write.
-            let barred = express.clone();
-            let half_closed = ending.half_closed().map(move |()| barred.bar()).boxed();
-            let socket = Probing::new(Shared(&line, &express), probes.clone(), half_closed);
-            let service = service_fn(|request: Request<Incoming>| {
-                let (express, has_chunks) = (express.clone(), request.version() == Version::HTTP_11);
-                service.call(request).map_ok(move |response| express.take(response, has_chunks))
-            });
-            let mut protocol = pin!(
-                http1::Builder::new()
-                    .half_close(true)
-                    .header_read_timeout(None)
-                    .max_buf_size(BUFFER_BYTES)
-                    .serve_connection(TokioIo::new(socket), service)
-            );
-            let step = |cx: &mut task::Context, is_closing| {
-                if is_closing {
-                    protocol.as_mut().graceful_shutdown();
-                }
-                protocol.as_mut().poll(cx)
-            };
-            let departed = async {
-                ending.reset().await;
-                if connection.outlives_client() {
-                    sleep(LAST_INPUT_TIME).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                may_linger = self.drive(step, draining.cancelled(), pending(), connection) => may_linger,
-                () = departed => false,
-            }
-}).await
+            express
+                .run(&line, async {
+                    // Probes must see every write.
+                    let barred = express.clone();
+                    let half_closed = ending.half_closed().map(move |()| barred.bar()).boxed();
+                    let socket = Probing::new(Shared(&line, &express), probes.clone(), half_closed);
+                    let service = service_fn(|request: Request<Incoming>| {
+                        let (express, has_chunks) =
+                            (express.clone(), request.version() == Version::HTTP_11);
+                        service
+                            .call(request)
+                            .map_ok(move |response| express.take(response, has_chunks))
+                    });
+                    let mut protocol = pin!(
+                        http1::Builder::new()
+                            .half_close(true)
+                            .header_read_timeout(None)
+                            .max_buf_size(BUFFER_BYTES)
+                            .serve_connection(TokioIo::new(socket), service)
+                    );
+                    let step = |cx: &mut task::Context, is_closing| {
+                        if is_closing {
+                            protocol.as_mut().graceful_shutdown();
+                        }
+                        protocol.as_mut().poll(cx)
+                    };
+                    let departed = async {
+                        ending.reset().await;
+                        if connection.outlives_client() {
+                            sleep(LAST_INPUT_TIME).await;
+                        }
+                    };
+                    tokio::select! {
+                        biased;
+                        may = self.drive(step, draining.cancelled(), pending(), connection) => may,
+                        () = departed => false,
+                    }
+                })
+                .await
         };
         // The end of an answer may still be with the kernel. An HTTP/2 client goes on writing as it
         // reads, which would reset a closed connection and lose that end.
