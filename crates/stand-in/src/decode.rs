@@ -211,19 +211,23 @@ mod tests {
             pace in 1.0..2000_f32,
             batch_ms in prop_oneof![Just(0), 1..1000_u64],
             count in 1..300_usize,
+            answers in 1..2 * MANY_ANSWERS,
         ) {
             let (start, batch) = (Time::from_nanos(start_us * 1000), Duration::from_millis(batch_ms));
-            let (mut timing, mut now, mut times) = (Timing::new(start, Some(pace), batch), start, vec![]);
+            let (timing, mut now, mut times) = (Timing::new(start, Some(pace), batch), start, vec![]);
+            let (seed, pin) = (Seed([0; 32]), Pin::before(0));
+            let mut answer = Answer { seed, unsent: 0..count as u32, pin, timing };
             loop {
-                times.resize(times.len() + timing.take_due(now, count - times.len()), now);
+                times.resize(times.len() + answer.take_due(now).len(), now);
                 if times.len() == count {
                     break;
                 }
-                now = timing.next_tick(now, (count - times.len()) as u32, Time::ZERO);
+                now = answer.next_tick(now, &mut Some(Time::ZERO), answers);
             }
             for (index, &sent) in times.iter().enumerate() {
                 let made = start + time_for(1, pace) * index as u32;
-                let allowed = if index == 0 || index == count - 1 { TICK } else { batch + TICK };
+                let is_prompt = index == 0 || index == count - 1 && answers < MANY_ANSWERS;
+                let allowed = if is_prompt { TICK } else { batch + TICK };
                 prop_assert!(made <= sent && sent - made <= allowed, "token {index}");
             }
         }
