@@ -40,6 +40,7 @@ One fleet at 3,000 a second changed its switches every 4 s. With the kept change
 
 We expected most from the last two, as the profile's top lines were first touches of memory and `malloc`. The lines shrank, and the total did not.
 The short way past hyper did nothing at first, because hyper asks the body again after its flush, which closed it. Its test now counts how often hyper runs.
+It also gave a body's end a packet of its own, as an independent test (by a model) found. A client read `[DONE]` without that end in 18 of 25 answers, and one that stops there cannot keep its connection. The last chunk now goes through hyper.
 
 ## Sixteen cores
 
@@ -58,6 +59,7 @@ So one router gives 9.3 to 11.1 times one core, and separate ones 11.0 to 11.8. 
 
 Over HTTP/2, reading a refused body of 130 KB cost about 30% of an answer, which leaves 57% at best. A request that waits in line holds its connection's window, so most refused bodies are still with the client. Their streams are now reset after the 429, as the protocol allows.
 That took one core from 408 answers a second to 868, which is 89% of its 973. curl and Python's clients may report such a reset in place of the 429, so it is only for connections with over 100 requests.
+An independent test (by a model) got every 429 through Node, curl, httpx, nginx, Traefik and HAProxy's defaults. But HAProxy 2.6 with 250 streams a connection takes the reset for an abort and drops its client. That lost most 429s for bodies of 1.5 MB, and none for 130 KB.
 HTTP/1.1 cannot decline a body, and gives 730 of 948, or 77%. **Both miss the aim of 90%.**
 
 ## All together
