@@ -79,7 +79,8 @@ EDITS = {
         (
             r"self.queue\(\|bytes\| frame::encode\(message, bytes\)\)",
             rf"self.queue(|bytes| frame::encode({NOISE}, bytes))?; \g<0>",
-        )
+        ),
+        (r"bytes.reserve\(weight .*\n", rf"\g<0>frame::encode({NOISE}, bytes)?;"),
     ],
 }
 
