@@ -90,6 +90,8 @@ impl MeanUsage {
 struct Pressure {
     overload: Overload,
     held: MeanUsage,
+    /// What those bear on top of that, for being new work.
+    borne: MeanUsage,
     /// The work that was waiting at the last ranking, and that has joined since.
     work: f32,
     /// The work of [`CHANCE`] such requests.
@@ -189,8 +191,10 @@ impl Line {
     /// Returns the key by which the request must [leave](Self::leave).
     pub fn join(&mut self, now: Time, ask: Ask) -> usize {
         let usage = self.usage_with(now, &ask);
-        self.pressures[usize::from(ask.is_patient)].held.add(now, ask.cost, usage);
-        self.pressures[usize::from(ask.is_patient)].work += ask.cost;
+        let pressure = &mut self.pressures[usize::from(ask.is_patient)];
+        pressure.held.add(now, ask.cost, usage);
+        pressure.borne.add(now, ask.cost, if ask.is_turn { 0.0 } else { self.new_work.at(now) });
+        pressure.work += ask.cost;
         let account = self.usage.account(now, ask.tenant);
         account.add_waiting(now, 1);
         let kind = usize::from(!ask.is_turn);
@@ -298,6 +302,9 @@ impl Line {
         let Some(kept_s) = pressure.overload.kept_s(now).filter(|_| !is_minor) else {
             return false;
         };
+        // Shares are judged as places are, so turns have not had theirs while new work gets most.
+        let lead = pressure.borne.get(now).filter(|_| ask.is_turn && !self.is_congested);
+        let usage = usage - NEAR_SHARE * lead.unwrap_or(0.0);
         let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
         let per_s = self.served.share(now);
         let is_shed = ahead > kept_s * (per_s + pressure.chance) && now - since >= Self::PATIENCE;

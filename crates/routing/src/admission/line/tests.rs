@@ -66,6 +66,23 @@ fn a_flood_sheds_neither_its_own_turns_nor_a_quiet_tenants_long_prompts() {
 }
 
 #[test]
+fn turns_that_gather_behind_work_that_was_let_in_are_shed_only_if_that_was_turns() {
+    for is_turn in [false, true] {
+        let (mut line, mut turns, mut is_shed) = (Line::default(), Vec::new(), false);
+        let flood = Ask { is_turn, ..ask(0, 0.8) };
+        (0..10).for_each(|_| line.serve(Time::ZERO, &flood));
+        for step in 0..40 {
+            let now = Time::ZERO + 20 * step * STEP;
+            line.join(now, flood);
+            turns
+                .extend((step >= 28).then(|| line.join(now, Ask { is_turn: true, ..ask(0, 0.1) })));
+            is_shed |= turns.iter().any(|&key| line.is_shed(now, key));
+        }
+        assert_eq!(is_shed, is_turn);
+    }
+}
+
+#[test]
 fn a_long_queue_that_does_not_grow_is_an_overload_only_while_its_tenant_keeps_sending() {
     for (wait_s, keeps_sending, is_shed) in [(6, 1, true), (6, 0, false), (3, 1, false)] {
         let count = |step| if step == 0 { 100 * wait_s } else { keeps_sending };
