@@ -59,7 +59,9 @@ impl Bridge {
             let planted = if first.is_some() { first.take() } else { self.plant().await? };
             let Some((Planted { salt, prompt }, meter)) = planted else { break };
             let longer = Vec::from_iter(prompt.iter().copied().chain(random_tokens(prompt.len())));
+            self.give_way(prompt.len() as u32).await;
             self.send_trial(meter, &salt, &longer).await?;
+            self.give_way(prompt.len() as u32).await;
             match self.clear_hit(meter, None, &prompt).await? {
                 Some(hit) if is_hit(hit) => return Ok(SaltCheck::Ignored),
                 Some(_) => {}
@@ -78,6 +80,7 @@ impl Bridge {
     pub(super) async fn plant(&self) -> anyhow::Result<Option<(Planted, Meter)>> {
         for tokens in self.prompt_lengths() {
             let (salt, prompt) = (new_salt(), Vec::from_iter(random_tokens(tokens as usize)));
+            self.give_way(tokens).await;
             self.send_trial(Meter::Answers, &salt, &prompt).await?;
             let (meter, hit) = match self.send_trial(Meter::Answers, &salt, &prompt).await? {
                 Some(hit) => (Meter::Answers, Some(hit)),
@@ -172,7 +175,6 @@ impl Bridge {
             };
             timeout(PATIENCE, reply).await.context("no answer")?
         };
-        self.give_way(prompt.len() as u32).await;
         self.state.lock().queue.begin_trial(now(), prompt.len() as u32);
         let reply = send(prompt).await;
         self.state.lock().queue.end_trial();
