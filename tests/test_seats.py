@@ -8,6 +8,7 @@ import pytest
 from cluster import eventually
 from fleet import ask, in_background, metric, promise
 from stepping import Stepping
+from test_groups import await_division, await_gossip, pair_before
 from test_stalls import bridged, ids
 
 
@@ -91,6 +92,19 @@ def test_a_count_gives_way_to_a_request(nodes):
     answer = ask(router, ids(1, 300), stream=True)
     over.set()
     assert answer.is_whole and seats_of(nodes) == 8, answer.body
+
+
+def test_a_bridge_that_takes_a_busy_vllm_over_has_its_seats_without_a_count(nodes):
+    engine, counts = nodes.engine(kind=Interrupted), []
+    router, first, second = pair_before(nodes, engine)
+    await_gossip(first, engine)
+    stream_directly(engine, 2)
+    eventually(lambda: sum(it.job.count == 5000 for it in engine.batch) == 2, "them to run")
+    engine.on_count = counts.append
+    first.kill()
+    await_division(router, [second], [engine])
+    eventually(lambda: metric(second, "bridge_engine_seats") == 8, "the seats to show")
+    assert not counts
 
 
 def test_a_seat_is_kept_in_a_vllm_that_has_been_busy_since_before_its_bridge(nodes):
