@@ -21,7 +21,9 @@ The router is told at once only if the turn is due in time, so it refuses the re
 
 Two rules went: a long turn no longer ends because the engine reports no queue, and unstreamed requests are no longer held behind an overdue prompt.
 
-**Cost.** A small prompt that is far quicker than predicted, on an engine without events, can be refused in its first seconds of decoding.
+**A prediction still failed requests.** An independent test (by a model) gave an engine without events a prompt that was predicted to take 3 s, after a wait of 7 s. It was computed at once, and refused after 2 s of decoding.
+So where no events can show a prompt's end, a request with a seat in an engine that shows life is presumed to have begun. If the prediction was right, its first token is late by up to its own compute.
+Its turn goes on meanwhile. Ending it would let an overload pass from the bridge into an engine without gauges, one late request after another.
 
 ## Waits that lasted for minutes
 

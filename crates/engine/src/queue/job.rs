@@ -62,6 +62,8 @@ pub struct QueuedJob {
     pub proven: Duration,
     /// The part of `own` in which the bridge itself could not run. Its engine may not have either.
     pub starved: Duration,
+    /// The time in which it [may have been decoding](super::unstreamed), though not predicted to be.
+    pub presumed: Duration,
     /// It takes no turn until this is known.
     pub form: Option<Form>,
     pub had_slice: bool,

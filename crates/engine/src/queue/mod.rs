@@ -177,6 +177,7 @@ impl Queue {
             own,
             proven,
             starved,
+            presumed: Duration::ZERO,
             form,
             had_slice,
             fetch_to,
@@ -445,7 +446,7 @@ impl Queue {
             starved: job.starved,
             served: Duration::ZERO,
             publishes_after: has_new_block.then_some(looked_up),
-            owed_step: job.most_allowed().is_zero().then(|| OwedStep {
+            owed_step: (job.most_allowed() + job.presumed).is_zero().then(|| OwedStep {
                 after: if turn.is_under_way { turn.sent } else { now },
                 by: job.deadline(),
             }),

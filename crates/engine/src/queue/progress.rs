@@ -75,7 +75,7 @@ impl QueuedJob {
 
     /// The part of its time so far that does not count against its deadline.
     pub(super) fn allowance(&self) -> Duration {
-        self.own.min(self.most_allowed())
+        self.own.min(self.most_allowed()) + self.presumed
     }
 
     /// Its router's, as far as this bridge can tell.
@@ -171,6 +171,7 @@ impl Queue {
                 job.proven = job.own;
             }
         }
+        self.presume_begun(now, pulse);
         let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
         let runs_none =
             self.seats.gauges.is_some_and(|it| it.running == 0 && it.waiting > it.deferred);
@@ -204,7 +205,10 @@ impl Queue {
 
     /// Whether the engine may be too full to take a probe, and has no counter to show its steps.
     pub fn may_decode_unseen(&self) -> bool {
-        let answers = self.decoding();
+        self.hides_steps_with(self.decoding())
+    }
+
+    pub(super) fn hides_steps_with(&self, answers: u32) -> bool {
         match self.seats.known() {
             _ if self.seats.gauges.is_some_and(|it| it.progress.is_some()) => false,
             Some(seats) => seats <= answers,

@@ -3,17 +3,23 @@
 //! Its turn lasts until the engine's counts or events show that it is over, or else for as long as
 //! is predicted once the prompts before it have been computed. A step must follow. All that has to
 //! happen by its deadline, like a stream's first token, or the request goes back to its router.
+//! But a prediction fails no request. One that has a seat, and whose prompt's end nothing would show, is
+//! presumed to have begun.
 
 use std::time::Duration;
 
 use super::job::{QueuedJob, Running};
+use super::progress::BEGUN;
 use super::{Queue, Ticket, seconds};
+use crate::Pulse;
 use quillpath_core::Time;
 
 /// A step may show so long after the deadline. That is under half of the slack in it.
 const SHOWING: Duration = Duration::from_millis(300);
 /// So long before the deadline, the bridge begins to watch closely for one.
 const LAST_MOMENTS: Duration = Duration::from_millis(700);
+/// A request that is presumed to have begun is kept so far from its deadline, for its next step to show.
+const HEADROOM: Duration = Duration::from_millis(2500);
 
 impl Queue {
     /// When an unstreamed request is to be handed back, unless it is seen to begin by then.
@@ -33,6 +39,21 @@ impl Queue {
     pub fn needs_sign(&self, now: Time) -> bool {
         let sent = self.jobs.iter().filter(|(_, job)| job.is_in_engine()).map(|(it, _)| it);
         sent.chain(self.answers.keys()).any(|&it| self.is_pressed(now, it))
+    }
+
+    /// Puts off the deadlines that only a prediction says will be missed. The turns go on, so that the
+    /// engine is sent no more than before.
+    pub(super) fn presume_begun(&mut self, now: Time, pulse: &Pulse) {
+        let hides_steps = self.hides_steps_with(self.decoding() + self.beginning(|_| true));
+        for job in self.jobs.values_mut().filter(|job| job.block_tokens.is_none()) {
+            let Some(turn) = job.hidden_turn() else { continue };
+            let has_seat = self.seats.gauges.map_or(!self.seats.is_full(), |_| turn.is_under_way);
+            let shows_life =
+                pulse.stepped_at() > turn.sent || hides_steps && !pulse.had_hung_by(turn.sent);
+            if has_seat && shows_life && turn.due > job.deadline() || !job.presumed.is_zero() {
+                job.presumed += (now + HEADROOM - job.deadline()).max(BEGUN);
+            }
+        }
     }
 
     /// Whether a turn is known to wait for the prompts that were sent before it.
@@ -92,11 +113,11 @@ impl Queue {
 mod tests {
     use super::super::tests::{at, entry};
     use super::*;
-    use crate::{Gauges, Pulse};
+    use crate::Gauges;
 
     const PACE: u32 = 15_000;
 
-    /// An engine that computes one prompt at a time gets a prompt at `sent`, over which it takes so
+    /// An engine with events, which keeps order, gets a prompt at `sent`, over which it takes so
     /// long, and then an unstreamed request that came at 0. Returns when that is handed back, and
     /// whether its router was ever told that it had begun.
     fn behind(is_streamed: bool, sent: u64, takes: u64, tokens: u32) -> (Option<u64>, bool) {
@@ -107,6 +128,7 @@ mod tests {
         let first = queue.admit(at(sent), entry("other", 2 * PACE)).unwrap();
         queue.ready(first, false, is_streamed);
         queue.next_turn(at(sent), |_| false).unwrap();
+        queue.set_block_tokens(late, Some(16));
         queue.ready(late, false, false);
         let mut was_told = false;
         let handed_back = (sent..15_000).step_by(100).find(|&millis| {

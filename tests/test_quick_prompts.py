@@ -1,0 +1,25 @@
+"""A prompt that is computed far sooner than predicted, where nothing shows that."""
+
+import threading
+
+import pytest
+from cluster import eventually
+from fleet import ask, in_background
+from test_stalls import bridged, has_answered, ids
+
+
+@pytest.mark.parametrize("owner", ["vllm", "other"], ids=["gauges", "no gauges"])
+def test_an_unstreamed_answer_is_kept_though_its_first_token_was_predicted_late(nodes, owner):
+    def free_the_seat():
+        engine.pace = 1_000_000
+        leaves.set()
+
+    settings = {"owner": owner, "has_events": False, "pace": 5000}
+    router, [engine] = bridged(nodes, 1, "--engine-seats=1", **settings)
+    leaves = threading.Event()
+    body = {"stream": True, "max_tokens": 3000, "on_event": lambda _: leaves.is_set()}
+    in_background(lambda: ask(router, ids(0, 30), **body))
+    eventually(lambda: engine.seen, "the seat to be taken")
+    threading.Timer(7, free_the_seat).start()
+    answer = ask(router, ids(1, 15_000), max_tokens=200)
+    assert has_answered(answer, 200) and len(engine.seen) == 2, (answer.status, answer.ended)
