@@ -4,7 +4,7 @@ import threading
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background
+from fleet import ask, in_background, known_bug, promise
 from test_stalls import bridged, has_answered, ids
 
 
@@ -23,3 +23,13 @@ def test_an_unstreamed_answer_is_kept_though_its_first_token_was_predicted_late(
     threading.Timer(7, free_the_seat).start()
     answer = ask(router, ids(1, 15_000), max_tokens=200)
     assert has_answered(answer, 200) and len(engine.seen) == 2, (answer.status, answer.ended)
+
+
+@known_bug("quick_prompt_holds_others")
+def test_a_request_is_not_refused_for_a_long_prompt_that_has_ended_unseen(nodes):
+    router, [engine] = bridged(nodes, 1, has_events=False, pace=5000)
+    engine.pace = 1_000_000
+    in_background(lambda: ask(router, ids(0, 120_000), max_tokens=1000))
+    eventually(lambda: engine.seen, "the long prompt to be sent")
+    answer = ask(router, ids(1, 300))
+    promise(has_answered(answer, 4), answer.body)

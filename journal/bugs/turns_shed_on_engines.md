@@ -11,3 +11,8 @@ Pacing does not hold them back, since a prompt of under 2,048 tokens counts as s
 **Test.** `tests/test_engine_overload.py`.
 
 **Closed** by [calling requests in the line's order, and forgiving idle tenants sooner](../order.md).
+
+**It came back** in about half of the runs on a busy machine. Some 8 s of openings reach the bridge before the overload is found, and their next turns gather at the door for 4 s.
+They are first in line, but the line then keeps under a second of work, so the last of them was shed as over its share.
+Places in line count new work as one large tenant, and the test of shares did not. Now it does, so turns get the 2 s more that a tenant under its share has. A flood of turns gains nothing by that.
+The wait of 4 s as such an overload begins remains.
