@@ -44,6 +44,7 @@ Steps of a second still make about 100 of 19,000 requests late, by up to 2 s, si
 ## Faults beside it
 
 **A trial could earn a waiting stream time.** If a reading fell within a salt trial, the stream seemed to run and the blocks to be its own, so it counted as a large prompt. It now takes two readings in a row.
+A probe did the same for an unstreamed request, which was then refused after 11.2 s. That takes two readings as well, and its step is owed again if the engine soon runs nothing.
 
 **Short jobs starved a sliced prompt.** While its slice of 0.1 s ran it was not in the order, so hits filled the window of 0.2 s behind it, however long it had waited.
 A small prompt that needs more than a third of the engine to keep its deadline now keeps its place during its slices. In the queue's test, one of 45,000 tokens took 12.8 s before. Doing so for every prompt would delay hits for nothing.

@@ -220,6 +220,8 @@ pub struct Hidden {
 pub struct OwedStep {
     pub after: Time,
     pub by: Time,
+    /// One has, but it was another's if the engine soon runs nothing again.
+    pub has_shown: bool,
 }
 
 /// A turn that can be learnt from once the engine says how much of it hit.

@@ -20,6 +20,7 @@ impl Queue {
     pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
         self.accrue(now);
         let before = std::mem::replace(&mut self.seats.gauges, gauges);
+        self.seats.ran_none = before.is_some_and(Gauges::runs_none);
         self.find_running(now);
         self.find_queue(now, before);
         self.watch_copies(now);

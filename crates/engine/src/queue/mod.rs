@@ -449,6 +449,7 @@ impl Queue {
             owed_step: (job.most_allowed() + job.presumed).is_zero().then(|| OwedStep {
                 after: if turn.is_under_way { turn.sent } else { now },
                 by: job.deadline(),
+                has_shown: false,
             }),
             since: now,
             reckoned: now,

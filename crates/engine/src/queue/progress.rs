@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::job::{Answer, Hidden, QueuedJob};
-use super::{Queue, Ticket, seconds};
+use super::{Gauges, Queue, Ticket, seconds};
 use crate::pulse::{LONGEST_STALL, Pulse};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::Time;
@@ -173,8 +173,7 @@ impl Queue {
         }
         self.presume_begun(now, pulse);
         let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
-        let runs_none =
-            self.seats.gauges.is_some_and(|it| it.running == 0 && it.waiting > it.deferred);
+        let runs_none = self.seats.ran_none || self.seats.gauges.is_some_and(Gauges::runs_none);
         for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
             if runs_none {
                 (hidden.since, hidden.reckoned, hidden.has_run) = (now, now, false);
@@ -183,7 +182,10 @@ impl Queue {
             let is_unseen = may_decode_unseen
                 && !hidden.is_unpublished(pulse)
                 && !pulse.had_hung_by(hidden.sent);
-            hidden.owed_step.take_if(|it| !runs_none && (stepped > it.after || is_unseen));
+            if let Some(it) = &mut hidden.owed_step {
+                it.has_shown = !runs_none && (it.has_shown || stepped > it.after || is_unseen);
+            }
+            hidden.owed_step.take_if(|_| hidden.has_run);
             let explained = now.min(hidden.sent + pulse.longest_step());
             let until = if hidden.has_run || is_unseen { now } else { stepped.max(explained) };
             hidden.served += until - hidden.reckoned;

@@ -28,6 +28,13 @@ pub struct Gauges {
     pub progress: Option<u64>,
 }
 
+impl Gauges {
+    /// Whether requests wait though none runs.
+    pub(super) fn runs_none(self) -> bool {
+        self.running == 0 && self.waiting > self.deferred
+    }
+}
+
 /// The answers with which the engine is full, and when it was first and last found so.
 #[derive(Clone, Copy)]
 struct Learnt {
@@ -62,6 +69,8 @@ pub struct Seats {
     pub room: u32,
     /// Those that other clients had or waited for in each of the last two readings.
     pub strangers: [u32; 2],
+    /// It ran nothing at the reading before. One alone may count a probe in a waiting request's place.
+    pub ran_none: bool,
 }
 
 /// How many of so many seats are kept from such answers. A newcomer may be a quiet tenant or the

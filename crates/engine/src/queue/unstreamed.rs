@@ -26,7 +26,10 @@ impl Queue {
     pub fn given_up_at(&self, ticket: Ticket) -> Option<Time> {
         match self.jobs.get(&ticket) {
             Some(job) => job.form.is_some_and(|it| !it.is_streamed).then(|| job.deadline()),
-            None => Some(self.answers.get(&ticket)?.hidden?.owed_step?.by + SHOWING),
+            None => {
+                let step = self.answers.get(&ticket)?.hidden?.owed_step?;
+                (!step.has_shown).then_some(step.by + SHOWING)
+            }
         }
     }
 
@@ -156,6 +159,30 @@ mod tests {
         for is_streamed in [true, false] {
             assert_eq!(behind(is_streamed, 8600, 2000, 500), (Some(9300), false));
             assert_eq!(behind(is_streamed, 7000, 2000, 500), (None, true));
+        }
+    }
+
+    /// When a request that never leaves an idle engine's queue is handed back, if the readings at
+    /// these times count a probe in its place.
+    fn handed_back_beside_probes(blurred: &[u64]) -> Option<u64> {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        let ticket = queue.admit(at(0), entry("acme", 300)).unwrap();
+        queue.ready(ticket, false, false);
+        (0..15_000).step_by(100).find(|millis| {
+            let (now, running) = (at(*millis), u32::from(blurred.contains(millis)));
+            let (waiting, progress) = (1 - running, Some(*millis));
+            queue.next_turn(now, |_| false);
+            queue.observe(now, Some(Gauges { running, waiting, progress, ..Gauges::default() }));
+            pulse.stepped(now);
+            queue.review(now, &pulse);
+            queue.given_up_at(ticket).is_some_and(|it| it <= now)
+        })
+    }
+
+    #[test]
+    fn a_probes_step_is_not_that_of_a_request_which_goes_on_waiting() {
+        for blurred in [&[9200][..], &[9600], &[9000, 9100, 9200]] {
+            assert_eq!(handed_back_beside_probes(blurred), Some(9600), "{blurred:?}");
         }
     }
 
