@@ -68,15 +68,21 @@ fn a_flood_sheds_neither_its_own_turns_nor_a_quiet_tenants_long_prompts() {
 #[test]
 fn turns_that_gather_behind_work_that_was_let_in_are_shed_only_if_that_was_turns() {
     for is_turn in [false, true] {
-        let (mut line, mut turns, mut is_shed) = (Line::default(), Vec::new(), false);
-        let flood = Ask { is_turn, ..ask(0, 0.8) };
-        (0..10).for_each(|_| line.serve(Time::ZERO, &flood));
-        for step in 0..40 {
+        let (mut line, mut waiting, mut is_shed) = (Line::default(), Vec::new(), false);
+        let (flood, turn) = (Ask { is_turn, ..ask(0, 0.8) }, Ask { is_turn: true, ..ask(0, 0.1) });
+        for step in 0..60 {
             let now = Time::ZERO + 20 * step * STEP;
-            line.join(now, flood);
-            turns
-                .extend((step >= 28).then(|| line.join(now, Ask { is_turn: true, ..ask(0, 0.1) })));
-            is_shed |= turns.iter().any(|&key| line.is_shed(now, key));
+            if step % 5 == 0 {
+                line.serve(now, &flood);
+            }
+            waiting.push((line.join(now, flood), false));
+            waiting.extend((step >= 46).then(|| (line.join(now, turn), true)));
+            for (key, is_cheap) in
+                Vec::from_iter(waiting.extract_if(.., |it| line.is_shed(now, it.0)))
+            {
+                line.leave(key);
+                is_shed |= is_cheap;
+            }
         }
         assert_eq!(is_shed, is_turn);
     }
