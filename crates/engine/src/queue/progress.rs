@@ -173,10 +173,12 @@ impl Queue {
         }
         self.presume_begun(now, pulse);
         let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
-        let runs_none = self.seats.ran_none || self.seats.gauges.is_some_and(Gauges::runs_none);
+        let runs_none = self.seats.gauges.is_some_and(Gauges::runs_none);
         for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
             if runs_none {
                 (hidden.since, hidden.reckoned, hidden.has_run) = (now, now, false);
+            } else if self.seats.ran_none {
+                continue;
             }
             hidden.has_run |= stepped > hidden.since + LATER_STEP;
             let is_unseen = may_decode_unseen
