@@ -33,3 +33,5 @@ These are 1,500 heavily overloaded runs of the model, about 160,000 requests, wi
 **Not built.** A probe just ahead of every request would narrow the first gap, but the two race to the scheduler, and holding the request back costs it a step. Streaming every request from the engine would end all doubt. But engines parse tool calls and reasoning differently in streams, so answers would change.
 
 Nor is a missing [witness](answer_taken_for_the_request_it_passed.md) taken as proof of a wait. A block also fails to show when the routers' tokens are not the engine's, when events are late or lost, and when it is evicted at once. Each of those would then cut a running answer, which is worse than a late refusal.
+
+Two readings in a row can still fall within a trial. With probes of up to 0.14 s on a busy machine, 4 of 16 requests that never left the engine's queue were refused after 10.1 to 10.2 s.
