@@ -26,6 +26,10 @@ pub enum Dialect {
     Anthropic,
 }
 
+/// Marks a response that refuses a request only because none of this cluster's engines suits it.
+#[derive(Clone, Copy)]
+pub struct Unfit;
+
 #[derive(Debug)]
 pub struct ApiError {
     status: StatusCode,
@@ -35,6 +39,7 @@ pub struct ApiError {
     param: Option<String>,
     pub refusal: Option<Refusal>,
     headers: Vec<(HeaderName, HeaderValue)>,
+    is_unfit: bool,
 }
 
 impl ApiError {
@@ -50,6 +55,19 @@ impl ApiError {
             param: None,
             refusal: None,
             headers: Vec::new(),
+            is_unfit: false,
+        }
+    }
+
+    /// Says that another cell's engines might take the request.
+    pub fn unfit(self) -> Self {
+        Self { is_unfit: true, ..self }
+    }
+
+    /// Passes that on to the response that stands for this error.
+    pub fn mark(&self, response: &mut Response<Reply>) {
+        if self.is_unfit {
+            response.extensions_mut().insert(Unfit);
         }
     }
 
@@ -141,6 +159,7 @@ impl ApiError {
     pub fn response(self, dialect: Dialect) -> Response<Reply> {
         let mut response = super::body::json(self.json(dialect));
         *response.status_mut() = self.status;
+        self.mark(&mut response);
         let headers = response.headers_mut();
         if matches!(Outcome::of(self.status), Outcome::Busy | Outcome::NoWorker) {
             hint_retry(headers, self.refusal.map_or(Duration::from_secs(1), |it| it.retry_after));

@@ -19,7 +19,7 @@ pub(super) const NOT_JOINED: &str = "no worker for this model has joined the rou
 pub fn check_tenant(served: &Served, tenant: &Tenant) -> Result<(), ApiError> {
     if served.bars(tenant) {
         let message = Barred::Tenant(tenant.clone()).to_string();
-        return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message).unfit());
     }
     Ok(())
 }
@@ -38,6 +38,7 @@ pub fn needs(
             "{VERSION} asks for `{version:.200}`, but `{}` has these versions: {others}",
             served.name
         ))
+        .unfit()
     })
 }
 
@@ -98,12 +99,15 @@ impl<B: Backend> Service<B> {
         let models = names.models(Standing::Lost).map(|it| &*it.name);
         let models = Vec::from_iter(models.filter(|it| allows(it)));
         // Its workers may be yet to connect, and a 404 would tell the client not to retry.
-        if models.is_empty() || !self.backend.is_ready() {
+        let is_elsewhere = || self.api.cells.get().zip(missing).is_some_and(|it| it.0.knows(it.1));
+        if models.is_empty() || !self.backend.is_ready() || is_elsewhere() {
             return Err(ApiError::unavailable(NOT_JOINED));
         }
         let models = models.join(", ");
         Err(match missing {
-            None => ApiError::bad_request(format!("`model` is required; choose from: {models}")),
+            None => {
+                ApiError::bad_request(format!("`model` is required; choose from: {models}")).unfit()
+            }
             Some(name) => {
                 let message =
                     format!("the model `{name:.200}` does not exist; choose from: {models}");

@@ -80,8 +80,10 @@ impl Cells {
                 (FromCell::Pulse(probed, pulse), Some(profile)) => {
                     let (link, profile, heard_at) = (link.clone(), profile.clone(), clock::now());
                     link.answered(heard_at - probed);
-                    if pulse.workers == 0 {
-                        link.doubt();
+                    let lost = profile.models.iter().filter(|it| it.served_as.is_empty());
+                    let lost = Vec::from_iter(lost.map(|it| Some(&it.name)));
+                    if pulse.workers == 0 || !lost.is_empty() {
+                        link.doubt(|model| pulse.workers == 0 || lost.contains(&model));
                     }
                     self.note(address, probed, Contact { link, profile, pulse: *pulse, heard_at });
                 }

@@ -121,9 +121,17 @@ impl Cells {
         })
     }
 
-    /// Is cancelled once this cell has no workers.
-    pub fn doubt(&self) -> CancellationToken {
-        self.view.read().doubt.child_token()
+    /// Is cancelled once this cell has no workers for the model.
+    pub fn doubt(&self, model: Option<&str>) -> CancellationToken {
+        let view = self.view.read();
+        model.and_then(|it| view.model_doubts.get(it)).unwrap_or(&view.doubt).child_token()
+    }
+
+    /// Whether another cell had a model of this name when it last took requests.
+    pub fn knows(&self, name: &str) -> bool {
+        let state = self.state.lock();
+        let mut models = state.last_heard.values().flat_map(|it| &it.models);
+        models.any(|model| model.served_as.iter().chain([&model.name]).any(|it| **it == *name))
     }
 }
 

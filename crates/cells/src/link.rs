@@ -45,10 +45,15 @@ impl LedgerFeed {
     }
 }
 
+struct Open {
+    model: Option<Arc<str>>,
+    parts: mpsc::UnboundedSender<ReplyPart>,
+}
+
 pub struct Link {
     pub sender: Sender<ToRouter>,
     feed: Mutex<LedgerFeed>,
-    calls: Mutex<HashMap<CallId, mpsc::UnboundedSender<ReplyPart>>>,
+    calls: Mutex<HashMap<CallId, Open>>,
     next_call: AtomicU64,
     /// Probes since the last pulse. Unlike a time, it does not grow while this router stands still.
     unanswered: AtomicU32,
@@ -88,7 +93,7 @@ impl Link {
             return self.close();
         }
         if self.is_silent() {
-            self.doubt();
+            self.doubt(|_| true);
         }
         self.send_news();
         self.send(ToCell::Probe(now));
@@ -105,12 +110,15 @@ impl Link {
         TICK * self.unanswered.load(Relaxed) >= SILENCE
     }
 
-    pub fn doubt(&self) {
-        self.calls.lock().values().for_each(|call| _ = call.send(ReplyPart::InDoubt));
+    /// Warns the requests whose model `is_lost`.
+    pub fn doubt(&self, is_lost: impl Fn(Option<&Arc<str>>) -> bool) {
+        for call in self.calls.lock().values().filter(|it| is_lost(it.model.as_ref())) {
+            _ = call.parts.send(ReplyPart::InDoubt);
+        }
     }
 
     pub fn deliver(&self, id: CallId, part: ReplyPart) {
-        self.calls.lock().get(&id).map(|call| call.send(part));
+        self.calls.lock().get(&id).map(|call| call.parts.send(part));
     }
 
     pub fn close(&self) {
@@ -127,7 +135,7 @@ impl Link {
     pub fn call(self: Arc<Self>, mut request: Forwarded) -> Call {
         let id = CallId(self.next_call.fetch_add(1, Relaxed));
         let (sender, parts) = mpsc::unbounded_channel();
-        self.calls.lock().insert(id, sender);
+        self.calls.lock().insert(id, Open { model: request.model.clone(), parts: sender });
         if self.sender.is_closed() {
             self.calls.lock().remove(&id);
         }
@@ -138,7 +146,7 @@ impl Link {
         let open = ToRouter::Cell(ToCell::Open(id, clock::now(), request.into()));
         let in_line = self.sender.send_in_turn(tenant, open, weight);
         let patience = in_line.as_ref().map(|_| Box::pin(sleep(SILENCE)));
-        Call { link: self, id, parts, in_line, patience, taken: 0, is_over: false }
+        Call { link: self, id, parts, in_line, patience, deadline: None, taken: 0, is_over: false }
     }
 }
 
@@ -150,9 +158,18 @@ pub struct Call {
     in_line: Option<InLine>,
     /// For a link that is too full to take the request.
     patience: Option<Pin<Box<Sleep>>>,
+    deadline: Option<Pin<Box<Sleep>>>,
     /// The bytes that the other router still counts against the window.
     taken: usize,
     is_over: bool,
+}
+
+impl Call {
+    /// Has it fail if the link has not taken the whole request by then.
+    pub fn sent_by(mut self, deadline: Time) -> Self {
+        self.deadline = self.in_line.as_ref().map(|_| Box::pin(sleep(deadline - clock::now())));
+        self
+    }
 }
 
 pub fn is_final(part: &ReplyPart) -> bool {
@@ -168,10 +185,13 @@ impl Stream for Call {
             let taken = std::mem::take(&mut self.taken) as u32;
             self.link.send(ToCell::Taken(self.id, taken));
         }
-        if self.patience.take_if(|it| it.as_mut().poll(cx).is_ready()).is_some()
-            && self.in_line.as_mut().is_some_and(|it| !it.has_left())
-        {
-            return Poll::Ready(Some(ReplyPart::InDoubt));
+        let Self { in_line, patience, deadline, .. } = &mut *self;
+        for (timer, part) in [(deadline, ReplyPart::Failed), (patience, ReplyPart::InDoubt)] {
+            if timer.take_if(|it| it.as_mut().poll(cx).is_ready()).is_some()
+                && in_line.as_mut().is_some_and(|it| !it.has_left())
+            {
+                return Poll::Ready(Some(part));
+            }
         }
         let part = ready!(self.parts.poll_recv(cx));
         if let Some(ReplyPart::Body { bytes, .. }) = &part {

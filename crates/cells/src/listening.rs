@@ -1,5 +1,6 @@
 //! Serves a link that another router has dialled.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -98,6 +99,12 @@ impl OtherCells for Cells {
             caller.sender.close();
             caller.calls.lock().clear();
         })
+    }
+
+    fn names(&self) -> Vec<Arc<str>> {
+        let state = self.state.lock();
+        let routers = state.peers.0.values().filter_map(|it| it.router.as_ref()).chain([&self.me]);
+        Vec::from_iter(BTreeSet::from_iter(routers.map(|it| it.cell.clone())))
     }
 
     fn routers(&self) -> Vec<(Arc<str>, Vec<Arc<str>>)> {

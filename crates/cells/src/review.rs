@@ -35,7 +35,7 @@ pub struct State {
     pub profile: Arc<CellProfile>,
     pub pulse: Pulse,
     /// What each other cell last said itself. It serves while a third passes requests on.
-    last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
+    pub last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
     /// What the log last said of each cell.
     pub logged: HashMap<Arc<str>, CellState>,
     used_at: Option<Time>,
@@ -66,6 +66,8 @@ pub struct View {
     pub other_cells: u32,
     /// Cancelled while this cell has no workers.
     pub doubt: CancellationToken,
+    /// The same for each of its models, by the model's own name.
+    pub model_doubts: HashMap<Arc<str>, CancellationToken>,
 }
 
 /// The routers that take a cell's requests. There is at least one.
@@ -105,6 +107,15 @@ impl State {
             woke_at,
         }
     }
+}
+
+/// The token that follows `old`. It is cancelled for as long as something `is_lost`.
+fn doubt_after(old: Option<&CancellationToken>, is_lost: bool) -> CancellationToken {
+    let doubt = old.filter(|it| !it.is_cancelled()).cloned().unwrap_or_default();
+    if is_lost {
+        doubt.cancel();
+    }
+    doubt
 }
 
 impl Cells {
@@ -191,12 +202,15 @@ impl Cells {
             });
         }
         let mut view = self.draw(state, now);
-        let doubt = self.view.read().doubt.clone();
-        if state.pulse.workers == 0 {
-            doubt.cancel();
-        }
-        if state.pulse.workers == 0 || !doubt.is_cancelled() {
-            view.doubt = doubt;
+        view.map.drop_disputed();
+        {
+            let old = self.view.read();
+            view.doubt = doubt_after(Some(&old.doubt), state.pulse.workers == 0);
+            for model in &state.profile.models {
+                let doubt =
+                    doubt_after(old.model_doubts.get(&model.name), model.served_as.is_empty());
+                view.model_doubts.insert(model.name.clone(), doubt);
+            }
         }
         *self.view.write() = view;
 

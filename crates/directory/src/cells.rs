@@ -16,7 +16,10 @@ pub trait OtherCells: Send + Sync {
         link: (Sender<FromRouter>, Receiver<ToRouter>),
     ) -> BoxFuture<'static, ()>;
 
-    /// Each one's name and routers, whether or not they answer.
+    /// Every cell that this router knows by name, with its own.
+    fn names(&self) -> Vec<Arc<str>>;
+
+    /// Each other one's name and routers, whether or not they answer.
     fn routers(&self) -> Vec<(Arc<str>, Vec<Arc<str>>)>;
 }
 

@@ -106,10 +106,15 @@ impl Directory {
 
         let peers = self.routers().into_iter().filter(|peer| *peer != network.advertised());
         let asking = join_all(peers.map(|peer| confirmations_of(network, peer, &order)));
+        let asked = self.cell_names();
         let cells = self.cells.get().into_iter().flat_map(|it| it.routers());
         let cells = join_all(cells.map(|cell| confirmations_of_cell(network, cell, &order)));
         let (own, peers, cells) = tokio::join!(self.confirm_purge(&names), asking, cells);
+        // A router that is newer than the loss of a cell has never heard from that one.
+        let named = cells.iter().flat_map(|it| &it.1).chain(&peers).flat_map(|it| &it.cells);
+        let unasked = BTreeSet::from_iter(named.filter(|it| !asked.contains(it)).cloned());
         let mut sum = sum_up(&tags, peers.into_iter().chain([own]).collect());
+        unasked.iter().for_each(|cell| sum.add(cell, sum_up(&tags, Vec::new())));
         cells.into_iter().for_each(|(cell, all)| sum.add(&cell, sum_up(&tags, all)));
         sum
     }
@@ -130,7 +135,11 @@ impl Directory {
         };
         let mut confirmations = tokio::join!(forget(names), self.confirmations()).1;
         confirmations.is_saved |= confirmations.has_store;
-        confirmations
+        Confirmations { cells: self.cell_names(), ..confirmations }
+    }
+
+    fn cell_names(&self) -> Vec<Arc<str>> {
+        self.cells.get().map(|it| it.names()).unwrap_or_default()
     }
 }
 

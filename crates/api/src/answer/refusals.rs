@@ -32,7 +32,7 @@ pub fn engine_error(status: StatusCode, body: &[u8], has_images: bool) -> ApiErr
     let words = message.to_lowercase();
     let says = |any: &[&str]| any.iter().any(|it| words.contains(it));
     let (status, code) = match status.is_client_error() {
-        true if says(&WINDOW) => (status, TOO_LONG),
+        true if says(&WINDOW) => return ApiError::new(status, TOO_LONG, message).unfit(),
         true if has_images && says(&MEDIA) => (StatusCode::BAD_REQUEST, BAD_IMAGE),
         true => (status, "invalid_request"),
         false if has_images && says(&[NO_IMAGES]) => (StatusCode::BAD_REQUEST, BAD_IMAGE),

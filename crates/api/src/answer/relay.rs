@@ -80,11 +80,15 @@ pub async fn respond(
         streamed(answer, tally, batching)
     } else {
         match collect(&mut answer, &mut tally).await {
+            Ok(body) if Outcome::of(status) == Outcome::Answered => {
+                tally.answer(Outcome::Answered, body).await
+            }
             Ok(body) => {
-                if Outcome::of(status) != Outcome::Answered {
-                    tally.note_cause(engine_error(status, &body, false).cause());
-                }
-                tally.answer(Outcome::of(status), body).await
+                let error = Box::new(engine_error(status, &body, false));
+                tally.note_cause(error.cause());
+                let mut response = tally.answer(Outcome::of(status), body).await;
+                error.mark(&mut response);
+                response
             }
             Err(error) => return tally.refuse(error).await,
         }

@@ -49,12 +49,18 @@ pub struct Journey<B> {
     /// How many of its routers have failed.
     failures: usize,
     shunned: Vec<Arc<str>>,
+    /// How many of those have no engine that suits it.
+    unfit: usize,
     may_spill: bool,
     waiting_since: Time,
     /// The last piece of a stream that has gone to the client.
     sent: Option<Bytes>,
     cached_tokens: Option<u32>,
     can_move: bool,
+}
+
+fn lost() -> ApiError {
+    ApiError::unavailable("the cell that was answering is out of reach")
 }
 
 impl<B: Backend> Journey<B> {
@@ -83,6 +89,7 @@ impl<B: Backend> Journey<B> {
             reply: stream::empty().boxed(),
             failures: 0,
             shunned: Vec::new(),
+            unfit: 0,
             may_spill: true,
             waiting_since: arrived,
             sent: None,
@@ -133,7 +140,10 @@ impl<B: Backend> Journey<B> {
         };
         let reply = match self.is_here() {
             true => Some(self.service.visit(&self.cells, request, &self.connection, true)),
-            false => self.cells.call(request, Some(self.failures)).map(StreamExt::boxed),
+            false => self
+                .cells
+                .call(request, Some(self.failures))
+                .map(|it| it.sent_by(self.deadline()).boxed()),
         };
         self.reply = reply.unwrap_or_else(|| stream::empty().boxed());
     }
@@ -154,10 +164,16 @@ impl<B: Backend> Journey<B> {
                 ReplyPart::Head { status: 200, .. } if self.sent.is_some() => self.shunned.clear(),
                 ReplyPart::Head { .. } if self.sent.is_some() => Box::pin(self.recover()).await?,
                 // Its last worker may have gone only just now.
-                ReplyPart::Head { status: 503, .. } if self.shunned.is_empty() && self.leave() => {}
-                ReplyPart::Head { status, headers } => {
+                ReplyPart::Head { status: 503, .. } if self.failed_cells() == 0 && self.leave() => {
+                }
+                ReplyPart::Head { is_unfit: true, .. } if self.leave() => self.unfit += 1,
+                // The cell that failed may be the one that suits it.
+                ReplyPart::Head { is_unfit: true, .. } if self.failed_cells() > 0 => {
+                    return Err(lost());
+                }
+                ReplyPart::Head { status, headers, is_unfit } => {
                     self.cached_tokens = cached_in(&headers);
-                    return Ok(ReplyPart::Head { status, headers });
+                    return Ok(ReplyPart::Head { status, headers, is_unfit });
                 }
                 part @ ReplyPart::Body { .. } => return Ok(part),
                 ReplyPart::Elsewhere(cell) if std::mem::take(&mut self.may_spill) => {
@@ -176,9 +192,17 @@ impl<B: Backend> Journey<B> {
         }
     }
 
-    fn lateness(&self) -> Duration {
+    fn failed_cells(&self) -> usize {
+        self.shunned.len().saturating_sub(self.unfit)
+    }
+
+    fn deadline(&self) -> Time {
         let extra = self.service.api.max_wait(&self.tenant).saturating_sub(PROMISED_WAIT);
-        clock::now() - (self.waiting_since + DEADLINE + extra)
+        self.waiting_since + DEADLINE + extra
+    }
+
+    fn lateness(&self) -> Duration {
+        clock::now() - self.deadline()
     }
 
     /// A cell that has kept a request past its deadline was computing it, which is no waiting.
@@ -201,13 +225,12 @@ impl<B: Backend> Journey<B> {
 
     /// Asks again, after a router has failed.
     async fn recover(&mut self) -> Result<(), ApiError> {
-        let lost = || ApiError::unavailable("the cell that was answering is out of reach");
         let is_accepted = self.sent.is_some();
         self.failures += 1;
         self.excuse_compute();
         if !self.can_move
             || !self.lateness().is_zero()
-            || !is_accepted && self.shunned.len() >= CELLS_TRIED
+            || !is_accepted && self.failed_cells() >= CELLS_TRIED
         {
             return Err(lost());
         }

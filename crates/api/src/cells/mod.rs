@@ -60,10 +60,7 @@ impl<B: Backend> Service<B> {
                 ..=LIGHT_BYTES => find()?,
                 _ => room.account.turns.on_thread(Line::Parse, received.patience, find).await?,
             };
-            bearing.model = bearing.model.map(|name| {
-                let found = self.api.find(&self.backend.names(), &name);
-                found.map_or_else(Arc::from, |served| served.name.clone())
-            });
+            bearing.model = self.model_meant(bearing.model.as_deref());
             let origin = (self.clone(), cells.clone(), connection.clone());
             respond(Journey::begin(origin, path.concat(), head, received, bearing, room)?).await
         };
@@ -71,6 +68,14 @@ impl<B: Backend> Service<B> {
             Ok(response) => response,
             Err(error) => Tally::open(self, path[0], path[1], head).refuse(error).await,
         }))
+    }
+
+    /// A request that names no model means this cell's only one, or the hash that picks its home
+    /// would pick its model too.
+    fn model_meant(&self, name: Option<&str>) -> Option<Arc<str>> {
+        let names = self.backend.names();
+        let Some(name) = name else { return Some(names.only_model()?.name.clone()) };
+        Some(self.api.find(&names, name).map_or_else(Arc::from, |served| served.name.clone()))
     }
 }
 
@@ -80,7 +85,7 @@ async fn respond<B: Backend>(mut journey: Journey<B>) -> Result<Response<Reply>,
     let (mut status, mut headers, mut whole) = <(StatusCode, HeaderMap, Vec<u8>)>::default();
     let mut response = loop {
         match journey.next().await? {
-            ReplyPart::Head { status: code, headers: sent } => {
+            ReplyPart::Head { status: code, headers: sent, .. } => {
                 status = StatusCode::from_u16(code).unwrap_or(StatusCode::BAD_GATEWAY);
                 (headers, whole) = (header_map(sent), Vec::new());
             }

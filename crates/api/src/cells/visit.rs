@@ -22,7 +22,7 @@ use super::{header_map, is_stream};
 use crate::Backend;
 use crate::admission::intake::Upload;
 use crate::body::Reply;
-use crate::error::ApiError;
+use crate::error::{ApiError, Unfit};
 use crate::format::Shape;
 use crate::head::Head;
 use crate::metering::tally::Tally;
@@ -47,6 +47,7 @@ impl<B: Backend> Service<B> {
         is_own: bool,
     ) -> BoxStream<'static, ReplyPart> {
         let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
+        let model = request.model.clone();
         let reply = stream! {
             // Boxed, so that an open stream carries no room for it.
             match Box::pin(service.welcome(&own, request, &connection, is_own)).await {
@@ -61,7 +62,7 @@ impl<B: Backend> Service<B> {
         let cells = cells.clone();
         let doubts = stream! {
             loop {
-                cells.doubt().cancelled_owned().await;
+                cells.doubt(model.as_deref()).cancelled_owned().await;
                 yield ReplyPart::InDoubt;
                 Box::pin(sleep(TICK)).await;
             }
@@ -85,9 +86,9 @@ impl<B: Backend> Service<B> {
         let patience = self.patience(&head, request.body.len()).or(Err(ReplyPart::Failed))?;
         if !is_own {
             hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;
-            // A file that lags would not have the tenant's limits.
+            // A file that lags would not have the tenant's own models and limits.
             self.api.tenants.fresh(None).await;
-            if !self.api.tenants.admits(request.tenant.as_str()) {
+            if !self.api.tenants.recognises(&request.tenant, request.key) {
                 return Err(ReplyPart::Failed);
             }
         }
@@ -140,8 +141,9 @@ fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart>
     let headers = headers.chain([(CELL, cell.as_bytes())]);
     let headers = headers.map(|(name, it)| (name.to_owned(), Bytes::copy_from_slice(it))).collect();
     let (status, is_stream) = (head.status.as_u16(), is_stream(head.status, &head.headers));
+    let is_unfit = head.extensions.get::<Unfit>().is_some();
     stream! {
-        yield ReplyPart::Head { status, headers };
+        yield ReplyPart::Head { status, headers, is_unfit };
         let (mut next, mut begun) = (body.frame().await, Vec::new());
         while let Some(Ok(frame)) = next {
             let mut bytes = frame.into_data().unwrap_or_default();

@@ -258,6 +258,16 @@ impl Tenants {
         self.file.as_ref().is_none_or(|(_, listing)| listing.read().tenants.contains_key(name))
     }
 
+    /// Whether the entry of that name is the same customer's as at the router that named `tenant`.
+    /// Where a file lags, the name may be a predecessor's or a successor's.
+    pub fn recognises(&self, tenant: &Tenant, key: Option<KeyHash>) -> bool {
+        let name = tenant.as_str();
+        let has_key = self.file.as_ref().zip(key).is_some_and(|((_, listing), key)| {
+            listing.read().entry(&key).is_some_and(|it| **it.0 == *name)
+        });
+        has_key || self.named(name).is_some_and(|it| it.has_id_of(tenant))
+    }
+
     pub fn watch(&self, tenant: &Tenant, key: Option<KeyHash>) -> Watch {
         let (token, id) =
             (CancellationToken::new(), self.next_watch.fetch_add(1, Ordering::Relaxed));

@@ -1,9 +1,13 @@
 //! The cells that take requests, and which of them a request goes to.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use quillpath_core::wire::{CellProfile, CellQueue, HomeKey};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::peers::misfit;
 
 /// A cell keeps its cold work while each worker has less than this waiting, in seconds.
 const BUSY_S: f32 = 0.25;
@@ -58,6 +62,30 @@ pub struct Map {
 }
 
 impl Map {
+    /// Sends no request for a model on whose definition other cells disagree. This router has none
+    /// of its own then, and cannot tell which is right.
+    pub fn drop_disputed(&mut self) {
+        let (mut first, mut disputed) = (HashMap::default(), HashSet::default());
+        for model in self.sites.iter().flat_map(|it| &it.profile.models) {
+            if !model.served_as.is_empty() {
+                let other = *first.entry(&model.name).or_insert(model);
+                disputed
+                    .extend(misfit(from_ref(other), from_ref(model)).map(|_| model.name.clone()));
+            }
+        }
+        for site in self.sites.iter_mut().filter(|_| !disputed.is_empty()) {
+            let models = Arc::make_mut(&mut site.profile).models.iter_mut();
+            models.filter(|it| disputed.contains(&it.name)).for_each(|it| it.served_as.clear());
+        }
+    }
+
+    /// Only then may a request that names no model go to any cell.
+    fn has_one_model(&self) -> bool {
+        let models = self.sites.iter().flat_map(|it| &it.profile.models);
+        let mut names = models.filter(|it| !it.served_as.is_empty()).map(|it| &it.name);
+        names.next().is_some_and(|first| names.all(|it| it == first))
+    }
+
     fn site(&self, cell: &str) -> Option<&Site> {
         self.sites.iter().find(|it| **it.name() == *cell)
     }
@@ -81,6 +109,9 @@ impl Map {
 
     /// Weighted rendezvous hashing, so a cell that comes or goes moves only its own share.
     pub fn home(&self, key: HomeKey, model: Option<&str>, shun: &[Arc<str>]) -> Option<&Arc<str>> {
+        if model.is_none() && !self.has_one_model() {
+            return None;
+        }
         let able = self.sites.iter().filter(|it| it.model(model).is_some());
         let able = able.filter(|it| !shun.contains(it.name()));
         let most = able.clone().map(|it| it.fill).fold(0.0, f32::max);

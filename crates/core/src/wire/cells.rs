@@ -147,12 +147,12 @@ pub enum ReplyPart {
     Head {
         status: u16,
         headers: Vec<(String, Bytes)>,
+        /// It is refused only for want of an engine that suits it, which another cell may have.
+        #[serde(default)]
+        is_unfit: bool,
     },
     /// A stand-in's stream can be resumed after any of these but the last.
-    Body {
-        bytes: Bytes,
-        is_last: bool,
-    },
+    Body { bytes: Bytes, is_last: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -201,6 +201,9 @@ pub struct Confirmations {
     /// Whether it is on the router's disk, and whether a store has confirmed it.
     pub is_saved: bool,
     pub has_store: bool,
+    /// The cells that it knows of, all of which must confirm a purge.
+    #[serde(default)]
+    pub cells: Vec<Arc<str>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
