@@ -7,9 +7,9 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import Proxy, ask, shut
+from fleet import Proxy, ask, known_bug, promise, shut
 from tenancy import change, send, with_id
-from world import answered, cell_of, prompt_at, sees
+from world import answered, cell_of, sees
 
 
 def outcomes(router, key="sk-acme-1", tokens=20, **fields):
@@ -108,7 +108,8 @@ def test_a_stream_leaves_a_cell_that_has_only_another_models_workers_left(world,
 
 def test_a_purge_at_a_new_cell_waits_for_one_that_was_lost_before_it_came(world):
     world.start("ab")
-    prompt_at(world["a"], "b")
+    saved = world.folder / "a/router-0/cells.json"
+    eventually(lambda: saved.exists() and '"b"' in saved.read_text(), "a to save its peers")
     world["b"].kill()
     sees(world["a"], b="lost")
     world["a"].restart()
@@ -143,5 +144,22 @@ def test_no_body_waits_past_its_deadline_for_a_slow_link_to_its_models_only_cell
     body = {"model": "stand-in", "max_tokens": 1, "padding": "x" * 10_000_000}
     answers = list(pool.map(lambda it: ask(world["a"], [it], "acme", **body), range(10)))
     assert {it.status for it in answers} <= {200, 429, 503}
-    # These times begin before the uploads.
-    assert max(it.ended for it in answers) < 14
+    # Five can cross in time. The first router refuses the rest itself, unless they came to it late.
+    assert sum(cell_of(it) == "b" for it in answers) <= 7
+
+
+@known_bug("two_cells_first_tenants")
+def test_engines_of_one_tenant_serve_someone_after_two_came_first_in_different_cells(world):
+    world.start("ab", worker=None, regions={"a": "east", "b": "west"})
+    for fleet in world.cells.values():
+        fleet.bridge(fleet.engine(honours_salts=False))
+    world.ready()
+
+    def statuses():
+        return [ask(world["a"], [1], "acme").status, ask(world["b"], [1], "globex").status]
+
+    # This stands for the time that news takes between them.
+    with world.isolated("a"):
+        promise(200 in statuses())
+    for _ in range(300):
+        promise(200 in statuses())
