@@ -91,6 +91,8 @@ def test_a_new_worker_fetches_a_busy_fleets_hot_prefix_and_takes_its_requests(no
 
     with repeating(turn, turn):
         eventually(lambda: metric(router, "saturation") > 0.5, "the fleet to be busy")
+        # These take over 3 s. A worker that links sooner after the first is no newcomer.
+        eventually(lambda: len(answers) >= 20, "the fleet to have gathered")
         # It is too slow for any request to be worth a copy, until it has fetched one unasked.
         new = nodes.worker("--speed", 0.2)
         eventually(lambda: credit(router, prefix, "acme").get(new.name) == 24_000, "its copy")
