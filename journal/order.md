@@ -65,3 +65,8 @@ The case `pinned-85` has room for 16 contexts, and each stays for 47 s. An ideal
 
 So that case passes by luck, whatever the mechanism. `pinned-many-85` has 32 contexts on each of 24 workers, as a worker of the default size has of 100,000 tokens. It held on five seeds of five, with a p90 of 0.06 s.
 Claims were therefore kept. No real processes were measured at 85%.
+
+## Leads from independent tests (by a model), with no test yet
+
+- With saturated cores, one of two routers shed about 30% for 17 s after a worker was killed, while the other shed none. It happened in one run of two, before the commit "Take no router's backlog for an overload". The network's window is the suspect.
+- A bridged quick fault check of `kill-engine,pause-all-engines,overload` refused four of the quiet tenant's requests as the overload began, and an earlier build one. A whole bridged check at about the same commit held.

@@ -30,3 +30,15 @@ The SDK logs every batch that fails, so a receiver that refused them filled the 
 
 Both of OTLP's transports are built in. HTTP is the standard's default, and llm-d's and SMG's guides use gRPC.
 Phoenix 20.26 received every span over each, and read the `gen_ai` attributes as a model's name and token counts.
+
+## The cost at the defaults
+
+On an idle machine, with the embedded vocabulary and three runs in turn, a seen chat took 538 to 620 µs at c698cab5 and 592 to 618 at ad3fb02d. An agent's turn took 1,426 to 1,515, and then 1,312 to 1,517.
+So no cost shows. The second build also has cells, canaries and other speed work, and these were not timed apart.
+
+## Left by an independent test (by a model)
+
+- A key can be named with another key's text, which the log would then hold. The chart's own keys have no names.
+- `rotate` and `remove` cannot find an entry whose keys are written as `[[tenants.NAME.keys]]`, though routers accept it.
+- The log counts an adapter under its base model.
+- `usage` takes a time's date as it is written, and an unknown outcome as neither answered nor refused. A file with only CR for line ends counts as one damaged line.
