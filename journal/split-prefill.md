@@ -97,3 +97,5 @@ Routers also take the time of the hung copy for an unstreamed answer's own, so a
 - vLLM does not show that NIXL is its only connector, so several tenants need `--trust-engine-cache`. The plug-in declines a second connector, so a split fleet cannot use the store.
 - The copy's time counts against the ten seconds.
 - No health is kept for a pair. If two vLLMs cannot reach each other, each request fails or waits there once and is then computed whole. [SGLang's are refused](bugs/sglang_pair_is_cut.md).
+
+**A hung copy was now and then never given up.** The bridge takes its own probes off the engine's count of waiting requests, so one reading could show a deferred request with none waiting. That passed for the copy's end. A deferred request now always counts as waiting.

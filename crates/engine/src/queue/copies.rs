@@ -27,7 +27,9 @@ pub struct Copies {
 impl Queue {
     /// Takes a new reading of the gauges.
     pub(super) fn watch_copies(&mut self, now: Time) {
-        let Gauges { waiting, deferred, .. } = self.seats.gauges.unwrap_or_default();
+        let Some(Gauges { waiting, deferred, .. }) = self.seats.gauges else { return };
+        // A probe of the bridge's own may have been taken off the wrong count.
+        let waiting = waiting.max(deferred);
         let streams = self.jobs.values().filter(|job| job.hidden_turn().is_none());
         let streams = streams.filter_map(|job| job.turn);
         let waits = |turn: &Running| turn.is_overdue(now) && !turn.runs;
@@ -67,6 +69,8 @@ mod tests {
     use super::super::tests::{at, entry};
     use super::*;
 
+    const PROBE_AT: u64 = 5000;
+
     /// Judges the first of some unstreamed requests, which come so many milliseconds apart.
     fn awaits(apart: u64, deferred: impl Fn(u64) -> u32) -> bool {
         let (mut queue, mut tickets) = (Queue::default(), Vec::new());
@@ -79,6 +83,7 @@ mod tests {
             queue.next_turn(now, |_| false);
             let deferred = deferred(millis).min(tickets.len() as u32);
             let (running, waiting) = (tickets.len() as u32 - deferred, deferred);
+            let waiting = waiting.saturating_sub(u32::from(millis == PROBE_AT));
             queue.observe(now, Some(Gauges { running, waiting, deferred, ..Gauges::default() }));
         }
         queue.awaits_copy(at(6000), tickets[0], at(0))
