@@ -22,6 +22,7 @@ class Stepping(Engine):
     def schedule(self):
         rank = self.ranks[0]
         while self.is_running:
+            rank.awake.wait()
             while not self.inbox.empty():
                 self.line += self.inbox.get()
             self.line = [it for it in self.line if not it.job.is_gone]

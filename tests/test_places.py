@@ -425,10 +425,10 @@ def test_answers_that_waited_long_outlive_a_pause_from_which_their_bridge_wakes(
 
 def test_a_bridges_pause_earns_no_time_for_answers_whose_engine_has_frozen(nodes, pool):
     router, engine, bridge, answers = running_after_a_long_wait(nodes, pool)
-    engine.thawed.clear()
-    with bridge.paused(), router.paused():
-        time.sleep(3)
-    eventually(lambda: all(it.done() for it in answers), "the refusals", 4)
+    with frozen(engine):
+        with bridge.paused(), router.paused():
+            time.sleep(3)
+        eventually(lambda: all(it.done() for it in answers), "the refusals", 4)
     assert {it.result().status for it in answers} <= {429, 503}
 
 
