@@ -30,6 +30,8 @@ impl Request {
         if stall.end <= self.woke {
             return;
         }
+        // Each thread that notices a stall gives it a slightly later end.
+        let stall = stall.start.max(self.woke)..stall.end;
         let is_long = stall.end - stall.start >= LONG;
         self.woke = stall.end;
         let part_since = |time: Time| stall.end - stall.start.max(time);

@@ -147,6 +147,11 @@ fn after_its_routers_pause_such_an_answer_has_the_usual_silence_too() {
     rig.router.now = rig.router.stall.end;
     assert!(!matches!(rig.step(Cue::Timer), Action::Refuse(_)));
     assert_eq!(rig.request.deadline() - rig.router.now, 2 * SECOND);
+    // Another thread notices the same pause a moment later.
+    rig.router.now += SECOND / 1000;
+    rig.router.stall.end = rig.router.now;
+    rig.step(Cue::Timer);
+    assert_eq!(rig.request.deadline() - rig.router.now, 2 * SECOND);
 }
 
 #[test]
