@@ -334,7 +334,7 @@ impl Queue {
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
         let has_seat = self.seatable(now);
-        let waiting = waiting.filter(|(_, job)| has_seat(job));
+        let waiting = waiting.filter(|(_, job)| has_seat(job) && !self.would_hide_late(now, job));
         let ready = waiting.filter_map(|(&ticket, job)| {
             let (first, waiters) = job.entry.ahead().first().map_or((ticket, 1), |it| crowds[it]);
             let work = Work { waiters, ..self.work(now, job, job.remaining()) };

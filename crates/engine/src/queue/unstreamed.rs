@@ -12,7 +12,7 @@ use super::job::{QueuedJob, Running};
 use super::progress::BEGUN;
 use super::{Queue, Ticket, seconds};
 use crate::Pulse;
-use quillpath_core::Time;
+use quillpath_core::{PROMISED_WAIT, Time};
 
 /// A step may show so long after the deadline. That is under half of the slack in it.
 const SHOWING: Duration = Duration::from_millis(300);
@@ -57,6 +57,16 @@ impl Queue {
                 job.presumed += (now + HEADROOM - job.deadline()).max(BEGUN);
             }
         }
+    }
+
+    /// Whether a request that has waited long would now wait behind a long prompt until its deadline.
+    /// Stale counts could pass that off as its beginning, so it waits here until the prompt has ended.
+    pub(super) fn would_hide_late(&self, now: Time, job: &QueuedJob) -> bool {
+        job.deadline() - now < PROMISED_WAIT / 2
+            && job.form.is_some_and(|form| !form.is_streamed)
+            && self.keeps_order(job)
+            && self.free_at() + SHOWING > job.deadline()
+            && self.turns().any(|turn| turn.is_long && !turn.is_aside)
     }
 
     /// Whether a turn is known to wait for the prompts that were sent before it.
@@ -184,6 +194,21 @@ mod tests {
         for blurred in [&[9200][..], &[9600], &[9000, 9100, 9200]] {
             assert_eq!(handed_back_beside_probes(blurred), Some(9600), "{blurred:?}");
         }
+    }
+
+    #[test]
+    fn a_request_that_would_be_late_behind_a_long_prompt_is_sent_once_that_has_ended() {
+        let mut queue = Queue::default();
+        queue.probe(at(0), 2048, seconds(2048.0 / PACE as f32));
+        queue.observe(at(0), Some(Gauges::default()));
+        let late = queue.admit(at(0), entry("acme", 300)).unwrap();
+        let first = queue.admit(at(7800), entry("other", 2 * PACE)).unwrap();
+        queue.ready(first, false, true);
+        queue.next_turn(at(7800), |_| false).unwrap();
+        queue.ready(late, false, false);
+        assert!(queue.next_turn(at(7900), |_| false).is_none());
+        queue.began(at(8500), first);
+        assert_eq!(queue.next_turn(at(8500), |_| false).map(|it| it.0), Some(late));
     }
 
     #[test]
