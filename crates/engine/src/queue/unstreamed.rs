@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn a_request_that_would_be_late_behind_a_long_prompt_is_sent_once_that_has_ended() {
         let mut queue = Queue::default();
-        queue.probe(at(0), 2048, seconds(2048.0 / PACE as f32));
+        queue.timed(at(0), PACE, Duration::from_secs(1));
         queue.observe(at(0), Some(Gauges::default()));
         let late = queue.admit(at(0), entry("acme", 300)).unwrap();
         let first = queue.admit(at(7800), entry("other", 2 * PACE)).unwrap();
