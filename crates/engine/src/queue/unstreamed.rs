@@ -62,11 +62,14 @@ impl Queue {
     /// Whether a request that has waited long would now wait behind a long prompt until its deadline.
     /// Stale counts could pass that off as its beginning, so it waits here until the prompt has ended.
     pub(super) fn would_hide_late(&self, now: Time, job: &QueuedJob) -> bool {
+        // Behind a prompt whose end would not show, a wrong prediction would fail it.
+        let shows_end = |it: &&QueuedJob| it.hidden_turn().is_none() || it.block_tokens.is_some();
+        let mut shown = self.jobs.values().filter(shows_end);
         job.deadline() - now < PROMISED_WAIT / 2
             && job.form.is_some_and(|form| !form.is_streamed)
             && self.keeps_order(job)
             && self.free_at() + SHOWING > job.deadline()
-            && self.turns().any(|turn| turn.is_long && !turn.is_aside)
+            && shown.any(|it| it.turn.is_some_and(|turn| turn.is_long && !turn.is_aside))
     }
 
     /// Whether a turn is known to wait for the prompts that were sent before it.
