@@ -204,3 +204,51 @@ The streams share an opening, so they fill the engine that holds it first, and s
 With all 30 layers, llama.cpp computed about 260 tokens/s and **failed the check**. Six sessions that begin at once need over ten seconds there, so 3 or 4 of their 30 turns
 were refused. Bursts of 6 and 8 streams, which round robin began within 7.3 s, were all answered. Of 10 streams, which it began within 10.0 s, 4 were refused.
 Give the tenants of such an engine a longer [`max_wait_s`](../docs/limits.md).
+
+## The rules in detail
+
+A hit that arrives behind a cold prompt waits for all of it, unless the engine lets it pass, as vLLM does with
+`--long-prefill-token-threshold`. A bridge tries this with a cold prompt of 0.8 s before it serves, unless the engine
+computes under 5,000 tokens/s, and goes on watching it in traffic. Where hits wait, the bridge has cold prompts computed in *slices*:
+ever longer prefixes that the cache keeps, with hits passing in between. A slice is about 0.1 s under editor
+traffic, grows to 2 s as hits become rare, and ends with one of the engine's blocks. Prompts are sliced only while the routers' token counts have
+matched the engine's. A client's `cached_tokens` leave out what was computed this way.
+A request that returns to an engine, as after it was handed back, reports no more than was known to be cached there at its first try.
+
+Where hits do pass, two long prompts at once could take all of every step. So one that runs beside a longer one is sliced, at 4,096 tokens.
+A request that others' long prompts have held up for 3 s moves, if another engine would answer it in less than that. Once it has lost 5 s in the bridge or between slices, it moves to any engine that can begin it in time.
+
+Without the plug-in, engines may share a store of their own, such as LMCache's multi-process server (see Tenants). A bridge notices this when
+prefixes that its engine does not hold, but that were computed before, turn out to hit. It then counts them as reads and
+not as computing, and routers move sessions at that price. For this, each router remembers the last 900 million tokens of
+prefixes that it sent to a model's engines, in up to 36 MB.
+
+Slices and trials show in the engine's metrics as completions of one token. So does a request that the
+bridge sends after each second in which the engine's scheduler took no step. That proves the scheduler alive,
+and makes it publish a reset of its cache, which vLLM withholds while idle. An engine without events is sent a trial's cached prompt, whose miss shows a reset. llama.cpp is asked for `/slots`
+instead, since a prompt would displace a session. `--let-engine-idle` sends an idle
+engine nothing after the first trial, and leaves a sleeping llama.cpp asleep. Credit then outlives a reset until the next request.
+
+Credit from events is exact, for blocks of any size in GPU or CPU memory. A copy in CPU memory counts only if the engine announced the block first, or the event has its salt. Credit needs a step of the engine's scheduler
+within the last 2 s, and after it a replay that proves the bridge's copy. Tokens, events and changes in the engine's gauges show steps.
+So an engine that computes a long prompt in one step has no credit until that ends.
+
+The bridge sets these fields of a request. `scrub.rs` lists those that it refuses or removes.
+
+| Field | Change |
+|---|---|
+| `cache_salt` | Always set, to `quillpath:`, a number from the ledger, and a hash of model, tenant and salt. So nothing hits what the engine cached before it was bridged |
+| `kv_transfer_params`, `return_token_ids` | Set to move blocks and streams. The ids are taken out again |
+| `stream_options.include_usage` | Set on streams. The usage event is dropped again unless the client asked for it, and its other fields go to the last chunk |
+| The header `x-request-id` | Gains a dash and 16 random digits, so that no two requests have one id in the engine |
+
+| What happens | What the bridge does |
+|---|---|
+| The engine answers 500 or the like | Logs its status, but not its text, which may quote the prompt. One other engine is asked, or another rank if there is none, and then the client gets the error as it is. A 401, 403 or 404 becomes a 502 |
+| The engine answers 408 or 429 | Hands the request back to its router |
+| The engine answers 503, or aborts an answer before its first token | Each other engine with room is asked. Up to three more tries follow, after 0.5, 2 and 4 s, or two with two engines. Then the client gets the 503 |
+| Its link to a router breaks, or that router is paused | Goes on over a new link, with nothing lost, repeated or charged twice. A stream outlasts a pause of 30 s, and a cut or a proxy's restart of 8 s |
+| A router dies | Cancels its requests after a second, after 10 s if a proxy before it is down too, or after about 30 s if its host is silent |
+| A batch of events is lost, even the last | Fetches it by replay within half a second |
+
+The bridge reads data-parallel ranks from vLLM's `/metrics` or SGLang's `dp_size`, and adds each rank to both event ports. On an SGLang that takes adapters, a `--model` that it does not list is taken for one.

@@ -21,7 +21,7 @@ also overrule the listings of versions that are stalled or away.
 A share outlasts its version's bridges, so one that is deployed again under the same name gets its old share. `unset` ends that.
 
 Cells did not trade their ledgers' models, so a rollback held in one cell and the command said nothing. An independent test (by a model) found that.
-They now trade shares, and each takes those of the models that it has defined. The command waits only for its own cell, and one that is cut off follows once it is back.
+They now trade shares, and each takes those of the models that it has defined. The command waits until every cell has answered a probe that followed the news. It names one that is cut off, which follows once it is back.
 
 ## Asking for a version
 
@@ -38,3 +38,9 @@ The time between tokens is each stream's mean, from one reading of the clock at 
 for each token, and would mostly show the router's own batching.
 
 The page covers a minute here. A canary with 5% of two requests a second gets one request in the usual 10 s.
+
+## The rules in detail
+
+A version takes its share of the sessions, and versions with no share take the rest. A session with no header and no `prompt_cache_key` is known by a chat's first user message, or by a prompt's first 8,192 tokens.
+
+**A share that is unset while its version has no bridge** stays in force, and is printed, until one is back. Only a bridge knows its own `--session-percent`. A share of 0 ends it at once. That is [an open bug](bugs/unset_share_stays.md).

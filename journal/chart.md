@@ -47,3 +47,21 @@ After a handover the first tenant got 503 and not 403, until routers learnt to k
 Some failures were the tests' own. Two asked within the second before a model's name is defined. One rolled back before the controllers had finished the upgrade, so a pod had nothing to change.
 
 **Left.** Everything that needs a kubelet. Helm's removal of `replicas`, when KEDA takes over the plug-in's Deployment, cuts it to one pod for a moment. No NetworkPolicy is made, since the engines are not the chart's.
+
+## The rules in detail
+
+| Pods | Kind | Keep |
+|---|---|---|
+| Routers | StatefulSet | The ledger, on a volume of 1 GiB each, so purges, removals and engines' tenants outlast a restart of every pod |
+| Bridges | Deployment | Nothing. They divide the engines, and may only watch pods and create leases in the engines' namespace |
+| Stores, none by default | StatefulSet | The plug-in's blocks |
+
+| Part | Tried | Not tried |
+|---|---|---|
+| The chart | Helm 3.19 and 4.2 install, upgrade, roll back and uninstall it on Kubernetes 1.34's API server | Argo CD and Flux |
+| Pods | Kubernetes' own controllers replaced them in an upgrade and a rollback under load, and no request failed. A [stand-in for the kubelet](../tests/kubelet.py) ran each container's arguments, variables and mounts as a local process, in front of scripted engines | All that needs a kubelet: images, user ids, memory limits, real volumes, scheduling, evictions, Services and the cluster's DNS. Bridges had their account's token in a kubeconfig, not in the usual mount |
+| The plug-in's pod | In that way with vLLM 0.32.0 on a CPU, and TLS on the links. A new pod loaded a prompt from the stores | vLLM's image, and a GPU |
+| ServiceMonitor, HTTPRoute and ScaledObject | The server accepts them under their projects' own definitions | A running Prometheus operator, gateway or KEDA |
+| Dockerfile | Its `cargo install`, on the files that it copies | Building or running the image |
+
+Engines are added quickly and removed slowly, because one that is removed takes its cache with it. The chart's tests are `tests/test_chart*.py`, and need `helm`, `kube-apiserver` and `etcd` on the `PATH`.

@@ -124,3 +124,26 @@ saved take 8 ms at 100 Mbit/s, so compression pays over the internet and not wit
 The router's benchmark had workers that gave every prompt the same token, so a wrong memo would only have
 looked fast. They now answer with a hash of what they were sent, and the client tokenises a sample whole
 (1926215). Given another tokeniser than the router's, the client fails at once.
+
+## The rules in detail
+
+A token is held back for as long as it might be the start of a `stop` string, and the status 200 is sent only with the first token that can be released.
+The tokens that a `stop` string cuts off still get events, with empty text.
+
+The digest covers the endpoint, model, tenant, salt, prompt tokens, `max_tokens` and `stop`. It does
+not depend on how the JSON is spelt. The id of another request gets a 400, as does `Last-Event-ID`
+without `stream`. If the model's template prints the date, the digest ends with the day, so a stream that is resumed after midnight keeps its prompt.
+
+The events that open a message or a response have no id, and a resumed stream does not repeat them. In the
+Responses format, the closing events hold the whole text. After a resume they are therefore sent only once a worker has
+also decoded the earlier tokens again.
+
+A 429 or 503 names its cause, and is safe to send again to any
+router. Its `retry-after-ms` header gives a wait of 50 ms or more, plus a random extra of up to half as much, which is never over 5 s.
+The sum is at most 60 s, because Claude Code gives up at a longer one, so a client that is far past a limit may be refused again.
+`Retry-After` gives the same wait, rounded up to seconds. The `openai` and `anthropic` SDKs follow these.
+
+A router that has just started holds a completion for up to 3 s while it catches up with the workers, and
+then gives a 503. From 10 s after its start it answers even if it is not ready.
+
+A stand-in's text ends where a `stop` string begins, and `completion_tokens` includes the tokens that were cut.

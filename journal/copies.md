@@ -101,5 +101,5 @@ The agents do not meet the strict measure of recovery. A second has only 19 turn
 - A stream that changed cells reported the second cell's cached tokens, against its own header. The first router now passes the count on.
 - A request that is sent to a second cell can hit the copies of its own first try. The check already excused that within a cell, if the router had counted a lost attempt. `cell_retries` is that count between cells.
 - The check expected every router to credit every cell's nodes. That was its own mistake.
-- **Open.** In the first of two runs, a cell that could hear no other refused 10 requests of its largest tenant, as over its share. Its three workers had to take cold whatever its own routers received, and were offered 84 to 101% of their pace. The other cells had room, but out of its reach. The check counts that as a breach. The second run had none, though nothing had been done about it.
+- In the first of two runs, a cell that could hear no other refused 10 requests of its largest tenant, as over its share. Its three workers had to take cold whatever its own routers received, and were offered 84 to 101% of their pace. The other cells had room, but out of its reach. The check counts that as a breach. The second run had none, though nothing had been done about it. [Later runs](cells.md#a-cell-that-is-cut-off) had none either.
 - **Open.** An independent run (by a model, on a debug build) kept every promise but that one. It refused 3 of 27,862 requests in the first second of a cut between two cells. A frozen cell had woken three seconds before, and refusals had not ended since. The clients were 1.3 s behind, so the machine may have been short of CPU. The cause is not established.

@@ -29,3 +29,18 @@ The later commit also has declared identity, the extensible wire and the single 
 
 The routers' median is 5% higher, and the ranges overlap. It is also 5% higher with 240 workers at 300 chats a second (9.11 to 9.33 ms against 8.86 to 9.13), so the cost is probably real. **A wrong guess:** the ledger's news of each new tenant had been thought a main cause of the dear warm-up, which took 540 to 659 CPU-s at 9bb35fe.
 That news is gone, and the median fell by only 16%. Most of the slowdown of large fleets has another cause.
+
+## Repeats, and what was left apart
+
+A search for runs of six equal lines found only traits' signatures in the product. A reading by hand found more.
+
+| Logic | Outcome |
+|---|---|
+| A map of two generations, in five crates | One `Recent`. Four of them dropped the old table and grew a new one, and the fifth used it again, which all now do |
+| The 45,000 tokens of a small prompt, in three crates | One constant |
+| Rendezvous hashing, for stores, arbiters, partitions and cells | Left. Each is one call of a hash and a `max_by_key`. They differ in what is the seed, and one has weights. One function would move stored chunks, or split a fleet during an upgrade |
+| Links between routers, for questions, quotas, summaries and cells | Left. They share `Network::dial`. The rest is a map from addresses to tasks, and each has its own rule for when a link is dead |
+
+`api` reached 9,958 lines, so the tenants file became the crate `tenants`. It had used nothing else of `api`.
+
+The `blocks-v4` mark and the empty folder `tenants.json` stay, though only earlier releases look at them. Without them, one that is started on today's folder would delete blocks, or give a tenant's cache to another.

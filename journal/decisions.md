@@ -2,7 +2,7 @@
 
 **The problem.** At 40,000 decisions a second, timed from when they were due, the p99 was 1.8 ms with no events,
 6.5 ms with them and 10 ms during resynchronisation. The target is 1.5 times the first. We blamed the one lock
-around the pool of workers. Current figures are in docs/benchmarks/streams.md.
+around the pool of workers. Current figures are in docs/benchmarks/router.md.
 
 Two 32-core AMD EPYC VMs were used. *Small* means 3 or 4 cores for the router on one that ran other work. *Large*
 means 16 cores on one that ran nothing else. Figures are p99s in µs at 12M updates/s, unless they say otherwise.

@@ -70,3 +70,16 @@ And a request that came during a slow one waited for it, and was refused. A coun
 
 - I first marked a request as having waited whenever the engine ran nothing. In a stall that cleared the cause along with its followers, and so cleared nobody. It now takes more waiting requests than were sent after it.
 - Telling the router at once did not cure [the pause](bugs/answer_begun_just_before_pause.md) by itself. The router can stop before it reads that news, so it now sets the pause aside when it does.
+
+## The rules in detail
+
+| Engine | Its seats, in `quillpath_bridge_engine_seats` |
+|---|---|
+| SGLang, llama.cpp, vLLM with `--enable-scale-out` | It tells them, but not `--max-num-active-seqs`: give that as `--engine-seats` |
+| Any other vLLM | The bridge asks it for 129, 257 and then 1,025 answers, sees how many run, and cancels them. Other requests wait meanwhile |
+| Any other, or a vLLM that limits its queue | Give `--engine-seats`. Otherwise the first queue that it reports shows them, and the newest unstreamed requests go back to their routers |
+
+An unstreamed request is sent only while no queue for seats shows. It has begun once a step follows its prompt's end, or its seating if nothing shows that end. It is then kept, even if it waits for memory or a grammar.
+
+An engine that has served two tenants within an hour is *shared*. A thirteenth of its seats is kept for tenants whose answers are brief, and newcomers may take half of those.
+It gets at most 20 tiny prompts at a time, which costs a flood of them about a sixth of its rate.

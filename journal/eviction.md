@@ -94,3 +94,9 @@ It was calculated and not built. A prefetch costs the link what a miss does, and
 link is worth about 40 token-seconds of memory. So it pays only where a context is sure to stay away for
 40 s and then to return, which is the 3% of turns with answers over 2,000 tokens. Everywhere else the
 chance of a return only falls with age.
+
+## The rule in 0.2.0
+
+A worker's cache is a radix tree of runs of up to 64 blocks, and it evicts leaves. It learns while running how soon blocks
+are used again, from their age, their number of uses and the length of the last answer. It evicts the run that is least likely to
+save a wait. But a tenant that holds over a quarter of the cache, and more than an equal share, evicts its own blocks rather than those of a tenant with less than an equal share. Evicted runs go to the store, unless it has them.

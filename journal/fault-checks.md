@@ -397,3 +397,58 @@ These are single runs, so it is not known whether the fixes made that worse.
 That did not show in two more rounds of `hog-long-answers`, and was not traced.
 
 An outside script that compares a bridged engine's first token with a direct one's allows 1.25 times. For 900 tokens it measured 0.25 s against 0.2 s at 7e7d1f8, and 0.26 s at 656a442, which fails it. Both ran on a busy machine, and no request failed.
+
+## The run and its checks in 0.2.0
+
+The long run has 3 routers, 20 light workers of 20,000 blocks, and 4 stores. It makes each fault alone, and
+then at random on a worker, a store and a router at once. Four tenants send the same system prompt and repositories, as
+token ids, text, chats, Messages and Responses. Answers are decoded at 12 tokens/s, so faults hit streams. Clients resume
+at other routers, and a few use `stop` strings, compress their bodies, hang up or send invalid requests.
+
+| Faults on | Are |
+|---|---|
+| Every role | Kill, restart, pause, SIGTERM, joining, CPU starvation, 5 to 20% packet loss, and partitions: both ways, one way and flapping |
+| Workers and stores | Partitions from one router or from peers; lost, repeated and delayed events |
+| Workers | Heartbeats with no answers, frozen load reports, damaged or dropped caches, a wrong profile, failing while they relay blocks |
+| Stores | An empty, old, damaged, full or foreign disk; blocks swapped between tenants; growing and shrinking the tier |
+| Engines | Kill, restart, pause and lost events |
+| Tenants | Closed loops of tiny prompts, long prompts, or long answers that fill memory; a rotation, a hand-over, a deleted entry, a removal, a purge, and a limit, each while nodes are away |
+| The fleet | Five times the sustained rate, a cold start, 2% packet loss, all workers frozen or slowed, all routers or stores killed, the stores and half the workers at once, large prompts in an overload or with no store |
+| A lightly loaded fleet | A step from idle; a short pause of any node; round trips of 160 ms, of 400 ms and of 0 to 400 ms at random; frozen workers: the only busy one, two in turn, or half with no store; a burst after all were frozen; workers that wake only briefly; a router's stall before a deadline; five busy tenants; a burst within a tenant's `max_wait_s` |
+| What is stored | A rolling restart of full stores, a store that starts short of open files, another tenant's purge, a slowly rewritten tenants file, and a new key for a tenant that was put back. These are in the group `light` too |
+| Only with `--only` | `throttle-ROLE` (256 kbit/s), `long-prompts` (up to 262,144 tokens, whose worker fails), `odd-worker-alone`, `long-pause-router`, `restart-router-beside-lose-events` and `restart-router-beside-delay-events` |
+
+| Promise | A breach is |
+|---|---|
+| One right response | Text, event ids, digest, finish reason or usage that differ from a recompute; a hang; a 200 with no token ready; a break with no fault to explain it |
+| Accepted answers go first | A stream that ends in an error after its router accepted a request that came 3 s or more into the stall, or after any router did if its own had no fault |
+| One definition of a model | A job for a worker of another profile, or no report of that worker |
+| Verified blocks | An answer made of cached blocks that is wrong from its first token |
+| Tenants | A hit or credit beyond what that tenant and salt have sent since the name was last removed or purged; owners that mostly miss; two tenants with one salt at an engine; a removed tenant's stream that goes on |
+| Five seconds | Credit 5 s after its loss; none for what a healthy node has held for 1 s, even from a router that has just become ready |
+| Ten seconds | A wait over 10 s, or over the tenant's `max_wait_s`. A router's pause is set aside if it lasts over 2 s or reaches the last 2 s, and so is, for over 45,000 tokens, the compute that the prompt got. An unstreamed request's waits count as one. A refusal whose code or hints are wrong, or have no jitter |
+| No refusal while there is room | Any, unless the request's own router has a fault, or capacity was lacking in the last 10 s. On a lightly loaded fleet, any refusal or error with no exception. A quiet tenant's refusal in the first 2 s of an overload |
+| The right refusal | A 429 from a router that is cut off, or a 503 from one with no fault while there is room |
+| Stored blocks | One block fewer in the stores after a restart, a passing error or another tenant's purge; a stream or a cache lost to a slow rewrite of the tenants file |
+| Overload | At 5×: under 90% of the sustained rate answered, under 90% for a quiet tenant, or under 95% from 2 s afterwards. Under 95% from 2 s after a router wakes, or while no store runs |
+| Recovery, with `--congested` | A second, 3 s or more after a shortage, with a refusal or an extra wait over 0.5 s at p90 or 3 s at p99. During one: under 80% of what could be carried, or refusals that take over 1 s at p90 |
+| Changes | A hit lost when a store joins or leaves, or when a key changes; a limit missed by over 10%; an answer from a router that is not ready |
+| Privacy | A prompt, salt, key or secret in a log, metric or command line |
+
+Through bridges it checks [the promises for engines](../docs/engines.md#which-promises-hold): a stream may end in an error if its own
+engine or bridge failed, and an unstreamed request gets 0.2 s more for each token.
+
+The harness leaves these out:
+
+| Promise | Left out |
+|---|---|
+| One right response | HTTP/2, a resume with another request's digest, the priority of a stream that was left unread, a request that crashes engines, and a drain of minutes |
+| Verified blocks | Engines' blocks, since its bridges have no plug-in and no stores. [`bench/kv`](../docs/benchmarks/engine-blocks.md#hazards) covers them. A damaged block shows only if it changes an answer |
+| Tenants | The memo, which shows only in timing; an engine that ignores salts; shares of the caches; weights and batch priority; the request log; and every limit but `requests_per_minute` |
+| Five seconds | It sees the credit that `/explain` shows, and not that routing uses no more. It samples markers, and not every block. Wall clocks differ but never jump |
+| Ten seconds | It judges refusals for under half of the requests, since the rest are near a shortage or a fault of their router. It judges recovery within 3 s only with `--congested` |
+| Stored blocks | Power failures and folders of earlier releases. It counts blocks only while nothing is sent |
+| Engines | Live engines, engines without events, reserved seats, Messages and Responses through bridges, and the precedence of their streams. Several models, aliases, adapters, versions and windows have a fault test of their own, `tests/test_mixed_fleet.py` |
+
+`bench/faults/mutants` shows that the checks can fail. It breaks one mechanism at a time in a scratch copy of the sources: failover,
+verification, leases, the tenant in keys, and the deadline. They give 38, 97, 256, 158 and 34 breaches of the promise that each keeps. With `--check` it only sees that the changes still apply.

@@ -52,3 +52,9 @@ It had an entry for every pod or named worker that ever had one tenant. Pods now
 The entry that ends such an excuse replaces it and is dated after it, so an old copy cannot bring the excuse back. For that the list lies outside the books of the secrets: an old secret's would never have been trimmed. A worker writes its entry once, or 4,097 of them would push each other out for ever.
 
 **Left.** Nodes that have lost every record, such as `up` with a new `--dir`, cannot know the last tenant. Nor can anything tell who used an engine before it was bridged. After every ledger is lost, a new pod or bridge can claim the weights before an old one has spoken. They then serve nobody, but a cache that they share was open meanwhile.
+
+## The rules in detail
+
+Before its first prompt is sent, the tenant is saved in the routers' ledger, and in the bridge's `--data` folder or a Lease that the pod owns. Until then each entry of `--routers` must answer, or the request gets a 503 that names it.
+If routers that could not reach each other have each saved another, the engines serve nobody until they are given a `--tenant`.
+Once an engine has served a `--tenant`, any newly named engine of those weights may be the same one, so it too needs a `--tenant` to serve anyone else. The latest 4,096 names are remembered. A pod is never taken for another pod.

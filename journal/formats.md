@@ -121,3 +121,65 @@ a conversation on one version of a model, and in the request log.
 - Both agents treat an answer that reaches its length as an error, so they cannot be tried on stand-ins.
 - Engines give no code to "context too long", and the agents shorten their history only on their own API's wording or code. The router adds those.
 - In overload every 429 closed its connection, though only an unread body needs that.
+
+## The rules in detail
+
+Some parsers take the continuation of a text for reasoning. A stream therefore holds back such reasoning, and gives it as reasoning
+if text follows, and otherwise as the text. What is held back can be the whole answer, as with DeepSeek-R1's parser, and it then comes in one piece at the end.
+
+An answer that an engine breaks off, or ends for a reason that the router does not know, is an error. One that
+ends in the middle of a call's arguments, or at its limit just before them or, unstreamed, anywhere after a call, counts as having reached its length. A message gives
+arguments that are not a JSON object as `{"INVALID_JSON": "the text"}`. If their start has already been streamed, the stream ends with an error instead.
+
+| Refused | Unless |
+|---|---|
+| `thinking.budget_tokens` on SGLang and llama.cpp | It is at least `max_tokens` minus one, as Claude Code's is, so that it would never take effect. vLLM takes any budget, with `--reasoning-parser` |
+| On SGLang and llama.cpp, the fields of vLLM's that they lack: `thinking_token_budget`, `structured_outputs` and `include_stop_str_in_output`, and on llama.cpp also `min_tokens`, `repetition_penalty`, `stop_token_ids` and `skip_special_tokens: false` | |
+| A custom tool's grammar, which no engine enforces | The request is Codex's, which shows by its `client_metadata` or its `originator` header, and the tool is `apply_patch` or `exec`. The model is shown the grammar, and Codex checks the input itself |
+| A provider's web search | `tool_choice` rules it out, or the request is Codex's and this is the search that it offers on every turn. The model is not offered that one |
+
+A request whose only tool is a web search, or that offers one and requires a call, is refused on stand-ins as well.
+
+### Calls that were cut
+
+An answer that may have been cut in a call ends with `max_tokens` or `incomplete`. That includes one that meets a stop sequence after a call has begun, unless a stream has had text since the call, or the engine's tokens show that the model had closed it.
+
+An engine's parser closes a call that was cut, so the bridge asks for the answer's token ids where they are needed, and takes them out of the response again.
+
+**Stops.** In Messages and Responses with tools, a stop sequence or token may fall within a call. The text of the ids shows whether the model had closed it: by its tags, its JSON or
+Python's syntax. If not, the answer has run out. After a stop sequence that is also so if the engine gives no ids or the call has another form, since a cut call must not be run.
+
+**vLLM before 0.33** says `tool_calls` of an unstreamed answer with calls, whatever ended it. The bridge says `length` if it reached a limit, and has it tried again if it was aborted.
+Learning the engine's end token and settings takes a few tiny requests, some of which it logs as 400s.
+
+### Conversions and fitting
+
+| Input | What the model gets |
+|---|---|
+| A namespace's tools | Functions named `namespace__name`. The first has the namespace's description |
+| On llama.cpp, the choice of one tool | Only that tool, and it must make a call |
+| On llama.cpp, stop strings | A stream without them. The router ends it at the first in its text, since that engine would not say which it had met |
+
+| Input | What the router does | Without `--tokenizer` |
+|---|---|---|
+| A later system or `developer` message | Leaves it in place as a system message if the template takes one after every role, and otherwise passes it as the user's text. Moving it to the top would change the whole prompt | The user's text |
+| An effort | Takes the nearest effort that the template knows, or the higher if two are equally near. Sets the two switches below if it has `thinking`, or has `enable_thinking` and no effort `none` | Unchanged |
+| `thinking` | Sets `enable_thinking` and `thinking`, unless `chat_template_kwargs` has either. If the template switches thinking only by the effort, the router also picks an effort. If it always opens a thought, nothing turns thinking off, since the engine would then give the reasoning as text | The two switches, which the bridge takes out for such a template. For Mistral's own tokeniser it makes them an effort |
+| A reference to a tool | Passes it on if the template prints references and the engine is not llama.cpp, and otherwise writes the tool's definition in its place | The definition |
+| Two messages in a row from the user | Joins them if the template demands that the user and the assistant alternate | Unchanged |
+| The user's or the system's text straight after a tool's result | Adds it to that result, with a label, if the template would otherwise drop the turn's reasoning, or demands an answer first | The same, if the turn has reasoning |
+| An image in or straight after a tool's result | Repeats the turn's reasoning in that result, if the template drops it at the user's message that shows the image | The same, if the turn has reasoning |
+| An answer with both text and calls | Makes two messages if the template would drop the text. If it refuses those, the text goes ahead of the call's result, with a label | Unchanged |
+| Several calls in one answer | Puts each call just before its result, if the template takes only one in a message | Unchanged |
+| Results in another order than their calls | Puts them in the calls' order, since most templates print no id. One that comes in a later turn gets a label | The same |
+| An answer whose text has `</think>` | Gives it blank reasoning if the template has that tag, so that it does not cut the text there | Blank reasoning |
+| An answer that mentions a tag at which the template always cuts | Puts a backslash after the tag's `<`, except in reasoning that begins the answer's text. In a call that is written as text, the `<` becomes `\u003c` | Only for Gemma's `<\|channel>` |
+| A tool's schema | Repeats it in the tool's description, unless the template prints schemas as JSON. Those with a syntax of their own, such as Gemma 4's and gpt-oss's, leave parts out | The bridge does so |
+| A string, on SGLang | Makes it a list of one part, if the template prints only those | Unchanged |
+| The opening system message | Passes it as the user's text, if the template does not always print it | Unchanged |
+| Tools, calls or results that the template does not print | Writes the tools into the system message, calls as the assistant's text, and results as the user's | Unchanged |
+
+The router then checks that the rendered prompt has every text and call, and the tools, and otherwise gives a 400 that quotes the missing part. Reasoning is exempt,
+since models expect the reasoning of earlier turns to be dropped. So is the text beside a call on a template that treats it as reasoning, as gpt-oss's does.
+
+Without `--tokenizer`, the bridge renders the chat with the engine's `/tokenize` and `/detokenize`, or with `/apply-template`.

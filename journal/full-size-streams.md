@@ -10,3 +10,5 @@
 
 **The plan.** 32 machines of 8 cores for the workers, 8 small ones for stores, and 16 to 20 for a router and a generator each. With 8 cores a router that is past the [seven routers](many-cores.md) at which the index divides.
 `bench/fleet/watch.py` records each host's cores and stolen time. The commands were tried on one machine, with six workers. From [the earlier runs](scale.md): start no step until every generator has checked its warm-up and made all of its steps.
+
+**Still not run.** The final measurement still misses most of those targets. [Agents in three regions](three-regions.md) were run, and suggest that workers' machines need much more spare CPU than this plan gives them.

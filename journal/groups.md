@@ -43,9 +43,22 @@ A new bridge reads the engine's replay. Where that does not reach back, a lone b
 ## Cost
 
 1,000 idle engines took 1.04 cores. A profile showed no hot spot, but each engine's nine loops were all polled whenever one timer was due. Polling only that one gave 0.95, and stopping two timers of ten a second gave 0.83.
-These are single runs on a busy machine. Asking engines less often would save more, but the promise of five seconds rests on those intervals. [The benchmark](../docs/benchmarks/bridges.md) has the rest.
+These are single runs on a busy machine. Asking engines less often would save more, but the promise of five seconds rests on those intervals. [The benchmark](../docs/benchmarks/router.md) has the rest.
 
 ## Why a takeover lost hits
 
 The new bridge tries an engine's salts again before it sends a request, and meanwhile called the engine stalled. Routers then took its sessions to any cold engine, although they credited it in full.
 That showed in 3 of 14 takeovers on crowded cores. Sessions now wait for the first 2 s of that trial.
+
+## The rules in detail
+
+| A bridge | Its engines |
+|---|---|
+| Joins | It takes its share. The earlier bridge serves each until the new one does, and then finishes its answers |
+| Gets SIGTERM | The others take them in the same way. It waits up to 5 s for that, and then drains |
+| Dies, freezes or loses every router | The others take them after a second if it died, and otherwise two. Each serves once it has passed its trial again, within 5 s unless it is slow. |
+
+An engine keeps its salts, so its cache still hits. Its new bridge reads what it holds from the replay of its events.
+If it has none, or has published more than `buffer_steps` batches, routers do not know what it holds until it serves that again, so its sessions may move to other engines.
+
+Routers save the group's `--tenant` and `--tenant-id`. A bridge of that group with other values serves no engine that has one tenant.

@@ -120,3 +120,24 @@ One router and one worker on a busy machine, with 300,000 tenants. 92908b1b had 
 A purged name takes 250 bytes on each node, where we had estimated 50: with 300,000 of them a worker grew from 27 to 102 MB.
 
 The builds took turns. At 300 workers and 4 routers, 300 tenants' first requests took 9.8 CPU-s, and their second ones 9.0.
+
+## The commands' rules in detail
+
+A deleted entry's requests end after 2.5 s.
+
+The 2.5 s are for a file that is being rewritten. They stop while the file is invalid or blank, and start again whenever a name that vanished with the others returns.
+
+Each command erases the blocks of every id that the name has had, from workers' fast memory, routers' memos, bridges' staging memory and stores' disks.
+A node that is down erases its part when it returns. A request that is still waiting when its router hears of a purge that it had missed gets a 503, and can be sent again.
+
+The commands are safe to repeat, and `purge` also takes one of the tenant's keys. They exit with 1 if:
+
+- a linked node, or a router that was heard of in the last 25 s, has not confirmed within 5 s. A router whose address refuses connections counts as down;
+- no worker or store has confirmed, or no disk has a record of the purge;
+- an engine that [ignores salts](../docs/engines.md#tenants) serves the tenant. The other nodes erase their blocks. Empty that engine's caches yourself, stop its bridge, and run the command again;
+- `purge` is given text that is empty or has white space at an end, and no tenant has that name;
+- `purge` is given a revoked key that a command made, or that the router has seen leave its file. Other unknown text is purged as a name, and the command says that the file lacks it.
+
+The ledger does not grow with requests or with edits of the file. A purged or removed name takes about 250 bytes on every node, and is never forgotten. Nodes that link send each other only the parts in which their copies differ, and an earlier release's file is kept as `ledger.old.json`.
+
+Clusters with one secret are one cluster: a disk from another brings its purges and removals. A folder that was written under another secret brings no definition and no closed id, and its purges erase only the blocks that this release stored under secrets that its cluster knew.

@@ -23,3 +23,11 @@ decides nothing better: vLLM 0.32's `qwen3` and `deepseek_r1` parsers both end r
 **Cost.** Reasoning that quotes its own closing tag has its rest shown as text, with a parser or without.
 The request's own switch first stood for that of earlier turns, which [cut answers](bugs/thinking_switched_on_cuts_answer.md). The router now writes the opening tag into the answer.
 A vLLM with `--reasoning-config` and no parser is taken to have one, which also only keeps text.
+
+## The rules in detail
+
+| `--engine-reasoning` | Found if | Effect |
+|---|---|---|
+| `parsed` | The engine has a parser | No text is reasoning |
+| `tagged` | It has none, or does not say | Text that begins with `<think>` or Gemma's `<\|channel>thought` is reasoning |
+| `opened` | It has none, and its prompt ends with `<think>` | The same, and the router begins each answer with that tag while thinking is on |

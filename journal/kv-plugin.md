@@ -91,3 +91,48 @@ This comes from notes on SGLang 1.0.1's source, and none of it has run. Its hook
 - **Hybrid models** need the `batch_*_v2` calls.
 
 The socket's messages, the staging memory, the digests and the transfers name nothing of vLLM's, and would stay.
+
+## The rules in detail
+
+The plug-in only copies blocks between the engine's cache and *staging memory* that it shares with the bridge. That memory has no name,
+and is passed over the socket, which only their user can open. Under tensor parallelism, a block holds the parts of all ranks.
+
+| When | What happens |
+|---|---|
+| A prompt has blocks that the engine lacks | The request waits while others go on. The bridge reads the peer that the router chose and then the store. Each piece enters the engine's own prefix cache once it is verified, and the rest is computed. So is a part that takes less than one step |
+| A prompt has its first token, and again when its answer ends | The bridge saves the blocks that the store lacks. A finished request keeps its memory meanwhile, for up to 1 s or 32 steps, whichever is longer |
+| A peer asks for blocks | The engine copies them out. If it is idle, the bridge wakes it with a prompt of one token |
+| Three loads in a row were slower than computing, with their copies | The bridge stops loading from the store, or from peers, and tries one load every 10 s |
+
+Routers price a load at the speed that its bridge measured in the last minute, or else at 1 GB/s. The score adds 0.15 s for a copy from a peer, so sessions tend to stay.
+
+A block's name and digest cover the following.
+
+| Covered | How |
+|---|---|
+| The tenant, the salt and every token so far | From the tokens that the engine really has, so a router with the wrong template causes no wrong block |
+| The weights | A SHA-256 of their files, with the index and configuration files beside them, the load format, and `--weights-version` if it is given. The plug-in reads the files once after the start, and moves nothing until then |
+| The data type and layout | With the model's configuration and window, the quantisation, the cache's encoding and scales, each layer's kind and backend, the block size, how ranks divide the model, vLLM's version and the kind of processor |
+
+Blocks from a prompt's first image, or other media, onwards stay in their engine. So do those of requests that do not come through the bridge,
+and all blocks of LoRA adapters, whose weights vLLM reads again or swaps without telling a plug-in.
+
+*Live* means that vLLM on a CPU gave a recompute's answers from loaded blocks.
+
+| Accepted | Tried on |
+|---|---|
+| Full attention on vLLM 0.32 to 0.36 | Live on 0.32.0 and 0.36.0 |
+| Asynchronous scheduling, as on GPUs | Live on 0.36.0 |
+| CUDA, with its extensible cache | Its layouts and copier, with vLLM's classes on a CPU |
+| FP8: `fp8`, `fp8_e4m3`, `fp8_e5m2` | Live: `fp8` on 0.36.0, and `fp8_e5m2` on 0.32.0 |
+| Latent attention | DeepSeek V3's, live on 0.36.0 |
+| Tensor parallelism | Live on 0.32.0 |
+| Data parallelism on one host. Rank N uses the socket's path with `.N` added, from 1 on | A dense model, live on 0.36.0 |
+| Full attention beside sliding windows | Gemma 3's, live on 0.36.0 |
+| Full attention beside Gated DeltaNet's states | Qwen3-Next's, live on 0.32.0 |
+
+| What happens | Result |
+|---|---|
+| A block is missing, damaged or filed under another name | The prompt is computed from there on. The store drops the block, and the next save replaces it |
+| A store or a peer dies, freezes or is slow | A load is abandoned once it falls behind computing, but after at least 0.5 s, or half that for a peer. It also ends after 1.25 s of silence, or 6 s for one piece |
+| A killed engine leaves its scheduler running | The bridge serves the plug-in that connected last |

@@ -33,3 +33,11 @@ The router's histogram passed its unit test and looked right as text, yet every 
 We had ended the buckets with `f64::MAX`, as older versions of the metrics library wanted, so there was no
 `+Inf` bucket. It came to light when the dashboard's queries were run against a live cluster. The same
 check found a labelled counter that did not exist until its first event, which `rate()` then misses.
+
+## The rules in detail
+
+Before it starts anything, `up` checks its flags, the tenants file, the tokeniser, the free disk and the limit on open files.
+
+It refuses a folder with data under another name prefix, since no purge would reach that data. For the same reason it starts every store that has data in the folder, even with a smaller `--stores`. Those extra stores keep what they hold, and take nothing from the size that is given.
+
+A node that is restarted from its `argv` still ends with `up`, for which it keeps a small process, `quillpath watch-up`. One that is started with other flags, or while no `up` runs, does not.

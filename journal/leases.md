@@ -70,3 +70,9 @@ still sent loads, so it held readiness back, and the router began to answer unde
 My first fix (90e7356) waited for a node only while it sent snapshot parts or timely echoes. The check then lost the events instead of delaying
 them, and echoes still came. Echoes cannot be ignored, since most of a large fleet sends nothing else while it waits for its turn. So the rule
 is now about the whole start: the router stops waiting when no newcomer at all has got anywhere for 3 s.
+
+## The longest that credit can last
+
+Credit usually ends much sooner, because a crash closes the node's links and an eviction goes out with the node's next report. The lease matters
+only when a node fails silently. In a large fleet a router may [ask another router](../docs/architecture.md#the-index-in-a-large-fleet), whose answer it trusts for up to 1.5 s more.
+For an engine, [its bridge's proof](../docs/engines.md#credit) of 2 s comes first. An answer names an engine only while 1.1 s of its lease is left, so the three come to 4.9 s at most.

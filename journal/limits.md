@@ -70,3 +70,29 @@ hundreds. There the estimate is the tenant's recent mean, starting from 2,048. A
 ## Not done
 
 A flood of refused requests is still read, tokenised and asked about. Remembering a refusal for a moment would save that.
+
+## The rules in detail
+
+`max_wait_s` is at most 600, because OpenAI's and Anthropic's SDKs give up after ten minutes. An answer that `max_tokens` cut short cannot lower a tenant's mean.
+
+One router, the tenant's *arbiter*, adds up its usage. The other routers ask the arbiter before each request, over their `--listen`
+ports, which adds one round trip for tenants that have limits. A request that makes room under a limit, by ending or by using less than its estimate,
+waits for another before its last byte: up to 1.25 s, or 0.3 s once it has lasted for 4.3 s, and not once the arbiter has been silent for 1.25 s. Every router has a copy of the counts, and the next takes
+over if the arbiter dies or is silent for 1.25 s. A router that has had no verdict for 3 s judges by its own copy.
+
+Each router saves the counts every second as `usage.json` in its `--data` folder, so a restart gives no tenant a fresh minute.
+One that has just started, or has stood still for 0.5 s, waits up to 3 s for the others' counts before it starts
+a request that has limits, or up to 6 s for routers that show life. A request's waits for its limits end after 7 s in all, with a 503
+if its router still lacks the counts. The others wait up to 1.75 s for such a router, for the tenants whose arbiter it is. If a router is killed, the requests that it had open remain charged at their estimates. While routers cannot reach each other, each group of them allows
+the whole limit rather than refuse requests, so a tenant can then exceed it. It can also get its limit once at each router if the round trip between them suddenly grows by over a second.
+
+The request log has these rules.
+
+`computed` adds up every worker that the request was sent to, so it can exceed the prompt if an answer moved to another worker.
+For a request that ends before its first token, it is what a stand-in had computed by then, or the uncached tokens that an engine had been
+sent. Such a request's line is written only once the worker has reported that count, so lines may be out of order. A stand-in that dies or is cut off counts with its last report, which it makes every 1,024 tokens. A bridge that does counts with what it had sent its engine.
+
+The log never holds a prompt or a key, and requests without a valid key are left out. An answer's line is written before its last
+byte is sent, unless the disk fails or hangs. So a router that is killed loses only the lines of requests that had no whole answer. To rotate the file, rename it. If a write fails, or hangs for a second,
+the router logs an error at once and every five seconds after. Up to 64 MiB of lines wait in memory meanwhile, and the error counts those that are dropped.
+A write that a full disk cuts short leaves spaces at the end of the last whole line. A kill can leave half a line at the file's end, which the next write turns into spaces.

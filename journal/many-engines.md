@@ -47,3 +47,20 @@ A trial of completions proves nothing of an endpoint that drops the salt. vLLM 0
 **A wrong guess.** The first test of conversations gave hits and misses the same cost, and two of 16 conversations moved. The router was right to move them: the test's engine now charges for what it computes.
 
 **Live.** OpenAI's and Anthropic's SDKs and Claude Code 2.1 were answered through `up` by two vLLMs with default flags, and by two llama.cpp servers. None of eight conversations changed engine. One `up` served vLLM 0.32 with a language model, an embedder and a reranker, and two llama.cpp servers. `/infill` has met only scripted engines, since the live model has no tokens for it. SGLang was not run.
+
+## The rules in detail
+
+`up` is ready once one engine serves and the others have had 10 s. It names each that does not answer or is no engine, and so does `status --dir`. Those join when they can.
+It stops with an error if every address is something else's, or if none serves within `--ready-timeout`.
+
+| Flag | Engines | Their workers' names |
+|---|---|---|
+| `--engine URL` | One. Only this goes with the plug-in | `NAME` |
+| `--engines URL,URL` | Each of the list. The other flags apply to all | `NAME-HOST-PORT` |
+| `dns+URL` in that list | One at each address of the name, which is looked up every 2 s. IPv6 counts only if there is no IPv4. One that goes is drained, and a look-up that fails changes nothing | The same, by address |
+| `--engine-selector LABELS` | Each of those pods | `NAME-POD-DIGEST` |
+
+`/v1/embeddings`, `/v1/rerank`, `/detokenize` and llama.cpp's `/infill` go to an engine of their `model`, with the same keys, salts, limits and log as completions. Routers do not convert them.
+An engine shows that it lacks one when it is first asked, and the request goes to another. If all lack it, the answer is a 400. Until the engine gives its count, four bytes of the body count as a token.
+
+An engine that only embeds or ranks joins like any other. vLLM has no prefix cache for most such models, and otherwise their embeddings take the trial.

@@ -49,3 +49,17 @@ More generators hardly shorten the check. If that matters, move it to the merge,
 - **A replay.** Sending a seed twice to one cluster gives a splendid and meaningless result. If fewer than 0.9 times the never-seen tokens were computed, no step counts as sustained. The default seed is random.
 - **A late generator.** Waits run from the scheduled send, so lateness counts against the fleet, and it is reported. One thread keeps the schedule with ordinary sleeps, because Tokio's timers round up to a millisecond. Median lateness was 0.2 ms.
 - **Workers left fast.** The warm-up speeds them up 50 times, and sets them back on an error or Ctrl-C too. SIGKILL leaves them fast until the next warm-up ends.
+
+## A run in detail
+
+1. One short request finds a wrong address, key or profile.
+2. The warm-up fills every fast tier with unique prompts, introduces every user and repository, and plays a few turns a user. It is closed-loop and not timed. Light workers started with `--test-hooks` run 50 times faster meanwhile, except that one whose fast tier is already full keeps its normal speed until the others have caught up. So do not share the cluster with anyone who is measuring.
+3. Each worker's `/metrics` must show its fast tier 97% full. `--no-fill` skips the filling, for a quick look.
+4. Each step sends fresh requests, each to a random router. A broken connection goes to another router, and a broken stream resumes with `Last-Event-ID`. A refusal is not retried. Between steps, unanswered requests are sent again without being timed. Later steps count their tokens as seen, so the fleet must have computed them.
+5. Every answer's text, finish reason and token counts are checked on all cores, the warm-up's too. In the full profile this takes as much CPU as the workers spent.
+
+`--search` bisects with short steps, then tries up to six steps of full length, and reports the highest rate that was sustained. With `--rate R` it starts with a full step at R. Traffic with no never-seen tokens has no ceiling, so its search needs `--rate` or `--ramp-from`. Every step is listed with its offered rate and its own ceiling, which chance moves by up to 4% on 24 workers.
+
+Each region has its own population, which scales with its fast memory. The manual's figures for the workloads are for one minute on 24 workers with seed 1, at `--rate` 400 (144 for `agents`, 80 for `long-agents` and 120 for `working-set`). The worst tenant is the one with the highest p99 time to a first token, among those with 100 requests if there are any.
+
+With `--retry`, clients retry a refusal twice, as the SDKs do, and then send no more of that conversation. A turn waits until the one before has its first token, and is timed from then.

@@ -155,3 +155,23 @@ chats of many messages.
 
 In a profile of the 50,000 repositories, tokenising was a quarter of user time, BLAKE3 9%, the blocks' SHA-256
 7% and the memo's look-ups 6%. Both CPU targets are therefore met or missed by the choice of machine.
+
+## The rules in detail
+
+A router remembers which block keys the openings of earlier prompts came to, so it tokenises only what
+is new and about 250 bytes before that. This works inside a long message, and for completions' text and
+token ids. It never changes a result. Each tenant, salt and model has entries of its own.
+
+`--memo-mib` sets its size: by default an eighth of the memory, up to 1,600 MiB. Four fifths of that hold keys, at 1.2 bytes a token, or about 35,000 repositories of 30,000 tokens.
+Openings that were seen once go first. `quillpath_memo_bytes` shows its use.
+
+| Remembered | Tokenised whole |
+|---|---|
+| BPE with the word patterns of GPT-2, SmolLM2, Llama 3, Qwen, gpt-oss, Mistral's Tekken, Kimi or DeepSeek, and no normaliser but NFC | Any other pattern or normaliser, a prefix space, or an added token that must be a whole word. That includes SentencePiece vocabularies, such as those of Llama 2, Gemma and T5 |
+
+Text is remembered up to a break: a space after a visible ASCII character, a line break after an ASCII
+letter or digit, or `。`, `，` or `、` after an ideograph or hiragana. A long stretch with none, such as
+base64, is remembered only once a break follows it.
+
+The other fifth holds the text of agents' recent histories, so that a turn which only adds calls and results is read from near its end. That needs a template in which
+a step cannot affect distant ones, such as Qwen3's or GLM 4's. Other chats are read whole, at about 4 µs a call.

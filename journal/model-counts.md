@@ -45,3 +45,14 @@ A count was outside limits and the log, and its job claimed an engine that serve
 
 A request that asked a second engine paid for both prompts, since all that an engine was sent counts as computed. The first had usually computed nothing, and asking was the router's choice.
 Of engines' jobs that overlap, only the one that answers is now paid, or the largest if none does. Jobs in sequence, as after a death, still add up.
+
+## The rules in detail
+
+| What is counted | How the engine is asked | If it cannot tell |
+|---|---|---|
+| `/tokenize` and `count_tokens` | By its own `/tokenize`, which takes no seat | 400 |
+| A notice's `prompt_tokens` | The same | `null` |
+| A stream that is cancelled or breaks | vLLM and SGLang give running counts, which the client does not see | One token for each event |
+| The prompt of a request that ends with no count | By its `/tokenize`, for up to a second | An eighth of the router's estimate |
+
+An engine is given one count at a time, and tenants take turns.

@@ -169,3 +169,42 @@ them, so that a router which comes back agrees at once.
 
 Changing only the text that differs keeps a selection until the rows are reordered. So a panel with a selection in it is not
 refreshed at all, and is outlined to say so. The badge never stands still.
+
+## The figures' definitions in detail
+
+| Verdict | When |
+|---|---|
+| Outage | A model has no worker that takes requests, or at least half of all requests are refused, fail or time out |
+| Degraded | At least 1% of requests are refused, fail or time out, a node is broken or misconfigured, a worker gets no answer from a store at its `--advertise` address, a store has been unable to confirm a purge for 10 s, or a router reaches under half as many workers as another does |
+| Healthy | None of that is so |
+
+A request *times out* if its client leaves with no token after 2 s more than its own work takes. That is its whole prompt at the mean pace
+of the model's workers, and an engine's unstreamed answer of the tenant's usual length at 50 tokens a second. Any wait that `max_wait_s` adds is allowed too.
+From a saturation of 0.9, any client that leaves with no token counts. A single time-out changes no verdict, and one tenant's make no outage while the others are answered.
+
+An overload is shed from the largest tenants, even if none of them has sent more than usual. So when at least 30% of the
+computed tokens had been cached before, the verdict names the [loss of cache](../docs/monitoring.md#why-did-the-hit-rate-fall) as the cause, and no tenant.
+
+Tenants are ranked by their largest share of any one resource: compute, links, memory or decoding seats.
+The share is given for the last 10 seconds, with the work that is queued at workers added. It is also given for the last
+minute, so that a tenant that sends one huge prompt now and then still shows. Memory counts each open request's whole prompt, even where prompts share blocks.
+The tenants that are refused most are listed too.
+
+The total is exact, and the split is an estimate. Routers remember prefixes in chunks of 1,024 tokens, so a prompt's
+last, partial chunk counts as never seen. With 64 workers or more, they remember only a sample of the chunks. Their history covers
+at least four times as many tokens as the fleet's default fast memory holds, and nothing from before they started.
+
+Saturation counts this demand. Requests that are refused or time out count too, but at most double it.
+
+| Resource | Demand |
+|---|---|
+| Compute | The time that workers spent on prompts in the last 10 s, answered or not, plus any queue that idle time could not clear |
+| Decoding | The time that streams lost to other work. It is full when they run at a third of the pace of one alone |
+| Links | As for compute, on each worker's busier link |
+| Memory, seats | What open requests hold or wait for. For an engine these are its own figures |
+
+A router also takes one of the tenant's keys in place of its name. The body's fields show which API it is for. If it fits both
+chat and Messages, the answer is for the reading of which more is held. To choose, set `api` to `completions`, `chat`, `messages` or `responses`.
+
+A worker or store answers with the `holders` ranges that it really has, for every id that the name has had. A bridge knows the last 8,192 tenants that it has served. A router answers with all the
+credit that routing could use at that moment. Ranges count 16-token blocks from 0 and exclude their end.

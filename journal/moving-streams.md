@@ -116,7 +116,13 @@ At first a failed recount failed the stream: an independent test (by a model) lo
 Now only a client that wants usage causes a recount, and the first count stands if that fails or takes 5 s.
 
 On live vLLM 0.32 with `deepseek_r1`, all of 100 moved answers then had the unbroken count. In 8 of them the reasoning had `<think>` as text: that parser passes the tag on if it shares an event with other text, and did so before the break in the one that we read.
-With `qwen3` no two runs need agree, since merged events change the engine's own count. Those that we read were within 2 of one unbroken answer's 36 and 17.
+With `qwen3` no two unbroken runs need agree, since a part of a character counts if its event is merged with the next: one answer gave 19 and 24.
+
+We put all differences down to that, and the live check allowed 12. This hid two faults of ours, in 92 of 110 cuts. The parser begins in the reasoning, so it counts white space before `<think>`, and we did not.
+And beside a stop string, text is withheld, so the parser meets each tag some tokens late. We were up to 16 off there.
+It does not count the first tokens of a request, even of a continuation, and it counts some that follow `</think>`. The bridge now works that out over the whole answer, and uses none of the new engine's count.
+So a moved answer has the count of an unbroken one with no events merged before the break. Marking merges in the trail was not built, as it would only choose another of the engine's own answers.
+The check now allows nothing unless events were merged, and we ran it on a vLLM 0.32 whose merging was patched out. All 151 cuts then had the unbroken count. With twelve at once on a starved machine, recounts beside a long stop string had passed their 5 s, so the search now halves.
 
 ## Pauses
 

@@ -143,3 +143,29 @@ cluster secret cannot do that, since block keys follow from it, so there the mar
 - A router that has heard nothing of a removal, and whose file goes straight to the newcomer's key, sees a rotation until it hears.
 - Every name that has ever been missing keeps an entry in the ledger, of about a hundred bytes and a few dozen more for each router.
 - A real engine cannot drop one tenant. Its old blocks become unreachable, and age out.
+
+## The rules for models in detail
+
+| Who defines a name | When |
+|---|---|
+| An `up` with routers and workers, and no `--join` | Once all its nodes have started. It uses its own flags, and overrules what came before. Its routers have `--expect-model`, so they turn other workers away even without their folders |
+| A router without `--join` | One second after the model's first worker arrives, provided that all its workers agree. For the first stand-in it needs `--founder` or `--expect-model`, or else it may be an old cluster's router that has lost its folder. Give `--founder` only at the first start, and after a change of the cluster secret |
+| A router with `--join` | The same, but only once it has heard of some model, or has reached every address of `--join` and those routers have reached theirs, to a depth of six. The routers of an `up` without `--join` are `--founder`s, and need only one |
+
+Until then, requests for the model get a 503. If routers that cannot hear each other define a name differently, the earlier
+definition wins when they meet, or the later `redefine`. Clocks that are over 20 s apart are allowed for. A router whose folder was last used without `--join` brings no definitions when it joins.
+Those that an earlier release left in a joining router's folder yield to a running cluster's.
+
+After a `redefine`, the old workers get no new requests, and are turned away once the answers that they could finish have ended. A name that no worker offers is treated like this:
+
+| The last worker that offered it | It is waited for | In `/v1/models`, and in the way of a request without `model` |
+|---|---|---|
+| Was lost | An hour | Yes. A model is then an outage |
+| Was stopped | 15 minutes | No |
+| Has given it up, or is back without it, under the same `--name` or `--group` | Not at all | No |
+
+After that it is *withdrawn*, and a window or version no longer counts. A withdrawn model gets 503, and an adapter or other name 404.
+No pattern ever takes such a name. To send its clients elsewhere, give routers a `--model-alias` that spells it out.
+A name that the workers of two models offer belongs to the first, even if it is the second's `--model`, whose workers are then called misconfigured.
+It passes to the other 10 s after the first's workers were stopped, or a minute after they were lost.
+The ledger keeps up to 100,000 names, and routers know further ones only while they are offered.

@@ -68,5 +68,5 @@ Claims were therefore kept. No real processes were measured at 85%.
 
 ## Leads from independent tests (by a model), with no test yet
 
-- With saturated cores, one of two routers shed about 30% for 17 s after a worker was killed, while the other shed none. It happened in one run of two, before the commit "Take no router's backlog for an overload". The network's window is the suspect.
+- With saturated cores, one of two routers shed about 30% for 17 s after a worker was killed, while the other shed none. It happened in one run of two, before the commit "Take no router's backlog for an overload". [It was probably short of CPU](forgiving.md#shedding-on-saturated-cores).
 - A bridged quick fault check of `kill-engine,pause-all-engines,overload` refused four of the quiet tenant's requests as the overload began, and an earlier build one. A whole bridged check at about the same commit held.

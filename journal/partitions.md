@@ -118,3 +118,14 @@ An earlier run saw 2.9 s.
   Refusing would be cheaper for the fleet, but breaks promise 5 when there is room.
 - If routers reach the workers and not each other, they have no credit for others' partitions for 15 s, and then load them.
 - The simulator has one index for all routers, and asks no questions.
+
+## The rules in detail
+
+- A prompt's first key, which covers its tenant and salt, puts it in one of 256 *partitions*. Three routers index each partition,
+  chosen by rendezvous hashing, and workers send each router only the events of its partitions. Every router still hears every worker's load and indexes all stores.
+- For a prompt in another partition, a router asks one of those three routers who holds it, which costs one round trip. If no answer has come after 50 ms it also asks the next,
+  and once a request has waited 1.2 s in all it is routed without one. It trusts an answer for 1.5 s from the time that it asked. `/explain` asks in the same way.
+- Routers tell each other which partitions they can answer for and how many workers they credit. A router that has just started, or that
+  credits 2% fewer workers than another, does not rely on its own index and asks about every prompt. It does so from 960 workers on, even with fewer than eight routers.
+- If a router is silent for 15 s, others take over its partitions. A router stops indexing a partition only once its new owners have indexed it.
+- A partition that gets a quarter of all requests is indexed by every router. So a fleet that serves one tenant with one system prompt gains nothing from the division.

@@ -44,3 +44,13 @@ The one error that ends a bridge is a 400 before the first list, which is a wron
 A test expected a 403 for a second tenant once a pod that honoured salts had been replaced by one that did not. It gets a 503, because routers wait 15 minutes for what a stopped worker offered. The test now expects that, and checks what the engine saw.
 
 `tests/test_pods.py` passes against a scripted API server, and against a real one under the documented Role. No kubelet was involved, so the service account's token has not been tried.
+
+## The rules in detail
+
+| What happens | What the bridge does |
+|---|---|
+| A pod becomes Ready | Tries its engine, and gives it work |
+| It stops being Ready | Gives it no new work, and shows it as `draining`. Its answers, credit and tenant are kept |
+| It is deleted, ends or loses its labels | Lets its answers finish. The kubelet stops the engine meanwhile, so give the pod a `preStop` sleep that outlasts them |
+| Another pod has its address | Ends its answers at once. The new pod has no credit, and its own trial. Only the first tenant of the weights holds for both |
+| The API server is down, or refuses the bridge | Logs that, and goes on with the pods that it knows. A bridge that starts then has none until it is back |

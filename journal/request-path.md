@@ -32,7 +32,7 @@ If routers lack the template and the engine renders chats, the bridge still pars
 The same chat with only 1.2 KB shows the most that removing passes could gain. On an idle machine it cost 401 to 454 µs at 800 a second, the seen chat of 118 KB 560 to 654, and that of 92908b1b 616 to 809.
 **So with no pass at all the ratio would be about 0.65, and the target is 0.5.** A refusal of 1.2 KB costs 126 to 138 µs, which is 0.29 of 92908b1b's long one, beside 148 to 153 for ours.
 
-A later three runs were worse: 1.09 for the seen chat with a floor of 0.75, and 0.37 for the refusal with a floor of 0.30. So on an idle machine a seen chat costs more than at 92908b1b. We have not found why.
+A later three runs were worse: 1.09 for the seen chat with a floor of 0.75, and 0.37 for the refusal with a floor of 0.30. So on an idle machine a seen chat costs more than at 92908b1b.
 
 | Pass, on a busy machine | Share of a seen chat |
 |---|--:|
@@ -50,6 +50,29 @@ The rest is over a thousand functions, each run once on a thread that has slept,
 | One scratch buffer for each thread's parsers | None that could be measured. Kept |
 | Stacks of freed blocks, so that a body's buffers are warm | 0 to 3%, and none for a refusal. Not kept |
 | Having the kernel drop a refused body unread | Not built. It could gain at most a tenth, and only on HTTP/1.1 without TLS |
+
+## Threads, pages and buffers
+
+We guessed that the runtime for each core was why a seen chat costs more than at 92908b1b, since its answer now wakes two threads. The commit "Try what a seen chat's threads, pages and buffers cost, each behind a switch", on the branch `seen-chat-trials`, tested that and the other cheap ideas.
+These are CPU-µs at 800 a second, in three runs in turn on an idle machine whose speed drifted by a third.
+
+| By itself | Seen chat | Over 92908b1b's in the same run | Refusal |
+|---|---|--:|---|
+| 92908b1b | 522, 662, 693 | | 397, 485, 493 |
+| As it is | 520, 689, 774 | 1.00 to 1.12 | 155, 152, 192 |
+| One shared runtime, as 92908b1b has | 618, 762, 766 | 1.11 to 1.18 | 172, 239, 203 |
+| Clients and links all on one thread | 477, 605, 556 | 0.80 to 0.91 | 128, 156, 133 |
+| Clients on one thread, and links on another | 494, 690, 558 | 0.81 to 1.04 | 129, 162, 136 |
+| Huge pages from the start | 549, 743, 621 | 0.90 to 1.12 | 152, 195, 166 |
+| Never forcing freed memory back | 586, 742, 666 | 0.96 to 1.12 | 157, 187, 147 |
+| Reads of up to 256 KiB, in place of 32 | 649, 786, 593 | 0.86 to 1.24 | 151, 195, 170 |
+| One thread, with the last three | 499, 599, 533 | 0.77 to 0.96 | 140, 150, 130 |
+
+**The guess was wrong.** The shared runtime is worse, and on a busy machine both releases slept about 5.3 times a request. So the excess of 11 to 18% is work that the path has gained since.
+A profile beside 92908b1b's shows no large part: the search for a salt is 1 to 2%, copies went from 7.7 to 9.0% of user time, and the rest is spread thin.
+
+Only filling one thread gained in all three runs. **None was kept.** That one needs connections that move to other threads when the load rises, or a pool that opened at a quiet time would have one core.
+Everything together still leaves 0.77 or more. Half would need both that and no passes over the body, so we take the target to be out of this design's reach at light load.
 
 ## Twice the load
 

@@ -41,3 +41,16 @@ opens a way to jump the queue: leave a stream unread until the router drops it, 
 
 A short job is weighed on its holders and four other workers. If none has room, the router now searches the whole fleet before it [holds the request](door.md). That search is limited to
 about a tenth of a core, or a flood's refusals would cost a router more than its answers.
+
+## Moves in 0.2.0
+
+The router moves a job when its worker is lost, when the worker has said nothing about it for 2 s,
+or when 2 s of work of more urgent classes has come before it. A job that has computed nothing also moves after 4 s behind its own class. If the worker answers its probes, the 2 s of silence begin only after the round trips that the prompt needs to reach it.
+Unless its worker is lost, the job stays where it is until a better worker is found, so that a fleet which is slow all over
+does not multiply its own work. The router prefers a worker that has answered its latest probes, since workers tend to fail together.
+A stream also keeps its place on a silent stand-in until the next one sends a token, and goes on there if that wakes first.
+A job on a stand-in that is short of CPU stays there, and also starts on a faster one. The client gets each token from whichever has it first, and pays once.
+A router spends at most 5% of the fleet's time on such races.
+A request at which two engines have failed is not sent to a third.
+
+A stand-in is lost when its link closes. A bridge may link again: both ends count each job's updates, and the router begins the new link with its counts for the jobs that it still wants. The bridge sends the rest of those, and cancels all others.

@@ -142,3 +142,23 @@ The memory was in the allocator: empty pages that each thread keeps, and freed r
 purges once a second gave 102 to 106 KiB. With each thread also collecting its own heap before it sleeps, at most ten times a second, three runs gave
 −3 to 79. A client with a single connection read 41 by the same measure. All of these ran on a busy machine.
 Side by side at 1,500 requests a second, that added 1.6 page faults a request, and no CPU that we could see.
+
+## The rules in detail
+
+| What | Limit | Past it |
+|---|---|---|
+| Open connections (`--max-connections`) | 100,000, or one for each 256 KiB of memory if that is fewer. The limit on open files can lower it further | The router closes idle connections of the tenant that has the most, the longest idle first |
+| Their memory (`--request-mib`) | A third of memory, up to 24 GiB. It covers buffers, the body, parsing, the prompt and the unread answer. Memory that is needed only briefly counts up to twice, because the allocator does not release it at once. Once half is in use, freed memory goes back to the system at once | 429 |
+| Idle HTTP/2 connections whose buffers have grown. That takes over 64 frames with no pause, such as 33 small requests or one of 1 MiB | 64 connections | Further ones get a `GOAWAY` once they have been idle for 0.5 s |
+| The waits to be read, parsed and tokenised | The request's deadline, or 0.25 s in an overload. Tenants take turns | 429 |
+| Refusals that wait for an HTTP/2 client's window | 16 on each connection, and 8,192 more on all together. One tenant may take seven eighths of those that others leave, and all clients without a valid key count as one | The stream is reset |
+
+A router keeps a quarter of its limit on open files (`ulimit -n`) for nodes, probes and files. That reserve is at least 512, or half of a
+very small limit, and at most 32,768. Together these rules let a single tenant have about 60% of `ulimit -n` in open requests.
+
+Cancelled, refused or malformed requests never end an HTTP/2 connection. With over 100 streams open, a `NO_ERROR` reset follows a long upload's 429. HAProxy then drops its client, so keep its default of 100.
+
+On SIGTERM a router stops accepting, closes idle connections and finishes the requests in flight. An HTTP/2 connection gets its `GOAWAY` when its answers have ended, or when it sends another request. Python's `h2` would lose its running answers to one, so a client whose `User-Agent` names Python, with no proxy's headers, is served for a tenth of the drain, and then gets 503 until its answers have ended. An HTTP/2 client that has just had an answer gets up to 30 s to read its end and close. Give the router `--drain-s` and
+
+While a large body is being read and tokenised, the most memory that it could need counts against the router's
+memory for requests. That is at most 256 MiB, and 24 MiB for the allocator.

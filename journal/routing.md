@@ -128,3 +128,44 @@ dead worker costs a read and not a recompute.
 
 Its first runs computed 0.78 times the never-seen tokens, which is impossible. The free model filled only
 half of each key, and the store's catalog matches on the other half. Keep that ratio in every report.
+
+## Every term of the score
+
+These are the terms of 0.2.0. Each is in seconds, at the paces that the worker has measured. A short job has fewer than 2,048 tokens to compute, and a lane is a worker's compute, which does one job at a time in slices of 8 ms.
+
+| Term | Why it is there |
+|---|---|
+| The predicted time to the first token | This is the wait for the inbound link and the lane, the copy, the compute and the network delay |
+| The time of any copy, which counts 2.4 times in all | Other users of the link lose that time too, and sessions should not move for small gains |
+| Up to 2 s for how full the worker's pinned memory or decoding seats are | A prefix spreads to another worker well before its holder is full |
+| On stand-ins, a price for a worker that verifies and reads over 6 million tokens a second, in proportion to the prompt | That work is in no queue, and one request never gains enough to pay for the copy of a very long prompt |
+| On stand-ins, 2.5 s on a worker whose memory an older request has [claimed](../docs/architecture.md#admission) | Small requests would otherwise take whatever comes free |
+| While many requests wait for the store, a penalty for every block that the worker would have to add | Fast memory is then scarce, and a second copy of a context would evict another session |
+| For a short job, the short jobs that are queued there | The rest of its session will follow it to that worker. The queue counts for more if the job would have to copy |
+| On stand-ins, the delay that the job would cause to longer jobs by going ahead of them | Long jobs then run at nearly full pace |
+| A bonus of 3 s if the session's previous turn is still queued there | Any other worker would compute that turn again |
+| On engines, the compute counts three times, and the delay to the other answers in the batch is added | A session that leaves an engine without its blocks is computed again, which holds up the next engine's sessions |
+| On engines, 0.15 s for a copy from a peer | The copy holds up the peer's batch and evicts another session |
+
+A cold prefix is computed once, even if many requests for it arrive together. Workers report long jobs to the routers at once. A long job also asks its router
+after 10, 30, 70 ms and so on whether an older job has begun the same work, and if so takes the blocks from that job. Jobs wait only for older jobs,
+so waits cannot form a cycle.
+
+A request's steps in detail:
+
+1. **Keys.** The bearer key decides the tenant. The router turns the prompt into block keys, and
+   [tokenises only what it has not seen](../docs/prompts.md).
+2. **Lookup.** The index gives the workers that hold the longest prefix, and how much of the prompt the store holds. Workers' load reports
+   add the chunks that are being computed or copied. Only nodes with a live lease count.
+3. **Choice.** The router [scores](../docs/architecture.md#the-score) those workers and a sample of the rest. If none of them can
+   begin soon it searches the whole fleet, and then [holds the request](../docs/architecture.md#admission).
+4. **Job.** The router sends only what the worker should need: the keys from the last chunk that it holds onwards, the tokens
+   that it may have to compute, and a plan. The plan says which blocks a peer holds and which the store holds. The worker asks
+   for more of the prompt if it turns out to need it, and hands the job back if it is much busier than the router thought.
+5. **Blocks.** The worker asks the plan's peer, then the store, and computes the rest. It waits for a slow store only if the router
+   credits the store with the blocks. A peer that is still computing the blocks passes them on as it goes. A job does without peers once they have fallen 3 s behind their pace in all, in its own copies or in those that it waited for. The plan is only a hint:
+   a chunk's first key decides which store holds it, so a worker can find it with no index.
+6. **Answer.** The worker verifies the prompt's whole chain of records, from a first key that it derives itself. It then
+   reads the blocks and sends tokens. If it fails, the router asks another worker for the tokens that are still owed.
+7. **Saving.** The worker reports its new blocks, and writes them to the store at the end and after
+   every 4,096 tokens, so that little is lost if it dies.

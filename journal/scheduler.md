@@ -110,3 +110,31 @@ Computing a short tail without asking the store (33e9ee6) saved packets, and mad
 | Noisy tenant at 116%: p90 | 0.64 s | 0.23 s | 0.32 s |
 
 So it was taken out. The hot prefix's cliff is still lower than it was, and the cause is not established.
+
+## What replaced it in 0.2.0
+
+[Admission](admission.md) has the reasons. These are the rules and constants that the manual leaves out.
+
+A request waits in line at its router's *door* while no worker has room for it, or the best one's queue is longer than 0.7 s plus the request's own service.
+It is refused only at its [deadline](../docs/architecture.md#deadline-and-failover), or in an overload.
+
+A tenant's *usage* is the compute that it has lately had, over its [weight](../docs/limits.md). It fades in 16 s, or in 4 s while the tenant has nothing waiting.
+The lower usage goes first, in line and at workers, which read it from each job. Against a turn, a cold prompt also bears the usage of all other cold prompts.
+
+The last thirteenth of memory and seats is closed to *heavy* tenants, whose open requests' ages add up to
+half of the mean or more. A router's oldest request that fits in no stand-in *claims* the emptiest one, and newer requests avoid it.
+
+| State | Found when | Then |
+|---|---|---|
+| Full | A request has lately waited 1 s in line, or most workers have 2.5 s queued | Room goes to the first in line. Cold prompts enter at the pace of the compute that turns leave |
+| Overloaded | Also, 3 s of work waits, and has grown for 2 s or stands. A router's pause or start gets 10 s to clear | The line keeps 0.25 to 1.5 s of work, or 2 s more for tenants under their share. The rest is refused after 0.25 s |
+
+An overload never sheds work that has begun, a tenant with a minor part in the line, or one with a longer [`max_wait_s`](../docs/limits.md). The lines for a router's CPU shed likewise. A minor tenant is also [forgiven](forgiving.md) what the usual usage lacks of 3 s.
+
+Routers time pings on their links to workers. When most are delayed, a router limits its work in transit to what the links lately delivered in 0.25 s,
+as TCP does, and the rest waits at the door. A delay of up to 0.8 s that remains when the links have drained is taken for distance.
+After a cut, new requests also wait until the router's accepted streams have workers again.
+
+Within a class, the job with the least work left goes first. It counts as shorter if others wait for its blocks, and ever shorter after 1 to 2 s.
+A job passes those with more usage once it has waited for about its own length, and 2 s at most. It does so sooner in an overload, and a short job passes a long one at once.
+Accepted answers may take a worker past its memory, by as much as the longest prompt there.

@@ -80,3 +80,10 @@ Reading SGLang 0.5.23 showed that its own `/v1/messages` drops `cache_salt`. Eng
 
 Withheld fields are matched by word and not by whole name, because engines keep adding variants, such as three
 spellings of a data-parallel rank. A list of allowed fields would be safer, but would drop each new sampling option unseen.
+
+## The rules in detail
+
+| Engine | That credit ends |
+|---|---|
+| With events | In step with the prompt's blocks, in GPU or CPU memory, which the engine's count of its tokens identifies. With no count, when the engine loses a block that it stored after the request came |
+| Without events | When a prompt that was served later misses, when newer ones fill the engine's memory (4 million tokens if it does not say), when it fails a health check, or when an idle engine misses a trial's prompt that it had kept, unless load explains that |

@@ -48,3 +48,16 @@ The long prompt, its wait of 2 s, the strangers who computed half of it beforeha
 An independent test (by a model) listed one stock vLLM under two names, and both stayed `unproven`: their trials ran in step and blurred each other's counters, as those of data-parallel ranks would. Counters are now read by rank, and a blurred attempt pauses at random.
 
 It also sent 64 `count_tokens` of 800 kB at a time, which no limit covers. Another tenant's short chat took 9.2 s, not 0.1 s, behind them in vLLM's tokeniser. With one count at a time in the engine it takes about 1 s, which is one such count.
+
+## The rules in detail
+
+**Its own cache honours salts.** In a trial, an owner caches a random prompt and a longer one that begins with it. A stranger sends the first under another
+salt, and must miss. The owner must then still hit beyond the first. Where vLLM's answers give no hits, its counters do, at moments when no other request begins on that rank. An engine that says that it has no prefix cache needs no trial.
+
+The bridge checks before the engine gets any request, and then at doubling intervals of up to ten minutes. After a failed health check or a restart, the engine is `down` until it has been checked again.
+After a silence of 2 s or the closing of an idle connection, requests wait for the check unless another engine can take them. If it has served several tenants, they wait for as long as that proves nothing.
+
+An engine that has served several tenants, salts or ids of a name serves nobody while its result is not `honoured`. Empty its caches and restart its bridge.
+A restart of the engine is enough only if it has always said that nothing lies behind it, and failed a health check meanwhile.
+
+`unproven` never replaces `honoured` for the same run of an engine. SGLang's `--enable-hierarchical-cache` counts as a cache, since it lets a store be attached at any time.

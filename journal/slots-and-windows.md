@@ -43,3 +43,15 @@ Credit covers whole prefixes, so it cannot say that the middle of a credited cha
 Live vLLM 0.32 served 60 requests for nine prompts from a cache too small for them. The model had four layers, of which two were given a
 window of 256 tokens. Before the change, 7 requests were credited and hit nothing. After it none was, and all 24 hits were credited.
 One short prompt was credited with 112 tokens too many in both runs, which we did not look into.
+
+## The rules in detail
+
+A hybrid model hits only where its sliding windows or recurrent states are cached too. When vLLM evicts those, credit is cut
+back to the last place where a hit is still possible. A prompt that leaves a credited one part of the way along may still miss.
+
+llama.cpp keeps each prompt in a slot, and only one request at a time can use it. So a prompt is credited only while no request
+has taken it over, and requests that arrive together on one opening spread over the engines.
+
+A context window is another matter. llama.cpp's is that of one slot, and SGLang's is no more than its memory holds. A chat with no limit waits for a window within a sixteenth of the largest.
+
+Under SGLang's `--allow-auto-truncate`, a prompt that was cut gets a 400, as does one within eight tokens of the limit. A stream that has begun, such as a batch's, ends with an error instead. An unstreamed batch is refused if its tokens together reach the limit and one of its texts has as many bytes.

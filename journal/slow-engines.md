@@ -57,7 +57,19 @@ An engine that has had no request is also timed again with each trial, and the f
 | 300 to 349 | 10 | 41 of 50 | Mostly starved too, but the traces led to the last row of the causes |
 | 400 to 449 | 7 | 50 of 50 | With that fix, and on a quieter host, so the fix's own share is unknown |
 | 500 to 549 | 7, on four | 50 of 50 | With [inferred first tokens](unstreamed-first-token.md) |
+| 7000 to 7049, and 7100 to 7149 | 8, on four | 100 of 100 | With [bystanders that stay cleared](bugs/bystanders_follow_slow_request.md) |
 
 The starved runs showed one more fault, which has since been fixed. If every engine missed its health checks for 2 s, requests without a token [got a 503 at once](bugs/brief_freeze_refuses_at_once.md), though they might have begun in time.
 
 A request that is in the slow steps of two engines [still asks no third](bugs/bystanders_follow_slow_request.md). Nothing tells it from the request that caused both.
+
+## The rules in detail
+
+| What happens | What the bridge does |
+|---|---|
+| The engine dies or freezes | Withdraws credit and shows as `down` within 2 s. Requests that can go to other engines do. The rest outlast a freeze of 9 s |
+| The scheduler takes no step while `/health` answers, as in a hang or a slow step | Withdraws credit after 2 s. After 3 s, or a second more than 2.5 times what its step should take, the engine has *stalled*: its bridge is not ready, and routers use it only as a last resort. After 30 s it shows as `down`. Answers that have begun are kept for 90 s. An engine with no counter of tokens, which unstreamed answers may have filled, has five minutes for both |
+| A request with no token is in a stalled engine | Once its own prompt no longer explains the silence, one other engine is asked too, and the first to begin answers it. If that is the last sound engine, a small prompt that may have caused the stall asks it only with about 2.5 s left, or once it is half full. A request that came after the stall had begun may ask up to three, and all its attempts stay open. A large prompt has ten times its predicted time set aside, up to 90 s |
+| The bridge is short of CPU, or steps take over 0.9 s | A small prompt asks one other engine too, once it has lost 2 s with its bridge or half of its time in slow steps. An unstreamed one whose first token is overdue does so only in the first case, and only on an engine with events |
+
+An adapter on a live vLLM computed 15 times slower than its base model. A bridge knows only one rate for both.

@@ -28,6 +28,18 @@ Before 0.36, a vLLM that is given a lapsed ticket reads whatever has replaced th
 - **For one prompt.** It carries a hash of the prefiller's prompt. Both bridges of a moved SGLang stream plan its continuation, and a decoder would take any blocks for its own.
 - **Freed.** vLLM has no call for that, but a decoder tells the prefiller of any request that it rejects. So an unused ticket is sent to a decoder under a model that does not exist. Live, the blocks were free after each engine's next step. A ticket that an engine may have seen is never freed in this way, since a read could be under way. It waits for its lease, and so does one whose router dies or whose cancellation crosses it on the link.
 
+## Adapters
+
+Engines first paired by their base model alone. Two that had loaded other weights under one adapter's name, as during a rollout, then mixed them in one answer. So did a moved stream, and an adapter that is offered as the model.
+
+| Option | Verdict |
+|---|---|
+| Pair by the adapter's path in `/v1/models` | Not enough for vLLM, which swaps an adapter in place and reads its files again after an eviction. The listing is also up to 2 s old |
+| Never split an adapter's request | Taken for vLLM, whose plug-in already keeps such blocks in their engine. A split SGLang could not answer at all |
+| Pair by path, and seal the ticket with the path that each engine lists at that moment | Taken for SGLang. It costs each side one `GET` for such a request |
+
+A moved stream needs the same path too. No engine gives a digest of its weights, so other files under one path still pass for the same, as they do for base models.
+
 ## Choosing
 
 Each side has its own list of engines, and the usual search runs over that list and over its holders only. Otherwise the prefillers, which hold everything, would fill the eight holders that a search looks at.
@@ -96,6 +108,6 @@ Routers also take the time of the hung copy for an unstreamed answer's own, so a
 - A moved stream on vLLM is computed by its new decoder, since a continuation may take several requests. On SGLang it gets only its first plan.
 - vLLM does not show that NIXL is its only connector, so several tenants need `--trust-engine-cache`. The plug-in declines a second connector, so a split fleet cannot use the store.
 - The copy's time counts against the ten seconds.
-- No health is kept for a pair. If two vLLMs cannot reach each other, each request fails or waits there once and is then computed whole. [SGLang's are refused](bugs/sglang_pair_is_cut.md).
+- No health is kept for a pair. If two vLLMs cannot reach each other, each request fails or waits there once and is then computed whole. SGLang's [try another pair](bugs/sglang_pair_is_cut.md) after 3 s.
 
 **A hung copy was now and then never given up.** The bridge takes its own probes off the engine's count of waiting requests, so one reading could show a deferred request with none waiting. That passed for the copy's end. A deferred request now always counts as waiting.

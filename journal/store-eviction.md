@@ -43,3 +43,24 @@ So this rule is insurance against floods, and no gain on ordinary traffic: a con
 At 240 sessions a worker, 4, 8, 16 and 32 times fast memory cost 85%, 21%, 6% and 2% more compute. At 500 sessions, where compute is the limit, each figure needs twice the size. The default is 32 times. Disk and memory are used only as blocks arrive, so a generous bound costs a small cluster nothing. The catalog is in memory, so the default is bounded by that too.
 
 To show when size costs compute, the catalog remembers evicted runs in a lossy table of half a byte a block, and counts the reads that ask for them. In these plays the count was 76 to 100% of the truth. The age of evicted blocks would be cheaper to export, but does not say whether anybody wanted them.
+
+## The rules in 0.2.0
+
+1. Each tenant that has used the node within a day has an equal share of it. A write may evict other tenants' blocks that exceed their shares. Whether it may also take a part of their shares depends on the write:
+
+   | The write | The part of another tenant's share that it may take |
+   |---|---|
+   | Is from a tenant whose blocks are mostly used once | Nothing |
+   | Is from a tenant whose blocks are mostly reused | Half, in blocks that have not been used for an hour or two |
+   | Brings back blocks that were evicted | Half. It may take all if the other tenant has been idle while the node took in as many new blocks as it holds |
+
+2. Of the blocks that may be evicted, those that only one request has used go first, as long as such blocks fill over half of the node.
+3. Otherwise the least recently used go first. A read, a write and a worker's eviction each count as a use.
+
+When short writes fill a node's memory before its size, a tenant that holds fewer than an equal share of the writes loses none.
+
+[Provisional blocks](../docs/store.md#adding-removing-and-restarting-stores) go before any of these. After a restart, blocks are in the order in which they were written, and most count as used once.
+
+A default size never makes a store drop blocks: if its folder holds more, it keeps that many. `up` passes its default to each store as `--default-blocks`. A smaller `--store-blocks` takes effect a few seconds after the start, once the store has sent away what belongs on others. If the store then holds no more than a fifth above its size, it evicts nothing at once, and each new block evicts two old ones until it fits.
+
+A node's *disk allowance* is the most disk that it may use, and follows from `--store-blocks`. The blocks that it holds may fill four fifths of that, and it holds fewer than its size if they do so first, which can happen with the records of a larger profile or with writes of under five blocks. It also holds fewer if its writes average under four blocks, as with prompts of under 64 tokens, because each write takes memory. `up` refuses a size that does not fit the free disk. A node by itself refuses one that exceeds its whole disk. It starts on a disk that is only short of free space, and warns.

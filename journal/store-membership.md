@@ -52,3 +52,11 @@ So an idle store deletes nothing, and a busy one is back at its size after a ten
 Moving now has two steps: copy, and then ask the other store to keep the runs. It answers after a sync, and only then is the original deleted. Before, a second's wait stood in for that, and a store that was too small evicted the first runs of a move while the sender deleted them all.
 
 A move evicts nothing either. Our first version let the runs that were kept push out the coldest, as a direct write would have. But what did not fit in one pass then waited for the next change of the list, so a later restart of any store set off evictions. Now it stays where it is, is found there, and reaches its home when a worker next evicts it.
+
+## The rules in 0.2.0
+
+**To add a store, start it.** Three seconds after the list of stores changes, each store sends away the chunks that now belong on another. It deletes its copy of a chunk only when the other store has that on its disk, and keeps what the other has no free room for. A store that is asked for a chunk which routers have indexed, but which it lacks, fetches it from the others. So until a chunk has moved, only a prompt's last, partial chunk can be missed. Stores must be able to reach each other's `--advertise` addresses.
+
+**To remove or restart a store, send it SIGTERM.** It copies its blocks to the stores that stay, the most recently used first, and serves until the workers have stopped asking it. A chunk goes to its new home, or else to any store with room. A worker or bridge that still asks the store as it exits asks the others instead. A store that has stalled, or whose disk is failing, is asked until it answers. Copying ends after `--handover-s` (default 20) or when the others are full, and the log says how many blocks were left. Allow a second for each million blocks, and give your supervisor 12 s more than the flag, as `quillpath up` does. With `--handover-s 0` it copies nothing, and its blocks are computed again if they are needed while it is down, as they are after a crash.
+
+The copies are *provisional*: they evict nothing. They take a store's free room and up to a tenth of its size beyond that. Engines' blocks take only free room, because the disk allowance has nothing to spare for them. A store that leaves keeps its own files, so if it returns the copies are dropped, and every store holds what it held before. A store that restarts while it holds copies keeps them and all of its own blocks, until new blocks need the room. A copy that a worker uses becomes an ordinary block at once. When the list of stores has not changed for ten minutes, the rest become ordinary blocks, and the others evict down to their sizes. To keep all the blocks of a store that you remove from a full cluster, add its replacement first. A chunk lies in one store, so with engines' blocks a replacement of just the same size can lose up to a chunk for each store that stays. Make it that much larger.

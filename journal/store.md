@@ -80,3 +80,7 @@ The node refuses only a size that exceeds the whole disk, and `up` checks the fr
 In steady traffic over a third of the CPU is threads waking and sleeping, and no function of ours is above 2%. One runtime thread saved about a quarter in release 0.1.0, but would cap a store that has several times its share of the traffic. `TOKIO_WORKER_THREADS=1` gives that saving where cores are scarce.
 
 Not measured: a real power cut, a real limit on memory (the benchmark drops the page cache instead), and stores above 10 million blocks. A snapshot scans every run under the catalog's lock, so at 100 million blocks it may hold up misses for tens of milliseconds.
+
+## Workers with different secrets
+
+Workers with different block secrets never write over each other's records: a prompt that both have met is stored once for each. The same holds for engines with different layouts. A stand-in whose secret is not the most common one for its model uses no store, and in a tie none does.

@@ -121,3 +121,13 @@ Both stay with the old inode when a new file is renamed over it, so a rotated ke
 The file is written twice. A command that is killed in between leaves `.NAME.original`, and the next one finishes its work. An editor that renames still leaves a link behind.
 
 An independent test (by a model) killed a command at nine of its system calls. After four of them the file and its link were apart and both valid. A key that was then rotated through the link came back with the next command on the file, which finished the old work by overwriting it. That command now refuses, and names the copy, if the copy is the newer and holds other text.
+
+## The rules in detail
+
+| The entry has | Its id is | Keys that you change by hand |
+|---|---|---|
+| No `id` | A hash of its name and all its keys | Start with an empty cache, unless you ran `tenant keep` before the edit and again after it |
+| `id` and `id_check`, as the commands write them | `id`, while the check fits the name and keys. Otherwise that hash, and `status` names the entry | Start empty, until `tenant keep` |
+| `id` alone, such as `"customer-1042"` | `id`. Never give it to someone else | Keep the cache |
+
+`tenant migrate` knows rotated entries by their `id_from`.

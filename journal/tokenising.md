@@ -58,3 +58,23 @@ letter took 3 s with SmolLM2 and 16 MB of spaces 7 s, only to be found too long.
 longest token does not help, since some tokens are 64 spaces. Text over 1.5 MiB is now first counted in
 slices of 64 KiB, and refused once it is an eighth over the limit: 27 to 85 ms for those inputs. With
 SmolLM2 the spaces come to 250,000 tokens, which is a legal prompt, so words have a limit too (request-cost.md).
+
+## The rules in detail
+
+A router prepares a chat as the model's engines do. For llama.cpp it follows vLLM, except that a tool has only its `name`, `description` and `parameters`.
+
+| | vLLM 0.36 | SGLang 1.0 |
+|---|---|---|
+| Text parts, for a template that wants a string | Joined with line breaks | Joined with spaces |
+| A call's `arguments` | Parsed. Anything but an object counts as `{}` | Parsed. The engine refuses anything but an object |
+| A tool's fields | `name`, `description`, `parameters`, then `strict` and `defer_loading` if given | The same fields, in the client's order |
+| `tool_choice` | Does not change the prompt | Hides the tools that it rules out |
+| `developer` messages, if the template lacks the role | They and the system messages become one opening message | Passed on |
+| A system line that begins `x-anthropic-billing-header` | Dropped | Kept |
+| `reasoning_effort` | Also sets `enable_thinking` | Also sets `enable_thinking` and `thinking` |
+| A final assistant message | Passed on | Becomes the user's |
+
+The tokens equal those that each engine's own code gives, for a set of awkward chats on the 220 templates in Hugging Face's
+`trl` 1.21. `crates/prompt/tests/real/engines.py` records those, and needs the engine installed but no weights.
+
+SGLang 0.5.23 adds a field to every tool, and 97% of the same chats come to its tokens. A template that asks for the time gets the start of the day in UTC, so that every router renders the same prompt.

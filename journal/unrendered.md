@@ -48,3 +48,15 @@ The model sees them with less authority, so they stay system messages wherever t
 SGLang 0.5.23 adds `"defer_loading": null` to every tool and 1.0.1 does not. llama.cpp drops `strict` and fills in an empty
 description. With either, every request with tools was miscounted, and the alarm blamed the tokeniser. Bridges now read
 SGLang's release from `/server_info`, and routers have a dialect for each. The alarm names both possible causes, since a count cannot tell them apart.
+
+## The rules in detail
+
+| The request or model has | An engine's keys come from | A stand-in's answer |
+|---|---|---|
+| An image, audio or an unknown part | The template, with a hash in place of the part | 400 |
+| No template, or one that fails | The tools and the messages, in order | 400 |
+| No `tokenizer.json` | The embedded vocabulary | 400, unless the prompt is token ids |
+| A message or tool of an unknown shape | Its JSON | 400 |
+| A batch of prompts | The prompts joined, so the first decides | 400 |
+| `n` above 1, or a `chat_template` | The usual rendering | 400 |
+| Over 262,144 tokens | The first 6 MiB of text. The engine applies its own window | 400 |

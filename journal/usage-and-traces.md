@@ -36,9 +36,12 @@ Phoenix 20.26 received every span over each, and read the `gen_ai` attributes as
 On an idle machine, with the embedded vocabulary and three runs in turn, a seen chat took 538 to 620 µs at c698cab5 and 592 to 618 at ad3fb02d. An agent's turn took 1,426 to 1,515, and then 1,312 to 1,517.
 So no cost shows. The second build also has cells, canaries and other speed work, and these were not timed apart.
 
-## Left by an independent test (by a model)
+## Found by an independent test (by a model)
 
-- A key can be named with another key's text, which the log would then hold. The chart's own keys have no names.
-- `rotate` and `remove` cannot find an entry whose keys are written as `[[tenants.NAME.keys]]`, though routers accept it.
-- The log counts an adapter under its base model.
-- `usage` takes a time's date as it is written, and an unknown outcome as neither answered nor refused. A file with only CR for line ends counts as one damaged line.
+Each is fixed, with a test in `tests/test_usage.py`.
+
+- **A key could be named with another key's text**, which the log then held. A name was checked only against its own key. It is now checked against all, once the whole file is read. The listing has only hashes, so each stretch of a name that is as long as some key is hashed. Names are nearly always shorter than keys, so that is free. A key of under eight bytes counts only as a whole name, or the key `a` would bar most names.
+- **`rotate` and `remove` could not find `[[tenants.NAME.keys]]`**, since they edit one heading's text at a time. Such a file is now edited whole. The entry's keys become a list, with their comments, because a key without a name cannot have a heading.
+- **The log counted an adapter under its base model.** It now has the adapter's name. An alias still counts under its model, whose weights answer it.
+- **`usage` took a time's date as it was written, and an unknown outcome as neither answered nor refused.** Times are now turned into UTC. A line with no zone or an unknown outcome is reported as damaged, since a silent guess would be a wrong bill.
+- **A file with only CR for line ends was one damaged line.** Line ends are now made alike as the file is read, so they may be mixed.

@@ -28,4 +28,5 @@ connection to its engine every 1.5 s.
 **Rejected.** A cached prompt that is sent each second as a canary leaves that second open, and costs a seat. Restarting a trial that is under way at each silence could starve an engine
 whose server blocks while it computes, so the proof comes last and needs nothing from before it.
 
-**Left.** A proxy of HTTP that switches engines with no pause and no failed request shows nothing. Without events, only the next trial finds that.
+**Left.** A proxy of HTTP that switches engines with no pause and no failed request shows nothing. Without events, only the next trial finds that, up to ten minutes later.
+This leak is open. `test_an_engine_that_is_replaced_with_no_sign_leaks_nothing_before_the_next_trial` in `tests/test_open_gaps.py` is expected to fail: a stranger hits 1,088 of 1,100 tokens.

@@ -1,11 +1,11 @@
 # A quiet tenant is now and then refused beside several floods (open)
 
-**Found by** `quillpath-sim pressure`. [Serving the line in its order](../order.md) cured most of it.
+**Found by** `quillpath-sim pressure`. [Serving the line in its order](../order.md) and [forgiving one cold prompt](../forgiving.md) cured part of it.
 
-**What is left.** On seed 11, a tenant at 8% had one request of about 870 refused beside five floods of turns, and two beside five mild floods. The other five kinds held.
-A tenant at 1% beside fifty floods of turns had 1% refused, and 15% on seed 1. Beside floods of 200,000-token prompts, its cold prompts can wait 5 s at p90.
+**What is left.** Beside fifty mild floods, a tenant at 1% has about one request in a hundred refused. Beside five floods of turns, a tenant at 8% had 0.2 and 1.5% refused on two fresh seeds of three, which was not traced. Two cold prompts at once can be refused as five mild floods begin.
+Beside fifty floods of long prompts, or five of huge ones, its cold prompts can wait over 3 s at p90.
 
-**Cause** (traced only beside fifty floods of turns). One cold prompt is more service than each flood has lately had, so its tenant goes last for several seconds afterwards.
-Letting a tenant save up its unused share for longer is untried.
+**Cause.** A tenant is spared only if the others have far more unserved work than it has. Each of fifty mild floods asks for 2.4% of the fleet, and has about one request waiting, as the quiet tenant does.
+In the case of two cold prompts, it had had as much service as each flood, and had more in line.
 
-**Tests.** `a_quiet_tenants_turns_keep_their_limits_as_five_floods_of_turns_begin` in `sim/src/pressure`, and one in `routing/src/scheduler_tests.rs`, are expected to fail.
+**Tests.** `a_quiet_tenants_two_cold_prompts_are_answered_as_five_mild_floods_begin` in `sim/src/pressure`, and one in `routing/src/scheduler_tests.rs`, are expected to fail.

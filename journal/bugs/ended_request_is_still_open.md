@@ -12,7 +12,9 @@
 
 **What is left.** After an answer of over 4 s, the race remains where a router is over 0.3 s farther from the arbiter than the next. A tally does not know how much of such a request's time was waiting. `test_so_it_does_if_the_routers_are_far_apart` has both cases.
 
-**Considered.** Having the arbiter hear from every router before each refusal. That costs nothing for answers, but a message to every router for each request of a flood, and a deferred verdict races with the question's withdrawal.
+**Considered.** Counting a stream's ten seconds from its last token. That would not help an unstreamed answer, and it reads the clock for each piece, for routers so far apart that they belong in [different cells](../cells.md).
+
+Having the arbiter hear from every router before each refusal. That costs nothing for answers, but a message to every router for each request of a flood, and a deferred verdict races with the question's withdrawal.
 
 **Test.** `test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds`, `test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one` and `test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request`, in `tests/test_accounts.py`.
 

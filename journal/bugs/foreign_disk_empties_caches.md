@@ -1,8 +1,8 @@
 # A store with another cluster's disk turned every cache cold
 
-**Closed** by [declared identity](../identity.md). A foreign disk brings no rival cache any more. Under the same secret it still brings its purges, since it cannot be told from a late store. That is a documented limit, which `tests/test_rival_ledgers.py` asserts. What follows is from before that.
+**Narrowed** by [declared identity](../identity.md). A foreign disk brings no rival cache any more. Under the same secret it still brings its purges, since it cannot be told from a late store. What follows is from before that.
 
-**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+**Open**, and we know of no fix. One test asserts what does hold, and another is expected to fail under this name.
 
 **Found by** the fault check (`foreign-disk`), and in two other forms by an independent test of tenants (by a model).
 

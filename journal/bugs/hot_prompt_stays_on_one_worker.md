@@ -25,5 +25,5 @@ long before a copy looks cheaper.
 `a_long_prompt_is_copied_once_its_holder_is_busy_with_reading` in `routing/tests/waits.rs`.
 
 **Cost.** Four bytes in a load report. A prefix that is read at over 9 million tokens a second takes memory on more
-workers than it strictly needs. The brief's load is a fifteenth of that. A host that is over three times slower than
+workers than it strictly needs. The target load is a fifteenth of that. A host that is over three times slower than
 this one saturates before the price is reached.

@@ -22,6 +22,8 @@ A job that was nearly done also came to count as short, and lost the right to pa
 
 **What is left.** In the traces of those three, both quiet tenants' jobs were at one worker. Each lets the flood go first for 2 s, and one waits for the other too.
 
+A second cause was a router that had served little, and so gave the flood's first prompt a lighter label than a quiet tenant's. [That is mended](../forgiving.md#a-floods-first-huge-prompt).
+
 **Tests.** `tenants_only_requests_are_seldom_refused_as_a_flood_of_long_prompts_begins` in `sim/src/overload.rs`. The one beside it, which allows none, is expected to fail. `test_a_tenants_only_request_is_answered_as_a_flood_of_long_prompts_begins` in `tests/test_shares.py` keeps its mark, though it usually passes.
 
 **Cost.** A bit for each flow in a load report. A heavy tenant's cold prompt gives way more often. On eight simulated workers at 95% of the ceiling, an earlier form of the rule changed little.

@@ -8,4 +8,8 @@
 
 **Fix.** A request counts only the part of a pause that is after the last end that it saw.
 
-**Left.** In 90 further runs no single request was late. But with 45 at once beside a build, all twelve were 5 s late in three runs. There the bridge took its engine for alive as it woke, probably from a reply that had waited in its socket through the pause. Dating a reply by its question should cure that, and is untried.
+**A second cause.** In 90 further runs no single request was late. But with 45 at once beside a build, all twelve were 5 s late in three runs. There the bridge took its engine for alive as it woke, probably from a reply that had waited in its socket through the pause.
+
+A reply to a question from before the bridge's last pause is now no sign of life. Nor is an event or a token that is read within 0.5 s of waking. The test is `what_waited_through_a_pause_of_the_bridge_is_no_sign_of_life`.
+
+With 30 runs at once on four cores, the late refusals came in 1 of 60 before, and in none of 60 after, which alone proves little. That load also broke the test's set-up in 13 and 7 runs, mostly because the test's own process took 1.5 s to send its requests.

@@ -43,4 +43,9 @@ One with the first form refused nothing while there was room. It had one refusal
 - One run refused 31 requests where the check expects room. Shedding began 3.5 s after the waking, and hit only the tenant with half the traffic, though nothing answered then had waited for over 4.3 s. The backlog probably passes for an overload, since the other router's line grows behind it.
 - In the other, a cold context of 2 s took 11 s, so a request was refused with most of it computed. Its engine spent the rest of that time on short prompts.
 
+**Two more, neither traced.** Both are from [an independent run](../proof.md#the-projects-own-fault-check) on a busy machine, and neither has a test of its own.
+
+- With clients that retry as the SDKs do, thousands of refusals went on for 14 s after all engines woke from a freeze of 12 s.
+- On stand-ins, with round trips of up to 400 ms at a light load, one of 1,994 requests was refused at its deadline. It was unstreamed, with 36,620 tokens.
+
 **Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` keeps its mark, and may pass or fail.

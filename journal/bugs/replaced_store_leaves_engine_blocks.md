@@ -1,6 +1,6 @@
 # A replacement of just the same size can lose a chunk of engines' blocks
 
-**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+**Open**, and we know of no fix. One test asserts what does hold, and another is expected to fail under this name.
 
 **Found by** an independent test of the operator's tools (by a model). 9bb35fe loses more.
 

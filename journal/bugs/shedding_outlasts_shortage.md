@@ -5,6 +5,8 @@
 **How it showed.** Requests are refused for 7 to 23 s after a shortage of network has ended. The simulator repeats it:
 with links of 1.25 or 1.5 times the steady traffic, nine trials took 4 to 15 s to recover.
 
+On ample links too, an independent test (by a model) had 3 and 5 refusals later than 5 s after conversations had offered 150% for a minute.
+
 **Cause.** The links really are full for that long. The turns that were refused come back inside their sessions' next
 prompts, and their blocks must still be sent and stored. Writes to the store are over half of what workers send, and
 they stay about 25% above their steady rate for 10 s, which is all the headroom. With links of five times the traffic
@@ -46,3 +48,16 @@ A third run refused for 4 s after the fivefold burst, and one at 1.25 times miss
 | Only the first and third parts, and counting only where the worker's queue is long | 8, 4 and 10 s | 3.8 and 0.4 s |
 
 The second row came nearest. It was not kept, because in the simulator it refused 58 requests on one seed of four, where eight workers at 80% lost one, and none was refused before. The door sees nothing for the first 5 s of a mild overload, since the queue forms at the workers.
+
+**A third attempt, at the window.** These are simulated, with 24 workers, links of 1.5 times and a shortage of 8 s, on seeds 1 to 8. They are in the commit "Try forgiving minor tenants, and other rules for the window".
+
+| Change | Seconds to recover |
+|---|---|
+| None | 5, 13, 3, 2, 0, 5, 3, 3 |
+| Aim for 0.15 s of queueing, not 0.25 | 3, 6, 3, 2, 0, 4, 2, 4 |
+| A delay that fell in a drain is no distance at all | 5, 10, 2, 3, 0, 2, 5, 6 |
+| Distance falls as soon as pings are quicker | 3, 10, 3, 2, 0, 4, 3, 3 |
+| On clear links, the window neither drains nor shrinks | 5, 7, 1, 3, 0, 6, 2, 6 |
+| That, with the first and third changes | 3, 10, 2, 3, 0, 1, 3, 5 |
+
+None holds on all seeds, so none was kept. **The burst's debt is not only the network's.** With links of a hundred times the traffic, two seeds still took 6 and 4 s to recover from it, against 7 and 8.

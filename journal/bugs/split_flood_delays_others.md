@@ -5,6 +5,12 @@
 **How it shows.** One tenant sends prompts of 1 s at three times the compute of the one prefiller. Another asks for a fifth of it, and waits 4 s at the median. Beside one engine with no role it waits 1.2 s.
 It had 1 of 48 requests refused, and 19 of 60 when it asked for half.
 
-**Cause.** Not traced. A split request passes the door twice, and its second pass is probably paced and ranked as new work although its prompt has been let in.
+**A wrong guess.** That a split request's second pass through the door was paced as new work. Logs of each arrival show that the quiet tenant's requests reached the prefiller within 0.3 s, and the decoder within 0.7 s.
 
-**Test.** `tests/test_split_overload.py` is expected to fail.
+**Cause.** The scripted decoder computed every prompt that it should have copied, at 4,000 tokens a second and one at a time. The wait was in there. With copies at 100,000 tokens a second and the product unchanged, the quiet tenant waited 1.0 s at the median and 2.0 s at most, in 40 requests. Asking for half, it waited up to 2.6 s, and none of 20 was refused.
+
+**What holds.** Bridges do not ration copies. Over a link that is slower than the prefillers' compute, copies queue in the engine in order of arrival. Splitting does not pay there anyway.
+
+**What is left.** A bridge slices prompts only once it has seen hits or a second tenant. So in a flood's first seconds a request can wait for a whole prompt at the prefiller, and for another that the decoder computes alone.
+
+**Test.** `tests/test_split_overload.py` keeps its mark, and may pass or fail. With twelve runs at once on four cores, the longest wait passed its 3 s in 2 of 36. In the worse, the scripted decoder's lock let two later prompts go first.

@@ -25,6 +25,7 @@ mod ids;
 mod inline;
 mod json;
 mod lists;
+mod loops;
 mod memo;
 mod naming;
 mod needs;

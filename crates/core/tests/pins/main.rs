@@ -63,6 +63,8 @@ impl Wire {
             .with::<FromStore>("FromStore")
             .with::<ToBulk>("ToBulk")
             .with::<Ledger>("Ledger")
+            .with::<ToCell>("ToCell")
+            .with::<FromCell>("FromCell")
     }
 }
 

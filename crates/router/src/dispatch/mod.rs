@@ -1,6 +1,7 @@
 //! Gets each request's answer from the fleet.
 
 mod alarm;
+mod crossing;
 mod driver;
 mod inbox;
 mod models;

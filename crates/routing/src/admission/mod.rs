@@ -229,7 +229,8 @@ impl Ticket {
             let standing = Standing { is_heavy, answers, ..state.line.standing(now, &ask) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
-            let is_shedding = standing.is_overloaded && state.line.may_refuse(now, &ask, held);
+            let is_shedding =
+                standing.is_overloaded && state.line.may_refuse(now, &ask, held.is_some());
             (standing, Network { must_yield, is_shedding, ..state.window.network(now) })
         })
     }

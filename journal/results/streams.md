@@ -3,7 +3,7 @@
     bench/run streams [--quick] [--only steady decisions overload turnovers bystander partitions]
 
 This feeds one real router over loopback TCP. Ten feeder processes play 2,400 workers of 200,000 blocks,
-through the same uplink code as a worker, with the `fleet` history of the [index benchmark](index.md). An
+through the same uplink code as a worker, with the `fleet` history of the [index benchmark](../../docs/benchmarks/index.md). An
 eleventh plays 8 stores that hold four times as many blocks. A worker stores and evicts 5,000 blocks a second,
 and its load changes with every report. Stores take in and drop a block for each one that a worker evicts.
 
@@ -38,7 +38,7 @@ One `--quick --only steady --workers N` run each on 8 shared cores, at 5,000 upd
 
 ## Twelve routers
 
-`--only partitions` feeds twelve routers, first with [the index divided](../architecture.md#the-index-in-a-large-fleet) and then with all of it in each.
+`--only partitions` feeds twelve routers, first with [the index divided](../../docs/architecture.md#the-index-in-a-large-fleet) and then with all of it in each.
 It runs only when it is named, and sends no requests, so it leaves out the cost of asking. This is one `--quick --workers 480 --shape many-tenants` run on a busy machine.
 
 | | Divided | Whole |

@@ -2,7 +2,7 @@
 
     bench/run bridges --seconds 12 [--freeze]
 
-Three bridges of one [group](../engines.md#several-bridges) find 1,000 scripted engines by a pod selector, and join them to one router.
+Three bridges of one [group](../../docs/engines.md#several-bridges) find 1,000 scripted engines by a pod selector, and join them to one router.
 Each engine has vLLM's pages, a prefix cache, events and replay. It computes nothing, and its answer follows from the prompt, so every answer is checked.
 The API server is scripted, unless `QUILLPATH_KUBERNETES` names a folder with `etcd` and `kube-apiserver`. The tests of pods take that variable too.
 

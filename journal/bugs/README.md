@@ -1,0 +1,598 @@
+# Bugs
+
+Each page says how a bug showed, its cause, and its fix. The README's [known issues](../../README.md#known-issues) are those that are still open.
+
+## The client API and conversions
+
+- [A bare `</think>` cut an earlier answer](bare_tag_cuts_answer.md)
+- [A call that ran out after its name looked finished](call_cut_after_name_looks_whole.md)
+- [An unstreamed call that vLLM had cut or aborted arrived as a finished one](call_cut_at_engines_own_limit.md)
+- [A call that a stop sequence had cut arrived as a finished one](call_cut_by_stop_looks_whole.md)
+- [A call that one of the request's `stop_token_ids` had cut arrived as a finished one](call_cut_by_stop_token.md)
+- [Any client got Codex's exemptions](codex_rules_not_honoured.md)
+- [An unstreamed answer that continued the client's text arrived as reasoning](continued_answer_becomes_thinking.md)
+- [A continued answer's stream comes at once](continued_stream_comes_at_once.md)
+- [gpt-oss did not continue an answer, and its stream gave reasoning as text](continued_stream_gives_reasoning_as_text.md)
+- [Templates cut past answers and calls at tags that they only mentioned](cut_at_tag_in_call.md)
+- [A call that ran out at a smaller engine's window looked whole](cut_call_at_smaller_window.md)
+- [A call that ran out in a parameter arrived as a finished one](cut_call_with_whole_json.md)
+- [A cut call looked finished where vLLM gives no usable ids](cut_call_without_ids.md)
+- [A cut response without a length looked whole](cut_response_ends_at_close.md)
+- [A template that prints the date broke resends and resumes](dated_template_breaks_resume.md)
+- [A converted request was written for one kind of engine, and sent to another](dialect_of_other_engines.md)
+- [A disconnect went unnoticed behind unread bytes](disconnect_not_noticed.md)
+- [A drain broke the answers of Python's HTTP/2 client](drain_breaks_sdk_over_h2.md)
+- [A draining router cut off the end of an HTTP/2 answer](drain_cuts_h2_tail.md)
+- [A dropped text was missed if its words came again](dropped_text_comes_again.md)
+- [Without `--tokenizer`, nobody noticed what an engine's template left out](dropped_text_unseen_without_tokenizer.md)
+- [An empty `lora` got 400](empty_lora_refused.md)
+- [An empty turn from the user made the last answer a prefill](empty_user_turn_becomes_prefill.md)
+- [The bridge misjudged vLLM's end token](end_token_misjudged.md)
+- [Streams lost the engine's trailing fields](fingerprint_dropped.md)
+- [One tenant's first request held up every other beside a large file](first_request_stalls_router.md)
+- [A full engine never teaches its end token](full_engine_never_teaches_end_token.md)
+- [An unstreamed call of 0.6 MB was refused as over 16 MiB](gathered_answer_too_long.md)
+- [Unstreamed answers with tools lost text or got wrong calls](gathered_stream_garbles_answers.md)
+- [`Expect: 100-continue` got no 100 over HTTP/2](h2_expect_continue.md)
+- [HTTP/2 refusals became resets](h2_refusals_are_reset.md)
+- [A router's own pause counted as its client's stall](h2_stream_cut_after_pause.md)
+- [A client that shut down its sending half got no response](half_closed_client_gets_nothing.md)
+- [Inline reasoning leaks into an earlier answer](inline_reasoning_leaks_into_answer.md)
+- [A client with no key took all the places for refusals](keyless_client_takes_all_refusal_places.md)
+- [A burst of large requests or responses closed a link](large_bodies_cut_streams.md)
+- [llama.cpp read converted requests in its own way](llama_drops_forced_tool.md)
+- [llama.cpp ignored a forced call if its template had no calls](llama_ignores_required_call.md)
+- [llama.cpp refused or misread four kinds of converted request](llama_misreads_converted_requests.md)
+- [On llama.cpp a stop sequence looked like the end of a turn](llama_stop_sequence_is_end_turn.md)
+- [Switching thinking got a 400 from vLLM with Mistral's own tokeniser](mistral_refuses_switches.md)
+- [An answer whose model broke down looked complete](nan_stop_looks_complete.md)
+- [The effort `none` left thinking on](no_effort_turns_thinking_on.md)
+- [Streamed thinking had no `signature_delta`](no_signature_delta.md)
+- [Odd chunks hid reasoning, ended an unfinished choice or broke a stream](odd_engine_chunks.md)
+- [An older Codex was refused](older_codex_is_refused.md)
+- [The router refused its own output, and text after a result](own_output_is_refused.md)
+- [SmolVLM's and Idefics' templates refused converted requests](parts_only_template_refuses.md)
+- [Past calls reached the engine rounded or emptied](past_calls_are_changed.md)
+- [A prefill was cut inside the template's end marker](prefill_found_in_end_marker.md)
+- [Two kinds of session with `</think>` were refused on every turn](quoted_think_tag_ends_session.md)
+- [A refused body was quoted to the next request](refused_body_reaches_next_request.md)
+- [A prompt that was answered once aborted the router the second time](remembered_prompt_kills_router.md)
+- [Results that came back in another order answered the wrong calls](results_out_of_order_swap_calls.md)
+- [A false event id had a whole prompt tokenised on an I/O thread](resume_reads_prompt_on_io_thread.md)
+- [SGLang answered the start of a long prompt, with status 200](sglang_cuts_prompt.md)
+- [On SGLang, an unstreamed call that a stop had cut arrived as a finished one](sglang_hides_stop_in_call.md)
+- [Small frames for reset streams ended an HTTP/2 connection](small_late_frames_end_connection.md)
+- [A small router refused legal bodies](small_router_refuses_legal_body.md)
+- [White space after a moved call can be lost](space_after_moved_call.md)
+- [White space made a call that the model never made](space_in_call_arguments.md)
+- [The turn after a stop sequence missed on llama.cpp](stop_cut_makes_next_turn_miss.md)
+- [Streamed Messages passed on arguments that were no JSON object](streamed_arguments_pass_raw.md)
+- [One chat overflowed a router's stack, and others held its threads](template_overflows_stack.md)
+- [Templates still dropped text of answers that had tags of reasoning](text_around_inline_reasoning_is_dropped.md)
+- [An answer that quoted `</think>` lost its start in the next prompt](text_before_think_tag_is_dropped.md)
+- [With thinking turned off, a model that always thinks gave its reasoning as the answer](thinking_off_leaks_reasoning.md)
+- [Switching thinking on cut an earlier answer](thinking_switched_on_cuts_answer.md)
+- [The tokeniser kept its largest working memory for good](tokeniser_keeps_scratch.md)
+- [Two tools became one](tool_names_collide.md)
+- [Tools or their descriptions were left out of the prompt, with status 200](tools_never_reach_model.md)
+- [A whole call that a stop sequence followed was reported as having run out](whole_call_before_stop_looks_cut.md)
+
+## Keeping tenants apart on engines
+
+- [An engine that ignores salts passed the trial](busy_engine_passes_salt_trial.md)
+- [An engine outlives every record of its one tenant](engine_outlives_every_record.md)
+- [After a full restart, an engine served a former holder's and a purged tenant's blocks](full_restart_leaks_engine_cache.md)
+- [A cache behind an engine leaked until a later trial](late_cache_passes_salt_trial.md)
+- [A name's next holder hit the last one's prompts after a late leak](late_leak_forgets_holder.md)
+- [A connector's events told one tenant of another's prompt](offload_events_cross_tenants.md)
+- [A new bridge beside an old plug-in barred every tenant](old_plugin_bars_tenants.md)
+- [A retrial forgot that a cache held several tenants' prompts](pause_forgets_mixed_cache.md)
+- [On an engine that ignores salts, a purge locked its tenant out and was not true](purge_on_one_tenant_engine.md)
+- [Requests got 503 during a retrial](retrial_refuses_requests.md)
+- [A full engine that fell silent for 2 s gave every tenant 403](retrial_undoes_pass.md)
+- [A salted request fitted no engine, or was refused during a restart](salted_chat_fits_no_engine.md)
+- [One error decided what lies behind an engine](server_info_error_passes_store.md)
+- [A pod with one tenant waits for the API server under its next bridge](takeover_needs_api_server.md)
+- [A bridge's test failed one time in ten under load](trial_of_passing_by_chance.md)
+- [Another router's welcome ended the link to a paused one](trial_reaches_other_router.md)
+- [A picture's id reached the engine](uuid_survives_odd_key.md)
+- [Two versions shared a cache that ignores salts](versions_share_saltless_cache.md)
+
+## Tenants' keys and identity
+
+Most of these came from inferring who holds a name, which [declared identity](../identity.md) has superseded.
+
+- [A revoked key worked while the file kept changing, and after a pause](busy_file_keeps_revoked_key.md)
+- [A deleted tenant's cache stayed on disk](deleted_tenant_keeps_cache.md)
+- [Early request spares revoked key](early_request_spares_revoked_key.md)
+- [Empty first store empties caches](empty_first_store_empties_caches.md)
+- [Empty store hides every stored cache](empty_store_hides_every_stored_cache.md)
+- [A store with another cluster's disk turned every cache cold](foreign_disk_empties_caches.md)
+- [The seeded histories fail beyond their usual seeds](further_seeds_find_leaks.md)
+- [A hand-over to a revoked key that reads just like a rotation gives it the cache](hand_over_looks_like_rotation.md)
+- [Idle old router empties caches](idle_old_router_empties_caches.md)
+- [Ordinary edits of keys stopped the cluster](key_history_stops_cluster.md)
+- [Key put back at new router loses cache](key_put_back_at_new_router_loses_cache.md)
+- [A later tenant named `default` got the cache of clients without keys](keyless_cache_goes_to_listed_default.md)
+- [A router that is killed while it disagrees costs the tenant its cache at a later rotation](killed_router_bars_later_keys.md)
+- [A lagging file erased a tenant whose old key had been put back](lagging_file_erases_retried_rotation.md)
+- [Files that lag by two steps or more swell the ledger](lagging_files_swell_ledger.md)
+- [Lagging router restores revoked key](lagging_router_restores_revoked_key.md)
+- [A router that lags and then skips a rotation's overlap costs the tenant its cache](lagging_router_skips_overlap.md)
+- [An edit of a large tenants file stalled every tenant, and revoked keys late](large_edit_stalls_requests.md)
+- [A router with a large tenants file stalled just after it was ready](large_file_is_read_twice.md)
+- [A node read its whole ledger again a second after its start](large_ledger_is_read_twice.md)
+- [A ledger over 32 MiB kept every node from linking](large_ledger_stops_cluster.md)
+- [The only tenant was deleted, and its key still worked](last_tenant_keeps_its_key.md)
+- [A lagging file gave a revoked key the last holder's cache](late_addition_restores_revoked_key.md)
+- [A late reading of a key's addition undid its revocation](late_reading_restores_revoked_key.md)
+- [A late store's older cache hid a warm one](late_store_hides_warm_cache.md)
+- [A late store keeps a replaced holder's blocks for an hour if a key was added before the hand-over](late_store_keeps_replaced_holder.md)
+- [A rotation lost the cache of a store that was late after a full restart](late_store_misses_rotation.md)
+- [A rotation that begins during a full restart loses a late store's cache](late_store_misses_rotation_begun_while_down.md)
+- [The ledger grew with every name that had ever been listed](ledger_grows_for_ever.md)
+- [A key got 401 while a large edit moved it to another name](moved_key_gets_401.md)
+- [Another cluster's store erases a tenant that was deleted from that cluster's file](moved_tenant_erased_by_old_disk.md)
+- [A name's next holder got the last one's cache](name_handed_over_between_reads.md)
+- [A new holder gets the last one's cache if that one's key is listed again](new_holder_falls_back_to_old_cache.md)
+- [A new router took an upgraded tenant's cache out of reach](new_router_voids_upgraded_caches.md)
+- [A router's old readings took a new holder from its key](old_readings_are_replayed_into_new_holder.md)
+- [An earlier release's store that linked first gave a new holder the last one's cache](old_store_first_gives_cache_to_new_holder.md)
+- [An earlier release's store that joined after a hand-over gave the new holder the last one's cache](old_store_gives_cache_to_new_holder.md)
+- [A retried rotation loses the cache if no router read both attempts](put_back_at_newer_router.md)
+- [Quick edits of one tenant's keys lost its cache, and overloaded routers](quick_edits_lose_cache.md)
+- [A holder that began beside a stale file was never erased](replaced_holder_is_never_erased.md)
+- [A replaced holder's blocks wait an hour beside a killed router](replaced_holder_waits_an_hour.md)
+- [A router's restart erased the tenants that another router's file did not have yet](restart_beside_lagging_router_erases_tenant.md)
+- [Restart spares revoked key](restart_spares_revoked_key.md)
+- [A hand-over that a restored router reads first is erased only after an hour](restored_router_delays_erasure.md)
+- [A router that missed a whole rotation loses the cache if it is the first to read the next key](restored_router_erases_rotated_tenant.md)
+- [A router that came back erased a live tenant's cache, or revived an ended one](returning_router_erases_rotated_tenant.md)
+- [A revocation counts for nothing at a router that missed the key's addition](revocation_read_by_restarted_router_is_ignored.md)
+- [A key that was revoked unseen got the cache when the name was handed to it](revoked_key_inherits_cache.md)
+- [Rolled back rotation loses cache](rolled_back_rotation_loses_cache.md)
+- [A rotation goes cold if a router finds its last step at its start](rotation_finished_at_start_goes_cold.md)
+- [Two rotations lose the cache beside a file that is two steps late and then skips](second_rotation_with_lagging_file_loses_cache.md)
+- [An earlier holder's blocks stayed while its name had no keys](shut_out_name_keeps_earlier_holder.md)
+- [Sign-ups cost other tenants their caches in an earlier release's late store](signups_cost_old_caches.md)
+- [Slow link revives last holder](slow_link_revives_last_holder.md)
+- [A stale file excused a hand-over to a revoked key](stale_file_restores_revoked_key.md)
+- [Stale new router erases rotated tenant](stale_new_router_erases_rotated_tenant.md)
+- [A router that missed a rotation before the upgrade costs the tenant its cache](stale_old_folder_loses_cache_at_upgrade.md)
+- [A reading from before a pause or a restart spoils a rotation](stale_reading_breaks_rotation.md)
+- [A router that stood still just after reading a request refused it late](stall_between_read_and_stamp.md)
+- [Quick edits that put keys back lose a tenant's cache](toggled_keys_lose_cache.md)
+- [A request bounced between two full holders, beside an idle worker](two_holders_hand_back.md)
+- [A hand-over while the router is replaced gives the new holder an earlier release's cache](unseen_hand_over_gets_old_stores_cache.md)
+- [Folders of 505a473 were taken for damaged](upgrade_drops_ledger.md)
+- [A tenant that was shut out when 4998ff3 stopped loses its cache in the upgrade](upgrade_drops_tenant_that_was_shut_out.md)
+- [A request that waited at a router reached a cache that had changed hands, or been purged](waking_router_serves_replaced_holder.md)
+
+## Purges and removals
+
+Removing an entry no longer erases anything, so [declared identity](../identity.md) has superseded many of these fixes.
+
+- [A removal of over 1,024 names at once misses a late store](clean_up_misses_late_store.md)
+- [A large clean-up missed an earlier release's store that joined later](clean_up_spares_old_store.md)
+- [One flipped bit in a segment's last head fails every purge for ten minutes](corrupt_last_head_blocks_purges.md)
+- [One deleted segment kept a purge from all later ones](deleted_segment_stops_purges.md)
+- [A fast clock undid a later purge or removal](fast_clock_undoes_purge.md)
+- [`up` with fewer stores left a folder that a confirmed purge missed](fewer_stores_escape_purge.md)
+- [Going back a release gave a removed tenant's cache to the next holder](going_back_forgets_removal.md)
+- [A late edit, or another cluster's store, emptied a live tenant's cache](lagging_router_removes_again.md)
+- [A store that was late after a full restart never heard of a removal](late_store_misses_removal.md)
+- [An old purge cut streams when a store joined late](late_store_repeats_old_purge.md)
+- [A tenant that is deleted as every router loses its folder is not erased](new_router_misses_removal.md)
+- [A store that missed a purge kept the blocks after a change of the secret](new_secret_forgets_purge.md)
+- [A new cluster secret made a router forget its tenants](new_secret_forgets_removal.md)
+- [A purge succeeded at a router that no node could reach](purge_at_cut_off_router.md)
+- [`purge KEY` erased nothing, and wrote the key to three files](purge_by_key_erases_nothing.md)
+- [A purge failed because a router stopped meanwhile](purge_fails_beside_draining_router.md)
+- [A purge leaves blocks that were converted from 674b11b](purge_leaves_copies.md)
+- [A purge was confirmed while the engines' files were away](purge_misses_folder_that_is_away.md)
+- [A purge misses a secret that no running node remembers](purge_misses_forgotten_secret.md)
+- [A purge of an empty name, or of a key with its line's end, succeeded and erased nothing](purge_of_a_slip_succeeds.md)
+- [A store confirmed chunks while it read its folder again, and forgot them](purge_reopening_drops_moved_blocks.md)
+- [A purge put an error after the end of an engine's stream](purge_sends_error_after_done.md)
+- [A purge succeeded without a store that was handing its blocks over](purge_skips_leaving_store.md)
+- [A purge was confirmed with records not zeroed](purge_unlinks_without_zeros.md)
+- [An absence of a second deleted a tenant's cache](purges_hurry_removal.md)
+- [A removal missed a late store if one of the tenant's keys had been revoked first](removal_after_revocation_misses_late_store.md)
+- [Deleting a name missed a cache that a late router had begun after a hand-over](removal_misses_late_routers_holder.md)
+- [Converted blocks stayed on disk when all their heirs had been removed](removed_heirs_stay_on_disk.md)
+- [Removing a name that never had a block erases the converted cache](removed_stranger_erases_converted_blocks.md)
+- [A removed tenant's resume once got 400, not 401](removed_tenants_resume.md)
+- [Deleting many tenants that had never sent a request stalled the cluster](removing_idle_tenants_stalls_cluster.md)
+- [`up --advertise` left its stores' folders behind, and a purge missed them](renamed_up_undoes_purge.md)
+- [Resuming a stream after a purge got a 400](resume_after_purge.md)
+
+## Stores and block secrets
+
+- [A new segment took the number of an absent one](absent_segments_number_is_taken.md)
+- [Blocks that an adapter had touched were stored as the base model's](adapter_taints_stored_blocks.md)
+- [Other users could read the blocks](block_files_readable_by_all.md)
+- [A bridge with another block secret was named nowhere](bridge_with_other_secret_is_not_named.md)
+- [Cleaning starved the queue, so a clean stop lost writes](cleaning_starves_queue.md)
+- [One failed read during a conversion deleted the database](conversion_read_error_deletes_database.md)
+- [A store passed its size in three ways](copies_pass_disk_allowance.md)
+- [A store kept its credit for records that had been overwritten](credit_on_a_damaged_store.md)
+- [Four ways in which a store stopped taking blocks](engine_blocks_fill_disk_for_good.md)
+- [A failed sync was retried, and then counted as done](failed_sync_counts_as_done.md)
+- [A store claimed blocks whose files were missing](fileless_blocks_are_claimed.md)
+- [A slowly filling disk drained the store](filling_disk_drains_store.md)
+- [A store that no worker could reach counted as healthy](foreign_certificate_store_joins.md)
+- [Going back to 4998ff3 lost converted blocks](going_back_drops_used_blocks.md)
+- [A handover gave up early, was killed early, or was confirmed early](handover_gives_up_silently.md)
+- [A prompt that came just as a store exited missed some chunks](hit_lost_as_store_exits.md)
+- [A hung disk took every thread for engines' links](hung_disk_takes_bulk_threads.md)
+- [A kill in the middle of a move, and then a power cut](kill_in_a_move_then_power_cut.md)
+- [A lone worker with another block secret wrote over stored blocks](lone_wrong_secret_replaces_records.md)
+- [A store that had started 257 times never wrote again](many_starts_wedge_store.md)
+- [A file that was away for three seconds cost every block](missing_heads_deletes_records.md)
+- [A worker that was under 3 s old went on using a store that had stopped](new_worker_keeps_stopped_store.md)
+- [Writes during a restore took the ids of the runs that were missing](new_writes_take_returning_ids.md)
+- [Two passing read errors deleted healthy blocks](passing_errors_delete_blocks.md)
+- [A store evicted its own blocks while it held provisional ones](provisional_not_evicted_first.md)
+- [Blocks were evicted for a file that was then refused](refused_engine_blocks_drain_store.md)
+- [A replaced store's blocks were evicted first, although they were in use](removed_stores_used_blocks_go_first.md)
+- [An older duplicate deleted a newer run and all that hung from it](repaired_segment_deletes_newer.md)
+- [A replacement of just the same size can lose a chunk of engines' blocks](replaced_store_leaves_engine_blocks.md)
+- [A restarted router with a divided index misses a store's blocks](restarted_router_misses_store.md)
+- [A router's restart let an outvoted worker at the stores](router_restart_lets_wrong_secret_in.md)
+- [New saves hid that a folder was away](saves_hide_folder_that_is_away.md)
+- [One tenant's short writes took another's share of a store](short_prompts_take_a_share.md)
+- [A restarted store kept more engines' files than its size](small_stores_keep_too_many_files.md)
+- [A smaller default size dropped a tenth of the blocks](smaller_default_drops_blocks.md)
+- [A store did not say that its blocks were left](store_removal_drops_newest.md)
+- [Replacing a store as documented lost a tenth of the blocks](store_replaced_at_ready.md)
+- [A store that workers could dial, and not reach, counted as healthy](store_that_only_shakes_hands.md)
+- [Two workers with one name and address replaced each other without end](twins_replace_each_other.md)
+- [A briefly unreadable folder ended the store, and a linked one stopped `up`](unreadable_folder_exits.md)
+- [With the size in a variable, `up`'s extra store evicted what it held](variable_shrinks_extra_store.md)
+- [Engines of different layouts or secrets deleted each other's blocks](wrong_secret_bridge_replaces_blocks.md)
+- [A worker with another block secret wrote over good records](wrong_secret_ruins_store.md)
+
+## Restores into a running store
+
+[The offline restore](../store-restore.md) has superseded most of these fixes.
+
+- [A store guessed by timers whether missing heads would come](abandoned_restore_is_erased.md)
+- [A backup's `loose-files` is believed after `cp`, and a start erases restored files](backups_loose_list_erases_files.md)
+- [After a purge in the middle of a restore, the finished restore holds up purges](finished_restore_blocks_purges.md)
+- [A store deleted a segment that was still being copied](half_copied_segment_is_deleted.md)
+- [A long, steady restore lost the engines' files that came first](long_restore_loses_files.md)
+- [An old purge erased other tenants' records during a restore](old_purge_zeroes_half_restored.md)
+- [An old purge zeroed other tenants' blocks in a half-restored segment](old_purge_zeroes_neighbours_in_restore.md)
+- [A purge zeroed other tenants' blocks while heads were being restored](purge_beside_heads_only_restore.md)
+- [Another tenant's purge erased engines' files that were being restored](purge_erases_restored_files.md)
+- [A confirmed purge left half a head on disk](purge_misses_half_a_head.md)
+- [A purge missed records that had been copied back under a running store](purge_misses_records_restored_in_place.md)
+- [A start in the middle of a restore erased engines' files](restart_erases_restored_files.md)
+- [A restore under a running store left the backup's ledger for good](restore_leaves_stale_ledger.md)
+- [New blocks during a restore push out a full store's newest files](restore_under_traffic_drops_newest.md)
+- [A purge was confirmed while purged records that had been put back stayed on disk](restored_records_outlive_purge.md)
+- [A purge zeroed other tenants' records if a restore stalled for 20 s](stalled_restore_is_zeroed.md)
+- [Every start deleted the operator's backup](upgrade_deletes_backup.md)
+
+## Models' names, adapters, versions and windows
+
+- [`--model ADAPTER` beside SGLang gave the base model's answers](adapter_as_model_on_sglang.md)
+- [A field that chose the adapter or the input was dropped](adapter_field_dropped.md)
+- [The base model answered for an adapter](adapter_lost_with_bridge.md)
+- [SGLang's base model answered for an adapter that was yet to be loaded](adapter_not_yet_loaded_on_sglang.md)
+- [A canary got its share of an adapter's sessions, and of long prompts, a 503](canary_refuses_adapter.md)
+- [One router's lost link gave a shared name to another model](cut_off_router_gives_name_away.md)
+- [A dead engine's bridge held its name for good](dead_model_keeps_its_name.md)
+- [Requests waited for a version whose last engine had died](dead_version_keeps_requests.md)
+- [A restarted router gave a distant version's sessions away](distant_version_loses_sessions.md)
+- [A model that had left made requests without `model` fail](gone_model_stays.md)
+- [An SGLang that hid its settings could not be renamed](hidden_server_info_makes_model_an_adapter.md)
+- [A chat with images got a small engine's 400](image_meets_small_window.md)
+- [A correct `up --join` took the cluster down, and a failed `up` redefined the model](joining_up_brings_old_definition.md)
+- [A reset link gave a version's sessions the other weights](link_reset_changes_weights.md)
+- [A router with no folder and no `--join` took a misconfigured worker's definition](lone_router_takes_wrong_worker.md)
+- [A long prompt went to an engine that was known to be too small](long_prompt_ignores_unknown_window.md)
+- [When one version went, another's sessions changed their weights](lost_version_moves_other_sessions.md)
+- [An answer was cut short on a small engine while a large one idled](no_room_for_answer.md)
+- [An earlier release's trial folder redefined the cluster that it joined](old_trial_folder_redefines_cluster.md)
+- [llama.cpp's other models became aliases of its first](other_models_taken_for_aliases.md)
+- [A later worker took an engine's other name](own_name_takes_served_name.md)
+- [`redefine` cut accepted streams](redefine_cuts_streams.md)
+- [After `redefine`, a reset link cut an accepted stream](redefine_then_link_reset_cuts_stream.md)
+- [A restarting router answered with another model](restart_answers_with_other_model.md)
+- [A restarted router kept a share or a window that no engine had any more](restart_keeps_former_share.md)
+- [A restart moved sessions, barred tenants and shrank the window](restart_sees_part_of_engines.md)
+- [A restarted router withdrew an adapter that an engine still had](restart_withdraws_living_adapter.md)
+- [A restarted router forgot a model whose workers were down](restarted_router_forgets_model.md)
+- [Routers with different tokenisers gave different answers](routers_with_other_tokenisers.md)
+- [A served name stuck to a model that had gone](served_name_sticks_to_gone_model.md)
+- [Short chats were refused while smaller engines idled](short_chats_pile_on_largest.md)
+- [Requests were refused just as their version fell silent](silent_version_refuses_requests_under_way.md)
+- [A version's silent bridge got its sessions a 503](silent_version_refuses_sessions.md)
+- [A clock that was seconds off decided between two definitions](slightly_fast_clock_redefines_model.md)
+- [A wrong clock decided between two definitions](slow_clock_redefines_model.md)
+- [One slow step gave a version's sessions the other weights](slow_step_changes_weights.md)
+- [Each stall of a router refused a dead version's sessions for 7 s](stalls_keep_dead_version_awaited.md)
+- [A starting router refused every model but the first to link](starting_router_refuses_second_model.md)
+- [A version that had been stopped moved the sessions of the next](stopped_version_reshuffles_sessions.md)
+- [A share that is unset stays while its version has no bridge](unset_share_stays.md)
+- [An engine that does not tell its window never became ready](untold_window_never_ready.md)
+- [Ending one canary moved the sessions of another](withdrawn_version_moves_other_sessions.md)
+- [A router that woke sent chats to small windows](woken_router_cuts_chats_to_small_window.md)
+- [A router that woke from a pause gave requests other weights](woken_router_sees_part_of_engines.md)
+
+## Engines' events, credit and blocks
+
+- [An engine that stopped during a long prompt kept its credit](credit_during_long_prompt.md)
+- [The middle of a hybrid model's chain stays credited after its state is evicted](credit_in_a_hybrid_chain.md)
+- [Credit outlasts five seconds where nothing tells of an eviction](credit_without_events.md)
+- [The bridge misread valid streams and errors](crlf_events.md)
+- [The benchmark's engine recognised our own slices](engine_spots_slices.md)
+- [73 bytes on the events port aborted a bridge](events_port_crashes_bridge.md)
+- [A rank on another host gets no credit](far_ranks_get_no_credit.md)
+- [The plug-in made vLLM's forced reset fail](held_blocks_fail_reset.md)
+- [One batch of events over 32 MiB ended credit](large_batch_ends_credit.md)
+- [A lull ended all credit of an engine without events](lull_drops_all_credit.md)
+- [An engine that returned with more ranks gave tenants 403](new_ranks_unnoticed.md)
+- [An adapter's blocks passed their check on an engine whose adapter differed](newer_adapter_lent.md)
+- [The first prompt after a takeover without replay now and then got no credit](no_credit_after_blind_takeover.md)
+- [Evicted blocks stayed credited, in two ways](offload_event_picks_wrong_group.md)
+- [A bridge that started early missed some of SGLang's ranks for good](partial_loads_fix_wrong_ranks.md)
+- [The plug-in accepted set-ups that it cannot vouch for](priority_seals_uncomputed.md)
+- [The blocks after one that came back stayed without credit](returning_block_leaves_rest_uncredited.md)
+- [Hits on another request's load count as wrong predictions](shared_loads_are_unforeseen.md)
+- [Pages of one token swelled a bridge](token_pages_swell_bridge.md)
+- [A prompt that the engine had truncated was credited whole](truncated_prompt_is_credited.md)
+
+## Waits and stalls on engines
+
+The fixes that guessed who waits in an engine were superseded by [the limit of seats](../engine-seats.md).
+
+- [An unstreamed answer that began just before a pause of all nodes gets 503](answer_begun_just_before_pause.md)
+- [An unstreamed answer that is seated just in time is refused while it runs](answer_seated_late_is_refused.md)
+- [An answer is taken for the request that it passed](answer_taken_for_the_request_it_passed.md)
+- [A bridge's short pause dropped an unstreamed answer](bridge_pause_drops_begun_answer.md)
+- [A running answer is refused when its bridge wakes after its router](bridge_wakes_after_router.md)
+- [Brief 503s end request at once](brief_503s_end_request_at_once.md)
+- [A brief freeze of every engine refuses requests at once](brief_freeze_refuses_at_once.md)
+- [A hang beside another answer held an unstreamed request for 90 s](busy_engine_hang_holds_unstreamed.md)
+- [Requests behind a slow one followed it, and were refused](bystanders_follow_slow_request.md)
+- [Cached prompt taken for hang](cached_prompt_taken_for_hang.md)
+- [Before Linux 6.15, a cut of 7 s ended engines' streams](cut_ends_engine_streams.md)
+- [A dead engine's work was listed as in flight after 7 s](dead_engine_in_flight.md)
+- [Early repeats of the trial of salts slowed a busy engine](decode_pileup.md)
+- [An answer that was being decoded was cancelled as waiting](decoding_answer_taken_for_waiting.md)
+- [A cut of 7 s that follows a short delay ended engines' streams](delay_before_cut_ends_streams.md)
+- [A draining bridge lost the end of its last answer](draining_bridge_drops_last_answer.md)
+- [Two ranks of one engine took both of a request's tries](draining_ranks_take_both_tries.md)
+- [Ended choice hides running](ended_choice_hides_running.md)
+- [Unstreamed answers got 503 when their engine woke last from a common pause](engine_wakes_after_bridge.md)
+- [Four engines' 503s ended a request beside an idle one](four_503s_beside_free_engine.md)
+- [A restart cleared the mark of a cache that was still mixed](held_request_reaches_next_process.md)
+- [Requests waited in a hung or full engine past ten seconds](hung_scheduler_holds_requests.md)
+- [A hung SGLang rank stayed ready and credited](hung_sglang_rank.md)
+- [Hung spare displaces live attempt](hung_spare_displaces_live_attempt.md)
+- [A request that kills bridges reaches more than two engines](killer_of_bridges.md)
+- [A request held back from the last sound engine until that was full](last_call_finds_engine_full.md)
+- [Streams that still take the last seat](last_seat_gaps.md)
+- [An unstreamed request still passed ten seconds in an overload](late_request_hides_behind_long_prompt.md)
+- [Late to queue taken for seated](late_to_queue_taken_for_seated.md)
+- [Three leads on live vLLM](leads_on_live_vllm.md)
+- [Four leads on waits](leads_on_waits.md)
+- [Three small faults with engines](llama_kept_awake.md)
+- [A router's long pause cut engines' streams](long_pause_cuts_engine_streams.md)
+- [A body with many fields froze a bridge](many_fields_stall_bridge.md)
+- [New requests get 503 while a router is awake and its bridges are not](new_request_before_bridges_wake.md)
+- [One legal request closed the link to every bridge](one_request_cuts_all_streams.md)
+- [Engines without gauges or events lost long unstreamed answers](one_seat_engine_loses_long_answers.md)
+- [Other requests' events extended a waiting stream's deadline](others_events_extend_deadline.md)
+- [Others wait cancels answer](others_wait_cancels_answer.md)
+- [After a hang had passed, a sound engine lost every long unstreamed answer](past_hang_cuts_unstreamed_answers.md)
+- [A short pause ended an engine's stream](paused_reader_loses_engine_stream.md)
+- [A preempted stream got a running answer refused](preempted_stream_cuts_running_answer.md)
+- [An idle fleet refused long prompts and videos](probes_look_like_a_queue.md)
+- [A small prompt stayed on a starved host until it was refused](prompt_stays_on_starved_engine.md)
+- [A long prompt that ends unseen holds others until they are refused](quick_prompt_holds_others.md)
+- [Two kinds of refusal in the fault check through bridges](refusals_through_bridges.md)
+- [A retry was taken to have a seat because of its cancelled twin's blocks](retry_takes_twins_witness.md)
+- [A running answer is refused after a long wait](running_answer_refused_after_long_wait.md)
+- [A slow request's second ask holds up the next request](second_ask_blocks_next_request.md)
+- [A second, short stall of a router hid a long one](second_stall_hides_first.md)
+- [The seeded mix of stalls now and then refuses a plain request](seeded_stalls_refuse_a_plain_request.md)
+- [A split SGLang's pair is cut](sglang_pair_is_cut.md)
+- [Slow grammars held up others at an idle engine](slow_grammar_blocks_others.md)
+- [Slow request stalls many engines](slow_request_stalls_many_engines.md)
+- [One slow step cut every stream of a fleet](slow_step_cuts_streams.md)
+- [A step that ended before the last call kept a request on a slow engine](slow_step_skips_last_call.md)
+- [A salt trial's long prompt gets requests refused at a very slow engine](slow_steps_refuse_lone_engine.md)
+- [A small prompt at starved engines gets its first token after 10.5 s](starved_engine_earns_own_time.md)
+- [A bridge's proof could be 4 s old, where the sum allowed 2 s](step_and_replay_add_up.md)
+- [A small stream stayed in an engine with slow steps until it was refused](steps_of_two_seconds_keep_requests.md)
+- [A stream of several answers hid the request that waited behind it](stream_of_several_hides_waiter.md)
+- [A short prompt was refused behind a moved one, beside an idle worker](stuck_behind_displaced_prompt.md)
+- [Two unstreamed hide a hang](two_unstreamed_hide_a_hang.md)
+- [One unstreamed answer held back itself and its whole router](unstreamed_answer_blocks_router.md)
+- [An unstreamed request waits minutes inside an engine](unstreamed_request_waits_unseen.md)
+- [An unstreamed request waits behind a slow first step](waits_behind_slow_first_step.md)
+- [Who waits in an engine](who_waits_in_an_engine.md)
+- [A converted request was kept from engines that could serve it](wording_pins_request_to_dead_kind.md)
+
+## Pauses, slow workers and failover
+
+The fixes that guessed when to leave a slow worker were superseded by [racing a second attempt](../hedging.md).
+
+- [An accepted stream could end in an error while new work was accepted](accepted_stream_behind_new_work.md)
+- [Requests that were sent after a router's pause were refused after 4.3 s](aged_after_long_pause.md)
+- [A batch job that had begun was refused beside an idle worker](begun_job_stays_behind_long_prompt.md)
+- [Following a peer's compute counted as waiting](copy_from_computing_peer_counts_as_wait.md)
+- [A crowd on one long prompt froze one worker after another](crowd_freezes_worker.md)
+- [A router that was cut off while it shed load went on saying 429](cut_off_router_says_busy.md)
+- [A long order's own way to a distant worker counted as silence](distant_order_taken_for_silence.md)
+- [A job that seemed sure to be late moved to workers that stall more](doomed_job_moves_to_worse_worker.md)
+- [A router that gets no CPU refuses late](frozen_router_refuses_late.md)
+- [Streams ended in an error after a cut had healed](healed_cut_still_ends_streams.md)
+- [A prompt stayed on a starved worker because the idle one's link had jitter](jitter_keeps_job.md)
+- [A job stayed on a worker that stuttered until it was refused](job_stays_on_stuttering_worker.md)
+- [A long prompt toured an idle fleet of equally slow workers, and was refused](long_prompt_tours_slow_workers.md)
+- [After a vain move, a prompt that would be late shunned a sound worker](lost_bet_shuns_sound_worker.md)
+- [A move from a stalling worker cut a stream that would have finished there](move_between_stalling_workers_cuts_stream.md)
+- [A long prompt is refused when all workers have trouble in turn](move_is_a_guess.md)
+- [A moved stream was cut because a larger one had come first](moved_stream_behind_larger_one.md)
+- [A stream is cut if its worker dies and all others are past their memory](moved_stream_finds_no_memory.md)
+- [Moved streams were cut by a worker that had their whole prompt pinned](moved_streams_refused_their_pinned_prompt.md)
+- [A job that would be just late stays on its second slow worker](nearly_late_prompt_stays_on_slow_worker.md)
+- [A request stayed behind a slow link until its deadline](order_stays_behind_slow_link.md)
+- [A router's pause put a deadline off twice](pause_counted_twice.md)
+- [A woken router cancelled a request that had been served all the while](pause_counts_own_time_as_waiting.md)
+- [After a pause, unstreamed requests waited in a full engine for as long as its answers lasted](pause_hides_waiting_requests.md)
+- [A queued prompt was refused although another worker had come free](queued_prompt_ignores_free_worker.md)
+- [A stream that nearly filled its worker could not be resumed](resume_needs_two_jobs.md)
+- [A prompt stayed on its second slow worker, and its long answer was refused](second_slow_worker_keeps_answer.md)
+- [A pause of one worker cut streams that would have finished had there been no other](silent_move_cuts_streams.md)
+- [A long unstreamed answer was refused on a worker that was a little slow](slightly_slow_worker_keeps_long_answer.md)
+- [Below one token in 9.3 s, no answer of two tokens could be had](slow_decode_cuts_stream.md)
+- [A slow peer was waited for until the deadline](slow_peer_holds_request.md)
+- [A slow peer costs 3 s at each branch of a shared prefix](slow_peer_is_paid_at_each_branch.md)
+- [Slow links between routers made a prompt of 3 s take 9.3 s](slow_peers_stall_request.md)
+- [A long prompt that would just make it is refused after a move to a slower worker](slow_prompt_leaves_for_slower_worker.md)
+- [Slow prompt swaps places](slow_prompt_swaps_places.md)
+- [A job never left a worker whose pauses were over 2 s apart](spaced_pauses.md)
+- [A router that woke within the ten seconds refused after them](spared_small_prompt_is_late.md)
+- [A distant router that kept stalling held limited requests for over 10 s](stalling_far_router_passes_ten_seconds.md)
+- [A router that stalled now and then never left a frozen worker](stalls_hide_frozen_worker.md)
+- [A job that was copying stayed on a starved worker](starved_copy_never_moves.md)
+- [An unstreamed request with stop strings died with its llama.cpp](stop_sequence_loses_failover.md)
+- [A stream ended in an error after three starved workers](stream_cut_by_three_starved_workers.md)
+
+## Overload and fairness
+
+[The new admission](../admission.md) has superseded the earlier of these fixes.
+
+- [A backlog of batch work got an interactive burst shed](batch_backlog_sheds_interactive_burst.md)
+- [A batch job was refused behind one session's turns, beside an idle worker](batch_job_starves_behind_turns.md)
+- [A claim on memory got a prompt refused that fitted](claim_gets_fitting_prompt_refused.md)
+- [A quiet tenant is now and then refused beside several floods](cold_prompt_beside_several_floods.md)
+- [Many tenants' first requests got everybody refused](first_requests_swamp_workers.md)
+- [A flood counts against its tenant for 45 s](flood_is_remembered.md)
+- [Floods took a quiet tenant's share of the caches](floods_take_shares.md)
+- [The hold for the last seat gets a stream refused](hold_refuses_with_room.md)
+- [A long hot prompt never spread](hot_prompt_stays_on_one_worker.md)
+- [A tenant's only request is refused as a flood of long prompts begins](lone_request_refused_beside_long_flood.md)
+- [The first long answers that fill a vLLM leave no seat for a quiet tenant](long_answers_refuse_quiet.md)
+- [A long prompt can starve for memory even at one router](long_prompt_starved_at_one_router.md)
+- [Newer small requests kept passing one that waited for memory](long_prompt_starved_of_memory.md)
+- [Requests with several answers took the seats that were kept for quiet tenants](many_answers_take_reserve.md)
+- [The first refusals of a mild overload take up to 3 s](mild_overload_refuses_slowly.md)
+- [One shared block gave a batch job the top class for good](moved_stream_promotes_batch_job.md)
+- [One moved stream shut its router's door for 10 s](moved_stream_shuts_door.md)
+- [One router's trouble made sound routers refuse, or kept them from shedding](one_routers_blame_spreads.md)
+- [One tenant's open streams keep another's flood from being shed](open_streams_shield_a_flood.md)
+- [An overload moved jobs that were half computed](overload_moves_half_computed_jobs.md)
+- [A patient tenant's oldest requests were passed until they were refused](patient_backlog_has_no_order.md)
+- [A tenant with a long `max_wait_s` got a quiet one refused](patient_tenant_starves_quiet.md)
+- [A worker with hundreds of tenants in its queue never caught up](queue_of_many_tenants_never_drains.md)
+- [A quiet tenant's cold prompts were refused beside a mild flood of short jobs](quiet_refused_beside_short_flood.md)
+- [An overload sheds unstreamed answers that are being decoded](running_answer_is_shed.md)
+- [A job that had its memory claimed it again](running_job_claims_memory.md)
+- [Requests that cannot hit piled up at the holder of their opening](scoring_piles_up.md)
+- [Shedding outlasts a shortage where links have little headroom](shedding_outlasts_shortage.md)
+- [With split prefill, a flood delays other tenants](split_flood_delays_others.md)
+- [An overload of engines sheds later turns](turns_shed_on_engines.md)
+- [A tenant with several long prompts gets half of its weight's share](weighted_tenant_refused_below_its_share.md)
+- [Weights do not hold between short jobs and ones that take seconds](weights_are_inexact.md)
+
+## Limits and the request log
+
+- [vLLM gives the hits of only one prompt of a batch](batch_hits_are_understated.md)
+- [On llama.cpp a batch was charged as one of its prompts](batches_dodge_limits_on_llama.md)
+- [A burst of long answers passes the output limit](burst_of_long_answers.md)
+- [Some cancelled streams were charged far too little](cancelled_stream_undercharged.md)
+- [A router that stopped cleanly lost answered requests' lines](clean_stop_loses_log_lines.md)
+- [A step of the wall clock across a restart gave a fresh minute](clock_jump_gives_fresh_minute.md)
+- [A request that had ended got the next one refused](ended_request_is_still_open.md)
+- [An engine's errors were logged with no cause, or as a token](engine_errors_logged_wrongly.md)
+- [A failed stream's line had no cause](failed_line_has_no_cause.md)
+- [A distant router gave a second minute after a pause](far_router_wakes_with_fresh_minute.md)
+- [A file's first limit was given once at each router](first_limit_is_given_at_each_router.md)
+- [A full disk tore the request log's lines](full_disk_garbles_log.md)
+- [The router gave tokens and counts that only the engine knows](images_not_counted.md)
+- [A kill tore the request log's last line, and spoilt the next](kill_tears_log_line.md)
+- [Several answers still reached llama.cpp, which counts one](llama_batch_still_dodges.md)
+- [A killed router lost finished answers' lines, and a dead worker's compute was not logged](log_loses_billed_work.md)
+- [A request whose key moved during its upload was billed to the last tenant](moved_key_bills_last_tenant.md)
+- [A name's new holder inherits the last one's minute of usage](new_holder_inherits_usage.md)
+- [A request that was handed back hit the blocks of its own first try](own_first_try_counts_as_hit.md)
+- [A request that moves between engines with one cache hits its own first try](own_try_in_shared_cache.md)
+- [`open_requests` reached five of four while an arbiter was paused](paused_arbiter_overlaps_requests.md)
+- [A router that woke threw away a stopped router's last changes](paused_router_drops_last_news.md)
+- [A pause, a restart or two deaths gave tenants a second minute](paused_router_forgets_limits.md)
+- [Between distant routers, an ended request still counts as open](receipt_wait.md)
+- [A client's request id named its request in vLLM](request_ids_collide.md)
+- [A request stayed open for good after a link was reset](reset_link_keeps_request_open.md)
+- [A rolling restart brought a refunded estimate back](restart_brings_estimate_back.md)
+- [Resuming at the last token gave a whole answer for one token](resume_dodges_output_limit.md)
+- [A cut stream was charged a token too many](role_event_charged.md)
+- [With slow links between routers, a limited tenant was never answered](slow_arbiters_hang_request.md)
+- [A log that nobody read stopped a router](stalled_log_hangs_router.md)
+- [A cancelled stream was charged for its events, not its tokens](stream_interval_dodges_limit.md)
+- [A sudden delay between routers let tenants pass their limit](sudden_delay_splits_limit.md)
+
+## Cells
+
+- [Forwarding took all cells to be alike](cells_that_differ.md)
+- [Each cell counted a moved request afresh](cells_count_afresh.md)
+- [A full cell refuses a stream that its client resumes there](resumed_stream_is_new_work.md)
+- [Two cells can each record another first tenant](two_cells_first_tenants.md)
+
+## Commands, monitoring and links
+
+- [A node that was restarted by its `argv` lost `up`'s variables](argv_forgets_variables.md)
+- [A port that was out of range was taken for port 80](bad_port_means_80.md)
+- [A bridge logged the prompt that an engine's error quoted](bridge_logs_prompt.md)
+- [After a spike of delay, a brief loss on a distant link cut engines' streams](brief_loss_after_longer_route_kills_links.md)
+- [Workers that stopped cleanly were called lost](clean_stop_called_lost.md)
+- [A draining router was called live and ready](draining_router_called_live.md)
+- [Stores' and workers' `/explain` ignored `model`](explain_ignores_model.md)
+- [A router could abort as it stopped](explain_panics_stopping_router.md)
+- [A request got 503 just before its model's first worker linked](first_worker_is_not_awaited.md)
+- [`/health` gave 200 with every engine dead](healthy_without_engines.md)
+- [Silent connections kept a cluster's nodes out](idle_connections_block_links.md)
+- [A joining router took a misconfigured worker's definition](joined_routers_meet_only_each_other.md)
+- [A router that was killed in its drain was said to have left](killed_while_draining_is_left.md)
+- [Lighter messages starved a heavier one on a busy link](lighter_messages_starve_heavier.md)
+- [A worker that stalled for a second at a time reported its full pace](long_stalls_look_healthy.md)
+- [A byte-order mark padded a short secret](mark_pads_short_secret.md)
+- [`up` replaced a link to a secret that was not mounted yet](missing_secret_is_replaced.md)
+- [The manifest's new router joined only itself](new_router_ready_without_workers.md)
+- [One cancelled request made an outage](one_cancel_is_an_outage.md)
+- [A killed engine's scheduler kept the plug-in's socket](orphan_keeps_socket.md)
+- [The page and the load report misled in five ways](page_misleads.md)
+- [An alert paged for waits that a tenant had asked for](patient_tenant_pages.md)
+- [A restarted node that was paused outlived a killed `up`](paused_restarted_node_outlives_up.md)
+- [The digest of the weights did not cover what the engine had loaded](release_switched_during_start.md)
+- [A node that was restarted by its argv outlived up](restarted_node_outlives_up.md)
+- [New secrets and folders were not synced in their parents](secrets_folder_never_synced.md)
+- [A round trip of over a second ended links, and with them engines' streams](slow_round_trip_kills_links.md)
+- [`load` flooded whichever cluster had a dead folder's ports](stale_manifest_loads_other_cluster.md)
+- [`purge --dir` purged another cluster](stale_manifest_purges_other_cluster.md)
+- [`status` aborted on a very long name](status_aborts_on_long_name.md)
+- [A store's secret also admitted a worker](stores_secret_admits_workers.md)
+- [The cluster was healthy while a store held up every purge](stuck_purge_looks_healthy.md)
+- [With TLS no node could link across 0.77 s](tls_never_links_at_distance.md)
+- [An engine whose unstreamed clients all timed out was healthy](unstreamed_timeouts_are_healthy.md)
+- [`up` sized its stores by the wrong disk](up_measures_wrong_disk.md)
+
+## Tests, benchmarks and documents
+
+- [Checks were loosened after they had failed](checks_loosened_after_failing.md)
+- [The documents disagreed in 24 places](documents_disagree.md)
+- [The fault check raised false alarms about tenants](harness_false_tenant_alarms.md)
+- [The fault check missed a stream that was given up early](harness_misses_early_stream_error.md)
+- [The README's headlines outran their data](headlines_outran_their_data.md)
+- [An interrupted `load` called its open requests failures](interrupted_load_blames_cluster.md)
+- [load left workers at its own --speed](load_leaves_workers_at_other_speed.md)
+- [`load` called broken streams right](load_passes_broken_streams.md)
+- [load waited in silence, and Ctrl-C threw the run away](load_waits_for_longest_answer.md)
+- [The short fault run failed now and then](short_fault_run_falls_behind.md)
+- [A minute of sessions was called sustained](short_sessions_called_sustained.md)
+- [The simulator's tests passed with admission switched off](simulator_passes_without_admission.md)
