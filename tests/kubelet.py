@@ -18,7 +18,7 @@ from cluster import ROOT, binary
 from fleet import status_of
 from kube import NAMESPACE
 
-HOST = "10.66.0.1"
+HOST = "10.77.0.1"
 POLL = 0.1
 
 
@@ -53,7 +53,7 @@ class Pod(threading.Thread):
         super().__init__(daemon=True)
         self.kubelet, self.api, self.number = kubelet, kubelet.api, number
         self.manifest, self.spec = manifest, manifest["spec"]
-        self.name, self.address = manifest["metadata"]["name"], f"10.66.1.{number}"
+        self.name, self.address = manifest["metadata"]["name"], f"10.77.1.{number}"
         self.folder = kubelet.folder / f"{self.name}.{number}"
         self.folder.mkdir()
         (self.folder / "log").touch()

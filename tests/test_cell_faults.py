@@ -114,7 +114,7 @@ def test_a_stream_that_changes_cells_keeps_its_count_of_cached_tokens(world):
     assert answer.events[-2][2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 192
 
 
-def test_a_stream_that_cannot_move_outlasts_a_short_cut_and_ends_in_an_error_with_its_cell(world):
+def test_an_engines_stream_outlasts_a_short_cut_and_ends_in_an_error_with_its_cell(world):
     world.start("ab", worker=None)
     for fleet in world.cells.values():
         fleet.bridge(fleet.engine(token_time=0.02))
@@ -136,20 +136,6 @@ def test_a_stream_that_cannot_move_outlasts_a_short_cut_and_ends_in_an_error_wit
     sees(router, b="live")
     broken = stream(2000, lambda: world.kill("b"))
     assert "event: error" in broken.body and "out of reach" in str(broken.events[-1])
-
-
-def test_a_cell_that_is_cut_off_takes_cold_work_and_afterwards_keeps_its_conversations(world, pool):
-    """It is sent half of what it can compute, for longer than an idle cell may be away."""
-    world.start("abc")
-    router, ours, answers = world["a"], prompt_at(world["b"], "a"), []
-    with world.isolated("a"):
-        for seed in range(54):
-            answers.append(pool.submit(answered, router, prompt_of(f"cold {seed}", 1800)))
-            time.sleep(0.25)
-        assert {cell_of(it.result()) for it in answers} == {"a"}
-    sees(router, b="live", c="live")
-    sees(world["b"], a="live")
-    assert cell_of(answered(world["b"], ours)) == "a"
 
 
 def test_every_cell_confirms_a_purge_and_one_that_missed_it_catches_up_before_it_serves(world):

@@ -53,7 +53,7 @@ class Cluster(contextlib.ExitStack):
     def engine(self, labels, **settings):
         """A scripted engine, and a Ready pod that has its address."""
         number = next(self.numbers)
-        name, host = f"engine-{number}", f"10.66.2.{number}"
+        name, host = f"engine-{number}", f"10.77.2.{number}"
         shell(f"ip address add {host}/16 dev pods")
         engine = Engine(f"{host}:8000", f"{host}:5557", f"{host}:5657", **settings).start()
         self.callback(engine.stop)

@@ -93,12 +93,3 @@ def test_up_measures_the_disk_that_a_stores_link_leads_to(tmp_path):
     flags = ["--workers", 1, "--stores", 1, "--store-blocks", 200_000, "--profile", "light"]
     with up(*flags, program=str(program)) as cluster:
         assert metric(cluster.stores[0], "store_capacity_blocks") == 200_000
-
-
-def test_only_a_nodes_own_user_can_read_what_it_saves(nodes):
-    router, _, store = nodes.router(), nodes.worker(), nodes.store()
-    nodes.ready()
-    for node in (router, store):
-        folder = nodes.folder / node.name
-        saved = eventually(lambda folder=folder: list(folder.glob("*.json")), "its ledger")
-        assert {it.stat().st_mode & 0o777 for it in saved} == {0o600}

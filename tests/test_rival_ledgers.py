@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import credit, known_bug, metric, promise
+from fleet import credit, metric
 from tenancy import cached, list_keys, purge, send
 
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
@@ -88,13 +88,6 @@ def test_a_purge_in_another_cluster_with_the_same_secret_counts_once(nodes):
     disk = disk_of_an_earlier_cluster(nodes, is_purged=True)
     assert hit_after_joining(nodes, disk, stores=1) == 0
     assert cached(nodes["router-0"], "a", prompt_of(2, 1025)) == WHOLE
-
-
-@known_bug("foreign_disk_empties_caches")
-def test_a_purge_in_another_cluster_with_the_same_secret_leaves_caches_warm(nodes):
-    list_keys(nodes, acme=["a"])
-    disk = disk_of_an_earlier_cluster(nodes, is_purged=True)
-    promise(hit_after_joining(nodes, disk, stores=1) == WHOLE)
 
 
 def test_a_store_that_is_late_after_a_restart_brings_its_caches_back(nodes):

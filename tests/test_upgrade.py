@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from clients import KEYS, complete, expected, prompt_of, quillpath, sources, text_of
 from cluster import binary, eventually, request, up
-from fleet import ask, credit, known_bug, metric, promise
+from fleet import ask, credit, metric
 from releases.record import AFTER, BEFORE, FLAGS, REQUESTS, TRUNK, add_engine, ask_engine, purge
 from tenancy import cached, list_keys, send
 
@@ -280,15 +280,6 @@ def test_blocks_that_name_no_owner_outlast_every_removal_until_stores_are_told_t
     assert not credit(router, TRUNK, "acme") and blocks(nodes.of("store")) > 0
     nodes["store-0"].restart("--purge-unowned")
     eventually(lambda: blocks(nodes.of("store")) == 0, "the earlier removals to erase them")
-
-
-@known_bug("purge_leaves_copies")
-def test_blocks_that_name_no_owner_go_with_the_last_tenant_by_default(nodes):
-    file = migrated("674b11b", nodes.folder)
-    router = start(nodes, "stores/store-0")
-    for name in KEYS:
-        tenant("remove", name, "--tenants", file, "--admin", router.admin)
-    promise(blocks(nodes.of("store")) == 0)
 
 
 def test_a_purge_puts_blocks_that_name_no_owner_out_of_reach_and_says_where_they_are(tmp_path):

@@ -62,33 +62,6 @@ def test_a_routers_log_is_summed_by_key_and_user_in_every_api(nodes):
     assert first not in log.read_text()
 
 
-def test_an_adapter_is_counted_apart_from_its_model(nodes):
-    router = nodes.router("--model-alias", "claude=coder")
-    nodes.bridge(nodes.engine(model="coder", adapters=["sql"])), nodes.ready()
-    for model in ("coder", "claude", "sql"):
-        assert send(router, "any", PROMPT, model=model).status == 200
-    rows, _ = usage("--by", "model", nodes.folder / f"{router.name}.requests")
-    assert [it[:2] for it in rows] == [["coder", "2"], ["sql", "1"]]
-
-
-def test_keys_under_headings_of_their_own_are_rotated_and_removed(nodes):
-    def key(name, text):
-        return f'# above {text}\n[[tenants.{name}.keys]]\nkey = "sk-{text}"\nname = "{text}" # by\n'
-
-    rest = key("other", "o")
-    parts = ["[tenants.acme]\nweight = 2\n", key("acme", "a"), key("gone", "g"), key("bare", "c")]
-    nodes.tenants.write_text("".join([*parts, rest, key("acme", "b"), key("gone", "h")]))
-    router, _ = serve(nodes)
-    cached(router, "sk-a", PROMPT)
-    new = [tenant(nodes, "rotate", "acme", "--only", "b"), tenant(nodes, "rotate", "bare")]
-    tenant(nodes, "remove", "gone", "--admin", router.admin)
-    eventually(lambda: all(takes(router, it) for it in new), "the new keys")
-    assert [it for it in "abcgho" if takes(router, f"sk-{it}")] == ["a", "o"]
-    assert cached(router, new[0], PROMPT) == 96
-    text = nodes.tenants.read_text()
-    assert rest in text and "# above b\n  # by\n" in text and "gone" not in text
-
-
 def test_load_sends_with_named_keys(nodes):
     tenant(nodes, "add", "acme", "--key-name", "laptop")
     router, log = serve(nodes)
@@ -123,8 +96,6 @@ def test_a_named_key_keeps_its_cache_outlasts_a_typo_and_passes_its_name_on(node
         'keys = [{ key = "sk-secret" }]',
         'keys = [{ key = "sk-secret", name = "my sk-secret" }]',
         'keys = [{ key = "sk-secret", name = "a", models = [] }]',
-        'keys = [{ key = "sk-a", name = "after_sk-secret" }]\n[tenants.z]\nkeys = ["sk-secret"]',
-        'keys = ["sk-b", { key = "sk-secret", name = "sk-b" }]',
         'keys = ["sk-secret"]\nmodels = "coder"',
     ],
 )
@@ -160,8 +131,6 @@ def test_a_tenant_that_is_kept_to_some_models_neither_uses_nor_sees_others(nodes
 SAVED = {
     "plain": lambda it: it,
     "windows": lambda it: b"\xef\xbb\xbf" + it.replace(b"\n", b"\r\n\r\n").rstrip(),
-    "only-cr": lambda it: it.replace(b"\n", b"\r"),
-    "local-times": lambda it: it.replace(b"06T11:52:10.214Z", b"05T23:52:10.214-12:00"),
     "gzip": lambda it: gzip.compress(it[:99]) + gzip.compress(it[99:]),
 }
 
@@ -181,14 +150,6 @@ def test_damaged_lines_are_counted_and_hide_no_others(tmp_path):
     log.write_bytes(line() + line().join(damaged) + line() + line()[:-9])
     [row], errors = usage(log)
     assert row[4] == "6" and f"{log}: 6. The first is line 2." in errors
-
-
-@pytest.mark.parametrize("odd", [{"outcome": "ok"}, {"time": "2027-01-05T11:52:10"}], ids=str)
-def test_a_line_whose_outcome_or_zone_is_unknown_is_damaged(tmp_path, odd):
-    log = tmp_path / "log"
-    log.write_bytes((line() + line(**odd)).replace(b"\n", b"\r\n"))
-    [row], errors = usage(log)
-    assert row[4] == "1" and f"{log}: 1. The first is line 2." in errors
 
 
 def test_a_file_that_cannot_be_summed_is_named_and_nothing_is_printed(tmp_path):

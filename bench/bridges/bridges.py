@@ -1,4 +1,4 @@
-"""1,000 scripted engines behind three bridges. See docs/benchmarks/router.md."""
+"""1,000 scripted engines behind three bridges. See docs/benchmarks/bridges.md."""
 
 import argparse
 import itertools

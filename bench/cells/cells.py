@@ -18,10 +18,10 @@ from typing import Any
 
 import cluster
 from cluster import Cluster, Node
-from figures import Figures, aftermath, load, of_residents, turn
 
 #: The requests a second of `steady` whose new tokens would fill one worker.
 CEILING = 34
+Figures = dict[str, Any]
 
 
 @contextlib.contextmanager
@@ -50,6 +50,13 @@ def fleet(cells: int, workers: int, *flags: object, apart: bool = False) -> Iter
 
 def status(cell: Cluster) -> Any:
     return cell.routers[0].call("/status").json()
+
+
+def load(cells: list[Cluster], *flags: object) -> list[Figures]:
+    """The steps of a run. A wrong answer or a failed request raises an error."""
+    argv = [cluster.binary(), "load", "--json", *(f"--cluster={it.folder}" for it in cells)]
+    output = subprocess.run([*argv, *map(str, flags)], stdout=subprocess.PIPE, check=True).stdout
+    return list(json.loads(output)["steps"]) if output else []
 
 
 def cpu_seconds(node: Node) -> float:
@@ -120,6 +127,16 @@ def growth(options: argparse.Namespace) -> Iterator[Figures]:
             yield {"cells": cells, **chat_cost(started, options, 60)}
 
 
+def turn(router: Node, conversation: int) -> tuple[str | None, float]:
+    """The cell that answers a turn of 100 new tokens, and the seconds that it takes."""
+    prompt = random.Random(conversation).choices(range(50_000), k=4000)
+    body = {"prompt": prompt + random.choices(range(50_000), k=100), "max_tokens": 1}
+    sent = time.monotonic()
+    response = cluster.request(router.url + "/v1/completions", body)
+    seconds = time.monotonic() - sent if response.status == 200 else float("inf")
+    return response.headers["x-quillpath-cell"], seconds
+
+
 def loss(options: argparse.Namespace) -> Iterator[Figures]:
     """One of four cells is killed at 60%. Some conversations of the others are timed apart."""
     kill_at, seconds = 10, 10 + 2 * options.seconds
@@ -137,8 +154,24 @@ def loss(options: argparse.Namespace) -> Iterator[Figures]:
         while time.time() < start + seconds:
             turns.append(pool.submit(turn, router, random.choice(residents)))
             time.sleep(0.1)
-        (step,) = run.result()
-        yield aftermath(step, kill_at) | of_residents([it.result() for it in turns])
+        waits, (step,) = sorted(it.result()[1] for it in turns), run.result()
+
+    def last(moments: Iterator[Figures]) -> int:
+        return max([0, *(int(it["second"]) + 1 - kill_at for it in moments)])
+
+    def is_bad(moment: Figures) -> bool:
+        wait = moment["extra_wait"]
+        return bool(moment["unanswered"] or wait["p90"] > 0.5 or wait["p99"] > 3)
+
+    answered = [it for it in waits if it != float("inf")]
+    yield {
+        "refused": step["refused"],
+        "refusals_end_s": last(it for it in step["timeline"] if it["unanswered"]),
+        "recovery_s": last(filter(is_bad, step["timeline"])),
+        "residents_refused": len(waits) - len(answered),
+        "residents_p90": answered[len(answered) * 90 // 100],
+        "residents_p99": answered[len(answered) * 99 // 100],
+    }
 
 
 PARTS = {it.__name__: it for it in (rates, forwarding, growth, loss)}

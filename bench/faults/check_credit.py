@@ -104,13 +104,6 @@ class Holding:
         near = self.blocks[bisect_left(self.asked, at - 1) : bisect_right(self.asked, at + 1)]
         return self.rows[0]["role"] == "worker" and any(a & ~b & wanted for a, b in pairwise(near))
 
-    def regained(self, at: float) -> int:
-        """The blocks that this store was seen to lose, and to regain within a second of `at`."""
-        first, last = bisect_left(self.asked, at - 1), bisect_right(self.asked, at + 1)
-        gains = (after & ~before for before, after in pairwise(self.blocks[first:last]))
-        had = reduce(or_, self.blocks[:first], 0) if self.rows[0]["role"] == "store" else 0
-        return had & reduce(or_, gains, 0)
-
     def held_throughout(self, start: float, end: float) -> int:
         first, last = bisect_right(self.asked, start) - 1, bisect_left(self.asked, end)
         first -= first >= 0 and self.rows[first]["answered"] > start
@@ -254,11 +247,6 @@ def check_given(
                 verdict.breach("staleness", f"{router} credited {node}, which is in another cell")
             continue
         held = holding.held_throughout(asked - CREDIT_DELAY, answered)
-        if cells and holding.rows[0]["role"] == "store":
-            # A cell's two stores evict the same blocks together. So this one may have lost and
-            # regained between two samples what the other was seen to.
-            twins = (it for name, it in holdings.items() if cells[name] == cells[node])
-            held &= ~reduce(or_, (it.regained(asked) for it in twins))
         if held and not {node, router} & troubled and asked < holding.salt_retired:
             verdict.count("credit_due")
             verdict.count("credit_due_on_return", any(asked < fault.end + 1 for fault in over))

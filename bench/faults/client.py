@@ -125,14 +125,10 @@ async def read(form: str, response: web.Response, attempt: Row, leave: Row | Non
         await asyncio.Event().wait()
     end, unread, attempt["latest"] = "short", b"", attempt["head"]
     async for chunk in response.chunks():
-        *events, unread = (unread + chunk).split(b"\n\n")
-        # A stream that is moving gets empty comments, which do not end its wait.
-        events = [it for it in events if it != b":"]
-        if not events and not unread:
-            continue
         now = time.time()
         attempt["gap"], attempt["latest"] = max(attempt["gap"], now - attempt["latest"]), now
         attempt.setdefault("first", now)
+        *events, unread = (unread + chunk).split(b"\n\n")
         for event in events:
             fields = dict(line.split(": ", 1) for line in event.decode().split("\n"))
             if end != "short":

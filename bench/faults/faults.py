@@ -83,9 +83,9 @@ class Faults:
     async def killed(
         self, nodes: list[Node], name: str, room: bool = True, is_ready_soon: bool = True
     ) -> AsyncIterator[None]:
+        for node in nodes:
+            node.signal(signal.SIGKILL)
         with self.during(Fault(name, names(nodes), "dead", room=room)):
-            for node in nodes:
-                node.signal(signal.SIGKILL)
             await asyncio.gather(*(node.process.wait() for node in nodes if node.process))
             yield
         await (self.start(nodes, room) if is_ready_soon else self.fleet.launch(*nodes))

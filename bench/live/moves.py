@@ -38,7 +38,7 @@ PARSERS = {
     "pythonic": [],
 }
 #: vLLM leaves parts of characters out of its count of reasoning, unless its events happen to merge
-#: them. So answers with merged events differ by up to so many, even unbroken ones.
+#: them. So unbroken answers differ by up to so many.
 UNCOUNTED_THOUGHTS = 12
 FIELDS = {"weather": {"city": "string", "days": "integer"}, "note": {"text": "string"}}
 SCHEMAS = {
@@ -140,9 +140,6 @@ def cases(parser: str) -> Iterator[tuple[str, Json]]:
     yield "sampled text", chat(plain, temperature=1, min_p=0.15)
     yield "sampled calls", chat(parser, temperature=1, min_p=0.15)
     if PARSERS[parser]:
-        yield "a short stop string", chat(plain, stop=["zzz"], max_tokens=60)
-        yield "a long stop string", chat(plain, stop=["z" * 20], max_tokens=75)
-        yield "a stop string and a limit", chat(plain, stop=["zzzzz"], max_tokens=25)
         yield "calls after text", chat(f"{parser} after text")
         yield "a budget", chat(plain, thinking_token_budget=12, max_tokens=20)
         yield "one call", chat(parser, parallel_tool_calls=False, max_tokens=120)
@@ -154,23 +151,19 @@ def cases(parser: str) -> Iterator[tuple[str, Json]]:
         yield "log probabilities", chat(plain, logprobs=True)
 
 
-def check(router: str, name: str, body: Json, args: argparse.Namespace) -> Counter[str]:
+def check(router: str, name: str, body: Json, stride: int) -> Counter[str]:
     whole, is_sampled = answer(Cutter.engine, body), body["temperature"] > 0
     count: Counter[str] = Counter()
     repeated: list[int] = []
-    merged: list[bool] = []
 
     def cut_after(tokens: int) -> tuple[Json, list[bytearray]]:
         said = answer(router, body | {"user": (user := f"{uuid.uuid4()} {tokens}")})
-        tries = Cutter.heard.pop(user)
-        is_merged = any(re.search(rb'"token_ids":\[\d+,', it) for it in tries)
-        if is_merged and abs(said.get("thoughts", 0) - whole["thoughts"]) <= UNCOUNTED_THOUGHTS:
+        if abs(said.get("thoughts", 0) - whole["thoughts"]) <= UNCOUNTED_THOUGHTS:
             said["thoughts"] = whole["thoughts"]
-        merged.append(is_merged)
-        return said, tries
+        return said, Cutter.heard.pop(user)
 
-    places = [*range(1, whole["usage"]["completion_tokens"] + 1, args.stride), sys.maxsize]
-    with ThreadPoolExecutor(args.at_once) as pool:
+    places = [*range(1, whole["usage"]["completion_tokens"] + 1, stride), sys.maxsize]
+    with ThreadPoolExecutor(12) as pool:
         for place, (said, tries) in zip(places, pool.map(cut_after, places), strict=True):
             is_same = outline(said) == outline(whole) if is_sampled else said == whole
             verdict = "error" if "error" in said else "same" if is_same else "wrong"
@@ -184,7 +177,7 @@ def check(router: str, name: str, body: Json, args: argparse.Namespace) -> Count
                 for heard in tries:
                     print("    ", *re.findall(r'"(?:delta|text)":(.*?),"logprobs', heard.decode()))
     again = f"mean {sum(repeated) / len(repeated):.1f}, most {max(repeated)}"
-    print(f"{name}: {dict(count)}, {sum(merged)} merged, tokens written again: {again}", flush=True)
+    print(f"{name}: {dict(count)}, tokens written again: {again}", flush=True)
     return count
 
 
@@ -215,7 +208,7 @@ def check_parser(parser: str, args: argparse.Namespace, logs: Path) -> Counter[s
         for node in nodes:
             node.await_ready()
         model = request(f"http://{Cutter.engine}/v1/models").json()["data"][0]["id"]
-        usual, each = {"model": model, "temperature": 0}, partial(check, router, args=args)
+        usual, each = {"model": model, "temperature": 0}, partial(check, router, stride=args.stride)
         chosen = (case for case in cases(parser) if re.search(args.only, case[0]))
         return sum((each(f"{parser}, {name}", usual | body) for name, body in chosen), Counter())
 
@@ -225,7 +218,6 @@ def main() -> None:
     parser.add_argument("--parsers", default=",".join(PARSERS))
     parser.add_argument("--only", default="", help="a pattern for the cases' names")
     parser.add_argument("--stride", type=int, default=1, help="cut only at every Nth token")
-    parser.add_argument("--at-once", type=int, default=12, help="with 1, few events are merged")
     parser.add_argument("--running", metavar="HOST:PORT", help="an engine with the one parser")
     parser.add_argument("command", nargs="*")
     args, began = parser.parse_args(), time.monotonic()

@@ -1,4 +1,4 @@
-"""Measures a real router that is fed by thousands of streams. See docs/benchmarks/router.md."""
+"""Measures a real router that is fed by thousands of streams. See docs/benchmarks/streams.md."""
 
 import argparse
 import contextlib

@@ -1,4 +1,4 @@
-"""Measures what streamed chats cost a router. See docs/benchmarks/router.md."""
+"""Measures what streamed chats cost a router. See docs/benchmarks/tokens.md."""
 
 import argparse
 import json
@@ -54,8 +54,6 @@ CASES = {
     "full": Case(workers=240, is_full=True),
 }
 USUAL_CASES = list(CASES)
-CASES["stand-ins-http2-tls"] = replace(CASES["stand-ins-http2"], tls=True)
-CASES["stand-ins-http1-tls"] = replace(CASES["stand-ins-http1"], tls=True)
 CASES["full-http1"] = replace(CASES["full"], http2=False)
 CASES["full-links"] = replace(CASES["full"], workers=2400)
 CASES["full-packed"] = replace(CASES["full"], is_packed=True)

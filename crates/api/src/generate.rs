@@ -155,7 +155,7 @@ impl<B: Backend> Service<B> {
             }
             Plan::Translate => match engine_failure(&mut answer, images > 0, &mut tally).await {
                 Ok(()) => {
-                    let asking = Asking { max_tokens, stop, answer_id: head.answer_id };
+                    let asking = Asking { max_tokens, stop };
                     let source = Translated::new(answer, usage, asking);
                     reply::respond(source, writer(Sink::default()), tally, batching).await
                 }
@@ -269,7 +269,7 @@ impl<B: Backend> Service<B> {
         }
         let account = room.account.clone();
         tally.note_user(asked.user.take());
-        tally.prepared(arrived, &asked.served, asked.session.take());
+        tally.prepared(arrived, &asked.model, asked.session.take());
         let in_socket = connection.take_unread();
         Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, in_socket, account })
     }
@@ -432,9 +432,6 @@ impl Admitted {
         if asked.model.is_engine() {
             let is_converted = asked.wordings.iter().any(|it| it.is_converted);
             let is_relayed = shape.at_engine() == *shape && !is_converted;
-            if head.visit.as_ref().is_some_and(|it| !it.passage.settle(!is_relayed)) {
-                return Err(reply::broken_off());
-            }
             return Ok(if is_relayed { Plan::Relay } else { Plan::Translate });
         }
         let (mut sink, mut resumed_at, stop) =

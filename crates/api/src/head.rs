@@ -1,20 +1,18 @@
 //! The little that the API uses of a request's headers.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use quillpath_cells::Passage;
 use quillpath_core::wire::{Forwarded, HomeKey};
 use quillpath_core::{KeyHash, Tenant};
 
 use super::Api;
 use super::error::{ApiError, Dialect};
-use quillpath_tenants::file::hash;
-use quillpath_tenants::{Tenants, Unserved, Watch};
+use crate::tenants::file::hash;
+use crate::tenants::{Tenants, Unserved, Watch};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const TRACE_PARENT: HeaderName = HeaderName::from_static("traceparent");
@@ -42,8 +40,6 @@ pub struct Head {
     /// The request's id and trace context, which go on to an engine and back to the client.
     pub trace: Vec<(HeaderName, HeaderValue)>,
     pub answer_id: u64,
-    /// The date of its answer, in seconds since 1970.
-    pub created: u64,
     pub session: Option<String>,
     pub is_codex: bool,
     /// The only version of the weights that may answer.
@@ -57,16 +53,14 @@ pub struct Visit {
     pub home_key: HomeKey,
     is_accepted: bool,
     pub cached_tokens: Option<u32>,
-    pub passage: Arc<Passage>,
 }
 
 /// A request may wait for a worker, and the router may only then hear what it has missed.
 #[derive(Clone)]
 pub struct Pass {
     api: Arc<Api>,
-    /// These two are there only in a fleet of cells.
+    /// Only in a fleet of cells.
     pub home_key: Option<HomeKey>,
-    pub passage: Option<Arc<Passage>>,
 }
 
 impl Pass {
@@ -114,7 +108,6 @@ impl Head {
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
             answer_id,
-            created: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
             version: given(VERSION).map(|name| String::from_utf8_lossy(name).into()),
             is_codex: (given(ORIGINATOR).and_then(|name| name.get(.."codex".len())))
                 .is_some_and(|start| start.eq_ignore_ascii_case(b"codex")),
@@ -132,7 +125,6 @@ impl Head {
             visit: _,
             dialect: _,
             answer_id: _,
-            created: _,
             last_event_id,
             trace,
             session,
@@ -150,11 +142,10 @@ impl Head {
         all.map(|(name, value)| (name.to_string(), Bytes::copy_from_slice(value))).collect()
     }
 
-    pub fn forwarded(self, request: &Forwarded, passage: Arc<Passage>) -> Self {
-        let &Forwarded { key, home_key, is_accepted, cached_tokens, answer_id, created, .. } =
-            request;
-        let visit = Some(Box::new(Visit { key, home_key, is_accepted, cached_tokens, passage }));
-        Self { tenant: Ok(request.tenant.clone()), visit, answer_id, created, ..self }
+    pub fn forwarded(self, request: &Forwarded) -> Self {
+        let &Forwarded { key, home_key, is_accepted, cached_tokens, answer_id, .. } = request;
+        let visit = Some(Box::new(Visit { key, home_key, is_accepted, cached_tokens }));
+        Self { tenant: Ok(request.tenant.clone()), visit, answer_id, ..self }
     }
 
     /// Whether its client has had the start of the answer from a cell that was then lost.
@@ -220,9 +211,7 @@ impl Head {
     }
 
     pub fn pass(&self, api: &Arc<Api>) -> Pass {
-        let (home_key, passage) =
-            self.visit.as_ref().map(|it| (it.home_key, it.passage.clone())).unzip();
-        Pass { api: api.clone(), home_key, passage }
+        Pass { api: api.clone(), home_key: self.visit.as_ref().map(|it| it.home_key) }
     }
 
     fn unauthorised(&self, why: Unserved) -> ApiError {

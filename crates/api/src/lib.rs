@@ -27,6 +27,8 @@ mod tests;
 mod two_caches;
 mod wording;
 
+pub mod tenants;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -61,10 +63,10 @@ use self::answer::batch::Batching;
 use self::body::Reply;
 use self::metering::Metering;
 use self::service::Service;
+use crate::tenants::Tenants;
 use quillpath_directory::quota::Quotas;
 use quillpath_node::host::{self, OpenFiles};
 use quillpath_node::http::{self, Limits};
-use quillpath_tenants::Tenants;
 
 /// Longer than the 60 s for which load balancers usually keep an idle connection, so that they
 /// close it first and never send on one that the router is closing.
@@ -156,7 +158,7 @@ pub struct ClientArgs {
 
 fn wait_seconds(text: &str) -> Result<f32, &'static str> {
     let wait = text.parse().ok().and_then(|it| Duration::try_from_secs_f32(it).ok());
-    let wait = wait.filter(|it| quillpath_tenants::MAX_WAITS.contains(it));
+    let wait = wait.filter(|it| tenants::MAX_WAITS.contains(it));
     wait.map(|it| it.as_secs_f32()).ok_or("expected a number from 10 to 600")
 }
 

@@ -175,7 +175,6 @@ impl<B: Backend> Service<B> {
                 account.turns.on_thread(Line::Parse, patience, work).await?
             }
         };
-        asked.envelope.created = head.created;
         let held = bytes.len() + asked.held_bytes();
         if pending.is_heavy() {
             room.hold(held + pending.held_bytes())?;
@@ -245,7 +244,7 @@ impl<B: Backend> Service<B> {
             model.is_engine() && body.needs_tokenizer() && !encoder.tokenizer().is_models_own();
         let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
         let id = format!("{id:016x}");
-        let envelope = Envelope { id, created: 0, model: name, stream_options, aliases, echo };
+        let envelope = Envelope { id, model: name, stream_options, aliases, echo };
         let (is_streamed, echoes_prompt) = (body.stream, body.echoes_prompt);
         let asked = Asked {
             answers,

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_core::BlockKey;
 use quillpath_core::chain::{Chain, Layout, UnsupportedLayout};
-use quillpath_core::{BlockKey, Recent};
 use tokio::sync::{Notify, mpsc};
 
 use super::protocol::{EngineHash, Hello, ToEngine};
@@ -31,8 +31,8 @@ pub struct Plugin {
     copies: Speed,
     /// `None` once the link has ended.
     leases: Mutex<Option<HashMap<u64, Lease>>>,
-    /// The engine's hashes of the blocks that it used lately.
-    hashes: Mutex<Recent<(Layout, BlockKey), EngineHash>>,
+    /// The engine's hashes of the blocks that it used lately, and of the ones before those.
+    hashes: Mutex<[HashMap<(Layout, BlockKey), EngineHash>; 2]>,
 }
 
 /// It lasts until the engine ends it, however late that is, since the engine may yet use the slots.
@@ -70,18 +70,21 @@ impl Plugin {
 
     /// Lets peers ask for these blocks, which the engine has just used.
     pub fn remember(&self, chain: &Chain, hashes: &[EngineHash]) {
-        let mut known = self.hashes.lock();
+        let [young, old] = &mut *self.hashes.lock();
         for (&key, hash) in chain.keys.iter().zip(hashes) {
             // Engines evict in order of use, so one full generation covers all that is not in use.
-            known.age_at(self.hello.engine_blocks);
-            known.newer.entry((chain.layout, key)).or_insert_with(|| hash.clone());
+            if young.len() >= self.hello.engine_blocks {
+                *old = std::mem::take(young);
+            }
+            young.entry((chain.layout, key)).or_insert_with(|| hash.clone());
         }
     }
 
     /// The engine's hashes of as many leading `keys` as are remembered.
     pub fn hashes_of(&self, layout: Layout, keys: &[BlockKey]) -> Vec<EngineHash> {
         let known = self.hashes.lock();
-        keys.iter().map_while(|&key| known.get(&(layout, key)).cloned()).collect()
+        let hash = |&key| known.iter().find_map(|it| it.get(&(layout, key))).cloned();
+        keys.iter().map_while(hash).collect()
     }
 
     /// Ends a load.

@@ -147,15 +147,11 @@ pub struct Args {
 
     /// Vouch that any cache behind the engine, such as LMCache, honours cache_salt. Without this,
     /// tenants share only an engine that shows that it has none
-    // It is off because a wrong word lets one tenant hit another's prompts. Turn it on once you have
-    // checked that cache. See journal/sharing-an-engine.md.
     #[arg(long)]
     pub trust_engine_cache: bool,
 
     /// Vouch that the engine's chat template prints system messages, tools, calls and results. This
     /// is needed only for an engine that renders no chats, if routers have no --tokenizer
-    // It is off because a template that drops those gives wrong answers unseen. Turn it on once you
-    // have read the template. See journal/bugs/dropped_text_unseen_without_tokenizer.md.
     #[arg(long)]
     pub trust_template: bool,
 
@@ -171,8 +167,6 @@ pub struct Args {
 
     /// Send an idle engine no requests. A reset of its cache, or a hung scheduler, then goes unseen
     /// until the next one
-    // That is why it is off. Turn it on for an engine that is to sleep when idle, which saves its
-    // memory and power. See journal/bugs/credit_without_events.md.
     #[arg(long)]
     pub let_engine_idle: bool,
 
@@ -181,8 +175,6 @@ pub struct Args {
     pub drain_s: u32,
 
     /// Serve /test/speed, which holds the moving of blocks to a stand-in's paces
-    // It is off because whoever reaches the admin port could then slow the node.
-    // Turn it on only for tests and benchmarks. See journal/fault-checks.md.
     #[arg(long)]
     pub test_hooks: bool,
 

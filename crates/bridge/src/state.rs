@@ -398,13 +398,12 @@ impl Bridge {
             unserved.insert(Task::Generate);
         }
         let role = self.role(&state);
-        let weights = state.listing.weights_for(self.args.weights_version.as_deref(), None);
+        let weights = self.args.weights_version.as_ref().unwrap_or(&state.listing.weights);
         let offer = Offer {
             kind,
             window,
             aliases,
-            adapters: adapters.keys().cloned().collect(),
-            adapter_paths: adapters,
+            adapters,
             cannot_force_calls,
             reasoning,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
@@ -476,7 +475,7 @@ impl Bridge {
         let held = entry.cached;
         let entry = if relay.leg == Leg::Decode { entry.prefilled() } else { entry };
         let has_weights =
-            relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains_key(it));
+            relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));
         let is_open = (self.takes_jobs(&state) || state.may_wake()) && has_weights;
         let Some(ticket) = is_open.then(|| state.queue.admit(now(), entry)).flatten() else {
             drop(state);

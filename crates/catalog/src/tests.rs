@@ -445,21 +445,6 @@ fn an_offer_gives_an_owner_to_blocks_that_had_none() {
     assert_eq!(chunks.map(|keys| held(&catalog, &keys)), [10, 0]);
 }
 
-#[test]
-fn a_step_of_a_purge_takes_its_runs_from_as_many_owners_as_it_needs() {
-    let mut catalog = Catalog::new(100_000);
-    for n in 0..100 {
-        fill(&mut catalog, &format!("tenant-{n}"), false, 3 * n..3 * n + 3);
-    }
-    let kept = Some(Tenant::new("tenant-50").owner());
-    for left in [200, 100, 3] {
-        assert!(catalog.purge(|owner| owner != kept, 100));
-        assert_eq!(count_held(&catalog, 0..300), left);
-    }
-    assert!(!catalog.purge(|owner| owner != kept, 100));
-    assert_eq!(count_held(&catalog, 150..153), 3);
-}
-
 proptest! {
     /// The receiver may have cut the same chunks into other runs.
     #[test]

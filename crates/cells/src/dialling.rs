@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use quillpath_core::Time;
-use quillpath_core::wire::{FromCell, FromRouter, ReplyPart, ToCell, ToRouter};
+use quillpath_core::wire::{FromCell, FromRouter, ToCell, ToRouter};
 use quillpath_node::clock;
 use quillpath_node::link::{Receiver, STALL_LIMIT};
 use tokio::time::{sleep, timeout};
@@ -83,9 +83,7 @@ impl Cells {
                     let lost = profile.models.iter().filter(|it| it.served_as.is_empty());
                     let lost = Vec::from_iter(lost.map(|it| Some(&it.name)));
                     if pulse.workers == 0 || !lost.is_empty() {
-                        link.warn(ReplyPart::NoWorkers, |model| {
-                            pulse.workers == 0 || lost.contains(&model)
-                        });
+                        link.doubt(|model| pulse.workers == 0 || lost.contains(&model));
                     }
                     self.note(address, probed, Contact { link, profile, pulse: *pulse, heard_at });
                 }

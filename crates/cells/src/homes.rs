@@ -47,7 +47,7 @@ impl Cells {
     }
 
     /// The cell to ask, of those that are not shunned. `None` if none serves the model.
-    pub(crate) fn home(&self, bearing: &Bearing, shun: &[Arc<str>]) -> Option<Arc<str>> {
+    pub fn home(&self, bearing: &Bearing, shun: &[Arc<str>]) -> Option<Arc<str>> {
         let (map, own) = (&self.view.read().map, &self.me.cell);
         let (model, key) = (bearing.model.as_deref(), bearing.key);
         // After two others have failed, this one is the likeliest to answer.
@@ -59,7 +59,7 @@ impl Cells {
     }
 
     /// Whether some router of another cell still answers, and takes requests.
-    pub(crate) fn reaches(&self, cell: &str) -> bool {
+    pub fn reaches(&self, cell: &str) -> bool {
         let view = self.view.read();
         let route = view.routes.get(cell).filter(|it| it.is_direct);
         route.is_some_and(|it| it.links.iter().any(|link| !link.is_silent()))
@@ -67,7 +67,7 @@ impl Cells {
 
     /// Sends a request to a router of its cell, or one that will pass it on. The first router says
     /// how many have `failed`. Any other says nothing, and its request takes no further detour.
-    pub(crate) fn call(&self, request: Forwarded, failed: Option<usize>) -> Option<Call> {
+    pub fn call(&self, request: Forwarded, failed: Option<usize>) -> Option<Call> {
         let view = self.view.read();
         let route = view.routes.get(&request.cell).filter(|it| it.is_direct || failed.is_some())?;
         let from = |HomeKey(key)| {

@@ -93,7 +93,7 @@ impl Link {
             return self.close();
         }
         if self.is_silent() {
-            self.warn(ReplyPart::InDoubt, |_| true);
+            self.doubt(|_| true);
         }
         self.send_news();
         self.send(ToCell::Probe(now));
@@ -111,9 +111,9 @@ impl Link {
     }
 
     /// Warns the requests whose model `is_lost`.
-    pub fn warn(&self, warning: ReplyPart, is_lost: impl Fn(Option<&Arc<str>>) -> bool) {
+    pub fn doubt(&self, is_lost: impl Fn(Option<&Arc<str>>) -> bool) {
         for call in self.calls.lock().values().filter(|it| is_lost(it.model.as_ref())) {
-            _ = call.parts.send(warning.clone());
+            _ = call.parts.send(ReplyPart::InDoubt);
         }
     }
 

@@ -159,14 +159,12 @@ impl Cells {
 
         // Of two cells, neither can tell which is the one that is cut off.
         let is_cut_off = view.other_cells == 0 && state.last_heard.len() > 1;
-        // One that clients still reach stays warm, and the others may have no room for its load.
-        let is_deserted = is_cut_off && state.used_at.is_none_or(|at| now - at > SILENCE);
         let siblings = state.peers.live().filter(|it| *it.cell() == self.me.cell);
         let workers = siblings.clone().map(|it| it.pulse.workers).fold(workers, u32::max);
         let mut in_use = state.peers.live().filter(|it| it.pulse.is_in_use);
         let sight = Sight {
             size: self.weight.unwrap_or(workers as f32),
-            is_in: takes_requests && !is_deserted,
+            is_in: takes_requests && !is_cut_off,
             is_fleet_in_use: is_in_use || in_use.clone().next().is_some(),
             are_others_in_use: in_use.any(|it| *it.cell() != self.me.cell),
             is_warm,

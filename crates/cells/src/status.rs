@@ -12,12 +12,9 @@ use quillpath_node::link::WRONG_SECRET;
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
+use crate::Cells;
 use crate::peers::{Peer, misfit};
 use crate::policy::helm;
-use crate::{Cells, TICK};
-
-/// How long an order waits for other cells.
-const HEARING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -77,26 +74,6 @@ fn state_on(course: Option<Course>, takes_requests: bool) -> CellState {
 }
 
 impl Cells {
-    /// Waits for the other cells to hear of the ledger as it is now, and names those that do not.
-    pub async fn uninformed(&self) -> Vec<Arc<str>> {
-        let since = clock::now();
-        // News of the ledger goes ahead of each probe.
-        let has_heard = |cell: &CellStatus| {
-            let state = self.state.lock();
-            let peers = cell.routers.iter().filter_map(|it| state.peers.0.get(it));
-            let probed = peers.filter(|it| it.live().is_some()).map(|it| it.checked_at);
-            cell.own || probed.min().flatten() > Some(since)
-        };
-        loop {
-            let left = self.status().into_iter().filter(|it| !has_heard(it));
-            let left = Vec::from_iter(left.map(|it| format!("cell {}", it.name).into()));
-            if left.is_empty() || clock::now() - since >= HEARING_TIME {
-                return left;
-            }
-            tokio::time::sleep(TICK / 5).await;
-        }
-    }
-
     /// Every cell that this router knows of, in order of name.
     pub fn status(&self) -> Vec<CellStatus> {
         let (state, now) = (self.state.lock(), clock::now());

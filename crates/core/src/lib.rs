@@ -4,21 +4,14 @@
 //! arguments, so the servers and the simulator drive the same code.
 
 pub mod address;
-pub mod catalog;
-pub mod chain;
-pub mod finish;
 mod key;
 pub mod ledger;
 pub mod model;
 pub mod names;
-pub mod offer;
-pub mod placement;
 pub mod quota;
-mod recent;
 pub mod scheduler;
 mod seeds;
 pub mod sha;
-pub mod stop;
 pub mod task;
 mod tenant_id;
 mod time;
@@ -30,7 +23,6 @@ pub use key::{
     BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Namespace, Owner, ShortHash, Span, Tenant,
     TenantTag,
 };
-pub use recent::Recent;
 pub use seeds::Seeds;
 pub use sha::has_wide_vectors;
 pub use tenant_id::{Fingerprint, IdBasis, KeyHash, TenantId};
@@ -40,6 +32,11 @@ pub use time::Time;
 pub const MAX_PROMPT_TOKENS: usize = 262_144;
 /// The longest answer that is served, in tokens.
 pub const MAX_OUTPUT_TOKENS: u32 = 131_072;
+
+pub mod catalog;
+pub mod chain;
+pub mod offer;
+pub mod placement;
 
 /// The longest wait for a token, its own compute aside.
 pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
@@ -53,3 +50,5 @@ pub const PROOF_LIFE: Duration = Duration::from_secs(2);
 
 /// A record is a block followed by a digest of this size.
 pub const DIGEST_BYTES: usize = 16;
+pub mod finish;
+pub mod stop;

@@ -1,6 +1,6 @@
 //! What an engine serves, as its bridge finds it. It can change while the bridge runs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -118,13 +118,9 @@ pub struct Offer {
     pub ignores_prompt_ids: bool,
     #[serde(default)]
     pub role: Option<EngineRole>,
-    /// With a role, a hash of its version, or else of its model's path. If the model is an adapter,
-    /// the hash covers that path too.
+    /// With a role, a hash of its version, or else of its model's path.
     #[serde(default)]
     pub weights: u64,
-    /// A hash of the path that each of its adapters was loaded from.
-    #[serde(default)]
-    pub adapter_paths: BTreeMap<String, u64>,
 }
 
 /// The `only_tenant` of an engine that goes to whoever comes first.
@@ -144,14 +140,8 @@ impl Offer {
     }
 
     /// Whether both make the same blocks of a request, so that one can decode from the other's.
-    pub fn pairs_with(&self, other: &Self, adapter: Option<&str>) -> bool {
+    pub fn pairs_with(&self, other: &Self) -> bool {
         (self.weights, self.manner()) == (other.weights, other.manner())
-            && self.agrees_on(other, adapter)
-    }
-
-    /// Whether an adapter's name stands for the same weights in both.
-    pub fn agrees_on(&self, other: &Self, adapter: Option<&str>) -> bool {
-        adapter.is_none_or(|it| self.adapter_paths.get(it) == other.adapter_paths.get(it))
     }
 
     /// Whether it can answer only together with an engine of the other role.

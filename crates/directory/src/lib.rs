@@ -85,8 +85,6 @@ pub struct DirectoryArgs {
     pub join: Vec<String>,
     /// This router, with those of --join, begins a new cluster. Its first stand-in workers may
     /// then say what their model's name stands for
-    // It is off because a router that has only lost its folder would take an odd worker's word. Turn
-    // it on for a first start. See journal/bugs/lone_router_takes_wrong_worker.md.
     #[arg(long)]
     pub founder: bool,
     /// What a stand-in's name is to stand for, as in stand-in=light, unless the cluster knows better

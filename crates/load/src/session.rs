@@ -28,6 +28,7 @@ use crate::{Request, Segment, engines};
 const SETTLE: Duration = Duration::from_secs(1);
 /// Workers evict runs of blocks, so a full tier is a little under its capacity.
 const FULL_SHARE: f64 = 0.97;
+const HASTE: f64 = 50.0;
 const MOST_TOP_UPS_IN_VAIN: u32 = 10;
 /// A step's requests and answers are held in memory.
 const MOST_REQUESTS: f64 = 50e6;
@@ -294,11 +295,11 @@ impl<'a> Session<'a> {
         &mut self,
         work: impl FnOnce(&mut Self, bool) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let [speed, in_haste] = self.speeds();
+        let speed = self.target.fleet.speed;
         // The full profile's compute is bound by the CPU, whatever its pace.
         let can_hasten = self.leads() && self.target.profile == Profile::Light;
         let hastened = match can_hasten {
-            true => self.sender.runtime.block_on(self.workers.set_speed(in_haste)),
+            true => self.sender.runtime.block_on(self.workers.set_speed(speed * HASTE)),
             false => Vec::new(),
         };
         let done = work(self, !hastened.is_empty());
@@ -309,18 +310,14 @@ impl<'a> Session<'a> {
     /// Has the workers that are full wait for the others meanwhile.
     fn evenly(&mut self, work: impl FnOnce(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let (workers, runtime) = (self.workers.clone(), self.sender.runtime.clone());
-        let (full, speeds, is_over) = (self.full_blocks(), self.speeds(), AtomicBool::new(false));
+        let (full, speed) = (self.full_blocks(), self.target.fleet.speed);
+        let (speeds, is_over) = ([speed, speed * HASTE], AtomicBool::new(false));
         thread::scope(|scope| {
             scope.spawn(|| runtime.block_on(workers.fill_evenly(full, speeds, &is_over)));
             let done = work(self);
             is_over.store(true, Relaxed);
             done
         })
-    }
-
-    /// The workers' speed in timed work, and in untimed work.
-    fn speeds(&self) -> [f64; 2] {
-        [1.0, self.args.workload.haste()].map(|times| times * self.target.fleet.speed)
     }
 
     fn fills(&self) -> bool {

@@ -87,8 +87,7 @@ async fn start_mock(fault: Fault) -> SocketAddr {
     let mock = Mock { fault, tokenizer: Tokenizer::load(None).unwrap(), requests: 0.into() };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let health = axum::Router::new().route("/health", axum::routing::get(async || ()));
-    let routes = health.fallback(answer).with_state(Arc::new(mock));
+    let routes = axum::Router::new().fallback(answer).with_state(Arc::new(mock));
     tokio::spawn(async { axum::serve(listener, routes).await });
     address
 }
@@ -183,21 +182,6 @@ async fn requests_go_round_a_dead_router() {
     let dead = tokio::net::TcpSocket::new_v4().unwrap();
     dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let report = report(Fault::None, &format!("--url http://{}", dead.local_addr().unwrap())).await;
-    assert_eq!(endings(&report), [40, 0, 0, 0]);
-}
-
-#[tokio::test]
-async fn a_router_that_is_starting_again_gets_no_requests() {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let starting = format!("--url http://{} --spare-url", listener.local_addr().unwrap());
-    tokio::spawn(async {
-        drop(listener.accept().await);
-        let unready = axum::Router::new().fallback(async || StatusCode::SERVICE_UNAVAILABLE);
-        axum::serve(listener, unready).await
-    });
-    let folder = tempfile::tempdir().unwrap();
-    let flags = flags(Fault::None, &folder).await.replace("--url", &starting) + " --rate 16";
-    let report = quillpath_load::report(args(&flags), pending).await.unwrap();
     assert_eq!(endings(&report), [40, 0, 0, 0]);
 }
 

@@ -96,10 +96,10 @@ impl Room {
         self.amount
     }
 
-    /// Whether all tenants together hold over two thirds of the budget.
+    /// Whether all tenants together hold over half of the budget.
     pub fn is_scarce(&self) -> bool {
         let budget = &self.share.budget;
-        budget.free.load(Relaxed) < budget.total / 3
+        budget.free.load(Relaxed) < budget.total / 2
     }
 
     /// Changes nothing if it fails, and never fails to shrink.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -79,9 +79,7 @@ impl StateFile {
         let write = || -> io::Result<()> {
             let (bytes, draft) = (bytes()?, self.path.with_extension("draft"));
             create_folder(&self.folder)?;
-            // A ledger has the nonce of the salts.
-            let mut file =
-                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            let mut file = File::create(&draft)?;
             file.write_all(&bytes)?;
             file.sync_all()?;
             fs::rename(draft, &self.path)?;

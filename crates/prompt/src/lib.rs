@@ -25,7 +25,6 @@ mod ids;
 mod inline;
 mod json;
 mod lists;
-mod loops;
 mod memo;
 mod naming;
 mod needs;

@@ -18,7 +18,7 @@ use crate::json::{Record, list, read};
 use crate::needs::Needs;
 use crate::prefill::Prefill;
 use crate::text::{Text, utf8};
-use crate::{BadRequest, Dialect, lists, loops, python, sums};
+use crate::{BadRequest, Dialect, lists, python, sums};
 
 const NAME: &str = "chat";
 
@@ -78,7 +78,6 @@ impl Template {
         let needs = Needs::of(&source);
         let locality = parse(&source, NAME, syntax.clone()).ok().and_then(|it| Locality::of(&it));
         lists::made_eager(&source, syntax.clone())
-            .and_then(|eager| loops::ended_early(&eager, syntax.clone()))
             .and_then(|eager| sums::split(&eager, syntax))
             .and_then(|eager| Ok(environment.add_template_owned(NAME, eager)?))
             .context("the chat template is not valid")?;

@@ -66,7 +66,7 @@ fn tend_memory() {
     const MANY_BATCHES_A_SECOND: usize = 8_000;
     for look in (0..LOOKS_A_SECOND).cycle() {
         std::thread::sleep(Duration::from_secs(1) / LOOKS_A_SECOND);
-        // The API sets this while requests hold over two thirds of their memory.
+        // The API sets this while requests hold over half of their memory.
         let is_scarce = mimalloc::option_get(mimalloc::sys::mi_option_purge_delay) == 0;
         let batches = quillpath_node::cores::take_batches() * LOOKS_A_SECOND as usize;
         let is_crowded = batches >= MANY_BATCHES_A_SECOND && !is_scarce;

@@ -4,16 +4,18 @@
 //! memory looks cold. Taken for seconds of computing, its read would drive other sessions off its
 //! engine. This is only a hint, and bridges act on it only while it comes true.
 
+use foldhash::HashMap;
+
 use quillpath_core::DEADLINE;
-use quillpath_core::{BlockKey, CHUNK_BLOCKS, Recent, ShortHash, Time};
+use quillpath_core::{BlockKey, CHUNK_BLOCKS, ShortHash, Time};
 
 /// The chunks in each of the two generations: 900 million tokens, in 36 MB.
 const GENERATION: usize = 900_000;
 
 #[derive(Default)]
 pub(super) struct History {
-    /// When each chunk was first sent.
-    sent: Recent<ShortHash, Time>,
+    /// When each chunk was first sent, for those that were sent lately and for the older ones.
+    generations: [HashMap<ShortHash, Time>; 2],
 }
 
 fn deepest_first(keys: &[BlockKey]) -> impl Iterator<Item = (usize, ShortHash)> {
@@ -23,19 +25,23 @@ fn deepest_first(keys: &[BlockKey]) -> impl Iterator<Item = (usize, ShortHash)> 
 
 impl History {
     pub fn add(&mut self, now: Time, keys: &[BlockKey]) {
-        self.sent.age_at(GENERATION);
+        let [young, old] = &mut self.generations;
+        if young.len() >= GENERATION {
+            *old = std::mem::take(young);
+        }
         for (_, chunk_hash) in deepest_first(keys) {
-            if self.sent.newer.contains_key(&chunk_hash) {
+            if young.contains_key(&chunk_hash) {
                 break;
             }
-            self.sent.newer.insert(chunk_hash, self.sent.get(&chunk_hash).copied().unwrap_or(now));
+            young.insert(chunk_hash, old.get(&chunk_hash).copied().unwrap_or(now));
         }
     }
 
     /// The leading blocks that were sent long enough ago to have been computed.
     pub fn computed(&self, now: Time, keys: &[BlockKey]) -> u32 {
         let is_computed = |&(_, chunk_hash): &(usize, ShortHash)| {
-            self.sent.get(&chunk_hash).is_some_and(|&sent| now - sent > DEADLINE)
+            let sent = self.generations.iter().find_map(|it| it.get(&chunk_hash));
+            sent.is_some_and(|&sent| now - sent > DEADLINE)
         };
         deepest_first(keys).find(is_computed).map_or(0, |(end, _)| end as u32)
     }

@@ -67,10 +67,6 @@ impl<'a> Search<'a> {
         Self { scope: Some(Scope { side, suits, is_prefilled: leg == Leg::Decode }), ..self }
     }
 
-    fn adapter(&self) -> Option<&'a str> {
-        self.needs?.adapter.as_deref()
-    }
-
     pub(super) fn covers(&self, slot: Slot) -> bool {
         self.scope.is_none_or(|it| it.side.members.contains(&slot))
     }
@@ -122,17 +118,12 @@ impl Pairing<'_> {
 
     /// Places a request that this `prefiller` has a ticket for.
     pub fn decoder_for(&mut self, prefiller: &Offer) -> Result<Route, Obstacle> {
-        let adapter = self.search.adapter();
-        let pairs = |it: &Offer| it.pairs_with(prefiller, adapter);
-        self.route((&self.sides.decoders, Leg::Decode), &pairs, &|_| true)
+        self.route((&self.sides.decoders, Leg::Decode), &|it| it.pairs_with(prefiller), &|_| true)
     }
 
     /// Places a request that has no ticket. With a prefiller comes a decoder that pairs with it.
     pub fn begin(&mut self, may_split: bool) -> Result<(Route, Option<Slot>), Obstacle> {
         let Self { pool, sides, query, search, .. } = *self;
-        // An adapter can be replaced under its path, so it is split only where it must be.
-        let adapter = search.adapter();
-        let may_split = may_split && adapter.is_none();
         let decoders = pool.weigh(query, search.within(&sides.decoders, &|_| true, Leg::Decode));
         let sound = || decoders.iter().filter(|it| !it.is_suspect);
         let lacking = query.tokens as u32 - sound().map(|it| it.tokens.fast).max().unwrap_or(0);
@@ -156,7 +147,7 @@ impl Pairing<'_> {
             false => Obstacle::Workers { excess_s: 0.0 },
         });
         partners.retain(|(it, _)| it.estimate.has_room && (self.is_wanted)(it));
-        let partner_of = |offer: &Offer| partners.iter().find(|it| it.1.pairs_with(offer, adapter));
+        let partner_of = |offer: &Offer| partners.iter().find(|it| it.1.pairs_with(offer));
         if !partners.is_empty() {
             let is_forced = partners.iter().any(|it| it.1.needs_partner());
             split = self.route(

@@ -16,7 +16,7 @@ use serde_json::{Value, from_slice, from_str};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A decoder takes any blocks for those of its own prompt. So a ticket has a hash of the prefiller's
-/// under this name, over its weights and the fields that bridges may write.
+/// under this name, over the fields that bridges may write.
 const SEAL: &str = "prompt_hash";
 const SEALED: [&str; 4] = ["prompt", "messages", "chat_template_kwargs", "reasoning_effort"];
 /// The names of a ticket's fields, or their beginnings.
@@ -58,9 +58,8 @@ impl<'a> Fields<'a> {
             && from_str::<Vec<&RawValue>>(prompt).is_ok_and(|it| it.len() > 1)
     }
 
-    fn seal(&self, weights: &str) -> u64 {
-        let texts = SEALED.iter().map(|name| self.text(name)).chain([weights]);
-        texts.fold(0, |hash, text| xxh3_64_with_seed(text.as_bytes(), hash))
+    fn seal(&self) -> u64 {
+        SEALED.iter().fold(0, |hash, name| xxh3_64_with_seed(self.text(name).as_bytes(), hash))
     }
 
     /// The body without some of its fields, and with those of another object.
@@ -77,10 +76,9 @@ fn sealed(mut fields: Value, seal: u64) -> Bytes {
 }
 
 /// The decoder's request.
-pub fn with_ticket(body: &[u8], weights: &str, ticket: &[u8]) -> Result<Bytes> {
+pub fn with_ticket(body: &[u8], ticket: &[u8]) -> Result<Bytes> {
     let (body, mut ticket) = (Fields::read(body)?, Fields::read(ticket)?);
-    let fits = ticket.text(SEAL).parse() == Ok(body.seal(weights));
-    ensure!(fits, "the ticket is for another prompt or other weights");
+    ensure!(ticket.text(SEAL).parse() == Ok(body.seal()), "the ticket is for another prompt");
     ticket.0.remove(SEAL);
     body.write(&[], ticket)
 }
@@ -128,7 +126,7 @@ mod tests {
     #[test]
     fn a_ticket_goes_whole_to_its_own_prompt_and_to_no_other() {
         let body = json!({"prompt": "a", "stream": true});
-        let prefill = vllm::Prefill::new(&bytes(body.clone()), "w").unwrap();
+        let prefill = vllm::Prefill::new(&bytes(body.clone())).unwrap();
         let asked = json!({"do_remote_decode": true, "do_remote_prefill": false});
         let sent = json!({"prompt": "a", "max_tokens": 1, "kv_transfer_params": asked});
         assert_eq!(value(&prefill.body), sent);
@@ -137,10 +135,9 @@ mod tests {
             "remote_lease_extension": 4});
         let (ticket, life) = prefill.ticket(&bytes(json!({"kv_transfer_params": given}))).unwrap();
         assert_eq!(life, Duration::from_secs(3));
-        let decoded = value(&with_ticket(&bytes(body), "w", &ticket).unwrap());
+        let decoded = value(&with_ticket(&bytes(body), &ticket).unwrap());
         assert_eq!(decoded, json!({"prompt": "a", "stream": true, "kv_transfer_params": given}));
-        assert!(with_ticket(br#"{"prompt":"b"}"#, "w", &ticket).is_err());
-        assert!(with_ticket(br#"{"prompt":"a"}"#, "other", &ticket).is_err());
+        assert!(with_ticket(br#"{"prompt":"b"}"#, &ticket).is_err());
         assert!(prefill.ticket(br#"{"kv_transfer_params":null}"#).is_none());
     }
 
@@ -168,8 +165,8 @@ mod tests {
     fn both_sides_of_sglang_get_one_room() {
         let body = bytes(json!({"prompt": "a", "stream": true, "max_tokens": 9}));
         let room = sglang::Room { host: "[::1]".into(), port: 8998, rank: Some(2), lot: u64::MAX };
-        let (prefill, ticket) = room.open(&body, "w").unwrap();
-        let mut decode = value(&with_ticket(&body, "w", &ticket).unwrap());
+        let (prefill, ticket) = room.open(&body).unwrap();
+        let mut decode = value(&with_ticket(&body, &ticket).unwrap());
         assert!(decode["bootstrap_room"].is_i64() && decode["disagg_prefill_dp_rank"] == 2);
         decode.as_object_mut().unwrap().remove("stream");
         assert_eq!(value(&prefill), decode);

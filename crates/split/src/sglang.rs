@@ -42,12 +42,12 @@ pub struct Room {
 
 impl Room {
     /// The prefiller's request, and the ticket.
-    pub fn open(&self, body: &[u8], weights: &str) -> Result<(Bytes, Bytes)> {
+    pub fn open(&self, body: &[u8]) -> Result<(Bytes, Bytes)> {
         // Rooms are signed, 0 is none, and a batch takes the ones that follow.
         let fields = json!({"bootstrap_host": self.host, "bootstrap_port": self.port,
             "bootstrap_room": 1 + (self.lot >> 2), "disagg_prefill_dp_rank": self.rank});
         let (body, added) = (Fields::read(body)?, fields.to_string());
-        let ticket = sealed(fields, body.seal(weights));
+        let ticket = sealed(fields, body.seal());
         Ok((body.write(&["stream", "stream_options"], Fields::read(added.as_bytes())?)?, ticket))
     }
 }

@@ -37,9 +37,9 @@ pub struct Prefill {
 }
 
 impl Prefill {
-    pub fn new(body: &[u8], weights: &str) -> Result<Self> {
+    pub fn new(body: &[u8]) -> Result<Self> {
         let body = Fields::read(body)?;
-        Ok(Self { seal: body.seal(weights), body: body.write(&OF_THE_ANSWER, Fields::read(ASK)?)? })
+        Ok(Self { seal: body.seal(), body: body.write(&OF_THE_ANSWER, Fields::read(ASK)?)? })
     }
 
     /// The ticket in its reply, and how long that may wait. The other half of the lease is for the

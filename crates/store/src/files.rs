@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use quillpath_catalog::{Catalog, Filed};
 use quillpath_core::Owner;
 
-use super::disk::{options, sync_part, unless_deleted, zero_all_but};
+use super::segment::{options, sync_part, unless_deleted, zero_all_but};
 use super::shard::{Shard, State};
 use super::tag::{TAG_BYTES, Tag};
 

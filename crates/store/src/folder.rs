@@ -9,9 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use quillpath_catalog::Filed;
 
 use super::backup::commit;
-use super::disk::{options, unless_deleted};
 use super::files::Files;
 use super::room::Room;
+use super::segment::{options, unless_deleted};
 use quillpath_node::state::create_folder;
 
 /// A format's version is in its files' names, where damage to a file cannot change it.

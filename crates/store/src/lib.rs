@@ -8,7 +8,6 @@ mod budget;
 mod bulk;
 mod cleaning;
 mod copies;
-mod disk;
 mod files;
 mod folder;
 mod gate;
@@ -93,8 +92,6 @@ pub struct Args {
     pub copies: Copies,
 
     /// Let a purge of any tenant erase all converted blocks that name no tenant
-    // It is off because other tenants lose those blocks too. Turn it on if a purged tenant's bytes
-    // must leave the disk. See journal/bugs/purge_leaves_copies.md.
     #[arg(long)]
     pub purge_unowned: bool,
 

@@ -48,8 +48,6 @@ pub struct Args {
     pub decode_tokens_per_s: Option<f32>,
 
     /// Serve the /test/ routes, which damage the cache and change the paces
-    // It is off because whoever reaches the admin port could then slow the node or spoil its cache.
-    // Turn it on only for tests and benchmarks. See journal/fault-checks.md.
     #[arg(long)]
     pub test_hooks: bool,
 }

@@ -5,7 +5,6 @@
 
 use std::collections::{HashMap, HashSet};
 
-use fastrand::Rng;
 use hyper::StatusCode;
 use quillpath_prompt::{FinalAnswer, unique_call_id};
 use serde::Deserialize;
@@ -87,21 +86,16 @@ pub struct Blocks {
     is_held: bool,
     late_reasoning: String,
     late_text: String,
-    /// The ids of the calls that have been written, and the source of new ones, which any cell repeats.
-    ids: (HashSet<String>, Rng),
+    /// The ids of the calls that have been written.
+    ids: HashSet<String>,
     final_answer: Option<FinalAnswer>,
     /// It goes before the first text, so that later turns show where reasoning began.
     opening_tag: Option<&'static str>,
 }
 
 impl Blocks {
-    pub fn new(
-        final_answer: Option<FinalAnswer>,
-        opening_tag: Option<&'static str>,
-        seed: u64,
-    ) -> Self {
-        let ids = (HashSet::default(), Rng::with_seed(seed));
-        Self { final_answer, opening_tag, ids, ..Self::default() }
+    pub fn new(final_answer: Option<FinalAnswer>, opening_tag: Option<&'static str>) -> Self {
+        Self { final_answer, opening_tag, ..Self::default() }
     }
 
     pub fn text(&mut self, block: Block, text: &str, writer: &mut Writer) {
@@ -301,11 +295,11 @@ impl Call {
     }
 
     /// Clients match results to calls by id, so each call gets one of its own.
-    fn block(&self, (taken, rng): &mut (HashSet<String>, Rng), writer: &Writer) -> Block {
+    fn block(&self, taken: &mut HashSet<String>, writer: &Writer) -> Block {
         let id = match !self.id.is_empty() && taken.insert(self.id.clone()) {
             true if writer.format.keeps_call_ids() => self.id.clone(),
-            true => unique_call_id(&self.id, rng.u64(..)),
-            false => format!("call_{:016x}", rng.u64(..)),
+            true => unique_call_id(&self.id, fastrand::u64(..)),
+            false => format!("call_{:016x}", fastrand::u64(..)),
         };
         Block::Call { id, name: self.name.clone() }
     }

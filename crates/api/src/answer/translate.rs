@@ -73,7 +73,6 @@ struct Details {
 pub struct Asking {
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
-    pub answer_id: u64,
 }
 
 pub struct Translated<A> {
@@ -113,13 +112,13 @@ impl<A: Answer> Translated<A> {
         let (doubted, buffer, finish) = Default::default();
         Self {
             answer: Some(answer),
-            blocks: Blocks::new(final_answer, opening_tag, asking.answer_id),
             asking,
             repeated,
             continues_text,
             doubted,
             window,
             buffer,
+            blocks: Blocks::new(final_answer, opening_tag),
             scanner,
             is_stream,
             finish,

@@ -1,9 +1,9 @@
 //! Requests in a fleet of cells.
 //!
-//! The first router authenticates a request, and takes it on a journey to its home. The router
+//! The first router authenticates a request, and takes it on a [`journey`] to its home. The router
 //! that it [`visit`]s there, which may be the same one, does all the rest as for a client of its own.
 
-mod escort;
+mod journey;
 mod visit;
 
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use quillpath_cells::{Bearing, Cells};
 use quillpath_core::wire::ReplyPart;
 use quillpath_node::http::Connection;
 
-use self::escort::Escort;
+use self::journey::Journey;
 use crate::Backend;
 use crate::admission::intake::Upload;
 use crate::admission::offload::Line;
@@ -61,8 +61,8 @@ impl<B: Backend> Service<B> {
                 _ => room.account.turns.on_thread(Line::Parse, received.patience, find).await?,
             };
             bearing.model = self.model_meant(bearing.model.as_deref());
-            let origin = (self.clone(), cells.clone(), connection);
-            respond(Escort::begin(origin, path.concat(), head, received, bearing, room)?).await
+            let origin = (self.clone(), cells.clone(), connection.clone());
+            respond(Journey::begin(origin, path.concat(), head, received, bearing, room)?).await
         };
         Box::pin(responding.then(async move |outcome| match outcome {
             Ok(response) => response,
@@ -81,23 +81,23 @@ impl<B: Backend> Service<B> {
 
 /// Nothing is sent before a stream's first event or another response's end, so until then the
 /// request can begin again in any cell.
-async fn respond(mut escort: Escort) -> Result<Response<Reply>, ApiError> {
+async fn respond<B: Backend>(mut journey: Journey<B>) -> Result<Response<Reply>, ApiError> {
     let (mut status, mut headers, mut whole) = <(StatusCode, HeaderMap, Vec<u8>)>::default();
     let mut response = loop {
-        match escort.next().await? {
+        match journey.next().await? {
             ReplyPart::Head { status: code, headers: sent, .. } => {
                 status = StatusCode::from_u16(code).unwrap_or(StatusCode::BAD_GATEWAY);
                 (headers, whole) = (header_map(sent), Vec::new());
             }
-            first @ ReplyPart::Body { .. } if is_stream(status, &headers) => {
-                break body::event_stream(events(escort, first));
+            ReplyPart::Body { bytes, is_last } if is_stream(status, &headers) => {
+                break body::event_stream(events(journey, bytes, is_last));
             }
-            ReplyPart::Body { bytes, is_last, .. } => {
+            ReplyPart::Body { bytes, is_last } => {
                 whole.extend_from_slice(&bytes);
-                escort.hold(whole.capacity())?;
+                journey.hold(whole.capacity())?;
                 match is_last {
                     true if status.is_success() => {
-                        break body::long_json(whole, async { drop(escort) });
+                        break body::long_json(whole, async { drop(journey) });
                     }
                     true => break body::json(whole),
                     false => {}
@@ -110,22 +110,22 @@ async fn respond(mut escort: Escort) -> Result<Response<Reply>, ApiError> {
     Ok(response)
 }
 
-fn events(mut escort: Escort, first: ReplyPart) -> impl futures_util::Stream<Item = Bytes> {
+fn events<B: Backend>(
+    mut journey: Journey<B>,
+    mut piece: Bytes,
+    mut is_over: bool,
+) -> impl futures_util::Stream<Item = Bytes> {
     stream! {
-        let mut part = Ok(first);
-        let last = loop {
-            match part {
-                Ok(ReplyPart::Body { bytes, is_last: true, .. }) => break bytes,
-                Ok(ReplyPart::Body { bytes, strides, .. }) => {
-                    escort.note_sent(&bytes, strides);
-                    yield bytes;
-                }
-                Ok(_) => {}
-                Err(error) => break escort.last_event(&error),
-            }
-            part = escort.next().await;
-        };
-        yield last;
+        while !is_over {
+            journey.note_sent(&piece);
+            yield piece;
+            (piece, is_over) = match journey.next().await {
+                Ok(ReplyPart::Body { bytes, is_last }) => (bytes, is_last),
+                Ok(_) => Default::default(),
+                Err(error) => (journey.last_event(&error), true),
+            };
+        }
+        yield piece;
     }
 }
 

@@ -12,7 +12,7 @@ use futures_util::{Stream, StreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use hyper::{Method, Response};
-use quillpath_cells::{Cells, Passage, TICK};
+use quillpath_cells::{Cells, TICK};
 use quillpath_core::wire::{Forwarded, ReplyPart};
 use quillpath_node::clock;
 use quillpath_node::http::{BUFFER_BYTES, Connection};
@@ -42,25 +42,19 @@ impl<B: Backend> Service<B> {
     pub(super) fn visit(
         &self,
         cells: &Arc<Cells>,
-        mut request: Forwarded,
+        request: Forwarded,
         connection: &Arc<Connection>,
         is_own: bool,
     ) -> BoxStream<'static, ReplyPart> {
         let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
         let model = request.model.clone();
-        let passage = Arc::new(Passage::new(&mut request));
-        let watched = passage.clone();
-        let mut reply = Box::pin(stream! {
+        let reply = stream! {
             // Boxed, so that an open stream carries no room for it.
-            match Box::pin(service.welcome(&own, request, &passage, &connection, is_own)).await {
-                Ok(response) => for await part in parts(response, own.name(), passage) { yield part; },
+            match Box::pin(service.welcome(&own, request, &connection, is_own)).await {
+                Ok(response) => for await part in parts(response, own.name()) { yield part; },
                 Err(part) => yield part,
             }
-        });
-        let reply = stream::poll_fn(move |cx| match reply.poll_next_unpin(cx) {
-            Poll::Pending if watched.take_warning() => Poll::Ready(Some(ReplyPart::LastEngine)),
-            polled => polled,
-        });
+        };
         if !is_own {
             return reply.boxed();
         }
@@ -69,7 +63,7 @@ impl<B: Backend> Service<B> {
         let doubts = stream! {
             loop {
                 cells.doubt(model.as_deref()).cancelled_owned().await;
-                yield ReplyPart::NoWorkers;
+                yield ReplyPart::InDoubt;
                 Box::pin(sleep(TICK)).await;
             }
         };
@@ -80,7 +74,6 @@ impl<B: Backend> Service<B> {
         &self,
         cells: &Cells,
         mut request: Forwarded,
-        passage: &Arc<Passage>,
         connection: &Arc<Connection>,
         is_own: bool,
     ) -> Result<Response<Reply>, ReplyPart> {
@@ -89,7 +82,7 @@ impl<B: Backend> Service<B> {
         let (mut parts, ()) = hyper::Request::new(()).into_parts();
         parts.uri = request.path.parse().or(Err(ReplyPart::Failed))?;
         parts.headers = header_map(std::mem::take(&mut request.headers));
-        let head = Head::read(&parts).forwarded(&request, passage.clone());
+        let head = Head::read(&parts).forwarded(&request);
         let patience = self.patience(&head, request.body.len()).or(Err(ReplyPart::Failed))?;
         if !is_own {
             hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;
@@ -142,11 +135,7 @@ impl<B: Backend> Service<B> {
 }
 
 /// A stream's closing events share the id of its last token, so they go in one part with its end.
-fn parts(
-    response: Response<Reply>,
-    cell: &str,
-    passage: Arc<Passage>,
-) -> impl Stream<Item = ReplyPart> + use<> {
+fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart> + use<> {
     let (head, mut body) = response.into_parts();
     let headers = head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
     let headers = headers.chain([(CELL, cell.as_bytes())]);
@@ -155,11 +144,9 @@ fn parts(
     let is_unfit = head.extensions.get::<Unfit>().is_some();
     stream! {
         yield ReplyPart::Head { status, headers, is_unfit };
-        let (mut next, mut begun, mut strides) = (body.frame().await, Vec::new(), Vec::new());
+        let (mut next, mut begun) = (body.frame().await, Vec::new());
         while let Some(Ok(frame)) = next {
             let mut bytes = frame.into_data().unwrap_or_default();
-            // Before the next frame can add its own.
-            passage.collect(&mut strides);
             let ahead = poll_fn(|cx| Poll::Ready(Pin::new(&mut body).poll_frame(cx))).await;
             let is_last = matches!(ahead, Poll::Ready(None));
             // A long piece comes in slices of this size, all of which are ready.
@@ -170,7 +157,7 @@ fn parts(
                 bytes = std::mem::take(&mut begun).into();
             }
             if is_last || !bytes.is_empty() {
-                yield ReplyPart::Body { bytes, is_last, strides: std::mem::take(&mut strides) };
+                yield ReplyPart::Body { bytes, is_last };
             }
             next = match ahead {
                 Poll::Ready(None) => return,
@@ -178,6 +165,6 @@ fn parts(
                 Poll::Pending => body.frame().await,
             };
         }
-        yield ReplyPart::Body { bytes: Bytes::new(), is_last: true, strides };
+        yield ReplyPart::Body { bytes: Bytes::new(), is_last: true };
     }
 }

@@ -5,7 +5,7 @@ use std::mem::replace;
 
 use serde_json::json;
 
-use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage};
+use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, unix_seconds};
 use crate::error::{ApiError, Dialect};
 
 pub struct Completions {
@@ -29,8 +29,7 @@ impl Completions {
     fn opening(&self, chat_object: &str) -> String {
         let (prefix, object) =
             if self.is_chat { ("chatcmpl", chat_object) } else { ("cmpl", "text_completion") };
-        let (id, created, model) =
-            (&self.envelope.id, self.envelope.created, json!(self.envelope.model));
+        let (id, created, model) = (&self.envelope.id, unix_seconds(), json!(self.envelope.model));
         format!(
             r#"{{"id":"{prefix}-{id}","object":"{object}","created":{created},"model":{model},"choices":["#
         )

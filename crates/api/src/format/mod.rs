@@ -9,6 +9,7 @@ mod responses;
 mod sink;
 
 pub use quillpath_core::finish::Finish;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use quillpath_prompt::{Kind, StreamOptions, ToolAlias};
 use serde::de::IgnoredAny;
@@ -73,8 +74,6 @@ impl Shape {
 #[derive(Default)]
 pub struct Envelope {
     pub id: String,
-    /// In seconds since 1970.
-    pub created: u64,
     pub model: String,
     pub stream_options: StreamOptions,
     /// The tools that the model knows by another name or kind than the client does.
@@ -149,4 +148,8 @@ pub trait Format: Send {
     fn ping(&mut self, out: &mut Sink) {
         out.put(": ping\n\n");
     }
+}
+
+fn unix_seconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
 }

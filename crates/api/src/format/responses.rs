@@ -3,11 +3,12 @@
 use quillpath_prompt::{ToolAlias, ToolKind, pack_reasoning};
 use serde_json::Value;
 
-use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, is_cut};
+use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, is_cut, unix_seconds};
 use crate::error::ApiError;
 
 pub struct Responses {
     envelope: Envelope,
+    created: u64,
     /// The output's items so far. A stream's last events repeat them.
     items: Vec<(Block, String)>,
     events: u32,
@@ -15,7 +16,7 @@ pub struct Responses {
 
 impl Responses {
     pub fn new(envelope: Envelope) -> Self {
-        Self { envelope, items: Vec::new(), events: 0 }
+        Self { envelope, created: unix_seconds(), items: Vec::new(), events: 0 }
     }
 
     fn alias(&self, function: &str) -> Option<&ToolAlias> {
@@ -83,10 +84,10 @@ impl Responses {
     }
 
     fn write_response(&self, out: &mut Sink, ending: Option<&Ending>) {
-        let Envelope { id, created, model, echo, .. } = &self.envelope;
+        let Envelope { id, model, echo, .. } = &self.envelope;
         let status = ending.map_or("in_progress", |ending| status(&ending.finish));
         out.put(r#"{"id":"resp_"#).put(id).put(r#"","object":"response","created_at":"#);
-        out.number(*created).put(r#","model":"#).json(model).put(r#","status":"#).json(status);
+        out.number(self.created).put(r#","model":"#).json(model).put(r#","status":"#).json(status);
         out.put(r#","error":null,"store":false,"incomplete_details":"#);
         out.put(match ending.map(|ending| &ending.finish) {
             Some(Finish::Length) => r#"{"reason":"max_output_tokens"}"#,

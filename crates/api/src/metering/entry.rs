@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::Metering;
 use crate::Outcome;
 use crate::head::Head;
-use quillpath_tenants::Tenants;
+use crate::tenants::Tenants;
 
 /// A line of the log.
 #[derive(Default, Serialize)]

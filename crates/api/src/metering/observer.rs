@@ -124,10 +124,8 @@ pub struct Served<'a> {
     pub sources: TokenSources,
 }
 
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
+#[serde(into = "&str")]
 pub enum Outcome {
     Answered,
     /// Refused with 429.

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::Response;
-use quillpath_cells::Passage;
-use quillpath_core::ledger::Sense;
-use quillpath_core::names;
+use quillpath_core::model::ModelSpec;
 use quillpath_core::quota::Measure;
 use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Tenant, Time};
@@ -27,10 +25,10 @@ use crate::body::long_json;
 use crate::error::{ApiError, Dialect};
 use crate::head::Head;
 use crate::service::Service;
+use crate::tenants::Watch;
 use crate::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
 use quillpath_directory::quota::Permit;
 use quillpath_node::clock;
-use quillpath_tenants::Watch;
 
 /// How far an answer may outrun its estimate before the arbiter is told.
 const UNCHARGED_TOKENS: i64 = 256;
@@ -55,8 +53,6 @@ pub struct Tally {
     /// Those of an engine's stream: its last running count, and one for each event since.
     events: u32,
     running: Option<EngineUsage>,
-    /// Only in a fleet of cells.
-    passage: Option<Arc<Passage>>,
     /// Only for a request that has a meter, and until its engine has given its own count.
     pub streamed: Option<Box<StreamedText>>,
     /// The tokens at which an engine would cut its answers short.
@@ -82,7 +78,6 @@ impl Tally {
         let metering = service.api.metering.clone();
         let entry = metering.entry([path, suffix], head, &service.api.tenants);
         let meter = entry.as_ref().map(|it| Meter::of(it.trace.clone()));
-        let passage = head.visit.as_ref().map(|it| it.passage.clone());
         Self {
             observer: service.observer.clone(),
             meter: meter.map(|it| (it, metering.unsettled.token())),
@@ -95,8 +90,7 @@ impl Tally {
             outcome: Outcome::Cancelled,
             prompt: PromptCount::default(),
             output_tokens: 0,
-            events: passage.as_ref().map_or(0, |it| it.unseen_tokens()),
-            passage,
+            events: 0,
             running: None,
             streamed: None,
             most_output: u32::MAX,
@@ -148,13 +142,12 @@ impl Tally {
     }
 
     /// The request is ready for a worker.
-    pub fn prepared(&mut self, arrived: Time, served: &names::Served, session: Option<String>) {
+    pub fn prepared(&mut self, arrived: Time, model: &Arc<ModelSpec>, session: Option<String>) {
         self.arrived = arrived;
         if let Some(entry) = &mut self.entry {
             entry.session = entry.session.take().or(session);
-            let model =
-                if served.sense == Sense::Adapter { &*served.name } else { &served.model.name };
-            (entry.model, entry.router_ms) = (Some(model.into()), Some(millis_since(arrived)));
+            (entry.model, entry.router_ms) =
+                (Some(model.name.clone()), Some(millis_since(arrived)));
             entry.trace.iter().for_each(Trace::prepared);
         }
     }
@@ -215,31 +208,17 @@ impl Tally {
     pub fn count_event(&mut self, json: &[u8]) {
         self.events += u32::from(has_token(json));
         let tokens = self.streamed.as_mut().map_or(0, |text| text.read(json));
-        self.count_output(self.events.max(self.after_unseen(tokens)));
-    }
-
-    fn after_unseen(&self, tokens: u32) -> u32 {
-        let unseen = self.passage.as_ref().map_or(0, |it| it.unseen_tokens());
-        unseen.saturating_add(tokens).min(self.most_output)
-    }
-
-    fn own_part(&self, tokens: u32) -> u32 {
-        self.passage.as_ref().map_or(tokens, |it| it.own_part(tokens))
+        self.count_output(self.events.max(tokens.min(self.most_output)));
     }
 
     fn count_last_text(&mut self) {
         if let Some(text) = self.streamed.take() {
-            let own = self.own_part(self.after_unseen(text.total()));
-            self.charge_output(self.output_tokens.max(own));
+            self.count_output(self.output_tokens.max(text.total().min(self.most_output)));
         }
     }
 
     /// `tokens` is how many this response has had in all.
     pub fn count_output(&mut self, tokens: u32) {
-        self.charge_output(self.own_part(tokens));
-    }
-
-    fn charge_output(&mut self, tokens: u32) {
         self.output_tokens = tokens;
         if let Some(permit) = &mut self.permit
             && i64::from(tokens) >= permit.charged(Measure::OutputTokens) + UNCHARGED_TOKENS

@@ -1,12 +1,11 @@
 //! What an engine says that it serves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
 use quillpath_core::offer::{EngineKind, EngineRole, Reasoning};
 use serde::Deserialize;
 use serde_json::Value;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::NoEngine;
 
@@ -25,15 +24,12 @@ pub struct Listing {
     pub weights: String,
     /// The model that this one is an adapter of.
     base: Option<String>,
-    /// If so, a hash of its path.
-    own_path: Option<u64>,
     pub kind: EngineKind,
     pub window: Option<u32>,
     /// If the engine may cut a long prompt and not say so, the fewest tokens that it then counts.
     pub cuts_prompts_at: Option<u32>,
     pub aliases: BTreeSet<String>,
-    /// Each with a hash of its path.
-    pub adapters: BTreeMap<String, u64>,
+    pub adapters: BTreeSet<String>,
     /// How many requests llama.cpp runs at once.
     pub slots: Option<u32>,
     pub cannot_force_calls: bool,
@@ -82,10 +78,6 @@ impl Card {
         WINDOW_FIELDS.iter().find_map(|it| self.rest.pointer(it)?.as_u64()?.try_into().ok())
     }
 
-    fn path(&self) -> u64 {
-        xxh3_64(self.rest["root"].as_str().unwrap_or(&self.id).as_bytes())
-    }
-
     /// vLLM and SGLang run one model, and `root` is its path. Servers that give another owner may
     /// list several.
     fn has_weights_of(&self, model: &Self) -> bool {
@@ -126,15 +118,14 @@ impl Listing {
         if model.parent.is_some() {
             // The engine's other names stand for other weights.
             let window = model.window().or(base.window());
-            let (kind, own_path) = (base.kind(), Some(model.path()));
-            return Ok(Self { base: model.parent.clone(), own_path, kind, window, ..listing });
+            return Ok(Self { base: model.parent.clone(), kind: base.kind(), window, ..listing });
         }
         let aliases = models.iter().filter(|it| it.has_weights_of(model)).flat_map(|it| it.names());
         let adapters = adapters.iter().filter(|it| base_of(it).has_weights_of(model));
         Ok(Self {
             window: model.window(),
             aliases: aliases.filter(|it| **it != listing.name).cloned().collect(),
-            adapters: adapters.map(|it| (it.id.clone(), it.path())).collect(),
+            adapters: adapters.map(|it| it.id.clone()).collect(),
             ..listing
         })
     }
@@ -142,22 +133,6 @@ impl Listing {
     /// A decoder of SGLang's keeps none, unless its events say so.
     pub fn keeps_prompts(&self) -> bool {
         self.role != Some(EngineRole::Decode)
-    }
-
-    pub fn is_adapter(&self) -> bool {
-        self.base.is_some()
-    }
-
-    /// Names all the weights that answer a request. Models are the same if their operator gives them
-    /// one `version`, or else if they have one path. Adapters change under a version, so their paths
-    /// always count.
-    pub fn weights_for(&self, version: Option<&str>, adapter: Option<&str>) -> String {
-        let model = version.unwrap_or(&self.weights);
-        match (adapter, self.own_path) {
-            (Some(name), _) => format!("{model} {}", self.adapters.get(name).unwrap_or(&0)),
-            (None, Some(path)) => format!("{model} {path}"),
-            (None, None) => model.to_owned(),
-        }
     }
 
     /// What to ask the engine for. The client's own word may be an alias that only routers know.

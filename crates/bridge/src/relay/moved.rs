@@ -175,9 +175,10 @@ impl Caller<'_> {
 }
 
 impl RelayJob {
-    pub(super) fn weights(&self) -> String {
-        let version = self.bridge.args.weights_version.as_deref();
-        self.bridge.state.lock().listing.weights_for(version, self.relay.adapter.as_deref())
+    /// Engines have the same weights if their operator says so, or else if they load the same path.
+    fn weights(&self) -> String {
+        let version = self.bridge.args.weights_version.clone();
+        version.unwrap_or_else(|| self.bridge.state.lock().listing.weights.clone())
     }
 
     pub(super) fn new_trail(&self, tracing: Tracing) -> Trail {

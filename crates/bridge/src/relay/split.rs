@@ -78,20 +78,6 @@ impl RelayJob {
         self.bridge.state.lock().listing.kind.is_sglang()
     }
 
-    fn uses_adapter(&self) -> bool {
-        self.relay.adapter.is_some() || self.bridge.state.lock().listing.is_adapter()
-    }
-
-    /// An adapter may have been replaced since the last listing, so the engine is asked.
-    async fn current_weights(&self) -> Result<String> {
-        if !self.uses_adapter() {
-            return Ok(self.weights());
-        }
-        let Self { bridge, relay, .. } = self;
-        let listing = bridge.engine.listing(Some(&bridge.model.name)).await?;
-        Ok(listing.weights_for(bridge.args.weights_version.as_deref(), relay.adapter.as_deref()))
-    }
-
     pub(super) fn hide_ticket(&self, json: Bytes) -> Bytes {
         if self.bridge.given_role().is_some() { vllm::hide_ticket(json) } else { json }
     }
@@ -106,9 +92,6 @@ impl RelayJob {
             None
         } else if self.is_on_sglang() {
             work_on(body.clone(), |it| sglang::objection(&it)).await?.map(|it| self.reject(400, it))
-        } else if self.uses_adapter() {
-            // vLLM reads an adapter's files again whenever it has evicted them, and shows nothing.
-            Some(Update::Unsplit)
         } else {
             // Each engine would fetch the media itself, and might not get the same.
             let can_split = work_on(body.clone(), |it| !has_media(&it) && vllm::can_split(&it));
@@ -160,8 +143,7 @@ impl RelayJob {
         forecast: Forecast,
     ) -> Result<Update> {
         let Self { bridge, relay, .. } = self;
-        let weights = self.weights();
-        let mut prefill = work_on(body, move |it| vllm::Prefill::new(&it, &weights)).await??;
+        let mut prefill = work_on(body, |it| vllm::Prefill::new(&it)).await??;
         let (sent, body) = (now(), std::mem::take(&mut prefill.body));
         let response = bridge.engine.send(Method::POST, &relay.path, headers, body).await?;
         match response.status().as_u16() {
@@ -201,8 +183,7 @@ impl RelayJob {
         let port = self.bridge.state.lock().listing.bootstrap_port;
         let (host, port) = (engine.target.host.clone(), port.context("it has no bootstrap port")?);
         let room = sglang::Room { host, port, rank: engine.rank, lot: fastrand::u64(..) };
-        let weights = self.current_weights().await?;
-        let (body, fields) = work_on(body, move |it| room.open(&it, &weights)).await??;
+        let (body, fields) = work_on(body, move |it| room.open(&it)).await??;
         let life = (now() - self.came) + sglang::TICKET_LIFE;
         let cached = self.saving(forecast)(forecast.cached);
         self.send_ticket(KvTicket { fields, life, is_ready: false, cached });
@@ -224,7 +205,6 @@ impl RelayJob {
         body: Bytes,
         forecast: &mut Forecast,
     ) -> Result<ControlFlow<Update, Bytes>> {
-        let weights = self.current_weights().await?;
         let (bridge, asked, (give, given)) = (&self.bridge, now(), oneshot::channel());
         if let Some(job) = bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
             job.kv_ticket = Some(give);
@@ -232,8 +212,7 @@ impl RelayJob {
         self.router.send(self.id, Update::NeedTicket);
         if let Ok(Ok(mut unused)) = timeout(TICKET_WAIT, given).await
             && let Some(fields) = unused.ticket.as_ref().map(|it| it.fields.clone())
-            && let Ok(body) =
-                work_on(body.clone(), move |it| with_ticket(&it, &weights, &fields)).await?
+            && let Ok(body) = work_on(body.clone(), move |it| with_ticket(&it, &fields)).await?
             && let Some(ticket) = unused.ticket.take_if(|it| now() - asked < it.life)
         {
             bridge.metrics.tickets_used.inc();
@@ -271,12 +250,6 @@ impl RelayJob {
             && (state.jobs.get_mut(&(self.router.id(), self.id)))
                 .and_then(|job| job.copy.take_if(|it| it.end <= now))
                 .is_some_and(|copy| state.queue.awaits_copy(now, self.ticket, copy.start))
-    }
-
-    /// How long an SGLang's prefiller has waited in vain for its decoder.
-    pub(crate) fn unmet_for(&self, state: &State, now: Time) -> Option<Duration> {
-        let awaits_decoder = self.relay.leg == Leg::Prefill && state.listing.kind.is_sglang();
-        awaits_decoder.then(|| state.queue.unmet_for(now, self.ticket))?
     }
 
     /// Learns from a decoder's answer, whose hits are the prefiller's and say nothing of this engine.

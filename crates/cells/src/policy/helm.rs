@@ -19,7 +19,7 @@ const TOLERANCE: f32 = 0.1;
 #[derive(Clone, Copy)]
 pub struct Sight {
     pub size: f32,
-    /// It has workers, is reached by other cells or by clients, and has heard what the other routers know.
+    /// It has workers, is not cut off, and has heard what the other routers know.
     pub is_in: bool,
     /// Clients have lately used a router of any cell, and one of another cell.
     pub is_fleet_in_use: bool,

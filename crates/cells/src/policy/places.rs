@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
+use quillpath_core::Time;
 use quillpath_core::scheduler::SHORT_TOKENS;
 use quillpath_core::wire::{Conversation, HomeKey};
-use quillpath_core::{Recent, Time};
 
 use super::map::Map;
 
@@ -33,17 +34,23 @@ pub fn is_cold(conversation: Conversation, tokens: u32, uncached: u32) -> bool {
 }
 
 #[derive(Default)]
-pub struct Places(Recent<HomeKey, Place>);
+pub struct Places {
+    newer: HashMap<HomeKey, Place>,
+    older: HashMap<HomeKey, Place>,
+}
 
 impl Places {
     pub fn note(&mut self, key: HomeKey, place: Place) {
-        self.0.age_at(GENERATION);
-        self.0.newer.insert(key, place);
+        if self.newer.len() >= GENERATION {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.insert(key, place);
     }
 
     /// Those that are elsewhere.
     pub fn spilled(&self) -> Vec<(HomeKey, Arc<str>)> {
-        self.0.iter().filter_map(|(&key, it)| Some((key, it.clone()?.0))).collect()
+        let older = self.older.iter().filter(|it| it.1.is_some() && !self.newer.contains_key(it.0));
+        older.chain(&self.newer).filter_map(|(&key, it)| Some((key, it.clone()?.0))).collect()
     }
 
     /// Where a request is to be answered that has come to its `home`.
@@ -55,7 +62,7 @@ impl Places {
         model: Option<&str>,
         key: HomeKey,
     ) -> Placing {
-        let place = match self.0.get(&key) {
+        let place = match self.newer.get(&key).or_else(|| self.older.get(&key)) {
             None if map.relief(home, model, key).is_some() => return Placing::Open,
             known => known.cloned().flatten(),
         };

@@ -77,7 +77,6 @@ impl Needs {
             && self.begun_on.as_ref().is_none_or(|first| {
                 offer.continues_streams
                     && (&offer.version, offer.manner()) == (&first.version, first.manner())
-                    && offer.agrees_on(first, self.adapter.as_deref())
             })
     }
 

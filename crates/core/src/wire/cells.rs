@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use super::{Incarnation, Member};
 use crate::ledger::{Ledger, Outline, TokenizerId};
 use crate::model::Definition;
-use crate::offer::Offer;
 use crate::quota::Used;
 use crate::{KeyHash, Tenant, Time};
 
@@ -134,40 +133,6 @@ pub struct Forwarded {
     /// What an accepted request's client was told had come from a cache. Its usage repeats that.
     #[serde(default)]
     pub cached_tokens: Option<u32>,
-    /// The date of its answer, in seconds since 1970.
-    pub created: u64,
-    pub begun: Option<Box<Begun>>,
-    /// It may have killed an engine already, so it gets only one more.
-    #[serde(default)]
-    pub is_blamed: bool,
-}
-
-/// The part of an engine's stream that its client has had: the sum of its [`Stride`]s.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Begun {
-    /// As in a [`Relay`](super::Relay).
-    pub trail: Vec<u8>,
-    pub offer: Option<Arc<Offer>>,
-    pub events: Vec<Bytes>,
-    #[serde(default)]
-    pub charged: u32,
-}
-
-/// One piece that a router has had of an engine's stream.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stride {
-    /// The trail is cut to so many bytes, and these are added.
-    pub kept: u32,
-    pub trail: Bytes,
-    /// That of the engine, where it starts the trail.
-    pub offer: Option<Arc<Offer>>,
-    /// The piece itself, if the client gets it in another API's words.
-    pub events: Option<Bytes>,
-    /// No other engine can finish the stream from here on.
-    pub binds: bool,
-    /// The answer's tokens that have been charged for so far, in all cells.
-    #[serde(default)]
-    pub charged: u32,
 }
 
 /// Part of the reply to a [`Forwarded`] request.
@@ -177,7 +142,7 @@ pub enum ReplyPart {
     Failed,
     /// The conversation lives in that cell.
     Elsewhere(Arc<str>),
-    /// The cell is silent. The rest may still come.
+    /// The cell is silent or has no workers. The rest may still come.
     InDoubt,
     Head {
         status: u16,
@@ -187,16 +152,7 @@ pub enum ReplyPart {
         is_unfit: bool,
     },
     /// A stand-in's stream can be resumed after any of these but the last.
-    Body {
-        bytes: Bytes,
-        is_last: bool,
-        /// Those of an engine's stream that led to these bytes.
-        strides: Vec<Stride>,
-    },
-    /// The cell has no workers for it any more. The rest may still come.
-    NoWorkers,
-    /// One engine has failed with the request, and the last that it may reach is getting it.
-    LastEngine,
+    Body { bytes: Bytes, is_last: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -63,8 +63,6 @@ impl Wire {
             .with::<FromStore>("FromStore")
             .with::<ToBulk>("ToBulk")
             .with::<Ledger>("Ledger")
-            .with::<ToCell>("ToCell")
-            .with::<FromCell>("FromCell")
     }
 }
 

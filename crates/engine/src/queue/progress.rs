@@ -11,11 +11,11 @@ use super::{Gauges, Queue, Ticket, seconds};
 use crate::pulse::{LONGEST_STALL, Pulse};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::Time;
-use quillpath_core::scheduler::{Priority, SMALL_PROMPT_TOKENS};
+use quillpath_core::scheduler::Priority;
 
 /// A first token is due within the deadline, its compute included, unless the prompt has more
 /// tokens to compute than this, or is predicted or seen to need more seconds.
-pub(super) const LARGE: (u32, f32) = (SMALL_PROMPT_TOKENS as u32, 4.0);
+pub(super) const LARGE: (u32, f32) = (45_000, 4.0);
 /// While nothing shows, a prompt's own time may be so many times the prediction.
 const MOST_OVERRUN: f32 = 10.0;
 /// A job that has waited this long is taken to have as long again to go. Moving it any sooner would

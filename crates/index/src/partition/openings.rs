@@ -1,7 +1,9 @@
 //! The chunks that a router has lately been asked about, so that questions need not spell them out.
 
+use foldhash::HashMap;
+
 use quillpath_core::wire::Question;
-use quillpath_core::{BlockKey, CHUNK_BLOCKS, Recent, ShortHash};
+use quillpath_core::{BlockKey, CHUNK_BLOCKS, ShortHash};
 
 /// A router is asked about some 70,000 chunks again and again at 2,400 workers. This is 68 MB.
 const GENERATION: usize = 1 << 17;
@@ -11,7 +13,8 @@ type Chunk = Box<[ShortHash; CHUNK_BLOCKS]>;
 /// A chunk that is not asked about for a whole generation is forgotten.
 #[derive(Default)]
 pub struct Openings {
-    chunks: Recent<ShortHash, Chunk>,
+    young: HashMap<ShortHash, Chunk>,
+    old: HashMap<ShortHash, Chunk>,
 }
 
 impl Openings {
@@ -19,18 +22,22 @@ impl Openings {
     pub fn spell_out(&mut self, question: &Question) -> Result<Vec<BlockKey>, usize> {
         let key = |short_hash: &ShortHash| BlockKey(u128::from(short_hash.0).to_le_bytes());
         let mut keys = Vec::new();
-        if let Some(known) = question.opening.iter().position(|&it| !self.chunks.renew(it)) {
-            return Err(known);
+        for (known, chunk_hash) in question.opening.iter().enumerate() {
+            if !self.young.contains_key(chunk_hash) {
+                self.young.insert(*chunk_hash, self.old.remove(chunk_hash).ok_or(known)?);
+            }
         }
         keys.reserve_exact(question.opening.len() * CHUNK_BLOCKS + question.rest.len());
         for chunk_hash in &question.opening {
-            keys.extend(self.chunks.newer[chunk_hash].iter().map(key));
+            keys.extend(self.young[chunk_hash].iter().map(key));
         }
         keys.extend(question.rest.iter().map(key));
         for chunk in question.rest.as_chunks::<CHUNK_BLOCKS>().0 {
-            self.chunks.newer.entry(chunk[CHUNK_BLOCKS - 1]).or_insert_with(|| Box::new(*chunk));
+            self.young.entry(chunk[CHUNK_BLOCKS - 1]).or_insert_with(|| Box::new(*chunk));
         }
-        self.chunks.age_at(GENERATION);
+        if self.young.len() >= GENERATION {
+            self.old = std::mem::take(&mut self.young);
+        }
         Ok(keys)
     }
 }

@@ -3,7 +3,6 @@
 mod accounts;
 mod pool;
 mod reply;
-mod router;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -27,7 +26,6 @@ pub use self::accounts::{Accounts, bearer};
 pub use self::pool::Pool;
 use self::reply::Reply;
 pub use self::reply::error_message;
-use self::router::Router;
 use crate::check::Answer;
 use crate::measure::{Ages, StreamAges};
 use crate::spelling::Spelling;
@@ -39,6 +37,8 @@ use crate::{Request, mix};
 /// promise 10 s, and a breach should be measured rather than cut off.
 const PATIENCE: Duration = Duration::from_secs(20);
 const SILENCE: &str = "no response or next token in time";
+/// How long a router that broke a connection is passed over.
+const SHUN: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 4;
 /// The length of each token of a stand-in's answer.
 const TOKEN_BYTES: usize = 9;
@@ -59,6 +59,12 @@ pub struct Client {
     ages: Mutex<Ages>,
     pub spelling: Spelling,
     pub accounts: Accounts,
+}
+
+struct Router {
+    number: usize,
+    uri: Uri,
+    broke_at: Mutex<Option<Instant>>,
 }
 
 pub struct Exchange {
@@ -96,7 +102,10 @@ impl Client {
         spelling: Spelling,
         accounts: Accounts,
     ) -> anyhow::Result<Self> {
-        let router = |(number, url): (_, &String)| Router::new(number, url, spelling.path());
+        let router = |(number, url)| {
+            let uri = format!("{url}{}", spelling.path()).parse()?;
+            Ok(Router { number, uri, broke_at: None.into() })
+        };
         let urls = target.urls.iter().chain(&target.spare_urls);
         let mut routers = urls.enumerate().map(router).collect::<anyhow::Result<Vec<_>>>()?;
         let spares = routers.split_off(target.urls.len());
@@ -166,7 +175,7 @@ impl Client {
                 }
                 Err(Fault::Final(ending)) => break ending,
                 Err(Fault::Broken(cause)) => {
-                    router.note_broken(http);
+                    *router.broke_at.lock() = Some(Instant::now());
                     if resends + 1 >= ATTEMPTS.max(self.routers.len() as u32) {
                         break Ending::Failed(format!("{}: {cause}", router.uri));
                     }
@@ -212,7 +221,8 @@ impl Client {
             let (before, after) = routers.split_at(spin % routers.len().max(1));
             after.iter().chain(before)
         });
-        rings.find(|router| router.is_up()).unwrap_or(&self.routers[spin % self.routers.len()])
+        (rings.find(|router| router.broke_at.lock().is_none_or(|at| at.elapsed() > SHUN)))
+            .unwrap_or(&self.routers[spin % self.routers.len()])
     }
 
     async fn attempt(
@@ -326,7 +336,6 @@ async fn rejection(response: Response<Incoming>) -> Ending {
 }
 
 /// A body of known length that is written from its slices, with no copy.
-#[derive(Default)]
 struct Slices(VecDeque<Bytes>);
 
 impl Body for Slices {

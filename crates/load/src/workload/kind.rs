@@ -92,12 +92,6 @@ impl Kind {
         if self.has_burst() { 0.4 } else { 0.2 }
     }
 
-    /// How many times faster light workers run in a warm-up. Past what their CPU can do, they drop
-    /// spills, which would leave holes in long agents' stored conversations (journal/three-regions.md).
-    pub fn haste(self) -> f64 {
-        if self == Self::LongAgents { 3.0 } else { 50.0 }
-    }
-
     pub fn longest_prompt(self) -> u32 {
         let Shape { longest_history, turn, tail, .. } = self.shape();
         let tail = if self == Self::NoisyTenant { NOISY_TAIL } else { tail };

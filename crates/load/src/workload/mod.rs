@@ -74,7 +74,7 @@ impl Workload {
     /// the warm-up overflows it anyway.
     pub fn fillers(&self) -> u64 {
         match self.kind {
-            Kind::WorkingSet | Kind::Returning | Kind::LongAgents => 0,
+            Kind::WorkingSet | Kind::Returning => 0,
             _ => self.fleet.fast_tokens().div_ceil(self.filler_tokens().into()),
         }
     }
@@ -96,7 +96,7 @@ impl Workload {
 
     /// Introduces every user and repository, then plays a few turns a user.
     pub fn warm_up(&mut self) -> Vec<Request> {
-        let turns = if matches!(self.kind, Kind::WorkingSet | Kind::Returning) { 1 } else { 4 };
+        let turns = if self.fillers() == 0 { 1 } else { 4 };
         let mut requests = Vec::new();
         let noisy = self.visitors.as_mut().filter(|_| self.kind == Kind::NoisyTenant);
         for population in noisy.into_iter().chain([&mut self.regulars]) {

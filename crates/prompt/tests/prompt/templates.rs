@@ -27,41 +27,6 @@ fn a_list_that_is_sliced_for_each_message_does_not_nest() {
 }
 
 #[test]
-fn a_search_that_a_flag_has_ended_does_not_visit_the_other_messages() {
-    let body = json!({"messages": vec![json!({"role": "tool"}); 5_000]});
-    for guard in ["{%- if not it.found -%}", "{%- if it.found -%}\n{%- else -%}"] {
-        let template = "{% for m in messages %}{% set it = namespace(found=false) %}\
-            {% for j in range(loop.index, messages | length) %}\n GUARD\n\
-            é{% set it.found = true %}{% endif %}\n{% endfor %}{% endfor %}";
-        let tokenizer = with_template(&template.replace("GUARD", guard));
-        let encoded = encode(&tokenizer, Kind::Chat, body.clone()).unwrap();
-        assert_eq!(encoded, tokens(&"é".repeat(4_999)), "{guard}");
-    }
-}
-
-#[test]
-fn a_loop_goes_on_if_a_later_turn_could_do_something() {
-    let opening = "{% set it = namespace(on=false) %}\
-        {% macro flip() %}{% set it.on = not it.on %}yes{% endmacro %}\
-        {% for m in [{'on': false}, {'on': true}] ";
-    for (rest, expected) in [
-        ("%}{% if m.on %}a{% endif %}", "a"),
-        ("%}{% if loop.last %}a{% endif %}", "a"),
-        ("if flip() %}{% if not it.on %}a{% endif %}", "aa"),
-        ("%}{% if it.on %}a{% endif %}b", "bb"),
-        ("%}{% if it.on %}a{% else %}b{% endif %}", "bb"),
-        ("%}{% if it.on %}{% elif m.on %}a{% endif %}", "a"),
-        ("%}{% if it.on or m.on %}a{% endif %}", "a"),
-        ("%}{% if it.on %}a{% endif %}{% set it.on = true %}", "a"),
-        ("%}{% if it.on %}a{% endif %}{% else %}b", ""),
-    ] {
-        let tokenizer = with_template(&[opening, rest, "{% endfor %}."].concat());
-        let encoded = encode(&tokenizer, Kind::Chat, json!({"messages": [{"role": "tool"}]}));
-        assert_eq!(encoded.unwrap(), tokens(&format!("{expected}.")), "{rest}");
-    }
-}
-
-#[test]
 fn a_prefill_ends_the_prompt_even_if_the_end_marker_holds_its_text() {
     let plain = "{% for m in messages %}{{ m.role }}:{{ m.content }}<|end|>\n{% endfor %}";
     let trimming = &plain.replace("m.content", "m.content | trim");

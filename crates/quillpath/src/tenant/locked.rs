@@ -10,8 +10,8 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fc
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use quillpath_api::tenants::file::{self, Listing, Settings};
 use quillpath_core::KeyHash;
-use quillpath_tenants::file::{self, Listing, Settings};
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 
 /// Where Linux keeps a file's access list, and the most that it holds.

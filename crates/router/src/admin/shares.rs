@@ -74,14 +74,10 @@ impl Parts {
                 .iter()
                 .for_each(|(it, &share)| ledger.set_share(&model, it, share, unix_time()));
         });
-        let cells = self.cells.as_ref().filter(|_| !percents.is_empty());
         // This deals the sessions out, so that the receipt covers that too.
         let names = self.dispatcher.names();
         let versions = names.get(&model).into_iter().flat_map(|it| it.versions());
         let percents = versions.map(|(name, percent)| (name.to_owned(), percent)).collect();
-        let elsewhere = async { Some(cells?.uninformed().await) };
-        let (mut receipt, uninformed) = tokio::join!(self.directory.receipt(), elsewhere);
-        receipt.pending.extend(uninformed.unwrap_or_default());
-        Ok(Shared { model, percents, receipt })
+        Ok(Shared { model, percents, receipt: self.directory.receipt().await })
     }
 }

@@ -24,7 +24,6 @@ use tokio::task::coop::cooperative;
 
 use super::Shared;
 use super::alarm::Alarm;
-use super::crossing::{Crossing, engine_passage};
 use super::inbox::News;
 use super::models::{InUse, Model};
 use super::newcomers;
@@ -49,7 +48,6 @@ pub struct Driver {
     was_delivered: bool,
     /// How much longer it may wait for other routers' lookups before its next token.
     lookup_time: Duration,
-    crossing: Option<Box<Crossing>>,
 }
 
 struct Context {
@@ -91,15 +89,6 @@ impl Surroundings for Context {
         self.request.pass.admits_to(&self.request.namespace.tenant)
     }
 
-    fn has_reached_engine(&self, id: AttemptId) -> bool {
-        self.model.spec.is_engine()
-            && self.jobs.iter().any(|(its, job)| *its == id && job.updates.has_count())
-    }
-
-    fn is_unlinked(&self, id: AttemptId) -> bool {
-        self.jobs.iter().any(|(its, job)| *its == id && job.worker.link().is_none())
-    }
-
     fn order_moved_at(&mut self, id: AttemptId) -> Option<Time> {
         self.job(id)?.order_moved_at()
     }
@@ -133,11 +122,7 @@ impl Driver {
             is_streamed: request.is_streamed,
             needs: Some(request.needs.clone()),
         };
-        let mut state = routing::Request::new(arrived, demands);
-        if engine_passage(&request).is_some_and(|it| it.is_blamed) {
-            state.blame();
-        }
-        let crossing = Crossing::of(&request, &mut state, &model.pool)?;
+        let state = routing::Request::new(arrived, demands);
         let (worker, credit, first, was_delivered) = Default::default();
         let stalled = shared.stalls.total();
         let context = Context {
@@ -163,14 +148,8 @@ impl Driver {
             first,
             was_delivered,
             lookup_time: Directory::PATIENCE,
-            crossing,
         };
         driver.first = driver.advance().await?;
-        // A stream that another router began is taken only once an engine has proved itself.
-        while driver.state.is_moving() && !driver.state.is_finished() {
-            driver.state.delivered(clock::now());
-            driver.first = driver.advance().await?;
-        }
         Ok(driver)
     }
 
@@ -189,7 +168,6 @@ impl Driver {
                 // Boxed, as the next is, so that an open stream carries no room for it.
                 Box::pin(self.look_around()).await;
             }
-            self.crossing.iter_mut().for_each(|it| it.see(&input));
             let output = self.state.step(input, &mut self.context);
             self.context.stalled = self.context.shared.stalls.total();
             while let Some(command) = self.state.next_command() {
@@ -279,15 +257,11 @@ impl Driver {
                 }
                 if self.worker.is_none()
                     && route.leg == Leg::Whole
-                    && !self.state.is_movable()
                     && let Some(newcomer) = context.model.newcomers.take_one()
                 {
                     Box::pin(context.introduce(&route, newcomer, &self.state)).await;
                 }
                 let job = context.begin(route, &self.state).await.ok_or(id)?;
-                if self.state.is_on_last_engine() {
-                    engine_passage(&context.request).inspect(|it| it.warn_of_last_engine());
-                }
                 if let Some(trace) = context.request.trace() {
                     let took = looked_at.map_or(Duration::ZERO, |it| clock::now() - it);
                     trace.chose(Choice { took, worker: &job.worker.name, at_worker, anywhere });
@@ -556,17 +530,9 @@ impl Answer for Driver {
         if std::mem::take(&mut self.was_delivered) || self.relay_head().is_some() {
             self.state.delivered(clock::now());
         }
-        if let Some(events) = self.crossing.as_mut().and_then(|it| it.next_earlier()) {
-            return Ok(Some(Piece::Relayed(events)));
+        match self.first.take() {
+            Some(piece) => Ok(Some(piece)),
+            None => self.advance().await,
         }
-        let piece = match self.first.take() {
-            Some(piece) => Some(piece),
-            None => self.advance().await?,
-        };
-        if let (Some(crossing), Some(Piece::Relayed(events))) = (&mut self.crossing, &piece) {
-            let is_untraced = !self.context.has_tokens && !self.state.is_movable();
-            crossing.note(events, &self.context.offer, is_untraced || self.state.is_finished());
-        }
-        Ok(piece)
     }
 }

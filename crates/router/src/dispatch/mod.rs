@@ -1,7 +1,6 @@
 //! Gets each request's answer from the fleet.
 
 mod alarm;
-mod crossing;
 mod driver;
 mod inbox;
 mod models;

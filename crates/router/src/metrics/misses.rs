@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Recent, Tenant, Time};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Tenant, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -114,7 +114,8 @@ struct Pending {
 
 #[derive(Default)]
 pub(super) struct Explainer {
-    seen: Recent<u32, Seen>,
+    newer: HashMap<u32, Seen>,
+    older: HashMap<u32, Seen>,
     pending: HashMap<String, Pending>,
     news: HashMap<u32, Sighting>,
 }
@@ -126,10 +127,13 @@ impl Explainer {
         Sighting(chunk, worker, is_computed): Sighting,
         at: u32,
     ) -> Option<Seen> {
-        self.seen.age_at(GENERATION);
-        let before = self.seen.get(&chunk).copied();
+        if self.newer.len() >= GENERATION {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        let before = self.newer.get(&chunk).or_else(|| self.older.get(&chunk)).copied();
         let was_computed = is_computed || before.is_some_and(|seen| seen.was_computed);
-        self.seen.newer.insert(chunk, Seen { worker, at, was_computed });
+        self.newer.insert(chunk, Seen { worker, at, was_computed });
         before
     }
 

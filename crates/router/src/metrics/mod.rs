@@ -19,7 +19,6 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::scheduler::SMALL_PROMPT_TOKENS;
 use quillpath_core::{Tenant, Time};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +40,8 @@ pub const HISTORY_SAMPLES: usize = 120;
 const RECENT_SAMPLES: usize = 10;
 /// Served prompts that may wait for a sample. Any more are counted, but not by cause.
 const MAX_TRACES: usize = 200_000;
+/// Prompts of up to so many tokens are promised a first token within their tenant's limit.
+const SMALL_PROMPT: usize = 45_000;
 /// A client that leaves after so much more than its request's own work has timed out.
 const LONG_WAIT_S: f32 = 2.0;
 /// The pace that is assumed for an answer that an engine shows only at its end.
@@ -229,8 +230,7 @@ impl Observer for Metrics {
             let wait = start.at - job.arrived;
             counts.first_token.count(wait.as_secs_f64());
             counts.versions.of(job).first_token.count(wait.as_secs_f64());
-            counts.late +=
-                u64::from(job.prompt.tokens <= SMALL_PROMPT_TOKENS && wait > job.max_wait);
+            counts.late += u64::from(job.prompt.tokens <= SMALL_PROMPT && wait > job.max_wait);
             let slowest = &mut tenant.totals.slowest_first_token_seconds;
             *slowest = slowest.max(wait.as_secs_f32());
         }

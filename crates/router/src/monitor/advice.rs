@@ -52,15 +52,13 @@ fn advise(cluster: &Cluster, engines: &[Advised]) -> Option<String> {
     let roles =
         HashSet::from_iter(engines.iter().map(|it| it.offer).filter(|it| it.role.is_some()));
     let is_unpaired = |it: &Advised| {
-        let others = roles.iter().filter(|other| other.role != it.offer.role);
-        let pairs = |adapter| others.clone().any(|other| other.pairs_with(it.offer, adapter));
-        let mut split = it.offer.adapters.iter().filter(|_| it.offer.needs_partner());
-        it.offer.role.is_some() && !(pairs(None) && split.all(|name| pairs(Some(name))))
+        it.offer.role.is_some()
+            && !roles.iter().any(|other| other.role != it.offer.role && other.pairs_with(it.offer))
     };
     if let Some(Advised { name, .. }) = first(&is_unpaired) {
         Some(format!(
-            "Give the engine of {name} one of the other role, with the same parsers, adapters' \
-             paths and model path or --weights-version, so that they can split requests."
+            "Give the engine of {name} one of the other role, with the same parsers and the same \
+             model path or --weights-version, so that they can split requests."
         ))
     } else if is_late && !engines.is_empty() {
         Some("Give routers a longer --max-wait-s, so that requests wait for busy engines.".into())

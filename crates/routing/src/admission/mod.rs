@@ -229,8 +229,7 @@ impl Ticket {
             let standing = Standing { is_heavy, answers, ..state.line.standing(now, &ask) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
-            let is_shedding =
-                standing.is_overloaded && state.line.may_refuse(now, &ask, held.is_some());
+            let is_shedding = standing.is_overloaded && state.line.may_refuse(now, &ask, held);
             (standing, Network { must_yield, is_shedding, ..state.window.network(now) })
         })
     }

@@ -10,8 +10,6 @@ use quillpath_core::{TenantTag, Time};
 /// A tenant that has nothing waiting is forgiven so many times as fast. That tells a quiet one from
 /// any that is backlogged, however little each of those is served.
 const IDLE_HASTE: f32 = 4.0;
-/// What was shed in so many seconds counts as unserved.
-const SHED_COUNTS_S: f32 = 4.0;
 
 /// An amount that is forgotten with time, and may be added to at a steady rate.
 #[derive(Clone, Copy, Default)]
@@ -54,25 +52,19 @@ pub(super) struct Account {
     pub queued: [f32; 2],
     /// The charges that were shed.
     pub shed: Meter,
-    /// Its charges in line at the last ranking, less the dearest. They are endless if there were many.
-    pub backlog: f32,
     waiting: u32,
     /// A request that was shed would still be waiting until then.
     pub wanting_until: Time,
 }
 
 impl Account {
-    pub fn lately_shed(&self, now: Time) -> f32 {
-        SHED_COUNTS_S * self.shed.share(now)
-    }
-
     /// So many more of its requests wait, in line or at a worker.
     pub fn add_waiting(&mut self, now: Time, count: i32) {
         self.waiting = self.waiting.strict_add_signed(count);
         if self.served.idle_from.is_some() != (self.waiting == 0) {
             self.served.add(now, 0.0);
             self.served.idle_from = (self.waiting == 0).then_some(self.wanting_until);
-            (self.queued, self.backlog) = ([0.0; 2], 0.0);
+            self.queued = [0.0; 2];
         }
     }
 }
@@ -83,11 +75,6 @@ pub(super) struct Usage(HashMap<TenantTag, Account>);
 impl Usage {
     pub fn of(&self, now: Time, tenant: TenantTag) -> f32 {
         self.0.get(&tenant).map_or(0.0, |it| it.served.at(now))
-    }
-
-    /// What a tenant has lately asked for and not had, beyond one request.
-    pub fn unserved(&self, now: Time, tenant: TenantTag) -> f32 {
-        self.0.get(&tenant).map_or(0.0, |it| it.backlog + it.lately_shed(now))
     }
 
     pub fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Account {

@@ -63,16 +63,6 @@ pub trait Surroundings {
         true
     }
 
-    /// Whether the attempt's bridge has said that it gives its engine the request. It says so first.
-    fn has_reached_engine(&self, _: AttemptId) -> bool {
-        false
-    }
-
-    /// Whether the attempt's worker has no link just now.
-    fn is_unlinked(&self, _: AttemptId) -> bool {
-        false
-    }
-
     /// When the attempt's worker last took bytes from its link, if an order of the attempt has been
     /// waiting for that since the last call.
     fn order_moved_at(&mut self, _: AttemptId) -> Option<Time> {
@@ -191,7 +181,6 @@ pub struct Request {
     refusals: u32,
     failed: Vec<Slot>,
     faults: Vec<Slot>,
-    was_blamed: bool,
     /// The worker that has just handed it back on the widest terms. It is passed over once, and so
     /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
@@ -223,7 +212,6 @@ impl Request {
             refusals,
             failed,
             faults,
-            was_blamed: false,
             full,
             journey: Journey::default(),
             split: Split::default(),
@@ -374,7 +362,9 @@ impl Request {
         };
         match input {
             Input::Timer => self.take_timer(now, router),
-            Input::LinkLost(_) | Input::Update(_, Update::Lost) => self.lost(router),
+            Input::LinkLost(_) | Input::Update(_, Update::Lost) => {
+                self.retry(AttemptError::LinkLost, router)
+            }
             Input::Update(_, update) => self.take_update(update, router),
             Input::Relinked(_, slot) => {
                 self.relinked = now;
@@ -383,7 +373,8 @@ impl Request {
             }
             Input::Overdue(_) if self.is_bound_to_engine() => None,
             Input::Overdue(_) => {
-                self.leave_overdue(router);
+                self.displace();
+                self.leave(AttemptError::LinkLost, Fate::Ends, router, |it| !it.is_suspect);
                 None
             }
             Input::Overrun(_) => self.retry(AttemptError::Unread, router),

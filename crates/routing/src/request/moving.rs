@@ -14,7 +14,7 @@ use quillpath_core::offer::Offer;
 use quillpath_core::wire::Update;
 
 use super::{
-    AttemptError, AttemptId, Fate, Head, Input, MAX_FAULTS, Output, Refusal, Request, Surroundings,
+    AttemptError, AttemptId, Fate, Input, MAX_FAULTS, Output, Refusal, Request, Surroundings,
 };
 use crate::Candidate;
 
@@ -60,14 +60,6 @@ impl Request {
     /// What a new attempt is to go on from. It is empty until an engine's stream has begun.
     pub fn trail(&self) -> Bytes {
         Bytes::copy_from_slice(&self.journey.trail)
-    }
-
-    /// Has a new request go on with a stream that another router began, on an engine with this offer.
-    pub fn take_over(&mut self, trail: Vec<u8>, offer: Arc<Offer>) {
-        let relay = Some((200, "text/event-stream".to_owned()));
-        (self.journey.trail, self.head) =
-            (trail, Some(Head { sources: Default::default(), relay }));
-        self.demands.needs.get_or_insert_default().keep_to(offer);
     }
 
     /// Whether it is an engine's stream that has begun, and that another engine could finish.
@@ -122,13 +114,13 @@ impl Request {
                 Some(lead) if lead.owed_from.is_none() => {
                     let slot = lead.slot;
                     router.query(|pool, _| pool.suspect(now, slot));
-                    self.move_on(Reason::Silence, self.may_have_silenced_lead(router), router);
+                    self.move_on(Reason::Silence, false, router);
                     return Ok(None);
                 }
                 _ => return Err(input),
             },
             Input::Overdue(_) => {
-                self.move_on(Reason::Silence, self.may_have_killed_lead(router), router);
+                self.move_on(Reason::Silence, self.has_run_at_lead(), router);
                 return Ok(None);
             }
             Input::Update(_, Update::Leaving) => {
@@ -147,11 +139,7 @@ impl Request {
             &Input::Update(_, Update::Progress(own)) if self.waits_needlessly(now, own) => {
                 AttemptError::Slow
             }
-            &Input::Update(_, Update::RelayHead { status: 200, sources, .. }) if is_moving => {
-                // One that another router began has had none yet.
-                if let Some(head) = self.head.as_mut().filter(|_| self.journey.writer.is_none()) {
-                    head.sources = sources;
-                }
+            Input::Update(_, Update::RelayHead { status: 200, .. }) if is_moving => {
                 self.attempts.lead.iter_mut().for_each(|it| (it.heard, it.owed_from) = (now, None));
                 (self.obstacle, self.journey.has_new_head) = (None, true);
                 self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
@@ -170,8 +158,9 @@ impl Request {
                 let is_second_loss =
                     self.is_parked_for(Reason::Silence) && matches!(input, Input::LinkLost(_));
                 self.journey.setbacks += u8::from(self.attempts.parked.is_none() || is_second_loss);
+                // Its engine may have taken the bridge with it, as when their host runs out of memory.
                 let has_died = matches!(input, Input::LinkLost(_) | Input::Update(_, Update::Lost));
-                let may_be_cause = has_died && self.may_have_killed_lead(router);
+                let may_be_cause = has_died && self.has_run_at_lead();
                 self.faults.extend(self.attempts.lead_slot().filter(|_| may_be_cause));
                 AttemptError::LinkLost
             }
@@ -198,6 +187,14 @@ impl Request {
             && (now - self.waiting_since).as_secs_f32() > SHORT_WAIT_S
     }
 
+    /// Whether the lead's engine is known to have worked on the stream. A bridge that is lost before
+    /// that may have been behind the same cut as the last.
+    fn has_run_at_lead(&self) -> bool {
+        !self.is_moving()
+            || self.journey.has_new_head
+            || self.attempts.lead.as_ref().is_some_and(|it| !it.own.is_zero())
+    }
+
     fn is_parked_for(&self, reason: Reason) -> bool {
         self.attempts.parked.is_some() && self.journey.parked_for == Some(reason)
     }
@@ -205,7 +202,7 @@ impl Request {
     /// Leaves an attempt that is still open, if another engine takes the stream.
     fn move_on(&mut self, reason: Reason, may_be_cause: bool, router: &mut impl Surroundings) {
         let (now, Some(slot)) = (router.now(), self.attempts.lead_slot()) else { return };
-        let is_spent = self.fault_count() + usize::from(may_be_cause) >= MAX_FAULTS
+        let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS
             || reason == Reason::Silence && self.journey.setbacks + 1 >= MAX_SETBACKS;
         if is_spent || now < self.journey.stays_until {
             self.retry_at = now + REST;

@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::disk::{unless_deleted, zero_all_but};
 use crate::folder::{FILES, Folder};
+use crate::segment::{unless_deleted, zero_all_but};
 
 const DRAFT: &str = "restore-draft";
 /// Earlier releases refuse a folder that has this name in it.

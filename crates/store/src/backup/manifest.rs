@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::CONTENTS;
 use super::commit::sync_folders;
-use crate::disk::options;
+use crate::segment::options;
 
 const FILE: &str = "manifest.json";
 

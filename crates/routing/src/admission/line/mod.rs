@@ -25,11 +25,8 @@ const CHANCE: f32 = 5.0;
 /// A tenant with a few requests in line is not shed while its unserved work is under this part of the median.
 /// Its dearest request counts as a usual one, since one request is no flood.
 const MINOR: f32 = 1.0 / 3.0;
-/// Each of many floods gets less service than a cold prompt takes. Such a tenant is forgiven the
-/// difference, or its turns would go last after one.
-const COLD_PROMPT_S: f32 = 3.0;
-/// This part of its usage always counts, which keeps the order among such tenants.
-const UNFORGIVEN: f32 = 1.0 / 16.0;
+/// What was shed in so many seconds counts as unserved.
+const SHED_COUNTS_S: f32 = 4.0;
 /// Workers with so many seconds queued at the median are full, even if nothing waits here.
 const DEEP_S: f32 = 2.5;
 
@@ -60,11 +57,6 @@ impl Ask {
     }
 }
 
-/// The part of some usage that counts against a request.
-fn counted(usage: f32, forgiven: f32) -> f32 {
-    (usage - forgiven).max(UNFORGIVEN * usage)
-}
-
 /// A class, a rank, a number for the arrival, and the request's key.
 type Place = (Priority, u32, u64, usize);
 
@@ -74,6 +66,8 @@ struct Waiter {
     since: Time,
     /// The work before it at the last ranking.
     ahead: f32,
+    /// Its tenant then had only a [`MINOR`] part in the line.
+    is_minor: bool,
 }
 
 /// The usage behind the last few seconds' requests, weighed by their costs.
@@ -117,8 +111,6 @@ pub struct Line {
     usage: Usage,
     /// The part of all tenants' usage that was not turns.
     new_work: Fading,
-    /// The service that tenants have had beyond a usual share, while they were forgiven.
-    pardoned: Fading,
     served: Meter,
     usual: MeanUsage,
     /// On other requests, and on patient ones.
@@ -126,8 +118,6 @@ pub struct Line {
     /// When a request last joined or asked, for one that leaves.
     now: Time,
     rank_at: Time,
-    /// The unserved work under which a tenant had a [`MINOR`] part at the last ranking.
-    minor_below: f32,
     /// It is being held up on purpose, so no overload begins.
     pub(super) is_stopped: bool,
     /// Most of it waits for the network.
@@ -146,36 +136,16 @@ impl Line {
     /// Its tenant's usage halfway through the request, which favours neither long ones nor short ones.
     /// But one request alone never makes a tenant as heavy as those that are being served.
     fn usage_with(&self, now: Time, ask: &Ask) -> f32 {
-        // A router that has served little knows of those only from the workers' queues.
-        let most = self.usual.get(now).unwrap_or(f32::MAX).max(self.beyond.seconds / ask.weight);
-        self.usage(now, ask.tenant) + ask.charge().min(most) / 2.0
-    }
-
-    fn is_minor(&self, now: Time, tenant: TenantTag) -> bool {
-        !self.waiters.is_empty() && self.usage.unserved(now, tenant) < self.minor_below
-    }
-
-    /// Among a few requests, chance decides who is minor, and forgiving those would blur weights.
-    fn forgiven(&self, now: Time, ask: &Ask) -> f32 {
-        let is_crowded = || {
-            self.waiters.len() >= SLIGHT.0 as usize
-                || [false, true].into_iter().any(|it| self.is_overloaded(now, it))
-        };
-        let is_spared = self.is_minor(now, ask.tenant) && is_crowded();
-        let usual = is_spared.then(|| self.usual.get(now)).flatten();
-        usual.map_or(0.0, |usual| {
-            // All share one allowance, or many small tenants would starve one with a backlog.
-            let by_others = self.pardoned.at(now) - self.usage(now, ask.tenant) * ask.weight;
-            ((COLD_PROMPT_S - by_others.max(0.0)) / ask.weight - usual).max(0.0)
-        })
+        self.usage(now, ask.tenant)
+            + ask.charge().min(self.usual.get(now).unwrap_or(f32::MAX)) / 2.0
     }
 
     /// Where a request would stand if it were served now.
     pub(super) fn standing(&self, now: Time, ask: &Ask) -> Standing {
         Standing {
             priority: ask.priority,
-            usage: counted(self.usage_with(now, ask), self.forgiven(now, ask)),
-            new_work: counted(self.new_work.at(now), self.forgiven(now, ask)),
+            usage: self.usage_with(now, ask),
+            new_work: self.new_work.at(now),
             is_turn: ask.is_turn,
             is_overloaded: self.pressures[usize::from(ask.is_patient)].overload.is_full(now)
                 || self.beyond.seconds > DEEP_S,
@@ -185,11 +155,7 @@ impl Line {
 
     /// Charges for a request that goes ahead, whether or not it has waited.
     pub fn serve(&mut self, now: Time, ask: &Ask) {
-        let usage = self.usage(now, ask.tenant) + ask.charge() / 2.0;
-        if self.forgiven(now, ask) > 0.0 && self.usual.get(now).is_some_and(|it| usage > it) {
-            self.pardoned.add(now, ask.cost);
-        }
-        self.usual.add(now, ask.cost, usage);
+        self.usual.add(now, ask.cost, self.usage(now, ask.tenant) + ask.charge() / 2.0);
         self.usage.account(now, ask.tenant).served.add(now, ask.charge());
         self.served.add(now, ask.cost);
         if !ask.is_turn {
@@ -234,16 +200,16 @@ impl Line {
         let kind = usize::from(!ask.is_turn);
         let queued = account.queued[..=kind].iter().sum();
         account.queued[kind] += ask.charge();
-        let place = self.places(now, &ask)(&ask, queued, now, self.waiters.vacant_key());
-        let key = self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0 });
+        let place = self.places(now, ask.tenant)(&ask, queued, now, self.waiters.vacant_key());
+        let key =
+            self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0, is_minor: false });
         self.order.insert(place);
         self.rank(now);
         key
     }
 
     /// Gives a tenant's request its place, from the charges of its own before it, its arrival and its key.
-    fn places(&self, now: Time, first: &Ask) -> impl Fn(&Ask, f32, Time, usize) -> Place {
-        let tenant = first.tenant;
+    fn places(&self, now: Time, tenant: TenantTag) -> impl Fn(&Ask, f32, Time, usize) -> Place {
         let (usage, new_work) = (self.usage(now, tenant), self.new_work.at(now));
         // A refused turn's bytes come back with the next. So a shortage of network is spread over large
         // tenants and all costs, and the newest go first while none is shed. Both shorten the recovery.
@@ -251,11 +217,9 @@ impl Line {
             let level = (1.0 + usage).log2() as u32 | u32::from(self.turns_away(now, tenant)) << 16;
             (level, if self.is_overloaded(now, false) { 0 } else { u64::MAX })
         });
-        let forgiven = self.forgiven(now, first);
         move |ask, queued, since, key| {
             let borne = if ask.is_turn { 0.0 } else { new_work };
-            let own = usage + queued.max(0.0) + ask.charge() / 2.0;
-            let halfway = counted(own + borne, forgiven);
+            let halfway = usage + queued.max(0.0) + ask.charge() / 2.0 + borne;
             let (rank, reversal) = congestion.unwrap_or((halfway.to_bits(), 0));
             (ask.priority, rank, since.as_nanos() ^ reversal, key)
         }
@@ -307,11 +271,11 @@ impl Line {
             && self.pressures[0].is_over_share(now, self.usage_with(now, ask))
     }
 
-    /// Whether an overload may cost a request its answer.
-    pub(super) fn may_refuse(&self, now: Time, ask: &Ask, is_held: bool) -> bool {
+    /// Whether an overload may cost the request with this key its answer.
+    pub(super) fn may_refuse(&self, now: Time, ask: &Ask, key: Option<usize>) -> bool {
         let pressure = &self.pressures[usize::from(ask.is_patient)];
         self.is_overloaded(now, ask.is_patient)
-            && (!(is_held && self.is_minor(now, ask.tenant))
+            && (key.is_none_or(|key| !self.waiters[key].is_minor)
                 || pressure.is_over_share(now, self.usage(now, ask.tenant)))
     }
 
@@ -332,8 +296,8 @@ impl Line {
     /// Whether a request is to be refused. Ask at least once in every [`Self::PATIENCE`].
     pub fn is_shed(&mut self, now: Time, key: usize) -> bool {
         self.rank(now);
-        let Waiter { ask, since, ahead, .. } = self.waiters[key];
-        let (usage, is_minor) = (self.usage_with(now, &ask), self.is_minor(now, ask.tenant));
+        let Waiter { ask, since, ahead, is_minor, .. } = self.waiters[key];
+        let usage = self.usage_with(now, &ask);
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
         let Some(kept_s) = pressure.overload.kept_s(now).filter(|_| !is_minor) else {
             return false;
@@ -360,38 +324,38 @@ impl Line {
             return;
         }
         self.rank_at = now + Duration::from_micros(20_000.max(10 * self.waiters.len() as u64));
-        let mut order =
-            Vec::from_iter(self.waiters.iter().map(|(key, it)| (key, it.ask, it.since)));
-        order.sort_by_key(|&(_, Ask { tenant, priority, is_turn, cost, .. }, since)| {
-            (tenant.0, priority, !is_turn, cost.log2() as i32, since)
+        let mut waiters = std::mem::take(&mut self.waiters);
+        let mut order = Vec::from_iter(waiters.iter_mut());
+        order.sort_by_key(|(_, it)| {
+            let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
+            (tenant.0, priority, !is_turn, cost.log2() as i32, it.since)
         });
-        let tenants = || order.chunk_by(|a, b| a.1.tenant == b.1.tenant);
         let mut unserved = Vec::new();
-        for own in tenants() {
-            let charges = || own.iter().map(|it| it.1.charge());
-            let (queued, dearest) = (charges().sum::<f32>(), charges().fold(0.0, f32::max));
-            let account = self.usage.account(now, own[0].1.tenant);
-            account.backlog = if own.len() as f32 > CHANCE { f32::MAX } else { queued - dearest };
-            unserved.extend(std::iter::repeat_n(account.lately_shed(now) + queued, own.len()));
-        }
-        let usual = median(order.iter().map(|it| it.1.charge()).collect());
-        self.minor_below = MINOR * median(unserved) - usual;
-        let mut places = Vec::new();
-        for own in tenants() {
-            let (place, mut queued) = (self.places(now, &own[0].1), 0.0);
-            for (key, ask, since) in own {
-                places.push(place(ask, queued, *since, *key));
-                queued += ask.charge();
+        for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
+            let tenant = own[0].1.ask.tenant;
+            let shed = SHED_COUNTS_S * self.usage.account(now, tenant).shed.share(now);
+            let (place, mut queued, mut dearest) = (self.places(now, tenant), 0.0, 0.0_f32);
+            for (key, waiter) in own.iter_mut() {
+                waiter.place = place(&waiter.ask, queued, waiter.since, *key);
+                (queued, dearest) =
+                    (queued + waiter.ask.charge(), dearest.max(waiter.ask.charge()));
             }
+            let rest = if own.len() as f32 > CHANCE { f32::MAX } else { shed + queued - dearest };
+            unserved.extend(own.iter().map(|(_, it)| [it.ask.charge(), shed + queued, rest]));
         }
-        self.order = places.into_iter().collect();
+        let [usual, typical] = [0, 1].map(|at| median(unserved.iter().map(|it| it[at]).collect()));
+        for ((_, waiter), [.., rest]) in order.iter_mut().zip(unserved) {
+            waiter.is_minor = rest + usual < MINOR * typical;
+        }
+        order.sort_unstable_by_key(|(_, it)| it.place);
+        self.order = order.iter().map(|(_, it)| it.place).collect();
         let mut lines = [(Duration::ZERO, 0.0, 0); 2];
-        for &place in &self.order {
-            let waiter = &mut self.waiters[place.3];
+        for (_, waiter) in order {
             let (longest, work, count) = &mut lines[usize::from(waiter.ask.is_patient)];
-            (waiter.place, waiter.ahead, *count) = (place, *work, *count + 1);
+            (waiter.ahead, *count) = (*work, *count + 1);
             (*longest, *work) = ((now - waiter.since).max(*longest), *work + waiter.ask.cost);
         }
+        self.waiters = waiters;
         for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
             let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };

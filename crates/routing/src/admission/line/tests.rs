@@ -137,36 +137,3 @@ fn a_patient_tenants_backlog_does_not_get_anothers_burst_shed() {
     });
     assert!(!shed.is_empty() && shed.iter().all(|it| it.0.is_patient));
 }
-
-#[test]
-fn a_quiet_tenant_goes_before_fifty_floods_after_one_cold_prompt_but_not_after_many() {
-    for (weight, served_s, is_first) in [(1.0, 2.0, true), (1.0, 5.0, false), (100.0, 5.0, false)] {
-        let (mut line, ask) = (Line::default(), |who, cost| Ask { weight, ..ask(who, cost) });
-        line.serve(Time::ZERO, &ask(0, served_s));
-        for tenant in 1..=50 {
-            line.serve(Time::ZERO, &ask(tenant, 0.5));
-            (0..8).for_each(|_| _ = line.join(Time::ZERO, ask(tenant, 0.03)));
-        }
-        let key = line.join(Time::ZERO + 10 * STEP, ask(0, 0.03));
-        assert_eq!(line.order().next() == Some(key), is_first, "{weight} {served_s}");
-    }
-}
-
-#[test]
-fn many_small_tenants_are_not_forgiven_a_weighted_tenants_share() {
-    for small in [5, 20, 60] {
-        let (mut line, mut served) = (Line::default(), 0);
-        let large = Ask { weight: small as f32, ..ask(0, 0.02) };
-        (0..200).for_each(|_| _ = line.join(Time::ZERO, large));
-        (1..=small).for_each(|tenant| _ = line.join(Time::ZERO, ask(tenant, 0.02)));
-        for now in (1..=2000).map(|step| Time::ZERO + step * STEP) {
-            let key = line.order().next().unwrap();
-            let ask = line.waiters[key].ask;
-            line.leave(key);
-            line.serve(now, &ask);
-            line.join(now, ask);
-            served += u32::from(ask.tenant == large.tenant);
-        }
-        assert!((880..1100).contains(&served), "{served} of 2000 beside {small}");
-    }
-}

@@ -2,7 +2,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::*;
-use crate::file::hash;
+use crate::tenants::file::hash;
 
 /// A node's folder with these files.
 fn folder(files: &[(&str, Value)]) -> TempDir {

@@ -72,11 +72,6 @@ impl Reader<'_> {
             self.begin(name.filter(|_| is_sound));
             self.is_under_own_heading = name.is_some();
             if is_sound {
-                // `[[tenants.NAME.keys]]` opens a named key.
-                if words.next() == Some("keys") {
-                    self.assign(&["keys"], false);
-                    self.pass(TokenKind::LeftCurlyBracket);
-                }
                 return;
             }
         }
@@ -164,7 +159,6 @@ impl Reader<'_> {
     }
 
     fn begin(&mut self, name: Option<&str>) {
-        self.end_named_key();
         let next = Entry { name: name.map(String::from), ..Entry::default() };
         let last = std::mem::replace(&mut self.entry, next);
         if !last.has_keys {
@@ -237,7 +231,7 @@ impl<'a> Line<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::file::parse;
+    use crate::tenants::file::parse;
 
     const GOOD: &str = "[tenants.acme]\nkeys = ['a1', 'a.2']\n[tenants.z]\nkeys = ['z#\"1']\n";
     const Z: &str = "\n[tenants.z]\nkeys = [\"z#\\\"1\"]\nwieght = 2";
@@ -269,7 +263,6 @@ mod tests {
             "[tenants.y]\nkeys = ['a1']\n[tenant.acme]\nkeys = ['a1', 'a.2']",
             "[tenants]\ny = { keys = [] }\n'acme' = { weight = 0.5, keys = ['a1', 'a.2'] }",
             "tenants.y.keys = []\ntenants.acme.keys = ['a1', 'a.2']",
-            "[[tenants.acme.keys]]\nkye = 'a1'\n[[tenants.acme.keys]]\nnmae = 'n'\nkey = 'a.2'",
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), [""; 0], "{acme}");
         }
@@ -291,7 +284,6 @@ mod tests {
             "[tenants.acme]\nrevoked = ['a1']\nkeys = ['a.2']",
             "[tenants.acme]\nkeys = ['a.2']\n[tenants.y]\nkeys = ['a1']",
             "[tenants.acme]\nkeys = ['a.2']\n[tenants.a1]",
-            "[[tenants.acme.keys]]\nkey = 'a.2'\nold = 'a1'",
             "[tenants]\nacme = { keys = ['a.2'] }\ny = { keys = ['a1'] }",
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), ["a1"], "{acme}");

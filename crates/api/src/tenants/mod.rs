@@ -4,7 +4,7 @@ mod absence;
 pub mod file;
 pub mod migration;
 mod reading;
-pub mod remains;
+mod remains;
 #[cfg(test)]
 mod tests;
 mod trouble;
@@ -24,7 +24,7 @@ use quillpath_core::{KeyHash, Tenant, TenantId, TenantTag};
 use quillpath_routing::admission::Share;
 use tokio_util::sync::CancellationToken;
 
-pub use self::file::MAX_WAITS;
+pub(crate) use self::file::MAX_WAITS;
 use self::file::{Listing, hash};
 use self::reading::Freshness;
 pub use self::trouble::Trouble;

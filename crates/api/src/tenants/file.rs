@@ -1,7 +1,7 @@
 //! The tenants file.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -25,8 +25,6 @@ pub const MAX_WAITS: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(10)..=Duration::from_secs(600);
 const MOST_NAMED: usize = 20;
 const PART_BYTES: usize = 1 << 15;
-/// A shorter key may be a part of another key's name by chance.
-const TELLING_KEY_BYTES: usize = 8;
 
 #[derive(Default, PartialEq)]
 pub struct Listing {
@@ -143,12 +141,12 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         problem: "TOML must be saved as UTF-8, and this is not".to_owned(),
     })?;
     let sections = Vec::from_iter(sections(bytes));
-    let mut reader = Reader { sections: &sections, ..Reader::default() };
+    let mut reader =
+        Reader { sections: &sections, listing: Listing::default(), ids: <_>::default() };
     for part in parts(text, &sections) {
         let start = part.start;
         reader.read(&text[part], start).map_err(|it| Fault { offset: start + it.offset, ..it })?;
     }
-    reader.check_key_names()?;
     let Reader { mut listing, ids, .. } = reader;
     if !listing.tenants.is_empty() {
         scale_weights(&mut listing);
@@ -178,34 +176,14 @@ fn parts(text: &str, sections: &[(Range<usize>, Section)]) -> Vec<Range<usize>> 
     parts
 }
 
-#[derive(Default)]
 struct Reader<'a> {
     sections: &'a [(Range<usize>, Section)],
     listing: Listing,
     /// Those that are written in the file.
     ids: foldhash::HashSet<TenantId>,
-    key_lengths: BTreeSet<usize>,
-    /// Each with its offset in the file.
-    key_names: Vec<(usize, Arc<str>)>,
 }
 
 impl Reader<'_> {
-    /// A name goes into the log, so it must give away no key of any tenant.
-    fn check_key_names(&self) -> Result<(), Fault> {
-        let shows_key = |name: &[u8]| {
-            let lengths = self.key_lengths.range(TELLING_KEY_BYTES.min(name.len())..=name.len());
-            let mut parts = lengths.flat_map(|&length| name.windows(length));
-            parts.any(|part| self.listing.keys.contains_key(&hash(part)))
-        };
-        match self.key_names.iter().find(|it| shows_key(it.1.as_bytes())) {
-            Some(&(offset, _)) => {
-                let problem = "this key's name holds another key, which the log would show".into();
-                Err(Fault { offset, problem })
-            }
-            None => Ok(()),
-        }
-    }
-
     /// The part is at `start` in the file.
     fn read(&mut self, part: &str, start: usize) -> Result<(), Fault> {
         let file = DeTable::parse(part).map_err(|error| Fault {
@@ -228,7 +206,7 @@ impl Reader<'_> {
         settings: &DeValue<'_>,
         start: usize,
     ) -> Result<(), Fault> {
-        let Self { sections, listing, ids, key_lengths, key_names } = self;
+        let Self { sections, listing, ids } = self;
         let tenant = Arc::<str>::from(&**name.get_ref());
         let Entry::Vacant(place) = listing.tenants.entry(tenant.clone()) else {
             return Err(fault(name, "duplicate key"));
@@ -247,11 +225,7 @@ impl Reader<'_> {
         for key in keys {
             let (secret, name) = key_and_name(key)?;
             let hash = hash(secret.as_bytes());
-            key_lengths.insert(secret.len());
-            if let Some(name) = name.map(Arc::<str>::from) {
-                key_names.push((start + key.span().start, name.clone()));
-                listing.key_names.insert(hash, name);
-            }
+            listing.key_names.extend(name.map(|name| (hash, name.into())));
             hashes.push(hash);
             if listing.keys.insert(hash, tenant.clone()).is_some() {
                 return Err(fault(key, "this key is listed twice; a key names one tenant"));

@@ -4,12 +4,13 @@
 //! every entry among the heads end with a checksum, so damage costs only what it touches. A run
 //! whose owner is known has a [`Tag`] before its records.
 
-mod scrub;
-
-use std::fs::{self, File};
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, IoSliceMut, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -20,9 +21,9 @@ use quillpath_core::Owner;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, preadv2};
 
-use super::disk::{begin_sync, gaps, open, options, sync_part, unless_deleted};
 use super::folder::Folder;
 use super::heads::{CHECKSUM_BYTES, Entry, Heads, extent, with_tags};
+use super::shard::Gone;
 use super::tag::{Survey, Tag};
 
 /// Places in the pairs that describe a segment's two files.
@@ -338,6 +339,77 @@ impl Segment {
         Ok(())
     }
 
+    /// Whether the files may have records of an owner that is gone.
+    pub fn is_tainted(&self, gone: &Gone) -> bool {
+        self.has_strays || self.owners.iter().any(|&owner| gone.covers(owner))
+    }
+
+    /// Overwrites with zeros the runs of the owners that are gone, and the strays. A run is known by
+    /// its head in the file, by being `held`, or by its tag.
+    pub fn scrub(
+        &mut self,
+        is_gone: impl Fn(Option<Owner>) -> bool,
+        held: impl FnOnce() -> Vec<(Head, Place)>,
+    ) -> io::Result<()> {
+        self.write_labels()?;
+        // A failure that concerns the newest runs is reported to whichever sync comes first.
+        self.sync()?;
+        let heads = self.read_heads()?;
+        let described = |offset, head: Head| (offset, (extent(offset, &head), head.label.owner));
+        let stored = Entry::all(&heads.bytes).filter_map(|(entry, _)| match entry {
+            Entry::Stored(offset, head) => Some(described(offset, head)),
+            _ => None,
+        });
+        let mut runs = BTreeMap::new();
+        runs.extend(stored);
+        let in_file = runs.len();
+        // Listing them holds up the whole store.
+        if !heads.is_whole || heads.is_damaged {
+            runs.extend(held().into_iter().map(|(head, at)| described(at.offset, head)));
+        }
+        let end = self.records.0.metadata()?.len().min(self.records_bytes);
+        let named: Vec<_> = with_tags(runs.values().map(|it| it.0.clone())).collect();
+        let survey = Survey::of(&self.records.0, &gaps(end, named.iter().cloned()))
+            .unwrap_or_else(|_| Survey { has_untagged: true, ..Survey::default() });
+        let is_all_named =
+            runs.len() == in_file && survey.headless().all(|owner| is_gone(Some(owner)));
+        let tagged = survey.tagged.into_iter().map(|(run, owner)| (run, Some(owner)));
+        let known = named.into_iter().zip(runs.values().map(|it| it.1)).chain(tagged);
+        let (gone, mut kept): (Vec<_>, Vec<_>) = known.partition(|it| is_gone(it.1));
+        kept.sort_unstable_by_key(|it| it.0.start);
+        self.owners.extend(kept.iter().map(|it| it.1));
+
+        let has_strays = survey.has_untagged || heads.is_cut || heads.is_damaged;
+        if !gone.is_empty() || has_strays || self.is_half_scrubbed {
+            self.is_half_scrubbed = true;
+            let kept = kept.into_iter().map(|it| it.0);
+            self.change(RECORDS, |it| zero_all_but(&it.records.0, end, kept))?;
+            // Heads go last. After a crash they show that the work must be done again.
+            self.scrub_heads(&heads, |offset| is_gone(runs[&offset].1))?;
+            if is_all_named {
+                let within = |it: &&(Range<u64>, _)| !is_gone(it.1) && it.0.end <= end;
+                let named = with_tags(runs.values().filter(within).map(|it| it.0.clone()));
+                let (named, mut note) = (named.map(|it| it.end - it.start).sum(), Vec::new());
+                Entry::Erased(self.records_bytes.saturating_sub(named)).encode(&mut note);
+                _ = self.append_entries(&note);
+            }
+        }
+        self.owners.retain(|&owner| !is_gone(owner));
+        (self.has_strays, self.is_half_scrubbed) = (false, false);
+        Ok(())
+    }
+
+    /// Overwrites the heads at the offsets that are `theirs`, and all that is no entry.
+    fn scrub_heads(&mut self, heads: &Heads, is_theirs: impl Fn(u32) -> bool) -> io::Result<()> {
+        let kept = Entry::all(&heads.bytes).filter(|(entry, _)| match entry {
+            Entry::Stored(offset, _) => !is_theirs(*offset),
+            Entry::Freed(_) => true,
+            Entry::Erased(_) => false,
+        });
+        let (file, kept) = (self.heads()?, kept.map(|(_, at)| at.start as u64..at.end as u64));
+        self.change(HEADS, |_| zero_all_but(&file, heads.bytes.len() as u64, kept))
+    }
+
     /// Whether the two files fit each other exactly, but for what purges have erased.
     pub fn is_sound(&self) -> io::Result<bool> {
         let heads = self.read_heads()?;
@@ -348,6 +420,13 @@ impl Segment {
         Ok(!(heads.is_damaged || heads.is_cut || has_rest || lacks_records))
     }
 
+    /// Overwrites both files with zeros.
+    pub fn wipe(&self) -> io::Result<()> {
+        let wipe = |file: &File, length| zero_all_but(file, length, std::iter::empty());
+        wipe(&self.records.0, self.records_bytes)?;
+        unless_deleted(self.heads().and_then(|heads| wipe(&heads, self.heads_bytes)))
+    }
+
     /// The heads are emptied first, so that a crash never leaves what looks like half a segment.
     pub fn delete(&self) -> io::Result<()> {
         if self.is_replaced() {
@@ -356,4 +435,73 @@ impl Segment {
         unless_deleted(self.heads().and_then(|heads| heads.set_len(0)))?;
         self.paths.iter().try_for_each(|path| unless_deleted(fs::remove_file(path)))
     }
+}
+
+/// Starts the disk on the whole pages of `bytes`, so that it works while the next batch is prepared.
+/// The next sync reports any failure.
+#[expect(unsafe_code, reason = "sync_file_range has no safe interface")]
+fn begin_sync(file: &File, bytes: Range<u64>) {
+    let [from, to] = [bytes.start, bytes.end].map(|at| (at - at % 4096) as i64);
+    // SAFETY: the call takes only integers, and the file is open.
+    unsafe {
+        libc::sync_file_range(file.as_raw_fd(), from, to - from, libc::SYNC_FILE_RANGE_WRITE)
+    };
+}
+
+/// Makes a file durable, of which only `bytes` may not be yet.
+///
+/// A sync that fails leaves its pages marked as written, so the next would succeed in vain. They are
+/// written again, which makes it a real attempt.
+pub fn sync_part(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    file.sync_data().inspect_err(|_| write_again(file, bytes))
+}
+
+fn write_again(file: &File, bytes: Range<u64>) {
+    let mut buffer = vec![0; 1 << 16];
+    for at in bytes.clone().step_by(buffer.len()) {
+        let part = &mut buffer[..(bytes.end - at).min(1 << 16) as usize];
+        _ = file.read_exact_at(part, at).and_then(|()| file.write_all_at(part, at));
+    }
+}
+
+/// A file that somebody has deleted needs no more care, and must not hold up the others for good.
+pub fn unless_deleted(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Blocks can give prompts away, so new files are for the store's user alone.
+pub fn options() -> OpenOptions {
+    let mut options = File::options();
+    options.read(true).write(true).mode(0o600);
+    options
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    options().open(path)
+}
+
+/// The parts of `0..length` that lie outside `ranges`, which must be in order.
+fn gaps(length: u64, ranges: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+    let mut from = 0;
+    let gap_before = |range: Range<u64>| {
+        let gap = from..range.start.min(length);
+        from = from.max(range.end);
+        (!gap.is_empty()).then_some(gap)
+    };
+    ranges.chain(std::iter::once(length..length)).filter_map(gap_before).collect()
+}
+
+/// `kept` must be in order.
+pub fn zero_all_but(
+    file: &File,
+    length: u64,
+    kept: impl Iterator<Item = Range<u64>>,
+) -> io::Result<()> {
+    static ZEROS: [u8; 1 << 16] = [0; _];
+    for gap in gaps(length, kept) {
+        for at in gap.clone().step_by(ZEROS.len()) {
+            file.write_all_at(&ZEROS[..ZEROS.len().min((gap.end - at) as usize)], at)?;
+        }
+    }
+    file.sync_data()
 }

@@ -1,0 +1,274 @@
+//! The first router's part: it asks one cell after another, until one has finished the answer.
+//!
+//! No other router ever chooses where a request goes next, so none can go round in circles.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::{self, BoxStream};
+use memchr::memmem::rfind;
+use quillpath_cells::{Bearing, Cells, SILENCE, TICK, WINDOW_BYTES};
+use quillpath_core::wire::{Forwarded, ReplyPart};
+use quillpath_core::{DEADLINE, PROMISED_WAIT, Tenant, Time};
+use quillpath_node::clock;
+use quillpath_node::http::Connection;
+use quillpath_routing::MOST_AGEING;
+
+use crate::Backend;
+use crate::admission::account::Reservation;
+use crate::answer::resume::last_id;
+use crate::error::ApiError;
+use crate::format::{Envelope, Shape, Sink};
+use crate::generate::cached_in;
+use crate::head::Head;
+use crate::prepare::Received;
+use crate::service::Service;
+use crate::tenants::Watch;
+
+/// So many of a cell's routers are tried before the next cell.
+const ROUTERS_TRIED: usize = 2;
+/// A request that is not yet accepted is refused once it has left so many cells.
+const CELLS_TRIED: usize = 3;
+
+pub struct Journey<B> {
+    service: Service<B>,
+    cells: Arc<Cells>,
+    connection: Arc<Connection>,
+    room: Reservation,
+    watch: Watch,
+    tenant: Tenant,
+    path: String,
+    head: Head,
+    body: Bytes,
+    bearing: Bearing,
+    /// The cell that is being asked, and its reply.
+    cell: Arc<str>,
+    reply: BoxStream<'static, ReplyPart>,
+    /// How many of its routers have failed.
+    failures: usize,
+    shunned: Vec<Arc<str>>,
+    /// How many of those have no engine that suits it.
+    unfit: usize,
+    may_spill: bool,
+    waiting_since: Time,
+    /// The last piece of a stream that has gone to the client.
+    sent: Option<Bytes>,
+    cached_tokens: Option<u32>,
+    can_move: bool,
+}
+
+fn lost() -> ApiError {
+    ApiError::unavailable("the cell that was answering is out of reach")
+}
+
+impl<B: Backend> Journey<B> {
+    pub fn begin(
+        (service, cells, connection): (Service<B>, Arc<Cells>, Arc<Connection>),
+        path: String,
+        head: Head,
+        Received { bytes: body, arrived, .. }: Received,
+        bearing: Bearing,
+        room: Reservation,
+    ) -> Result<Self, ApiError> {
+        let tenant = head.tenant()?.clone();
+        let mut journey = Self {
+            watch: head.watch(&service.api.tenants, &tenant),
+            // If no cell serves it, this one says why.
+            cell: cells.home(&bearing, &[]).unwrap_or_else(|| cells.name().clone()),
+            service,
+            cells,
+            connection,
+            room,
+            tenant,
+            path,
+            head,
+            body,
+            bearing,
+            reply: stream::empty().boxed(),
+            failures: 0,
+            shunned: Vec::new(),
+            unfit: 0,
+            may_spill: true,
+            waiting_since: arrived,
+            sent: None,
+            cached_tokens: None,
+            can_move: true,
+        };
+        journey.hold(0)?;
+        if !journey.is_here() {
+            let unread = journey.connection.take_unread().unwrap_or_default();
+            journey.waiting_since = arrived.min(clock::now() - unread.min(MOST_AGEING));
+        }
+        journey.ask();
+        Ok(journey)
+    }
+
+    fn is_here(&self) -> bool {
+        self.cell == *self.cells.name()
+    }
+
+    /// Sets memory aside for the body, and for so much of the response or a window of it.
+    pub fn hold(&mut self, response_bytes: usize) -> Result<(), ApiError> {
+        let window = if self.is_here() { 0 } else { WINDOW_BYTES };
+        self.room.keep(self.body.len() + response_bytes.max(window))
+    }
+
+    fn ask(&mut self) {
+        let is_accepted = self.sent.is_some();
+        if let Some(id) = self.sent.as_deref().and_then(last_id) {
+            self.head.last_event_id = Some(id.into());
+        }
+        if self.failures > 0 || !self.shunned.is_empty() {
+            self.cells.retries.inc();
+        }
+        let request = Forwarded {
+            cell: self.cell.clone(),
+            tenant: self.tenant.clone(),
+            key: self.head.key_hash(),
+            path: self.path.clone(),
+            headers: self.head.headers(),
+            answer_id: self.head.answer_id,
+            model: self.bearing.model.clone(),
+            home_key: self.bearing.key,
+            conversation: self.bearing.conversation.filter(|_| self.may_spill && !is_accepted),
+            is_accepted,
+            age: clock::now() - self.waiting_since,
+            body: self.body.clone(),
+            cached_tokens: self.cached_tokens.filter(|_| is_accepted),
+        };
+        let reply = match self.is_here() {
+            true => Some(self.service.visit(&self.cells, request, &self.connection, true)),
+            false => self
+                .cells
+                .call(request, Some(self.failures))
+                .map(|it| it.sent_by(self.deadline()).boxed()),
+        };
+        self.reply = reply.unwrap_or_else(|| stream::empty().boxed());
+    }
+
+    fn go_to(&mut self, cell: Arc<str>) {
+        (self.cell, self.failures) = (cell, 0);
+        self.ask();
+    }
+
+    /// Gives a head or a piece of a body. A second head takes back all that came before it.
+    pub async fn next(&mut self) -> Result<ReplyPart, ApiError> {
+        if self.sent.is_some() {
+            self.waiting_since = clock::now();
+        }
+        loop {
+            let part = self.watch.run_until_cancelled(self.reply.next()).await;
+            match part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed) {
+                ReplyPart::Head { status: 200, .. } if self.sent.is_some() => self.shunned.clear(),
+                ReplyPart::Head { .. } if self.sent.is_some() => Box::pin(self.recover()).await?,
+                // Its last worker may have gone only just now.
+                ReplyPart::Head { status: 503, .. } if self.failed_cells() == 0 && self.leave() => {
+                }
+                ReplyPart::Head { is_unfit: true, .. } if self.leave() => self.unfit += 1,
+                // The cell that failed may be the one that suits it.
+                ReplyPart::Head { is_unfit: true, .. } if self.failed_cells() > 0 => {
+                    return Err(lost());
+                }
+                ReplyPart::Head { status, headers, is_unfit } => {
+                    self.cached_tokens = cached_in(&headers);
+                    return Ok(ReplyPart::Head { status, headers, is_unfit });
+                }
+                part @ ReplyPart::Body { .. } => return Ok(part),
+                ReplyPart::Elsewhere(cell) if std::mem::take(&mut self.may_spill) => {
+                    self.go_to(if self.shunned.contains(&cell) { self.cell.clone() } else { cell })
+                }
+                ReplyPart::InDoubt if !self.can_move => {}
+                // Only one of its routers may be lost, and the cell still has the cache.
+                ReplyPart::InDoubt if self.failures == 0 && self.cells.reaches(&self.cell) => {
+                    self.failures += 1;
+                    self.excuse_compute();
+                    self.ask();
+                }
+                ReplyPart::InDoubt => _ = self.leave(),
+                ReplyPart::Failed | ReplyPart::Elsewhere(_) => Box::pin(self.recover()).await?,
+            }
+        }
+    }
+
+    fn failed_cells(&self) -> usize {
+        self.shunned.len().saturating_sub(self.unfit)
+    }
+
+    fn deadline(&self) -> Time {
+        let extra = self.service.api.max_wait(&self.tenant).saturating_sub(PROMISED_WAIT);
+        self.waiting_since + DEADLINE + extra
+    }
+
+    fn lateness(&self) -> Duration {
+        clock::now() - self.deadline()
+    }
+
+    /// A cell that has kept a request past its deadline was computing it, which is no waiting.
+    fn excuse_compute(&mut self) {
+        if self.sent.is_none() && self.lateness() > SILENCE {
+            self.waiting_since = clock::now() - SILENCE;
+        }
+    }
+
+    /// Asks the next cell instead, if there is one.
+    fn leave(&mut self) -> bool {
+        let shunned = Vec::from_iter(self.shunned.iter().chain([&self.cell]).cloned());
+        let Some(next) = self.cells.home(&self.bearing, &shunned) else { return false };
+        self.shunned = shunned;
+        self.cells.moved_streams.inc_by(self.sent.is_some().into());
+        self.excuse_compute();
+        self.go_to(next);
+        true
+    }
+
+    /// Asks again, after a router has failed.
+    async fn recover(&mut self) -> Result<(), ApiError> {
+        let is_accepted = self.sent.is_some();
+        self.failures += 1;
+        self.excuse_compute();
+        if !self.can_move
+            || !self.lateness().is_zero()
+            || !is_accepted && self.failed_cells() >= CELLS_TRIED
+        {
+            return Err(lost());
+        }
+        if self.failures < ROUTERS_TRIED {
+            self.ask();
+        } else if !self.leave() {
+            if !is_accepted {
+                return Err(lost());
+            }
+            tokio::time::sleep(TICK).await;
+            self.shunned.clear();
+            self.go_to(self.cells.home(&self.bearing, &[]).unwrap_or(self.cell.clone()));
+        }
+        Ok(())
+    }
+
+    pub fn note_sent(&mut self, piece: &Bytes) {
+        if self.sent.replace(piece.clone()).is_none() && last_id(piece).is_none() {
+            // An engine's answer does not repeat.
+            (self.can_move, self.body) = (false, Bytes::new());
+            _ = self.hold(0);
+        }
+    }
+
+    /// The event that ends a stream which no cell can finish.
+    pub fn last_event(&self, error: &ApiError) -> Bytes {
+        const NUMBER: &[u8] = br#""sequence_number":"#;
+        let sent = self.sent.as_deref().unwrap_or_default();
+        let digits = rfind(sent, NUMBER).map(|at| &sent[at + NUMBER.len()..]);
+        let number = digits.and_then(|it| it.split(|it| !it.is_ascii_digit()).next());
+        let number = number.and_then(|it| str::from_utf8(it).ok()?.parse::<u32>().ok());
+
+        let shape = Shape::ALL.into_iter().find(|it| it.path() == self.path);
+        let mut format = shape.unwrap_or(Shape::Chat).format(Envelope::default());
+        let mut out = Sink::default();
+        format.skip(number.map_or(0, |it| it.saturating_add(1)));
+        // The error must not be read as the rest of a half-sent event.
+        format.fail(out.put(if sent.ends_with(b"\n\n") { "" } else { "\n\n" }), error);
+        out.take()
+    }
+}
