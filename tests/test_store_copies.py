@@ -77,3 +77,28 @@ def test_each_block_is_sent_once(nodes):
         save(router, stores, prompt[: 16 * blocks])
     # A repair may overlap one turn's copy.
     assert sum(metric(it, "store_copied_bytes_total") for it in stores) <= 220 * 80
+
+
+def add_a_small_store(nodes, blocks):
+    """Two stores have every prompt, and the third has room for one."""
+    router, worker, stores = start(nodes, 2)
+    prompts = [save(router, stores, prompt_of(it, 16 * blocks + 1)) for it in range(60)]
+    stores.append(nodes.store("--store-copies", 2, "--store-blocks", 64).answers("/ready"))
+    eventually(lambda: all("moved runs" in it.log() for it in stores[:2]), "the moves", 60)
+    return router, worker, stores, prompts
+
+
+def test_a_new_store_that_lacks_room_costs_no_copy(nodes):
+    _, _, stores, prompts = add_a_small_store(nodes, 64)
+    # Runs whose home is the new store move apart from those whose second copy belongs there.
+    eventually(lambda: sum(it.log().count("moved runs") for it in stores) >= 3, "the moves", 60)
+    assert all(min(copies(stores, it)) >= 2 for it in prompts)
+
+
+def test_a_partial_chunk_is_read_from_a_copy_that_is_not_at_its_home(nodes):
+    router, worker, _, prompts = add_a_small_store(nodes, 60)
+    # It is slow, so that the stores win their race against it even on a busy machine.
+    worker.restart("--speed", 0.02)
+    nodes.ready()
+    for prompt in prompts[:20]:
+        assert "store=0" not in ask(router, prompt, max_tokens=1).headers["x-quillpath-tokens"]

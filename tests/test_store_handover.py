@@ -48,6 +48,17 @@ def test_a_store_that_leaves_waits_for_one_that_has_stalled(nodes):
     assert blocks([other], prompts) == 4 * TOKENS // 16
 
 
+def test_a_store_that_runs_out_of_time_with_blocks_left_fails(nodes):
+    router, (leaver,) = start(nodes, 1, "--handover-s", 1)
+    prompts, other = save(router, [leaver], 4), nodes.store()
+    eventually(lambda: metric(leaver, "store_handed_over_blocks_total"), "the other's share")
+    with other.paused():
+        assert leaver.stop() == 1 and "blocks were not copied" in leaver.log()
+    leaver.start("--handover-s", 50)
+    nodes.ready()
+    assert blocks([leaver, other], prompts) == 4 * TOKENS // 16 and leaver.stop() == 0
+
+
 def test_a_worker_that_has_just_started_stops_using_a_store_that_leaves(nodes):
     router, (leaver, other) = start(nodes, 2)
     prompts = save(router, [leaver, other], 4)

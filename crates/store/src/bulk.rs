@@ -10,7 +10,7 @@ use quillpath_core::chain::Layout;
 use quillpath_core::wire::{BlockName, ChunkRead, ChunkWrite, ToBulk};
 use rustix::io::Errno;
 
-use super::files::{Unused, write_tag};
+use super::files::{Unused, open_to_write, write_tag};
 use super::folder::Free;
 use super::pending::Change;
 use super::shard::{Shard, State};
@@ -57,6 +57,9 @@ impl Shard {
     }
 
     fn look(&self, chunks: &[ChunkRead]) -> Vec<u8> {
+        if self.folder.files.mark.open().is_err() {
+            return chunks.iter().map(|read| read.skip).collect();
+        }
         let held = |read: &ChunkRead| read.skip.saturating_add(self.find(read).blocks() as u8);
         let mut counts: Vec<u8> = chunks.iter().rev().map(held).collect();
         counts.reverse();
@@ -70,20 +73,15 @@ impl Shard {
     /// A run's file and its size. If that was deleted or has another size, the run is given up.
     pub(super) fn open_file(&self, run: &Extract) -> Option<(File, u32)> {
         let filed = run.file?;
-        let opened = File::open(self.folder.files.path(filed))
-            .and_then(|file| Ok((file.metadata()?.len(), file)));
+        let opened =
+            self.folder.files.open(filed).and_then(|file| Ok((file.metadata()?.len(), file)));
         match opened {
             Ok((bytes, file))
                 if (0..=TAG_BYTES).contains(&bytes.wrapping_sub(filed.bytes.into())) =>
             {
                 return Some((file, filed.bytes));
             }
-            Err(error)
-                if error.kind() == ErrorKind::NotFound
-                    && self.folder.files.has_folder_of(filed) =>
-            {
-                self.lose(run.run);
-            }
+            Err(error) if error.kind() == ErrorKind::NotFound => self.lose(run.run),
             Err(error) if !self.stays_unreadable(run.run, &error) => {}
             _ => self.lose(run.run),
         }
@@ -128,6 +126,8 @@ impl Shard {
             self.metrics.dropped_busy.inc();
             return Err(ErrorKind::ConnectionRefused.into());
         };
+        let root = (self.folder.files.marked_root())
+            .inspect_err(|_| _ = self.metrics.dropped_no_disk.inc())?;
         let (mut state, owner) = (self.state.lock(), block.label.owner);
         let is_too_large = bytes as usize > Layout::MAX_BYTES + DIGEST_BYTES;
         let too_large = is_too_large.then_some(&self.metrics.dropped_malformed);
@@ -153,7 +153,7 @@ impl Shard {
             || self.make_disk(bytes, arriving, self.folder.free()?, !arrival.may_evict()),
             |_| Ok(()),
         ))
-        .and_then(|()| self.folder.files.open_to_write(file))
+        .and_then(|()| open_to_write(&root, file))
         .and_then(|opened| {
             // Until it is whole it may hold any tenant's bytes, so a kill must leave it with no tag.
             spare.map_or(Ok(()), |_| write_tag(&opened, Unused { file, owner: None }))?;

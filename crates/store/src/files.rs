@@ -6,24 +6,31 @@
 //! [`Tag`], which is no part of its size.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use quillpath_catalog::{Catalog, Filed};
 use quillpath_core::Owner;
+use quillpath_node::state::create_folder;
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, unlinkat};
+use rustix::io::Errno;
 
-use super::segment::{options, sync_part, unless_deleted, zero_all_but};
+use super::folder::FILES;
+use super::mark::{AWAY, Mark, has, name_of};
+use super::segment::{sync_part, unless_deleted, zero_all_but};
 use super::shard::{Shard, State};
 use super::tag::{TAG_BYTES, Tag};
 
 /// A folder takes one new or deleted name at a time, so there are many.
 const FOLDERS: u64 = 64;
+/// So many of the files that heads name are looked for in a folder that has no mark.
+const PROOFS: usize = 64;
 
 /// A file that no run needs. It is erased if nothing says whose it is.
 #[derive(Clone, Copy)]
@@ -34,6 +41,9 @@ pub struct Unused {
 
 pub struct Files {
     path: PathBuf,
+    pub mark: Mark,
+    /// The folder has been away since it was last read, so it may differ from the catalog.
+    was_away: AtomicBool,
     next: AtomicU64,
     /// Shared by the threads that have taken a file off the list and not yet deleted it.
     deleting: RwLock<()>,
@@ -46,8 +56,10 @@ pub fn jump() -> u64 {
 }
 
 impl Files {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, next: AtomicU64::new(0), deleting: RwLock::new(()) }
+    /// `home` is the store's folder.
+    pub fn new(home: &Path) -> Self {
+        let (was_away, next, deleting) = Default::default();
+        Self { path: home.join(FILES), mark: Mark::new(home), was_away, next, deleting }
     }
 
     pub fn root(&self) -> &Path {
@@ -56,34 +68,67 @@ impl Files {
 
     /// The folders that may hold files, and the one that holds those.
     pub fn folders(&self) -> impl Iterator<Item = PathBuf> + '_ {
-        (0..FOLDERS).map(|it| self.folder(it)).chain([self.path.clone()])
-    }
-
-    fn folder(&self, number: u64) -> PathBuf {
-        self.path.join((number % FOLDERS).to_string())
+        (0..FOLDERS).map(|it| self.path.join(folder_of(it))).chain([self.path.clone()])
     }
 
     pub fn path(&self, file: Filed) -> PathBuf {
-        self.folder(file.number).join(file.number.to_string())
+        self.path.join(path_of(file.number))
     }
 
     pub fn name(&self, bytes: u32) -> Filed {
         Filed { number: self.next.fetch_add(1, Ordering::Relaxed), bytes }
     }
 
-    /// Whether a file that cannot be found has been deleted. Otherwise its whole folder is away.
-    pub fn has_folder_of(&self, file: Filed) -> bool {
-        self.folder(file.number).is_dir()
+    /// Says what proves the folder: the `mark` beside the segments, or the files that heads have `named`.
+    pub fn expect(&self, mark: Option<u64>, named: &[Filed]) {
+        let is_marked = mark.is_some_and(|it| self.path.join(name_of(it)).exists());
+        let named = named.iter().filter(|_| !is_marked).map(|file| file.number);
+        let found = named.clone().filter(|&it| self.path.join(path_of(it)).exists());
+        self.mark.expect(mark, found.chain(named).take(PROOFS).collect());
     }
 
-    pub fn open_to_write(&self, file: Filed) -> io::Result<File> {
-        let open = || options().create(true).truncate(false).open(self.path(file));
-        open().or_else(|_| fs::create_dir_all(self.folder(file.number)).and_then(|()| open()))
+    /// The folder, which it marks if need be, or `None` while that is away.
+    fn visit(&self) -> io::Result<Option<File>> {
+        // A disk that takes no mark can still be read and emptied. Each visit tries again.
+        match self.mark.open() {
+            Err(error) if error.kind() == AWAY => {
+                if !self.was_away.swap(true, Ordering::Relaxed) {
+                    tracing::error!("engines' blocks are neither read nor saved: {error}");
+                }
+                _ = self.mark.note_absence();
+                Ok(None)
+            }
+            root => root.inspect(|root| _ = self.mark.lay(root)).map(Some),
+        }
+    }
+
+    /// Whether the folder has been away and is back, so that it must be read again.
+    pub fn has_returned(&self) -> bool {
+        matches!(self.visit(), Ok(Some(_))) && self.was_away.load(Ordering::Relaxed)
+    }
+
+    /// A file that is not found has been deleted. One whose whole folder is missing is [`AWAY`].
+    pub fn open(&self, file: Filed) -> io::Result<File> {
+        let root = self.mark.open()?;
+        open_in(&root, file.number, OFlags::RDONLY).or_else(|error| {
+            Err(if has(&root, &folder_of(file.number))? { error } else { AWAY.into() })
+        })
+    }
+
+    /// The folder, ready to take a file.
+    pub fn marked_root(&self) -> io::Result<File> {
+        if !self.mark.is_expected() {
+            create_folder(&self.path)?;
+        }
+        let root = self.mark.open()?;
+        self.mark.lay(&root).map(|()| root)
     }
 
     pub fn sync(&self, files: &BTreeSet<Filed>) -> io::Result<()> {
-        let sync =
-            |&file: &Filed| sync_part(&options().open(self.path(file))?, 0..file.bytes.into());
+        let root = self.mark.open()?;
+        let sync = |file: &Filed| {
+            sync_part(&open_in(&root, file.number, OFlags::RDWR)?, 0..file.bytes.into())
+        };
         files.iter().try_for_each(sync)?;
         self.sync_names()
     }
@@ -95,30 +140,32 @@ impl Files {
             .try_for_each(|it| unless_deleted(File::open(it).and_then(|it| it.sync_all())))
     }
 
-    /// The numbers of the files that are there.
+    /// The numbers of the store's files. It fails while their folder is away.
     pub fn list(&self) -> io::Result<Vec<u64>> {
-        let mut numbers = Vec::new();
-        for folder in 0..FOLDERS {
-            let entries = match fs::read_dir(self.folder(folder)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                entries => entries?,
-            };
-            for entry in entries {
-                let number = entry?.file_name().to_str().and_then(number_in);
-                numbers.extend(number.filter(|it| it % FOLDERS == folder));
-            }
+        list_in(&self.mark.open()?)
+    }
+
+    /// The numbers of the files in whatever folder has the path now.
+    pub fn list_unproven(&self) -> io::Result<Vec<u64>> {
+        match File::open(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            root => list_in(&root?),
         }
-        Ok(numbers)
     }
 
     /// Drops the runs whose files are missing, with those that hang from them. Returns the files
-    /// that have no run.
+    /// that have no run. While the folder is away, all runs stay.
     pub fn reconcile(&self, catalog: &mut Catalog) -> io::Result<Vec<u64>> {
-        let mut is_taken: HashMap<_, _> = self.list()?.into_iter().map(|it| (it, false)).collect();
+        self.was_away.store(false, Ordering::Relaxed);
+        let found = self.visit()?.as_ref().map(list_in).transpose()?;
+        let mut is_taken: HashMap<_, _> = found.iter().flatten().map(|&it| (it, false)).collect();
         let mut runs: Vec<_> = catalog.files().collect();
         let last = runs.iter().map(|(_, file)| &file.number).chain(is_taken.keys()).max();
         let next = last.map_or(0, |last| last.saturating_add(1)).min(u64::MAX / 2);
         self.next.fetch_max(next + jump(), Ordering::Relaxed);
+        if found.is_none() {
+            return Ok(Vec::new());
+        }
         // A crash can bring back a run whose file a later one has taken over.
         runs.sort_unstable();
         for (run, file) in runs.into_iter().rev() {
@@ -135,7 +182,7 @@ impl Files {
     pub fn identify(&self, number: u64) -> Result<Unused> {
         let path = self.path(Filed { number, bytes: 0 });
         let read = || -> io::Result<_> {
-            let file = File::open(&path)?;
+            let file = self.open(Filed { number, bytes: 0 })?;
             let length = file.metadata()?.len();
             let Some(at) = length.checked_sub(TAG_BYTES) else { return Ok((length, None)) };
             Ok(Tag::at(&file, at, number)?.map_or((length, None), |tag| (at, Some(tag.owner))))
@@ -144,14 +191,52 @@ impl Files {
         Ok(Unused { file: Filed { number, bytes: bytes as u32 }, owner })
     }
 
+    /// A file that is away is found again, with no head, when its folder returns.
     fn delete(&self, file: Filed, must_erase: bool) -> io::Result<()> {
-        let path = self.path(file);
+        let Some(root) = self.visit()? else { return Ok(()) };
         if must_erase {
-            let file = File::options().write(true).open(&path)?;
+            let file = open_in(&root, file.number, OFlags::WRONLY)?;
             zero_all_but(&file, file.metadata()?.len(), std::iter::empty())?;
         }
-        fs::remove_file(path)
+        Ok(unlinkat(&root, path_of(file.number), AtFlags::empty())?)
     }
+}
+
+fn folder_of(number: u64) -> PathBuf {
+    (number % FOLDERS).to_string().into()
+}
+
+pub fn path_of(number: u64) -> PathBuf {
+    folder_of(number).join(number.to_string())
+}
+
+/// Blocks can give prompts away, so a new file is for the store's user alone.
+fn open_in(root: &File, number: u64, flags: OFlags) -> io::Result<File> {
+    Ok(openat(root, path_of(number), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+}
+
+/// `root` is the [marked folder](Files::marked_root).
+pub fn open_to_write(root: &File, file: Filed) -> io::Result<File> {
+    let open = || open_in(root, file.number, OFlags::RDWR | OFlags::CREATE);
+    open().or_else(|_| match mkdirat(root, folder_of(file.number), Mode::from(0o777)) {
+        Ok(()) | Err(Errno::EXIST) => open(),
+        Err(error) => Err(error.into()),
+    })
+}
+
+fn list_in(root: &File) -> io::Result<Vec<u64>> {
+    let (mut numbers, flags) = (Vec::new(), OFlags::DIRECTORY | OFlags::CLOEXEC);
+    for folder in 0..FOLDERS {
+        let entries = match openat(root, folder_of(folder), flags, Mode::empty()) {
+            Err(Errno::NOENT) if !has(root, &folder_of(folder))? => continue,
+            opened => Dir::new(opened?)?,
+        };
+        for entry in entries {
+            let number = entry?.file_name().to_str().ok().and_then(number_in);
+            numbers.extend(number.filter(|it| it % FOLDERS == folder));
+        }
+    }
+    Ok(numbers)
 }
 
 /// With no owner, it overwrites the tag with zeros.
@@ -161,7 +246,7 @@ pub fn write_tag(opened: &File, Unused { file, owner }: Unused) -> io::Result<()
 }
 
 /// Only a name that the store would have given counts.
-fn number_in(name: &str) -> Option<u64> {
+pub fn number_in(name: &str) -> Option<u64> {
     name.parse().ok().filter(|number: &u64| number.to_string() == name)
 }
 
@@ -178,8 +263,10 @@ impl Shard {
         known.sort_unstable();
         drop(files.deleting.write());
         let unknown = found.into_iter().filter(|it| known.binary_search(it).is_err());
-        let is_there = |number| files.path(Filed { number, bytes: 0 }).try_exists().unwrap_or(true);
-        Ok(unknown.filter(|&number| is_there(number)).collect())
+        let is_deleted = |number| {
+            files.open(Filed { number, bytes: 0 }).is_err_and(|it| it.kind() == ErrorKind::NotFound)
+        };
+        Ok(unknown.filter(|&number| !is_deleted(number)).collect())
     }
 
     /// Deletes about `bytes` of the unused files, but not the `spared` latest. Returns whether more

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use quillpath_catalog::Filed;
 
 use super::backup::commit;
-use super::files::Files;
+use super::files::{Files, number_in};
+use super::mark;
 use super::room::Room;
 use super::segment::{options, unless_deleted};
 use quillpath_node::state::create_folder;
@@ -74,7 +75,7 @@ impl Folder {
         let shown = path.display();
         let handle = File::open(path).with_context(|| format!("cannot open {shown}"))?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), handle, files: Files::new(path.join(FILES)) }),
+            Ok(()) => Ok(Self { path: path.into(), handle, files: Files::new(path) }),
             Err(TryLockError::WouldBlock) => {
                 bail!("another store is using {shown}, or a backup or restore is. Stop it first")
             }
@@ -105,11 +106,32 @@ impl Folder {
 
     pub fn has_blocks(&self) -> io::Result<bool> {
         let has_any = self.database().try_exists()? || !self.segments()?.is_empty();
-        Ok(has_any || !self.files.list()?.is_empty())
+        Ok(has_any || !self.files.list_unproven()?.is_empty())
     }
 
-    /// The files that hold blocks or describe them, by their paths within the folder.
-    pub fn block_files(&self) -> io::Result<Vec<PathBuf>> {
+    fn marks(&self) -> io::Result<impl Iterator<Item = u64>> {
+        Ok(self
+            .names(mark::PREFIX)?
+            .into_iter()
+            .filter_map(|it| number_in(&it[mark::PREFIX.len()..])))
+    }
+
+    /// Lets `blocks-v3` be proved by the mark, or by the files that the heads have `named`.
+    pub fn expect_files(&self, named: &[Filed]) -> io::Result<()> {
+        self.files.expect(self.marks()?.next(), named);
+        Ok(())
+    }
+
+    /// For a folder whose blocks have all been erased.
+    pub fn delete_marks(&self) -> io::Result<()> {
+        let names = self.marks()?.map(mark::name_of);
+        let mut all = names.flat_map(|it| [self.path.join(&it), self.files.root().join(it)]);
+        all.try_for_each(|path| unless_deleted(fs::remove_dir(path)))
+    }
+
+    /// The files that hold blocks or describe them, by their paths within the folder. `numbers` are
+    /// those of the engines' files.
+    pub fn block_files(&self, numbers: Vec<u64>) -> io::Result<Vec<PathBuf>> {
         let segments = self.segments()?.into_iter().flat_map(|it| self.segment_files(it));
         let database =
             DATABASE_SUFFIXES.map(|suffix| self.path.join(format!("{DATABASE}{suffix}")));
@@ -118,7 +140,7 @@ impl Folder {
             path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
         };
         let own = segments.chain(database).chain(marks).filter(|it| !is_absent(it));
-        let files = self.files.list()?.into_iter();
+        let files = numbers.into_iter();
         let all = own.chain(files.map(|number| self.files.path(Filed { number, bytes: 0 })));
         Ok(all.filter_map(|path| Some(path.strip_prefix(&self.path).ok()?.to_owned())).collect())
     }
@@ -177,9 +199,11 @@ impl Folder {
         self.handle.sync_all()
     }
 
-    /// Marks the format, and makes the folder again if somebody has deleted it.
+    /// Marks the format, and makes the folder again if somebody has deleted it. It puts nothing in
+    /// the place of a `blocks-v3` that may come back.
     pub fn create(&self) -> io::Result<()> {
-        create_folder(&self.path.join(FILES))
+        let may_return = self.files.mark.is_expected() || self.files.root().is_symlink();
+        create_folder(if may_return { &self.path } else { self.files.root() })
     }
 
     pub fn mark_overlaps(&self, has_overlaps: bool) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! Passing runs to the store that they belong on.
 //!
-//! A copy evicts nothing where it arrives. The original is deleted only when the other store has
+//! A copy evicts nothing where it arrives. The original is deleted only when each of its keepers has
 //! confirmed that it has the run on its disk.
 
 use std::cmp::Reverse;
@@ -106,16 +106,19 @@ async fn move_strays(shard: &Arc<Shard>, peers: &Peers) -> bool {
     moves.collect::<Vec<_>>().await.iter().all(Option::is_some)
 }
 
-/// Deletes the runs that their home, the first of `stores`, keeps. A run whose child stays here stays with it.
+/// Deletes the runs that all of `stores` keep. A run whose child stays here stays with it.
 async fn give_up(shard: &Shard, peers: &Peers, stores: &[&Member], runs: &[&Listed]) -> Option<()> {
     let named = |it: &&Listed| Some((it.run, shard.state.lock().catalog.write_of(it.run)?));
     let writes: Vec<_> = runs.iter().filter_map(named).collect();
     let offers: Vec<_> = writes.iter().map(|(_, write)| offer(write)).collect();
-    for store in &stores[1..] {
-        peers.keep(store, &offers).await?;
+    let mut is_kept = vec![true; writes.len()];
+    for store in stores.iter().rev() {
+        let counts = peers.keep(store, &offers).await?;
+        for ((is_kept, (_, write)), held) in is_kept.iter_mut().zip(&writes).zip(counts) {
+            *is_kept &= usize::from(held) >= write.keys.len();
+        }
     }
-    let kept = writes.iter().zip(peers.keep(stores[0], &offers).await?).rev();
-    let kept = kept.filter(|((_, write), held)| usize::from(*held) >= write.keys.len());
+    let kept = writes.iter().zip(is_kept).rev().filter(|(_, is_kept)| *is_kept);
     shard.update(|state| kept.for_each(|((run, _), _)| state.catalog.discard_leaf(*run)));
     Some(())
 }

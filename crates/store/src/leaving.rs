@@ -7,12 +7,14 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Result, bail};
 use foldhash::HashSet;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use quillpath_catalog::{Listed, RunId};
+use quillpath_catalog::{Listed, RunId, RunRef};
 use quillpath_core::placement::Placement;
 use quillpath_core::wire::Member;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::handover::{copy, list};
@@ -23,39 +25,67 @@ use super::shard::Shard;
 const LINGER: Duration = Duration::from_secs(1);
 /// Longer than a link that has failed takes to be dialled again.
 const PAUSE: Duration = Duration::from_millis(200);
+/// Without a limit, copying ends once no run has arrived for this long.
+const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Copies what the stores that stay have room for, for `limit` at most, and logs what is left.
-/// `withdraw` takes this store off the routers' lists.
-pub async fn leave(shard: &Arc<Shard>, peers: &Peers, limit: Duration, withdraw: impl FnOnce()) {
+/// Copies what the stores that stay have room for, and logs what is left. It fails if time runs out
+/// first. `withdraw` takes this store off the routers' lists.
+pub async fn leave(
+    shard: &Arc<Shard>,
+    peers: &Peers,
+    limit: Option<Duration>,
+    withdraw: impl FnOnce(),
+) -> Result<()> {
     let (arrived, closed, stalled) = Default::default();
-    let mut leaving = Leaving { shard, peers, arrived, closed, stalled };
+    let progress = &Notify::new();
+    let mut leaving =
+        Leaving { shard, peers, arrived, progress, first_new: RunId(0), closed, stalled };
     let (began, was_alone) = (Instant::now(), leaving.known().is_empty());
     // The second round takes what was written during the first.
     let rounds = async {
         leaving.round().await;
         leaving.round().await;
     };
-    let mut is_late = timeout(limit, rounds).await.is_err();
+    let mut is_late = !ends_in_time(rounds, limit, progress).await;
     let has_heirs = peers.others().iter().any(|store| !leaving.closed.contains(store));
     if has_heirs && shard.metrics.blocks.get() > 0 {
         withdraw();
         tracing::info!("serving for a moment more, until workers have stopped asking");
         sleep(LINGER).await;
-        let rest = limit.saturating_sub(began.elapsed());
-        is_late = timeout(rest.max(LINGER), leaving.round()).await.is_err();
+        let rest = limit.map(|limit| limit.saturating_sub(began.elapsed()).max(LINGER));
+        let rest = rest.or(is_late.then_some(LINGER));
+        is_late = !ends_in_time(leaving.round(), rest, progress).await;
+        let limit = limit.unwrap_or(began.elapsed() + PATIENCE);
         // Routers do not wait for a store that has gone, and this one may never return.
         while shard.state.lock().is_purging && began.elapsed() < limit {
             sleep(PAUSE).await;
         }
     }
     let left: u64 = leaving.left().await.iter().map(|run| u64::from(run.blocks)).sum();
-    let why = match is_late {
-        _ if left == 0 => return,
-        _ if was_alone => return tracing::info!("{left} blocks were not copied: no other store"),
-        true => "--handover-s ran out",
-        false => "the other stores are full, stopping or out of reach",
+    let loss = format!("{left} blocks were not copied, and are only in this store's folder");
+    match limit {
+        _ if left == 0 => {}
+        _ if was_alone => tracing::info!("{left} blocks were not copied: no other store"),
+        Some(_) if is_late => bail!("{loss}: --handover-s ran out"),
+        None if is_late => bail!("{loss}: the other stores have stalled"),
+        _ => tracing::warn!("{loss}: the other stores are full, stopping or out of reach"),
+    }
+    Ok(())
+}
+
+/// Whether `work` ends within `limit`, or without one, before its `progress` does.
+async fn ends_in_time(work: impl Future, limit: Option<Duration>, progress: &Notify) -> bool {
+    let time = async {
+        match limit {
+            Some(limit) => sleep(limit).await,
+            None => while timeout(PATIENCE, progress.notified()).await.is_ok() {},
+        }
     };
-    tracing::warn!("{left} blocks were not copied, and are only in this store's folder: {why}");
+    tokio::select! {
+        biased;
+        _ = work => true,
+        () = time => false,
+    }
 }
 
 struct Leaving<'a> {
@@ -63,6 +93,9 @@ struct Leaving<'a> {
     peers: &'a Peers,
     /// The runs that some other store has.
     arrived: Mutex<HashSet<RunId>>,
+    /// Hears of each arrival of a run that is older than the round. New ones may never stop coming.
+    progress: &'a Notify,
+    first_new: RunId,
     /// The stores that are leaving too, or have gone.
     closed: Vec<Member>,
     /// The stores that have been silent. They are asked until they answer.
@@ -72,6 +105,7 @@ struct Leaving<'a> {
 impl Leaving<'_> {
     /// Copies the runs that there are now, and waits for stalled stores if no other has room.
     async fn round(&mut self) {
+        self.first_new = self.shard.state.lock().catalog.next_id();
         while self.try_each_store().await {
             sleep(PAUSE).await;
         }
@@ -125,9 +159,12 @@ impl Leaving<'_> {
     }
 
     async fn copy_to(&self, store: &Member, runs: &[&Listed]) -> Result<bool, NoOffer> {
-        let attempt = || {
-            copy(self.shard, self.peers, store, runs, |run| _ = self.arrived.lock().insert(run.id))
+        let arrived = |run: RunRef| {
+            if self.arrived.lock().insert(run.id) && run.id < self.first_new {
+                self.progress.notify_one();
+            }
         };
+        let attempt = || copy(self.shard, self.peers, store, runs, arrived);
         match attempt().await {
             // The link may have been about to fail for an earlier stall.
             Err(NoOffer::Unreachable) => sleep(PAUSE).await,
@@ -152,5 +189,24 @@ impl Leaving<'_> {
         }
         runs.sort_by_key(|listed| (Reverse(listed.last_use), listed.run));
         runs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn copying_lasts_while_blocks_arrive_and_ends_when_none_do() {
+        let progress = Notify::new();
+        let copying = async |step| {
+            for _ in 0..100 {
+                sleep(step).await;
+                progress.notify_one();
+            }
+        };
+        assert!(!ends_in_time(copying(2 * PATIENCE), None, &progress).await);
+        assert!(ends_in_time(copying(PATIENCE / 2), None, &progress).await);
+        assert!(!ends_in_time(copying(PATIENCE / 2), Some(3 * PATIENCE), &progress).await);
     }
 }

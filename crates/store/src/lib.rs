@@ -15,6 +15,7 @@ mod handover;
 mod heads;
 mod leaving;
 mod log;
+mod mark;
 mod metrics;
 mod migrate;
 mod owners;
@@ -95,9 +96,10 @@ pub struct Args {
     #[arg(long)]
     pub purge_unowned: bool,
 
-    /// On SIGTERM, the most seconds to spend copying blocks to the stores that stay
-    #[arg(long, value_name = "S", default_value_t = 20)]
-    pub handover_s: u32,
+    /// On SIGTERM, the most seconds to spend copying blocks to the stores that stay [default: until
+    /// none has arrived for 20 s]
+    #[arg(long, value_name = "S")]
+    pub handover_s: Option<u32>,
 }
 
 impl Args {
@@ -116,7 +118,7 @@ impl Args {
 
     /// The longest that the store takes to end after SIGTERM, and a little more.
     pub fn stop_limit(&self) -> Duration {
-        Duration::from_secs(u64::from(self.handover_s) + 4) + DRAIN_LIMIT
+        Duration::from_secs(u64::from(self.handover_s.unwrap_or(u32::MAX)) + 4) + DRAIN_LIMIT
     }
 }
 
@@ -178,8 +180,8 @@ pub async fn run(args: Args) -> Result<()> {
         // A store with nothing to hand over closes its links at once.
         uplink.flush().await;
     };
-    let limit = Duration::from_secs(args.handover_s.into());
-    service.run(listener, stop, limit, || uplink.withdraw()).await;
+    let limit = args.handover_s.map(|seconds| Duration::from_secs(seconds.into()));
+    let handed_over = service.run(listener, stop, limit, || uplink.withdraw()).await;
     unlink();
     // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
     let (closed, drained) = tokio::sync::oneshot::channel();
@@ -190,7 +192,7 @@ pub async fn run(args: Args) -> Result<()> {
     if tokio::time::timeout(DRAIN_LIMIT, drained).await.is_err() {
         tracing::warn!("the disk is too slow to drain, so the latest writes may be lost");
     }
-    Ok(())
+    handed_over
 }
 
 /// Unhandled, a limit on file size would end the process. Handled, it is a full disk.

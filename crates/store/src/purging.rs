@@ -4,7 +4,7 @@
 //! tenant's, so every purge erases it. A purge ends only when the store has read all that is in its
 //! folder, and none of that is left.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::files::Unused;
 use super::shard::Shard;
@@ -49,9 +49,12 @@ impl Shard {
         if *is_outdated || !log.is_whole() {
             return Ok(false);
         }
-        let files = self.folder.files.root();
-        ensure!(files.is_dir(), "{} is missing. Put it back, or make it anew", files.display());
-        for number in self.unknown_files(idle)? {
+        let unknown = self.unknown_files(idle)?;
+        if self.folder.files.has_returned() {
+            *is_outdated = true;
+            return Ok(false);
+        }
+        for number in unknown {
             idle.push(self.folder.files.identify(number)?);
         }
         if idle.iter().any(must_go) {

@@ -1,7 +1,6 @@
 //! Answering reads. Misses, recent writes and what the page cache holds are answered at once, with
 //! no other thread to wake. The rest goes to a pool of threads.
 
-use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,6 +12,7 @@ use quillpath_core::wire::{ChunkName, ChunkRead, FetchId, FromStore};
 use rustix::io::Errno;
 use smallvec::SmallVec;
 
+use super::mark::AWAY;
 use super::pending::Changes;
 use super::segment::Records;
 use super::shard::{Shard, State};
@@ -91,12 +91,14 @@ impl Piece {
 }
 
 impl Shard {
-    /// Returns, unanswered, the chunks that are named by their last block and are not held.
+    /// Returns, unanswered, the chunks that are not held and may be on another store: those that
+    /// routers have indexed, which are named by their last block, and any of which there are copies.
     pub(super) fn read(&self, id: FetchId, reads: Vec<ChunkRead>, reply: &Reply) -> Vec<ChunkRead> {
         let found: Vec<Chunk> = reads.iter().rev().map(|read| self.find(read)).collect();
         let (mut slow, mut elsewhere) = (Vec::new(), Vec::new());
         for (chunk, read) in found.into_iter().rev().zip(reads) {
-            if chunk.pieces.is_empty() && matches!(read.name, ChunkName::Last(_)) {
+            let is_indexed = matches!(read.name, ChunkName::Last(_));
+            if chunk.pieces.is_empty() && (is_indexed || self.settings.copies.count() > 1) {
                 elsewhere.push(read);
                 continue;
             }
@@ -230,9 +232,7 @@ impl Shard {
 
     fn try_read(&self, Piece { extract, file, .. }: &Piece) -> io::Result<()> {
         match extract.file {
-            Some(filed) => {
-                io::copy(&mut File::open(self.folder.files.path(filed))?, &mut io::sink()).map(drop)
-            }
+            Some(filed) => io::copy(&mut self.folder.files.open(filed)?, &mut io::sink()).map(drop),
             None => file.as_ref().map_or(Ok(()), |file| file.read(extract).map(drop)),
         }
     }
@@ -258,10 +258,11 @@ impl Shard {
     }
 }
 
-/// What the process lacks, or may not do, says nothing of the disk.
+/// What the process lacks, or may not do, says nothing of the disk. Nor does a folder that is away.
 fn may_be_damage(error: &io::Error) -> bool {
     let blameless = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::ACCESS, Errno::PERM];
-    !Errno::from_io_error(error).is_some_and(|errno| blameless.contains(&errno))
+    error.kind() != AWAY
+        && !Errno::from_io_error(error).is_some_and(|errno| blameless.contains(&errno))
 }
 
 /// The answer for a chunk that cannot be had.

@@ -43,9 +43,9 @@ impl Service {
         self: Arc<Self>,
         mut listener: Listener<FromStore, ToStore>,
         stop: impl Future<Output = ()>,
-        limit: Duration,
+        limit: Option<Duration>,
         withdraw: impl FnOnce(),
-    ) {
+    ) -> anyhow::Result<()> {
         let mut life = std::pin::pin!(async {
             tokio::select! {
                 () = stop => {}
@@ -53,23 +53,25 @@ impl Service {
                 () = Copier::new(&self.shard, &self.peers).run() => {}
             }
             self.is_leaving.store(true, Ordering::Relaxed);
-            if !limit.is_zero() {
-                leaving::leave(&self.shard, &self.peers, limit, withdraw).await;
+            if limit == Some(Duration::ZERO) {
+                return Ok(());
             }
+            leaving::leave(&self.shard, &self.peers, limit, withdraw).await
         });
         let (mut links, shard) = (JoinSet::new(), self.shard.clone());
         listener.serve_bulk_links_with(Arc::new(move |link, it| shard.serve_bulk(link, it)));
-        loop {
+        let left = loop {
             tokio::select! {
                 (sender, receiver) = listener.accept() => {
                     links.spawn(self.clone().serve(sender, receiver));
                 }
                 Some(_) = links.join_next() => {}
-                () = &mut life => break,
+                left = &mut life => break left,
             }
-        }
+        };
         drop(listener);
         links.shutdown().await;
+        left
     }
 
     async fn serve(self: Arc<Self>, sender: Sender<FromStore>, mut receiver: Receiver<ToStore>) {
@@ -174,8 +176,7 @@ impl Service {
             || spawn_blocking(move || folder.files.sync(&files)).await.is_ok_and(|it| it.is_ok())
     }
 
-    /// A router credits these chunks to some store. If the stores have changed since they were
-    /// written, that is another one.
+    /// If the stores have changed since these chunks were written, another one may have them.
     fn search(&self, id: FetchId, chunks: Vec<ChunkRead>, reply: &Reply) {
         if chunks.is_empty() {
             return;

@@ -21,7 +21,7 @@ pub struct Node {
     pub member: Member,
     shard: Arc<Shard>,
     stop: Option<oneshot::Sender<()>>,
-    serving: JoinHandle<()>,
+    serving: JoinHandle<anyhow::Result<()>>,
 }
 
 impl Node {
@@ -44,7 +44,8 @@ impl Node {
         let shard = Shard::open(&data, settings, &model, &mut <_>::default(), || ()).unwrap();
         let service = Service::new(shard.clone(), Peers::new(&network, name, stores));
         let (listener, (stop, stopped)) = (network.listen().await.unwrap(), oneshot::channel());
-        let serving = service.run(listener, async { _ = stopped.await }, Duration::MAX, || ());
+        let serving =
+            service.run(listener, async { _ = stopped.await }, Some(Duration::MAX), || ());
         let member = Member { name: name.into(), address: network.advertised() };
         Self { member, shard, stop: Some(stop), serving: tokio::spawn(serving) }
     }
@@ -52,7 +53,7 @@ impl Node {
     /// Hands its blocks over, as on SIGTERM.
     pub async fn leave(mut self) {
         self.stop.take();
-        (&mut self.serving).await.unwrap();
+        (&mut self.serving).await.unwrap().unwrap();
     }
 
     /// What routers hear from.

@@ -1,3 +1,4 @@
+mod absent;
 mod backups;
 mod headless;
 mod losses;

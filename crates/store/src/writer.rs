@@ -167,7 +167,7 @@ impl Shard {
     fn reopen_if_due(&self, disk: &mut Disk) -> Result<()> {
         if disk.checked.elapsed() >= SECOND {
             disk.checked = Instant::now();
-            disk.is_outdated |= disk.log.is_repaired();
+            disk.is_outdated |= disk.log.is_repaired() || self.folder.files.has_returned();
         }
         let mut state = self.state.lock();
         // A write that came in during the opening would be lost with the old catalog.
@@ -331,6 +331,7 @@ impl Shard {
         let mut catalog = restore.finish_checking(|run| {
             run.place.is_some_and(|at| log.is_intact(run.run.id, at, run.run_bytes))
         });
+        self.folder.expect_files(&Vec::from_iter(catalog.files().map(|(_, file)| file)))?;
         // A disk that takes no more can still be served from.
         let has_overlaps = catalog.found_overlaps();
         let marked = self.folder.create().and_then(|()| self.folder.mark_overlaps(has_overlaps));

@@ -9,11 +9,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, lchown, symlink};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
+use super::user::User;
 use crate::folder::{FILES, Folder};
 use crate::segment::{unless_deleted, zero_all_but};
 
@@ -30,23 +31,26 @@ const SCRATCH: &str = "scratch";
 pub struct Draft {
     path: PathBuf,
     folder: PathBuf,
+    pub user: User,
 }
 
 impl Draft {
-    pub fn begin(folder: &Folder) -> Result<Self> {
-        let draft = Self { path: folder.path().join(DRAFT), folder: folder.path().into() };
+    pub fn begin(folder: &Folder, user: User) -> Result<Self> {
+        ensure_no_dead_link(folder.files.root())?;
+        let draft = Self { path: folder.path().join(DRAFT), folder: folder.path().into(), user };
         [draft.files(), draft.scratch()]
             .iter()
-            .try_for_each(fs::create_dir_all)
+            .try_for_each(|it| user.make_folder(it))
             .with_context(|| format!("cannot make {}", draft.path.display()))?;
         let (root, mut source) = (folder.files.root(), draft.scratch());
         if are_apart(&source, root) {
             source = annex_of(folder.path());
-            fs::create_dir(&source)
+            user.make_folder(&source)
                 .and_then(|()| symlink(annex_of("../..".as_ref()), draft.files().join(FILES)))
                 .with_context(|| format!("cannot make {}", source.display()))?;
         }
         for home in folder.files.folders() {
+            ensure!(home.is_dir() || !is_there(&home)?, "{} is not a folder", home.display());
             ensure!(
                 !are_apart(&source, &home),
                 "{} is on another disk than {}, so its files cannot be replaced at once",
@@ -74,13 +78,10 @@ impl Draft {
     }
 
     pub fn commit(self) -> io::Result<()> {
-        let home = self.folder.metadata()?;
         let annex = Some(annex_of(&self.folder)).filter(|it| it.is_dir());
         for part in annex.iter().chain([&self.path]) {
-            // Otherwise the store's user could not open what root has restored.
-            if rustix::process::geteuid().is_root() {
-                walk(part, &mut |path, _| lchown(path, Some(home.uid()), Some(home.gid())))?;
-            }
+            // The merged ledger is not the user's yet.
+            walk(part, &mut |path, _| self.user.give(path))?;
             sync_folders(part)?;
             File::open(part.join(".."))?.sync_all()?;
         }
@@ -101,6 +102,22 @@ fn annex_of(folder: &Path) -> PathBuf {
     folder.join(FILES).join(DRAFT)
 }
 
+/// Whether a file, a folder or a link has this name.
+pub fn is_there(path: &Path) -> io::Result<bool> {
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+fn ensure_no_dead_link(path: &Path) -> io::Result<()> {
+    if is_there(path)? && !path.try_exists()? {
+        let advice = "leads nowhere. Mount its disk, or make the folder that it names";
+        return Err(io::Error::other(format!("{} {advice}", path.display())));
+    }
+    Ok(())
+}
+
 fn are_apart(one: &Path, other: &Path) -> bool {
     // The system compares the mounts before it looks for the file.
     let tried = fs::rename(one.join("none"), other.join("none"));
@@ -112,8 +129,12 @@ pub fn recover(folder: &Folder) -> io::Result<()> {
     let committed = folder.path().join(COMMITTED);
     let [waiting, arriving] = [WAITING, ARRIVING].map(|name| committed.join(name));
     if waiting.try_exists()? {
+        ensure_no_dead_link(folder.files.root())?;
+        ensure_no_dead_link(&waiting.join(FILES))?;
         folder.sync()?;
-        folder.block_files()?.iter().try_for_each(|name| erase(&folder.path().join(name)))?;
+        let old = folder.block_files(folder.files.list_unproven()?)?;
+        old.iter().try_for_each(|name| erase(&folder.path().join(name)))?;
+        folder.delete_marks()?;
         folder.files.sync_names()?;
         folder.sync()?;
         fs::rename(waiting, &arriving)?;
@@ -144,11 +165,28 @@ fn move_into(from: &Path, to: &Path) -> io::Result<()> {
         let kind = entry.file_type()?;
         if kind.is_symlink() || kind.is_dir() && home.is_dir() {
             move_into(&entry.path(), &home)?;
-        } else {
-            fs::rename(entry.path(), home)?;
+            continue;
+        }
+        match fs::rename(entry.path(), &home) {
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+                copy_across(&entry.path(), &home)?;
+            }
+            renamed => renamed?,
         }
     }
     Ok(())
+}
+
+/// For a disk that has been mounted since the draft was made. The original is erased with the rest.
+fn copy_across(from: &Path, to: &Path) -> io::Result<()> {
+    let user = User::of(from, &[])?;
+    if from.is_dir() {
+        return user.make_folder(to).and_then(|()| move_into(from, to));
+    }
+    unless_deleted(fs::remove_file(to))?;
+    fs::copy(from, to)?;
+    user.give(to)?;
+    File::open(to)?.sync_all()
 }
 
 /// Deletes a file or a folder. No later purge can reach its blocks, so it overwrites them first.
@@ -183,7 +221,12 @@ fn walk(
 ) -> io::Result<()> {
     let found = path.symlink_metadata()?;
     if found.is_dir() {
-        fs::read_dir(path)?.try_for_each(|entry| walk(&entry?.path(), visit))?;
+        match fs::read_dir(path) {
+            Ok(mut entries) => entries.try_for_each(|entry| walk(&entry?.path(), visit))?,
+            // Root was killed as it made this folder, which is empty and can still be deleted.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            Err(error) => return Err(error),
+        }
     }
     visit(path, found)
 }

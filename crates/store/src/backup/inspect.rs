@@ -20,13 +20,13 @@ use crate::segment::Segment;
 use crate::tag::TAG_BYTES;
 
 pub fn plain_copy(path: &Path) -> Result<()> {
-    let (folder, ledgers) = (Folder::lock(path)?, ledgers_in(path));
+    let (folder, ledgers) = (Folder::lock(path)?, ledgers_in(path)?);
     for name in ledgers.iter().map(|it| it.to_string_lossy()) {
         let is_whole = StateFile::new(path, &name).peek::<IgnoredAny>().is_some();
         ensure!(is_whole, "{name} fails its checksum");
     }
     let segments = folder.segments()?;
-    if folder.database().exists() {
+    if folder.database().try_exists()? {
         migrate::verify(&folder).context(name_of(&folder.database()))?;
     } else if let Some(&last) = segments.last() {
         let marked = folder.marked_segment();
@@ -75,7 +75,7 @@ fn held_runs(folder: &Folder, number: u32) -> Result<Vec<Head>> {
 
 /// `named` are the engines' files that have heads.
 fn check_files(folder: &Folder, named: &BTreeSet<Filed>) -> Result<()> {
-    let mut headless: BTreeSet<_> = folder.files.list()?.into_iter().collect();
+    let mut headless: BTreeSet<_> = folder.files.list_unproven()?.into_iter().collect();
     for &file in named {
         let name = format!("the engine's block {}", file.number);
         ensure!(headless.remove(&file.number), "{name} is missing");

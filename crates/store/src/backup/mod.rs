@@ -7,18 +7,23 @@
 pub(super) mod commit;
 mod inspect;
 pub(super) mod manifest;
+mod user;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use quillpath_catalog::Filed;
 use quillpath_node::ledger::{merge_folders, note_heritage_in};
 use quillpath_node::state::create_folder;
 
-use self::commit::{Draft, erase};
+use self::commit::{Draft, erase, is_there};
 use self::manifest::Manifest;
+use self::user::User;
 use super::folder::Folder;
+use super::heads::Heads;
 
 const CONTENTS: &str = "contents";
 /// What a store knows of tenants and purges.
@@ -67,12 +72,46 @@ impl Command {
 /// The names of all that a backup of `folder` has.
 fn files_of(folder: &Folder) -> Result<Vec<PathBuf>> {
     ensure!(folder.has_blocks()?, "{} holds no store's blocks", folder.path().display());
-    Ok([folder.block_files()?, ledgers_in(folder.path())].concat())
+    folder.expect_files(&named_files(folder)?)?;
+    // The first releases had no such folder.
+    let has_files = folder.files.mark.is_expected() || is_there(folder.files.root())?;
+    let numbers = if has_files { folder.files.list()? } else { Vec::new() };
+    Ok([folder.block_files(numbers)?, ledgers_in(folder.path())?].concat())
 }
 
-fn ledgers_in(folder: &Path) -> Vec<PathBuf> {
-    let is_there = |name: &PathBuf| folder.join(name).symlink_metadata().is_ok();
-    LEDGERS.map(PathBuf::from).into_iter().filter(is_there).collect()
+/// The engines' files that have heads. It writes nothing, since the folder may be a snapshot.
+fn named_files(folder: &Folder) -> Result<Vec<Filed>> {
+    let mut files = Vec::new();
+    for [_, path] in folder.segments()?.into_iter().map(|it| folder.segment_files(it)) {
+        if is_there(&path)? {
+            // Opening a pipe would wait for ever.
+            ensure!(path.is_file(), "cannot read {} as a file", path.display());
+            let bytes =
+                fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            let heads = Heads::parse(bytes, u64::MAX);
+            let held = heads.runs().filter(|(offset, _)| !heads.freed.contains(offset));
+            files.extend(held.filter_map(|(_, head)| head.file));
+        }
+    }
+    Ok(files)
+}
+
+fn ledgers_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut names = Vec::new();
+    for (name, path) in LEDGERS.map(|name| (name, folder.join(name))) {
+        if is_there(&path).with_context(|| format!("cannot read {}", path.display()))? {
+            names.push(name.into());
+        }
+    }
+    Ok(names)
+}
+
+/// Makes a store's folder, for whoever could have made it in that place.
+fn make_home(data: &Path) -> io::Result<()> {
+    let (path, user) = (std::path::absolute(data)?, User::of(data, &[])?);
+    let missing = Vec::from_iter(path.ancestors().take_while(|it| !it.exists()));
+    create_folder(data)?;
+    missing.into_iter().try_for_each(|folder| user.give(folder))
 }
 
 pub(super) fn back_up(data: &Path, to: &Path) -> Result<Manifest> {
@@ -86,7 +125,7 @@ pub(super) fn back_up(data: &Path, to: &Path) -> Result<Manifest> {
     ensure!(is_empty, "{} is not empty. Give each backup a new folder", to.display());
     fs::create_dir(&contents).with_context(|| format!("cannot make {}", contents.display()))?;
     let copy = || {
-        let copied = Manifest::of_copy(data, &names, &contents)?;
+        let copied = Manifest::of_copy(data, &names, &contents, User::Caller)?;
         copied.save(to).map(|()| copied)
     };
     copy().inspect_err(|_| _ = erase(&contents)).context("no backup was made")
@@ -120,20 +159,21 @@ pub(super) fn prepare(
     source.ensure_known_format()?;
     let names = manifest.as_ref().map_or_else(|| files_of(&source), |it| Ok(it.names()))?;
 
-    create_folder(data).with_context(|| format!("cannot make {}", data.display()))?;
+    make_home(data).with_context(|| format!("cannot make {}", data.display()))?;
     let folder = Folder::claim(data)?;
     if folder.has_blocks()? && !may_replace {
         bail!("{} holds blocks. Add --replace to erase them for the backup's", data.display());
     }
-    for path in folder.block_files()?.iter().map(|name| data.join(name)) {
+    let old = folder.block_files(folder.files.list_unproven()?)?;
+    for path in old.iter().map(|name| data.join(name)) {
         // What cannot be read may be worth a repair, so only its owner deletes it.
         let is_file = File::open(&path).and_then(|it| it.metadata()).is_ok_and(|it| it.is_file());
         ensure!(is_file, "cannot read {}. Repair it or delete it", path.display());
     }
 
-    let draft = Draft::begin(&folder)?;
+    let draft = Draft::begin(&folder, User::of(data, &[ledgers_in(data)?, old].concat())?)?;
     ensure_room(source.path(), &names, &draft)?;
-    let copied = Manifest::of_copy(source.path(), &names, &draft.files())?;
+    let copied = Manifest::of_copy(source.path(), &names, &draft.files(), draft.user)?;
     let shown = from.display();
     match manifest {
         Some(manifest) => {
@@ -174,16 +214,17 @@ fn ensure_room(source: &Path, names: &[PathBuf], draft: &Draft) -> Result<()> {
 /// Gives the draft the folder's own ledger, and adds what only the backup's knows.
 fn keep_purges(folder: &Folder, draft: &Draft) -> Result<()> {
     // An earlier release's folder then comes back as it was, so that `up` asks for its migration.
-    if ledgers_in(folder.path()).is_empty() {
+    let own = ledgers_in(folder.path())?;
+    if own.is_empty() {
         return Ok(());
     }
     let (files, theirs) = (draft.files(), draft.scratch());
-    for name in ledgers_in(&files) {
+    for name in ledgers_in(&files)? {
         fs::rename(files.join(&name), theirs.join(name))?;
     }
-    if files.join(super::folder::DATABASE).exists() {
+    if files.join(super::folder::DATABASE).try_exists()? {
         note_heritage_in(&theirs)?;
     }
-    Manifest::of_copy(folder.path(), &ledgers_in(folder.path()), &files)?;
+    Manifest::of_copy(folder.path(), &own, &files, draft.user)?;
     merge_folders(&theirs, &files)
 }

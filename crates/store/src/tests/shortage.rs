@@ -12,7 +12,7 @@ const BYTES: u32 = 1 << 20;
 fn add_file(store: &Store, family: u32) -> Filed {
     let (files, keys) = (&store.0.folder.files, chunk(family, 0, 8));
     let (file, write) = (files.name(BYTES), ChunkWrite::new(label("t"), &keys, 0, Bytes::new()));
-    files.open_to_write(file).unwrap();
+    crate::files::open_to_write(&files.marked_root().unwrap(), file).unwrap();
     store.0.update(|state| state.catalog.write_filed(&write, file, Arrival::FromWorker)).unwrap();
     file
 }

@@ -177,14 +177,13 @@ fn saves_while_the_folder_of_files_is_away_cost_none_of_its_blocks() {
     let (rig, old) = (Rig::new(), prompts("t", 0..2));
     let (store, client) = (rig.store("a", 100), rig.client());
     old.iter().for_each(|it| assert_eq!(write(&client, it), 4));
-    let (paths, files, aside) = (rig.files("a"), rig.data("a/blocks-v3"), rig.data("aside"));
+    let (files, aside) = (rig.data("a/blocks-v3"), rig.data("aside"));
     fs::rename(&files, &aside).unwrap();
-    // These make every folder anew.
-    assert_eq!(write(&client, &chain("t", 9, 9, 64)), 64);
-    for path in paths {
-        fs::rename(aside.join(path.strip_prefix(&files).unwrap()), path).unwrap();
-    }
-    assert_eq!(read_all(&client, &old), [4; 2]);
+    // These would make every folder anew, and the reads would then find their files deleted.
+    assert_eq!(write(&client, &chain("t", 9, 9, 64)), 0);
+    assert_eq!(read_all(&rig.client(), &old), [0; 2]);
+    fs::rename(aside, files).unwrap();
+    wait_until(|| read_all(&rig.client(), &old) == [4; 2]);
     purge(&store, "t");
     wait_until(|| !store.holder().is_retiring());
     assert!(rig.files("a").is_empty());
