@@ -402,7 +402,8 @@ def running_after_a_long_wait(nodes, pool):
     body = {"stream": True, "max_tokens": 3000, "on_event": lambda _: leaves.is_set()}
     for seed in range(12):
         in_background(lambda it=seed: ask(router, ids(it, 30), **body))
-    eventually(lambda: engine.clients == 12 and engine.counts == (12, 0), "the seats to fill")
+    # On a busy machine, a probe of the bridge's may wait behind them.
+    eventually(lambda: engine.clients == engine.counts[0] == 12, "the seats to fill")
     answers = [pool.submit(ask, router, ids(it, 30), max_tokens=700) for it in range(12, 24)]
     time.sleep(7.7)
     leaves.set()

@@ -67,7 +67,7 @@ impl Bridge {
         let (mut first_name, mut settings, mut reasoning) = (None, None, None);
         loop {
             // SGLang takes a second over each check, so the pause counts from its start.
-            let next = Instant::now() + INTERVAL;
+            let (asked, next) = (now(), Instant::now() + INTERVAL);
             let check = async {
                 if was_failing || listed_at.is_none_or(|at| at.elapsed() > LISTING_INTERVAL) {
                     let listing = self.engine.listing(Some(&self.model.name)).await?;
@@ -118,7 +118,7 @@ impl Bridge {
                     (Ok(()), false) => {}
                 }
                 let mut state = self.state.lock();
-                state.pulse.checked(now(), result.is_ok());
+                state.pulse.checked(asked, now(), result.is_ok());
                 if result.is_err() {
                     state.mirror.doubt(now());
                     state.isolation.went_out();
@@ -189,7 +189,7 @@ impl Bridge {
                     {
                         state.pulse.stepped_since(asked_before, now());
                     }
-                    state.pulse.responded(now());
+                    state.pulse.responded(asked, now());
                     state.queue.observe(now(), gauges);
                     state.mirror.set_capacity(gauges.and_then(|it| it.memory_tokens));
                 });

@@ -27,6 +27,8 @@ const LONGEST_FREEZE: Duration = Duration::from_secs(9);
 const PAUSE: Duration = Duration::from_secs(1);
 /// After one, the engine has so long to be heard. A router's patience may last only 1.5 s more.
 const AWAITED: Duration = Duration::from_secs(1);
+/// What the bridge reads so soon after one may have lain in a socket throughout.
+const UNREAD: Duration = Duration::from_millis(500);
 /// An engine that has been killed may go on accepting connections for so long.
 const DYING: Duration = Duration::from_secs(1);
 
@@ -90,27 +92,37 @@ impl Pulse {
         self.longest_step
     }
 
-    pub fn checked(&mut self, now: Time, is_healthy: bool) {
+    pub fn checked(&mut self, asked: Time, now: Time, is_healthy: bool) {
+        if is_healthy && self.has_paused_since(asked, now) {
+            return;
+        }
         // Time in which it was known to be down is not time in which its scheduler hung.
         if is_healthy && (self.declines || self.answered.is_none()) {
             self.stepped = now;
         }
         if is_healthy {
-            self.heard(now);
+            self.heard(asked, now);
             self.answered = Some(now);
         }
         self.declines = !is_healthy;
     }
 
     /// A busy engine may be slow over its health check, so any other response stands in for that.
-    pub fn responded(&mut self, now: Time) {
+    pub fn responded(&mut self, asked: Time, now: Time) {
         if !self.declines {
-            self.heard(now);
+            self.heard(asked, now);
         }
     }
 
-    fn heard(&mut self, now: Time) {
-        if let Some(answered) = &mut self.answered {
+    fn has_paused_since(&self, then: Time, now: Time) -> bool {
+        then < self.woke || now - self.ticked > PAUSE
+    }
+
+    /// Takes a sign of life that was given after `then`, unless it may be from before a pause.
+    fn heard(&mut self, then: Time, now: Time) {
+        if !self.has_paused_since(then, now)
+            && let Some(answered) = &mut self.answered
+        {
             self.was_away |= now - std::mem::replace(answered, now) >= PROOF_LIFE;
         }
     }
@@ -127,7 +139,7 @@ impl Pulse {
 
     /// Notes a step that is known only to have come after `then`.
     pub fn stepped_since(&mut self, then: Time, now: Time) {
-        self.heard(now);
+        self.heard(then.min(now - UNREAD), now);
         if then > self.stepped {
             (self.stepped, self.step_seen, self.longest_step) = (then, now, Duration::ZERO);
         }
@@ -274,11 +286,11 @@ mod tests {
     fn a_stall_ends_credit_at_once_and_answers_only_at_its_bound() {
         for (is_stirred, grace) in [(true, 0), (false, 2)] {
             let mut pulse = Pulse::new(second(0), is_stirred);
-            pulse.checked(second(0), true);
+            pulse.checked(second(0), second(0), true);
             for at in 1..100 {
                 let now = second(at);
                 pulse.tick(now, true);
-                pulse.responded(now);
+                pulse.responded(now, now);
                 assert_eq!(pulse.has_published(now), at < 2 + grace);
                 assert_eq!(pulse.stalled_for(now).is_some(), at > 3 + grace);
                 assert_eq!(pulse.is_lost(now, Duration::ZERO), at > 90 + grace);
@@ -289,15 +301,35 @@ mod tests {
     #[test]
     fn after_a_pause_of_its_bridge_an_engine_is_awaited_for_a_second_at_most() {
         let mut pulse = Pulse::new(second(10), true);
-        pulse.checked(second(10), true);
+        pulse.checked(second(10), second(10), true);
         for at in 14..18 {
             pulse.tick(second(at), true);
             assert_eq!(pulse.awaited_until(second(at)), (at == 14).then_some(second(15)));
         }
         pulse.tick(second(20), true);
         assert_eq!(pulse.awaited_until(second(20)), Some(second(21)));
-        pulse.responded(second(20));
+        pulse.responded(second(20), second(20));
         assert_eq!(pulse.awaited_until(second(20)), None);
+    }
+
+    #[test]
+    fn what_waited_through_a_pause_of_the_bridge_is_no_sign_of_life() {
+        let signs: [fn(&mut Pulse, Time, Time); 4] = [
+            |pulse, asked, now| pulse.checked(asked, now, true),
+            Pulse::responded,
+            Pulse::published,
+            |pulse, _, now| pulse.stepped(now),
+        ];
+        for (sign, has_ticked) in signs.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let mut pulse = Pulse::new(second(10), true);
+            pulse.checked(second(10), second(10), true);
+            has_ticked.then(|| pulse.tick(second(13), true));
+            sign(&mut pulse, second(10), second(13));
+            assert!(!pulse.is_answering(second(13)));
+            pulse.tick(second(13), true);
+            sign(&mut pulse, second(13), second(14));
+            assert!(pulse.is_answering(second(14)));
+        }
     }
 
     #[test]
@@ -319,11 +351,11 @@ mod tests {
     #[test]
     fn an_engine_that_may_be_decoding_unseen_has_five_minutes() {
         let mut pulse = Pulse::new(second(0), true);
-        pulse.checked(second(0), true);
+        pulse.checked(second(0), second(0), true);
         pulse.may_decode_unseen = true;
         for at in 1..310 {
             pulse.tick(second(at), true);
-            pulse.responded(second(at));
+            pulse.responded(second(at), second(at));
             assert_eq!(pulse.is_lost(second(at), Duration::ZERO), at > 300);
             assert_eq!(pulse.takes_requests(second(at)), at <= 300);
         }
@@ -332,7 +364,7 @@ mod tests {
     #[test]
     fn a_pause_of_the_bridge_ends_credit_and_is_not_held_against_the_engine() {
         let mut pulse = Pulse::new(second(0), true);
-        pulse.checked(second(0), true);
+        pulse.checked(second(0), second(0), true);
         pulse.tick(second(8), true);
         assert!(!pulse.has_published(second(8)) && pulse.stalled_for(second(8)).is_none());
         assert!(

@@ -30,7 +30,8 @@ fn the_alarm_names_a_lasting_disagreement_and_clears() {
 fn health_checks_that_each_take_a_second_leave_no_gap() {
     let mut pulse = Pulse::new(at(0), false);
     for answered in (1000..10_000).step_by(1001) {
-        pulse.checked(at(answered), true);
+        [answered - 500, answered].into_iter().for_each(|it| pulse.tick(at(it), true));
+        pulse.checked(at(answered - 1000), at(answered), true);
         assert!(pulse.is_answering(at(answered + 1001)));
     }
     assert!(pulse.is_answering(at(11_007)) && !pulse.is_answering(at(11_008)));

@@ -158,7 +158,7 @@ impl Run {
             requests,
             record,
         };
-        run.pulse.checked(at(0), true);
+        run.pulse.checked(at(0), at(0), true);
         run.queue.declare_seats(run.world.is_declared.then_some(run.world.seats as u32));
         while run.now < 40_000 || !run.requests.is_empty() {
             if (1000..40_000).contains(&run.now) && run.rng.u64(..gap) == 0 {
@@ -331,7 +331,7 @@ impl Run {
             return;
         }
         self.pulse.tick(now, true);
-        self.pulse.responded(now);
+        self.pulse.responded(now, now);
         self.queue.review(now, &self.pulse);
         self.pulse.expect(now, &self.queue);
         let needs_probe = is_pressed && self.world.signs != Signs::Counter;
