@@ -198,7 +198,8 @@ impl Queue {
             let earlier = (answers.len() - later.clone().count()) as u32;
             let behind = behind + later.map(|it| it.seats).sum::<u32>();
             let may_wait = if turn.sent < self.latest_served { 0 } else { behind };
-            turn.has_waited |= gauges.waiting > behind;
+            // A stalled engine still counts the requests that have left it.
+            turn.has_waited |= gauges.waiting > behind && !self.is_stalled;
             turn.ran = turn.runs;
             turn.runs = turn.first_seen.is_some()
                 || !turn.is_aside && gauges.running > earlier && gauges.waiting <= may_wait;

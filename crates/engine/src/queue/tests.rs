@@ -623,6 +623,22 @@ fn a_request_that_came_after_a_stream_was_cut_short_is_not_the_cause_of_that_sta
 }
 
 #[test]
+fn a_bystander_stays_cleared_when_others_leave_the_stall() {
+    let (mut queue, pulse) = (Queue::default(), Pulse::new(at(0), true));
+    let [slow, bystander, other] = [0, 300, 600].map(|now| {
+        let ticket = queue.admit(at(now), entry("acme", 30)).unwrap();
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(now), |_| false).unwrap().0
+    });
+    queue.observe(at(3100), counts(0, 2));
+    queue.review(at(3100), &pulse);
+    queue.leave(at(3200), other);
+    queue.observe(at(3300), counts(0, 2));
+    let advice = [slow, bystander].map(|it| queue.advice(at(3300), it, &pulse).unwrap());
+    assert_eq!(advice, [Advice::AskAnother, Advice::AskOthers]);
+}
+
+#[test]
 fn a_hung_scheduler_earns_a_small_request_no_time_and_a_large_one_a_bounded_time() {
     for is_streamed in [false, true] {
         for (gauges, blocks) in
