@@ -12,9 +12,9 @@ const MAX_JOBS: usize = 1024;
 /// A full engine frees seats and memory as answers end, so it is not a reason to refuse at once.
 /// As much again may wait for them.
 const OVERBOOKING: usize = 2;
-/// Answers' lengths are unknown, so the wait for a seat is a guess. It steers requests, and is kept
-/// short enough for routers to send them in time.
-const MOST_SEAT_WAIT_S: f32 = 4.0;
+/// The wait for a seat is a guess, and so is the rest of a prompt whose end will not show. A guess
+/// steers requests, and is kept short enough for routers to send them in time.
+const MOST_GUESSED_S: f32 = 4.0;
 
 /// Answers that fill an engine are taken to last at least this long, whatever earlier ones did.
 const SHORTEST_ANSWER_S: f32 = 4.0;
@@ -55,15 +55,19 @@ impl Queue {
         let age = ages.sum::<f32>() / self.answers.len().max(1) as f32;
         let answer_time =
             self.answer_time.get().unwrap_or(0.0).max(2.0 * age).max(SHORTEST_ANSWER_S);
-        (lacking as f32 * answer_time / limit.max(1) as f32).min(MOST_SEAT_WAIT_S)
+        (lacking as f32 * answer_time / limit.max(1) as f32).min(MOST_GUESSED_S)
     }
 
     pub(super) fn backlog(&self, now: Time) -> Load {
         let (rate, gauges) = (self.speed.rate(), self.seats.gauges.unwrap_or_default());
+        // A prompt may have ended unseen. If it has not, the next request shows as waiting.
+        let is_guess = self.may_be_dry() && self.jobs.values().all(|it| it.block_tokens.is_none());
+        let most_left_s = if is_guess { MOST_GUESSED_S } else { f32::MAX };
         let work = self.owing().map(|(job, owed)| {
             let done = job.turn.map_or(0, |turn| {
                 let left = ((turn.due - now).as_secs_f32() * rate) as u32;
-                turn.tokens.saturating_sub(left.max(turn.tokens / 4))
+                turn.tokens
+                    .saturating_sub(left.max(turn.tokens / 4).min((most_left_s * rate) as u32))
             });
             self.work(now, job, owed.saturating_sub(done))
         });
@@ -75,7 +79,8 @@ impl Queue {
         // Nothing passes a turn that the engine has begun, unless the engine itself sees to that.
         let is_blocking = !self.slicing.lets_hits_pass()
             && self.turns().any(|turn| turn.tokens >= 4 * SHORT_TOKENS);
-        let blocked = if is_blocking { (self.free_at() - now).as_secs_f32() } else { 0.0 };
+        let left_s = (self.free_at() - now).as_secs_f32().min(most_left_s);
+        let blocked = if is_blocking { left_s } else { 0.0 };
 
         // The engine may have clients that do not come through the bridge.
         let seated = (self.jobs.len() + self.decoding() as usize)
@@ -85,7 +90,7 @@ impl Queue {
         let held_back = self.owing().filter(|(job, _)| job.turn.is_none());
         let wanted = held_back.map(|(_, owed)| owed as usize / BLOCK_TOKENS).sum::<usize>();
         let seats = self.seats.limit().map_or(0, |limit| {
-            let turnover = self.answer_time.get().map_or(0.0, |time| MOST_SEAT_WAIT_S / time);
+            let turnover = self.answer_time.get().map_or(0.0, |time| MOST_GUESSED_S / time);
             OVERBOOKING * (limit as f32 * turnover.clamp(1.0, 100.0)).max(8.0) as usize
         });
         let busy = self.jobs.values().filter(|job| job.answers() != Answers::Brief).count();

@@ -199,16 +199,28 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_request_that_would_be_late_behind_a_long_prompt_is_sent_once_that_has_ended() {
+    /// A long prompt that is predicted to end after the deadline of an unstreamed request.
+    fn late_behind(is_streamed: bool) -> (Queue, Ticket, Ticket) {
         let mut queue = Queue::default();
         queue.timed(at(0), PACE, Duration::from_secs(1));
         queue.observe(at(0), Some(Gauges::default()));
         let late = queue.admit(at(0), entry("acme", 300)).unwrap();
         let first = queue.admit(at(7800), entry("other", 2 * PACE)).unwrap();
-        queue.ready(first, false, true);
+        queue.ready(first, false, is_streamed);
         queue.next_turn(at(7800), |_| false).unwrap();
         queue.ready(late, false, false);
+        (queue, first, late)
+    }
+
+    #[test]
+    fn no_request_is_held_behind_a_prompt_whose_end_would_not_show() {
+        let (mut queue, _, late) = late_behind(false);
+        assert_eq!(queue.next_turn(at(7900), |_| false).map(|it| it.0), Some(late));
+    }
+
+    #[test]
+    fn a_request_that_would_be_late_behind_a_long_prompt_is_sent_once_that_has_ended() {
+        let (mut queue, first, late) = late_behind(true);
         assert!(queue.next_turn(at(7900), |_| false).is_none());
         queue.began(at(8500), first);
         assert_eq!(queue.next_turn(at(8500), |_| false).map(|it| it.0), Some(late));
