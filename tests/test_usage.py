@@ -62,6 +62,15 @@ def test_a_routers_log_is_summed_by_key_and_user_in_every_api(nodes):
     assert first not in log.read_text()
 
 
+def test_an_adapter_is_counted_apart_from_its_model(nodes):
+    router = nodes.router("--model-alias", "claude=coder")
+    nodes.bridge(nodes.engine(model="coder", adapters=["sql"])), nodes.ready()
+    for model in ("coder", "claude", "sql"):
+        assert send(router, "any", PROMPT, model=model).status == 200
+    rows, _ = usage("--by", "model", nodes.folder / f"{router.name}.requests")
+    assert [it[:2] for it in rows] == [["coder", "2"], ["sql", "1"]]
+
+
 def test_load_sends_with_named_keys(nodes):
     tenant(nodes, "add", "acme", "--key-name", "laptop")
     router, log = serve(nodes)
@@ -131,6 +140,8 @@ def test_a_tenant_that_is_kept_to_some_models_neither_uses_nor_sees_others(nodes
 SAVED = {
     "plain": lambda it: it,
     "windows": lambda it: b"\xef\xbb\xbf" + it.replace(b"\n", b"\r\n\r\n").rstrip(),
+    "only-cr": lambda it: it.replace(b"\n", b"\r"),
+    "local-times": lambda it: it.replace(b"06T11:52:10.214Z", b"05T23:52:10.214-12:00"),
     "gzip": lambda it: gzip.compress(it[:99]) + gzip.compress(it[99:]),
 }
 
@@ -150,6 +161,14 @@ def test_damaged_lines_are_counted_and_hide_no_others(tmp_path):
     log.write_bytes(line() + line().join(damaged) + line() + line()[:-9])
     [row], errors = usage(log)
     assert row[4] == "6" and f"{log}: 6. The first is line 2." in errors
+
+
+@pytest.mark.parametrize("odd", [{"outcome": "ok"}, {"time": "2027-01-05T11:52:10"}], ids=str)
+def test_a_line_whose_outcome_or_zone_is_unknown_is_damaged(tmp_path, odd):
+    log = tmp_path / "log"
+    log.write_bytes((line() + line(**odd)).replace(b"\n", b"\r\n"))
+    [row], errors = usage(log)
+    assert row[4] == "1" and f"{log}: 1. The first is line 2." in errors
 
 
 def test_a_file_that_cannot_be_summed_is_named_and_nothing_is_printed(tmp_path):

@@ -135,7 +135,7 @@ impl<B: Backend> Service<B> {
             }
         };
         room.hold(2 * list.len())?;
-        tally.prepared(arrived, &served.model, None);
+        tally.prepared(arrived, &served, None);
         if kind != Kind::Tokenize {
             return Ok(json!({"input_tokens": count}).to_string().into());
         }

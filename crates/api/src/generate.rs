@@ -269,7 +269,7 @@ impl<B: Backend> Service<B> {
         }
         let account = room.account.clone();
         tally.note_user(asked.user.take());
-        tally.prepared(arrived, &asked.model, asked.session.take());
+        tally.prepared(arrived, &asked.served, asked.session.take());
         let in_socket = connection.take_unread();
         Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, in_socket, account })
     }

@@ -134,7 +134,7 @@ impl<B: Backend> Service<B> {
         }
         let model = served.model.clone();
         tally.note_user(user);
-        tally.prepared(arrived, &model, None);
+        tally.prepared(arrived, &served, None);
         tally.most_output = most_output;
         // A batch may be far longer than the window, so any engine's will do.
         let mut needs =

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::Response;
-use quillpath_core::model::ModelSpec;
+use quillpath_core::ledger::Sense;
+use quillpath_core::names;
 use quillpath_core::quota::Measure;
 use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Tenant, Time};
@@ -142,12 +143,13 @@ impl Tally {
     }
 
     /// The request is ready for a worker.
-    pub fn prepared(&mut self, arrived: Time, model: &Arc<ModelSpec>, session: Option<String>) {
+    pub fn prepared(&mut self, arrived: Time, served: &names::Served, session: Option<String>) {
         self.arrived = arrived;
         if let Some(entry) = &mut self.entry {
             entry.session = entry.session.take().or(session);
-            (entry.model, entry.router_ms) =
-                (Some(model.name.clone()), Some(millis_since(arrived)));
+            let model =
+                if served.sense == Sense::Adapter { &*served.name } else { &served.model.name };
+            (entry.model, entry.router_ms) = (Some(model.into()), Some(millis_since(arrived)));
             entry.trace.iter().for_each(Trace::prepared);
         }
     }

@@ -7,11 +7,15 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use flate2::bufread::MultiGzDecoder;
+use jiff::Timestamp;
+use jiff::tz::Offset;
+use quillpath_api::Outcome;
 use serde::Deserialize;
 
 const BUFFER_BYTES: usize = 1 << 18;
 /// No router writes a longer one.
 const LONGEST_LINE: u64 = 1 << 20;
+const DATE_BYTES: usize = "2000-01-01".len();
 
 /// Borrowed from its line, unless it has an escape.
 #[derive(Deserialize)]
@@ -19,13 +23,13 @@ pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 #[derive(Deserialize)]
 pub struct Line<'a> {
-    #[serde(borrow)]
-    time: Text<'a>,
+    #[serde(borrow, rename = "time")]
+    pub day: Day<'a>,
     pub tenant: Text<'a>,
     pub key: Option<Text<'a>>,
     pub user: Option<Text<'a>>,
     pub model: Option<Text<'a>>,
-    pub outcome: Text<'a>,
+    pub outcome: Outcome,
     pub prompt_tokens: Sources,
     pub output_tokens: u32,
 }
@@ -38,10 +42,44 @@ pub struct Sources {
     pub computed: u32,
 }
 
-impl Line<'_> {
-    /// In UTC, as routers write their times.
-    pub fn day(&self) -> Option<&str> {
-        self.time.0.split_once('T').map(|it| it.0).filter(|day| day.len() == "2000-01-01".len())
+/// A time's date in UTC. Routers write UTC, but a tool that gathers logs may not.
+#[derive(Deserialize)]
+#[serde(try_from = "Text<'a>", bound = "'de: 'a")]
+pub struct Day<'a>(pub Cow<'a, str>);
+
+impl<'a> TryFrom<Text<'a>> for Day<'a> {
+    type Error = jiff::Error;
+
+    fn try_from(Text(text): Text<'a>) -> Result<Self, Self::Error> {
+        let time = text.parse::<Timestamp>()?;
+        Ok(Self(match text {
+            Cow::Borrowed(it) if it.ends_with('Z') && it.find('T') == Some(DATE_BYTES) => {
+                it[..DATE_BYTES].into()
+            }
+            _ => Offset::UTC.to_datetime(time).date().to_string().into(),
+        }))
+    }
+}
+
+/// Ends every line with LF. That of a CRLF becomes a space before the next line.
+struct LineFeeds<R> {
+    text: R,
+    is_after_cr: bool,
+}
+
+impl<R: Read> Read for LineFeeds<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let length = self.text.read(buffer)?;
+        if self.is_after_cr || buffer[..length].contains(&b'\r') {
+            for byte in &mut buffer[..length] {
+                match (std::mem::replace(&mut self.is_after_cr, *byte == b'\r'), *byte) {
+                    (_, b'\r') => *byte = b'\n',
+                    (true, b'\n') => *byte = b' ',
+                    _ => {}
+                }
+            }
+        }
+        Ok(length)
     }
 }
 
@@ -51,7 +89,7 @@ pub struct Damage {
     pub first: Option<u64>,
 }
 
-fn open(path: &Path) -> Result<Box<dyn BufRead>> {
+fn open(path: &Path) -> Result<impl BufRead> {
     let buffered = |reader: Box<dyn Read>| BufReader::with_capacity(BUFFER_BYTES, reader);
     let mut file = buffered(Box::new(File::open(path)?));
     let mut text = match file.fill_buf()? {
@@ -62,7 +100,7 @@ fn open(path: &Path) -> Result<Box<dyn BufRead>> {
     if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = text.fill_buf()? {
         bail!("it has been saved as UTF-16, and must be UTF-8");
     }
-    Ok(Box::new(text))
+    Ok(buffered(Box::new(LineFeeds { text, is_after_cr: false })))
 }
 
 pub fn read(path: &Path, mut take: impl FnMut(&Line<'_>)) -> Result<Damage> {
@@ -76,10 +114,9 @@ pub fn read(path: &Path, mut take: impl FnMut(&Line<'_>)) -> Result<Damage> {
             _ => _ = reader.skip_until(b'\n')?,
         }
         // Files that were joined have their marks anywhere, and a power cut leaves zeros.
-        let text = str::from_utf8(&bytes).map(|it| it.trim_start_matches('\u{feff}').trim());
+        let text = str::from_utf8(&bytes).map(|it| it.trim().trim_start_matches('\u{feff}'));
         let rest = text.map(|it| it.trim_start_matches('\0'));
         let line = rest.ok().and_then(|it| serde_json::from_str::<Line>(it).ok());
-        let line = line.filter(|it| it.day().is_some());
         if text != rest || line.is_none() && text != Ok("") {
             damage.lines += 1;
             damage.first.get_or_insert(number);

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use quillpath_api::Outcome;
 
 use self::lines::{Line, Sources, Text};
 use crate::table::write_rows;
@@ -53,7 +54,7 @@ impl Column {
             Self::Key => text(&line.key),
             Self::User => text(&line.user),
             Self::Model => text(&line.model),
-            Self::Day => line.day(),
+            Self::Day => Some(&line.day.0),
         }
     }
 
@@ -66,8 +67,8 @@ fn counts(line: &Line<'_>) -> [u64; SUMS.len()] {
     let Sources { fast, peer, store, computed } = line.prompt_tokens;
     [
         1,
-        (line.outcome.0 == "answered").into(),
-        matches!(&*line.outcome.0, "busy" | "no_worker").into(),
+        (line.outcome == Outcome::Answered).into(),
+        matches!(line.outcome, Outcome::Busy | Outcome::NoWorker).into(),
         [fast, peer, store].map(u64::from).iter().sum(),
         computed.into(),
         line.output_tokens.into(),
