@@ -248,6 +248,52 @@ def test_a_request_that_kills_engines_with_their_bridges_reaches_two(nodes):
     assert is_cut(ask(rig.router, **CHAT)) and len(rig.cut) == 2
 
 
+@pytest.mark.parametrize(("tokens", "stream"), [(20, True), (0, True), (0, False)])
+def test_a_request_that_kills_hosts_as_it_arrives_reaches_two(nodes, tokens, stream):
+    """The first host gives so many `tokens`."""
+
+    def kill(handler):
+        rig.cut.append(handler.engine)
+        rig.bridges[rig.engines.index(handler.engine)].kill()
+        return True
+
+    def on_token(handler, _, count):
+        if count == tokens:
+            arm()
+            return kill(handler)
+
+    def arm():
+        for engine in rig.engines:
+            engine.on_request = lambda handler, _: kill(handler)
+
+    rig = fleet(nodes, LONG, count=5, token_time=0.005, on_token=on_token)
+    if not tokens:
+        arm()
+    answer = ask(rig.router, **CHAT | {"stream": stream})
+    assert len(rig.cut) == 2 and (is_cut(answer) or answer.status == 502)
+
+
+def test_a_stream_is_not_blamed_for_a_bridge_that_died_without_passing_it_on(nodes):
+    def on_token(handler, _, tokens):
+        if tokens == 20 and not rig.cut:
+            rig.cut.append(handler.engine)
+            may_die.wait()
+
+    nodes.callback((may_die := threading.Event()).set)
+    rig, answers = fleet(nodes, LONG, token_time=0.005, on_token=on_token), []
+    asking = in_background(lambda: answers.append(ask(rig.router, **CHAT)))
+    eventually(lambda: rig.cut, "the stream's start")
+    first = rig.bridges.pop(rig.engines.index(rig.cut[0]))
+    rig.bridges[0].process.send_signal(signal.SIGSTOP)
+    first.kill()
+    eventually(lambda: metric(rig.router, "setbacks_total"), "a move")
+    rig.bridges[0].kill()
+    may_die.set()
+    nodes.bridge(rig.cut[0])
+    asking.join()
+    assert told(answers[0])["text"] == LONG
+
+
 def test_a_request_that_silences_bridges_does_not_go_through_the_fleet(nodes):
     def on_token(handler, _, tokens):
         if tokens >= 20 * (1 + len(rig.cut)) and handler.engine not in rig.cut:

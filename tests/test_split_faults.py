@@ -6,7 +6,7 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from engine import words
-from fleet import ask, credit, known_bug, promise
+from fleet import ask, credit
 from pairs import Paired, wait
 from test_split import ANSWER, both, split
 
@@ -32,6 +32,12 @@ class Severed(Paired):
         series = 'vllm:num_requests_waiting_by_reason{engine="0",reason="deferred"}'
         return super().metrics() + f"{series} {len(self.waits)}\n".encode()
 
+    def loads(self):
+        (load,), rooms = super().loads()["loads"], list(self.exchange.pinned.values())
+        unmet = sum(it.prefiller is self and not it.is_met for it in rooms)
+        load["num_waiting_reqs"] += unmet
+        return {"loads": [load | {"disaggregation": {"prefill_bootstrap_queue_reqs": unmet}}]}
+
 
 @pytest.mark.parametrize("stream", [False, True])
 def test_vllms_decoder_computes_a_prompt_whose_copy_never_ends(split, stream):
@@ -52,15 +58,25 @@ def test_an_unstreamed_answer_is_kept_beside_a_stream_whose_copy_never_ends(spli
     assert sum(not it.get("stream") for it in decoder.seen) == 1
 
 
-@known_bug("sglang_pair_is_cut")
-def test_sglang_tries_another_prefiller_if_a_pair_never_meets(split):
+@pytest.mark.parametrize("stream", [False, True])
+def test_sglang_tries_another_prefiller_if_a_pair_never_meets(split, stream):
     rig, prompt = split(prefillers=2, kind=Severed, owner="sglang"), prompt_of(1, 4000)
     ask(rig.router, prompt)
     (home,) = rig.decoders[0].unreached = [it for it in rig.prefillers if it.seen]
     eventually(lambda: credit(rig.router, prompt).get(home.bridge.name), "its credit")
-    answer = ask(rig.router, prompt + prompt_of(2, 100), timeout=15)
-    assert answer.status in (200, 429, 503)
-    promise(answer.text == ANSWER, answer.body)
+    answer = ask(rig.router, prompt + prompt_of(2, 100), stream=stream, timeout=15)
+    assert answer.text == ANSWER, answer.body
+
+
+def test_sglang_tries_another_decoder_if_one_never_meets_the_only_prefiller(split, pool):
+    rig = split(decoders=2, kind=Severed, owner="sglang")
+    for decoder in rig.decoders:
+        decoder.unreached = rig.prefillers
+    asking = pool.submit(ask, rig.router, prompt_of(1, 4000), timeout=15)
+    eventually(lambda: rig.exchange.used, "a decoder to wait")
+    (other,) = (it for it in rig.decoders if not it.seen)
+    other.unreached = ()
+    assert asking.result().text == ANSWER and len(other.seen) == 1
 
 
 @both

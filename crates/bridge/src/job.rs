@@ -1,10 +1,12 @@
 //! One request's way through the queue to the engine.
 
+use std::future::poll_fn;
 use std::mem::take;
 use std::ops::ControlFlow::{Break, Continue};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -245,7 +247,9 @@ impl RelayJob {
                 None if is_streaming && self.relay.wants_trail && state.seems_frozen(now) => {
                     Some(Update::Stalled { may_be_cause: true })
                 }
-                None => state.queue.lag(now, self.ticket).map(Update::Lagging),
+                None => (state.queue.lag(now, self.ticket))
+                    .or_else(|| self.unmet_for(&state, now))
+                    .map(Update::Lagging),
             };
             // Routers take a report that adds little time to mean that the answer has stopped.
             awaited = state.pulse.awaited_until(now).filter(|_| !is_streaming);
@@ -412,12 +416,12 @@ impl RelayJob {
                 .get_or_insert_with(|| bridge.state.lock().tries.begin(&self.relay, cached));
             let Turn::Slice { to, .. } = turn else {
                 bridge.state.lock().turns.remove(&self.ticket);
-                self.note_computed(sliced + self.relay.prompt_tokens.saturating_sub(cached));
                 if !is_streamed {
                     // Its answer has begun, however near its deadline is.
                     let own = bridge.state.lock().queue.own_time(now(), self.ticket);
                     self.router.send(self.id, Update::Progress(own));
                 }
+                self.announce(sliced + self.relay.prompt_tokens.saturating_sub(cached)).await;
                 return Ok(Forecast {
                     cached,
                     sliced,
@@ -427,7 +431,7 @@ impl RelayJob {
                 });
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
-            self.note_computed(sliced + to.saturating_sub(cached));
+            self.announce(sliced + to.saturating_sub(cached)).await;
             let reply = bridge
                 .engine
                 .prefill(
@@ -458,6 +462,21 @@ impl RelayJob {
             job.computed = tokens;
         }
         self.router.send(self.id, Update::Computed(tokens));
+    }
+
+    /// The router must hear that the engine gets the request before it does, since that may kill
+    /// their host. So this goes behind the link's writer. `yield_now` would reorder jobs.
+    async fn announce(&self, computed: u32) {
+        self.note_computed(computed);
+        let mut is_first = true;
+        let behind = poll_fn(|task| match take(&mut is_first) {
+            true => {
+                task.waker().wake_by_ref();
+                Poll::Pending
+            }
+            false => Poll::Ready(()),
+        });
+        behind.await
     }
 
     async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {

@@ -252,6 +252,12 @@ impl RelayJob {
                 .is_some_and(|copy| state.queue.awaits_copy(now, self.ticket, copy.start))
     }
 
+    /// How long an SGLang's prefiller has waited in vain for its decoder.
+    pub(crate) fn unmet_for(&self, state: &State, now: Time) -> Option<Duration> {
+        let awaits_decoder = self.relay.leg == Leg::Prefill && state.listing.kind.is_sglang();
+        awaits_decoder.then(|| state.queue.unmet_for(now, self.ticket))?
+    }
+
     /// Learns from a decoder's answer, whose hits are the prefiller's and say nothing of this engine.
     pub(super) fn review_decoding(&self, usage: Option<&Counted>) -> Option<u32> {
         let ours = Counts { prompt: self.relay.prompt_tokens, cached: Some(self.held) };

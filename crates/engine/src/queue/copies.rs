@@ -44,6 +44,13 @@ impl Queue {
         }
     }
 
+    /// How long a prefiller has put a request off for want of its decoder, if that is long.
+    pub fn unmet_for(&self, now: Time, ticket: Ticket) -> Option<Duration> {
+        let turn = self.jobs.get(&ticket)?.turn?;
+        let is_deferred = turn.is_aside && self.seats.gauges?.deferred > 0;
+        Some(now - turn.sent).filter(|&it| it > HELD_UP && is_deferred && !turn.is_under_way)
+    }
+
     /// How long a copy may take, if the engine must otherwise compute so many tokens in the time `left`.
     pub fn copy_patience(&self, left: Duration, tokens: u32) -> Duration {
         let needed_s = self.speed.seconds(tokens);

@@ -89,6 +89,15 @@ impl Surroundings for Context {
         self.request.pass.admits_to(&self.request.namespace.tenant)
     }
 
+    fn has_reached_engine(&self, id: AttemptId) -> bool {
+        self.model.spec.is_engine()
+            && self.jobs.iter().any(|(its, job)| *its == id && job.updates.has_count())
+    }
+
+    fn is_unlinked(&self, id: AttemptId) -> bool {
+        self.jobs.iter().any(|(its, job)| *its == id && job.worker.link().is_none())
+    }
+
     fn order_moved_at(&mut self, id: AttemptId) -> Option<Time> {
         self.job(id)?.order_moved_at()
     }

@@ -51,7 +51,7 @@ struct Queue {
     reader: Option<Reader>,
     /// An engine's stream cannot begin again, so only its tenant's memory bounds what it leaves unread.
     memory: Option<Backlog>,
-    computed: u32,
+    computed: Option<u32>,
     is_closed: bool,
 }
 
@@ -111,7 +111,7 @@ impl Inbox {
         // A stand-in goes on to its next report, and that may be on its way.
         let unreported = if queue.memory.is_some() { 0 } else { 2 * UNREPORTED_TOKENS };
         // An engine that turns a request down is paid nothing, but may have cached its prompt.
-        queue.computed = queue.computed.max(tokens.saturating_add(unreported));
+        queue.computed = queue.computed.max(Some(tokens.saturating_add(unreported)));
     }
 
     pub fn tell(&self, news: News) {
@@ -164,7 +164,12 @@ impl Drop for Inbox {
 impl Updates {
     /// The prompt tokens that may have been computed for the job so far.
     pub fn computed(&self) -> u32 {
-        self.0.lock().computed
+        self.0.lock().computed.unwrap_or(0)
+    }
+
+    /// A bridge gives that count before its engine gets any of the request.
+    pub fn has_count(&self) -> bool {
+        self.0.lock().computed.is_some()
     }
 
     pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<News>> {

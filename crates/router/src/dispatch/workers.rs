@@ -56,7 +56,7 @@ impl Worker {
         self.jobs.lock().is_lost
     }
 
-    fn link(&self) -> Option<WorkerLink> {
+    pub fn link(&self) -> Option<WorkerLink> {
         self.jobs.lock().link.clone()
     }
 

@@ -83,6 +83,8 @@ pub(super) struct Attempt {
     pub owed_from: Option<usize>,
     /// A move from its worker must do without the blocks that are there.
     pub is_doubted: bool,
+    /// It is a prefiller's, whose engine had finished with the prompt when it was lost.
+    pub is_done: bool,
     /// The worker's count of the time that was the job's own.
     pub own: Duration,
     /// It is an unstreamed one at an engine, which shows nothing until it ends.
@@ -209,6 +211,7 @@ impl Attempts {
             heard: at,
             owed_from: None,
             is_doubted: false,
+            is_done: false,
             own: Duration::ZERO,
             is_hidden,
             seen_running: None,

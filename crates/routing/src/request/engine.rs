@@ -75,6 +75,42 @@ impl Request {
         self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
     }
 
+    /// Whether the request may be why the lead's bridge is gone, as when their host runs out of
+    /// memory. A bridge that was dead or cut off already, or only had it waiting, proves nothing.
+    pub(super) fn may_have_killed_lead(&self, router: &impl Surroundings) -> bool {
+        let lead = self.attempts.lead.as_ref();
+        lead.is_some_and(|it| !it.is_done && router.has_reached_engine(it.id))
+    }
+
+    /// The same for a lead that is silent. That may be a pause, unless its link has ended too.
+    pub(super) fn may_have_silenced_lead(&self, router: &impl Surroundings) -> bool {
+        self.may_have_killed_lead(router)
+            && self.attempts.lead.as_ref().is_some_and(|it| router.is_unlinked(it.id))
+    }
+
+    /// The lead's worker has lost the job, or its link for good.
+    pub(super) fn lost(&mut self, router: &mut impl Surroundings) -> Option<Output> {
+        if self.may_have_killed_lead(router) {
+            if self.faults.len() + 1 >= MAX_FAULTS && self.can_fall_back() {
+                self.fall_back(router.now());
+                return None;
+            }
+            self.faults.extend(self.attempts.lead_slot());
+        }
+        self.retry(AttemptError::LinkLost, router)
+    }
+
+    /// A request that may reach no other engine waits for its bridge to come back.
+    pub(super) fn leave_overdue(&mut self, router: &mut impl Surroundings) {
+        let blamed = self.attempts.lead_slot().filter(|_| self.may_have_killed_lead(router));
+        if blamed.is_none() || self.faults.len() + 1 < MAX_FAULTS {
+            self.displace();
+            if self.leave(AttemptError::LinkLost, Fate::Ends, router, |it| !it.is_suspect) {
+                self.faults.extend(blamed);
+            }
+        }
+    }
+
     /// If the request may be what stalled its engine, that counts as one of its faults.
     pub(super) fn stalled(&mut self, may_be_cause: bool, router: &mut impl Surroundings) {
         let Some(attempt) = &mut self.attempts.lead else { return };

@@ -63,6 +63,16 @@ pub trait Surroundings {
         true
     }
 
+    /// Whether the attempt's bridge has said that it gives its engine the request. It says so first.
+    fn has_reached_engine(&self, _: AttemptId) -> bool {
+        false
+    }
+
+    /// Whether the attempt's worker has no link just now.
+    fn is_unlinked(&self, _: AttemptId) -> bool {
+        false
+    }
+
     /// When the attempt's worker last took bytes from its link, if an order of the attempt has been
     /// waiting for that since the last call.
     fn order_moved_at(&mut self, _: AttemptId) -> Option<Time> {
@@ -362,9 +372,7 @@ impl Request {
         };
         match input {
             Input::Timer => self.take_timer(now, router),
-            Input::LinkLost(_) | Input::Update(_, Update::Lost) => {
-                self.retry(AttemptError::LinkLost, router)
-            }
+            Input::LinkLost(_) | Input::Update(_, Update::Lost) => self.lost(router),
             Input::Update(_, update) => self.take_update(update, router),
             Input::Relinked(_, slot) => {
                 self.relinked = now;
@@ -373,8 +381,7 @@ impl Request {
             }
             Input::Overdue(_) if self.is_bound_to_engine() => None,
             Input::Overdue(_) => {
-                self.displace();
-                self.leave(AttemptError::LinkLost, Fate::Ends, router, |it| !it.is_suspect);
+                self.leave_overdue(router);
                 None
             }
             Input::Overrun(_) => self.retry(AttemptError::Unread, router),

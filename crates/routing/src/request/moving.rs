@@ -114,13 +114,13 @@ impl Request {
                 Some(lead) if lead.owed_from.is_none() => {
                     let slot = lead.slot;
                     router.query(|pool, _| pool.suspect(now, slot));
-                    self.move_on(Reason::Silence, false, router);
+                    self.move_on(Reason::Silence, self.may_have_silenced_lead(router), router);
                     return Ok(None);
                 }
                 _ => return Err(input),
             },
             Input::Overdue(_) => {
-                self.move_on(Reason::Silence, self.has_run_at_lead(), router);
+                self.move_on(Reason::Silence, self.may_have_killed_lead(router), router);
                 return Ok(None);
             }
             Input::Update(_, Update::Leaving) => {
@@ -158,9 +158,8 @@ impl Request {
                 let is_second_loss =
                     self.is_parked_for(Reason::Silence) && matches!(input, Input::LinkLost(_));
                 self.journey.setbacks += u8::from(self.attempts.parked.is_none() || is_second_loss);
-                // Its engine may have taken the bridge with it, as when their host runs out of memory.
                 let has_died = matches!(input, Input::LinkLost(_) | Input::Update(_, Update::Lost));
-                let may_be_cause = has_died && self.has_run_at_lead();
+                let may_be_cause = has_died && self.may_have_killed_lead(router);
                 self.faults.extend(self.attempts.lead_slot().filter(|_| may_be_cause));
                 AttemptError::LinkLost
             }
@@ -185,14 +184,6 @@ impl Request {
             && !self.journey.has_new_head
             && self.attempts.lead.as_ref().is_some_and(|it| own <= it.own)
             && (now - self.waiting_since).as_secs_f32() > SHORT_WAIT_S
-    }
-
-    /// Whether the lead's engine is known to have worked on the stream. A bridge that is lost before
-    /// that may have been behind the same cut as the last.
-    fn has_run_at_lead(&self) -> bool {
-        !self.is_moving()
-            || self.journey.has_new_head
-            || self.attempts.lead.as_ref().is_some_and(|it| !it.own.is_zero())
     }
 
     fn is_parked_for(&self, reason: Reason) -> bool {

@@ -253,6 +253,11 @@ impl Request {
     }
 
     pub(super) fn leave_silent(&mut self, router: &mut impl Surroundings) -> Option<Output> {
+        if self.may_have_silenced_lead(router) {
+            self.retry_at = router.now() + Duration::from_secs_f32(PAUSE_S[0]);
+            self.leave_overdue(router);
+            return None;
+        }
         let (now, lead) = (router.now(), self.attempts.lead.as_mut()?);
         let Attempt { id, slot, heard, delivered_by, own, token_time, is_doubted, .. } = *lead;
         if now < delivered_by + SILENCE

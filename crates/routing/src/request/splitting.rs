@@ -7,16 +7,20 @@
 
 use std::mem::swap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{
     AttemptError, AttemptId, Command, Fate, Input, MAX_FAULTS, Output, Request, SILENCE,
     Surroundings,
 };
 use crate::sides::Pairing;
-use crate::{Obstacle, Route};
+use crate::{Candidate, Obstacle, Route};
 use quillpath_core::Time;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::{KvTicket, Leg, Slot, Update};
+
+/// A decoder that has had its ticket for so long should have met its prefiller.
+const MEETING: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(super) struct Split {
@@ -35,6 +39,7 @@ struct Handover {
     /// Exactly one of these is set, unless the ticket was given up.
     ticket: Option<Box<KvTicket>>,
     taker: Option<AttemptId>,
+    taken_at: Time,
 }
 
 impl Split {
@@ -163,7 +168,8 @@ impl Request {
         let source = self.attempts.source.insert(self.attempts.lead.take()?);
         source.heard = router.now();
         let (expires, is_ready) = (source.started + ticket.life, ticket.is_ready);
-        let handover = Handover { offer, expires, is_ready, ticket: Some(ticket), taker: None };
+        let (ticket, taken_at) = (Some(ticket), Time::ZERO);
+        let handover = Handover { offer, expires, is_ready, ticket, taker: None, taken_at };
         self.split.handover = Some(handover.into());
         // It has been let in, and its prompt paid for.
         self.displace();
@@ -175,6 +181,7 @@ impl Request {
         let ticket = fresh.and_then(|handover| {
             let mut ticket = handover.ticket.take()?;
             (ticket.life, handover.taker) = (handover.expires - now, Some(to));
+            handover.taken_at = now;
             Some(ticket)
         });
         if ticket.is_none() {
@@ -192,7 +199,7 @@ impl Request {
         let (now, is_answering) = (router.now(), self.is_answering());
         let is_ready = self.split.handover.as_ref().is_some_and(|it| it.is_ready);
         let Some(source) = &mut self.attempts.source else { return Ok(None) };
-        source.heard = now;
+        (source.heard, source.is_done) = (now, is_ready);
         let slot = source.slot;
         match input {
             Input::Relinked(_, slot) => source.slot = slot,
@@ -202,6 +209,9 @@ impl Request {
             }
             Input::Update(_, Update::Stalled { may_be_cause }) if !is_answering => {
                 self.leave_stalled_source(slot, may_be_cause && !is_ready, router);
+            }
+            Input::Update(_, Update::Lagging(lag)) if !is_answering && !is_ready => {
+                self.leave_pair(lag, router);
             }
             Input::Update(_, Update::Stalled { .. } | Update::Lagging(_)) | Input::Overdue(_) => {}
             Input::Update(_, Update::RelayEnd(_)) => self.drop_source(),
@@ -229,17 +239,42 @@ impl Request {
     ) {
         let is_taken = self.split.handover.as_ref().is_some_and(|it| it.taker.is_some());
         let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
-        if !is_taken || is_spent || !has_stalled(slot, router) {
+        let may_leave = is_taken && !is_spent && has_stalled(slot, router);
+        if may_leave && self.leave_source(router, |it| !it.is_suspect) {
+            self.faults.extend(may_be_cause.then_some(slot));
+        }
+    }
+
+    /// Two healthy engines may not reach each other, and nothing says which is at fault. So both are
+    /// avoided, as far as there are others.
+    fn leave_pair(&mut self, lag: Duration, router: &mut impl Surroundings) {
+        let (now, decoder) = (router.now(), self.attempts.lead_slot());
+        let taken = self.split.handover.as_ref().filter(|it| it.taker.is_some());
+        if taken.is_none_or(|it| now - it.taken_at < MEETING) {
             return;
         }
-        // It is left as the lead, so that nothing is held against the decoder.
-        swap(&mut self.attempts.lead, &mut self.attempts.source);
-        if self.leave(AttemptError::Slow, Fate::Ends, router, |it| !it.is_suspect) {
-            self.faults.extend(may_be_cause.then_some(slot));
-            self.drop_source();
+        let is_better =
+            |it: &Candidate| !it.is_suspect && it.estimate.first_token() < lag.as_secs_f32();
+        if self.leave_source(router, is_better) {
+            self.failed.extend(decoder);
         } else {
-            swap(&mut self.attempts.lead, &mut self.attempts.source);
+            self.leave(AttemptError::Slow, Fate::Ends, router, is_better);
         }
+    }
+
+    /// It is left as the lead, so that nothing is held against the decoder.
+    fn leave_source(
+        &mut self,
+        router: &mut impl Surroundings,
+        is_better: impl Fn(&Candidate) -> bool,
+    ) -> bool {
+        swap(&mut self.attempts.lead, &mut self.attempts.source);
+        let has_left = self.leave(AttemptError::Slow, Fate::Ends, router, is_better);
+        match has_left {
+            true => self.drop_source(),
+            false => swap(&mut self.attempts.lead, &mut self.attempts.source),
+        }
+        has_left
     }
 
     /// Lets the source go, if nothing needs it after this step.
