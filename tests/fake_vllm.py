@@ -25,6 +25,8 @@ from pathlib import Path
 from types import SimpleNamespace as Fields
 
 BLOCK_TOKENS, BLOCK_BYTES, TOKENS_PER_S = 128, 128 << 10, 10_000
+# Stored blocks are named by this, and a recorded folder must fit any machine.
+CPU_FLAGS = "fpu sse2 avx2"
 
 
 class Rows(list):
@@ -148,6 +150,8 @@ def import_plugin(is_in_development):
     import quillpath_vllm
 
     quillpath_vllm.layout.view_pages = lambda _, layers, __: ([layers["layer"].rows], ["layer"])
+    cpuinfo = Fields(read_text=lambda: f"processor\t: 0\nflags\t\t: {args.cpu_flags}\n")
+    quillpath_vllm.layout.Path = {"/proc/cpuinfo": cpuinfo}.get
     return quillpath_vllm.QuillpathConnector
 
 
@@ -438,6 +442,7 @@ if __name__ == "__main__":
         parser.add_argument(f"--{flag}", action="store_true")
     for flag, default in {"layer": "Attention", "encoding": "auto", "state": None}.items():
         parser.add_argument(f"--{flag}", default=default)
+    parser.add_argument("--cpu-flags", default=CPU_FLAGS)
     parser.add_argument("--context", type=int, default=4096)
     parser.add_argument("--releases-ahead", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
