@@ -28,6 +28,8 @@ enum Fault {
     /// Refuses every prompt of 550 tokens, and no other.
     RefuseOne,
     Lie,
+    /// Lies in every answer, and in the rest of a resumed stream too.
+    AlwaysLie,
     EndEarly,
     BreakMidStream,
     OnlyPing,
@@ -49,7 +51,8 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
     if fault == Fault::Refuse || mock.fault == Fault::RefuseOne && prompt.len() == 550 {
         return (StatusCode::TOO_MANY_REQUESTS, [("retry-after-ms", "1")]).into_response();
     }
-    let tenant = if fault == Fault::Lie { "stranger" } else { "default" };
+    let lies = fault == Fault::Lie || mock.fault == Fault::AlwaysLie;
+    let tenant = if lies { "stranger" } else { "default" };
     let seed = ModelSpec::light("stand-in").recompute(&Namespace::new(tenant, ""), &prompt);
     let count = body.max_tokens.unwrap();
     let usage = json!({"prompt_tokens": prompt.len(), "completion_tokens": count});
@@ -187,7 +190,7 @@ async fn requests_go_round_a_dead_router() {
 
 #[tokio::test]
 async fn a_spare_router_gets_requests_only_after_the_others_broke() {
-    let spare = format!("--spare-url http://{}", start_mock(Fault::Lie).await);
+    let spare = format!("--spare-url http://{}", start_mock(Fault::AlwaysLie).await);
     assert_eq!(endings(&report(Fault::None, &spare).await), [40, 0, 0, 0]);
     let [_, _, failed, wrong] = endings(&report(Fault::BreakMidStream, &spare).await);
     assert!(failed == 0 && wrong > 0);
