@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use hyper::Response;
+use quillpath_core::Namespace;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Served, Wish};
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
-use quillpath_core::{Namespace, Tenant};
 use quillpath_node::clock;
 use quillpath_node::http::Connection;
 use quillpath_prompt::{Body, Counting, Kind, Prompt, rendering_bytes, write_ids};
@@ -29,6 +29,7 @@ use super::metering::tally::Tally;
 use super::naming::check_tenant;
 use super::prepare::{Received, suit_engines, window};
 use super::service::Service;
+use super::tenants::Grant;
 use super::wording::{Misfits, Wordings};
 use super::{Answer, Backend, Outcome, Piece, Request, Unread};
 
@@ -54,15 +55,15 @@ impl<B: Backend> Service<B> {
         let unobserved = Service { observer: Arc::new(()), ..self.clone() };
         let mut tally = Tally::open(&unobserved, path, "", head);
         let counted = async {
-            let (_, tenant, received) = self.take_body(head, body, connection, &mut tally).await?;
-            let standing = match self.api.tenants.limits(&tenant) {
+            let (_, grant, received) = self.take_body(head, body, connection, &mut tally).await?;
+            let standing = match grant.limits() {
                 Some(limits) => {
                     tally.meter(true);
-                    self.charge(&tenant, limits, [1, 0, 0], head, &mut tally).await?
+                    self.charge(&grant.tenant, limits, [1, 0, 0], head, &mut tally).await?
                 }
                 None => Vec::new(),
             };
-            Ok((self.counted(kind, head, tenant, received, &mut tally).await?, standing))
+            Ok((self.counted(kind, head, grant, received, &mut tally).await?, standing))
         };
         match counted.await {
             Ok((json, standing)) => {
@@ -78,16 +79,16 @@ impl<B: Backend> Service<B> {
         &self,
         kind: Kind,
         head: &Head,
-        tenant: Tenant,
+        grant: Arc<Grant>,
         Received { bytes, arrived, patience }: Received,
         tally: &mut Tally,
     ) -> Result<Vec<u8>, ApiError> {
         let room = tally.room.as_mut().expect("the body has its room");
         let (held, account) = (bytes.len(), room.account.clone());
         room.hold(held + rendering_bytes(&bytes))?;
-        let service = self.clone();
+        let (service, granted) = (self.clone(), grant.clone());
         // A template may take long over the shortest body.
-        let choose = move || service.choose_counter(kind, tenant, bytes);
+        let choose = move || service.choose_counter(kind, &granted, bytes);
         let (served, counter, peak) =
             account.turns.on_thread(Line::Parse, patience, choose).await?;
         room.hold(held + peak)?;
@@ -106,8 +107,8 @@ impl<B: Backend> Service<B> {
                 let request = Request {
                     model: served.model.clone(),
                     pass: head.pass(&self.api),
-                    share: self.api.tenants.share(&namespace.tenant),
-                    max_wait: self.api.max_wait(&namespace.tenant),
+                    share: grant.share,
+                    max_wait: self.api.max_wait(&grant),
                     prompt,
                     namespace,
                     needs,
@@ -148,13 +149,13 @@ impl<B: Backend> Service<B> {
     fn choose_counter(
         &self,
         kind: Kind,
-        tenant: Tenant,
+        grant: &Grant,
         bytes: Bytes,
     ) -> Result<(Arc<Served>, Counter, usize), ApiError> {
         let mut body = Body::parse(kind, bytes.clone())?;
-        let served = self.resolve_for(&tenant, &body)?;
+        let served = self.resolve_for(grant, &body)?;
         let (model, encoder) = (&served.model, self.api.encoder(&served.model.name));
-        let mut namespace = Namespace { tenant, salt: String::new() };
+        let mut namespace = Namespace { tenant: grant.tenant.clone(), salt: String::new() };
         suit_engines(&served, self.backend.catalog(model), &mut body, &mut namespace);
         body.model = Some(served.name.to_string());
         // This also fits the body to the engine that would answer it.

@@ -38,6 +38,7 @@ use super::metering::tally::Tally;
 use super::naming::{NOT_JOINED, check_tenant};
 use super::prepare::{Asked, Received};
 use super::service::{PREFETCH, Service};
+use super::tenants::Grant;
 use super::{Answer, Backend, Outcome, Request, Unread};
 use quillpath_core::stop::TOKEN_BYTES;
 use quillpath_node::http::Connection;
@@ -115,7 +116,9 @@ impl<B: Backend> Service<B> {
             };
             let mut request = self.request(&mut admitted, head, wanted);
             self.check_countable(&admitted.asked, &mut tally)?;
-            standing = self.ask_limits(&mut request, output_tokens, head, &mut tally).await?;
+            let limits = admitted.asked.grant.limits();
+            standing =
+                self.ask_limits(&mut request, limits, output_tokens, head, &mut tally).await?;
             if request.meter.is_some() && request.model.is_engine() {
                 self.prepare_counts(&mut request, &admitted.asked, &mut tally);
             }
@@ -183,14 +186,15 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape.path(), PREFETCH, head);
-        let (is_guessed, mut request) =
+        let (is_guessed, limits, mut request) =
             match self.admit(shape, head, body, connection, &mut tally).await {
                 Ok(mut admitted) => {
-                    (admitted.asked.is_guessed, self.request(&mut admitted, head, 0..0))
+                    let limits = admitted.asked.grant.limits();
+                    (admitted.asked.is_guessed, limits, self.request(&mut admitted, head, 0..0))
                 }
                 Err(error) => return tally.refuse(error).await,
             };
-        if let Err(error) = self.ask_limits(&mut request, 0, head, &mut tally).await {
+        if let Err(error) = self.ask_limits(&mut request, limits, 0, head, &mut tally).await {
             return tally.refuse(error).await;
         }
         let guessed = request.prompt.token_count() as u32;
@@ -233,15 +237,15 @@ impl<B: Backend> Service<B> {
         body: &mut Upload,
         connection: &Arc<Connection>,
         tally: &mut Tally,
-    ) -> Result<(bool, Tenant, Received), ApiError> {
+    ) -> Result<(bool, Arc<Grant>, Received), ApiError> {
         let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
         let received = self.receive(head, body, room).await?;
         // Until a worker has joined, this router may not have heard of the tenant's purges.
         let has_workers = self.backend.names().are_keyed;
         // Again, since the key may have been revoked, or the tenant purged, while the body came.
-        let tenant = head.tenant_now(&self.api.tenants).await?;
-        tally.watch = Some(head.watch(&self.api.tenants, &tenant));
-        Ok((has_workers, tenant, received))
+        let grant = head.grant_now(&self.api.tenants).await?;
+        tally.watch = Some(head.watch(&self.api.tenants, &grant.tenant));
+        Ok((has_workers, grant, received))
     }
 
     async fn admit(
@@ -252,10 +256,10 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
         tally: &mut Tally,
     ) -> Result<Admitted, ApiError> {
-        let (has_workers, tenant, received) = self.take_body(head, body, connection, tally).await?;
+        let (has_workers, grant, received) = self.take_body(head, body, connection, tally).await?;
         let (arrived, room) =
             (received.arrived, tally.room.as_mut().expect("the body has its room"));
-        let (mut asked, prompt) = self.prepare_warmest(shape, head, tenant, received, room).await?;
+        let (mut asked, prompt) = self.prepare_warmest(shape, head, grant, received, room).await?;
         if !has_workers {
             return Err(ApiError::unavailable(NOT_JOINED));
         }
@@ -277,7 +281,7 @@ impl<B: Backend> Service<B> {
     fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
         let reserved = admitted.unread_bytes();
         let Admitted { shape, asked, prompt, arrived, in_socket, account } = admitted;
-        let mut share = self.api.tenants.share(&asked.namespace.tenant);
+        let mut share = asked.grant.share;
         if head.is_accepted() {
             share.priority = Priority::Accepted;
         }
@@ -286,7 +290,7 @@ impl<B: Backend> Service<B> {
             namespace: asked.namespace.clone(),
             pass: head.pass(&self.api),
             share,
-            max_wait: self.api.max_wait(&asked.namespace.tenant),
+            max_wait: self.api.max_wait(&asked.grant),
             needs: std::mem::take(&mut asked.needs),
             prompt: prompt.clone(),
             output,
@@ -314,9 +318,8 @@ impl<B: Backend> Service<B> {
     }
 
     fn check_countable(&self, asked: &Asked, tally: &mut Tally) -> Result<(), ApiError> {
-        let has_limits = || self.api.tenants.limits(&asked.namespace.tenant).is_some();
         if asked.answers > 1
-            && tally.meter(has_limits()).is_some()
+            && tally.meter(asked.grant.limits().is_some()).is_some()
             && let Some(catalog) = self.backend.catalog(&asked.model)
         {
             tally.batch = DoubtfulBatch::at(catalog.worst_counter, asked.max_tokens)?;
@@ -328,12 +331,12 @@ impl<B: Backend> Service<B> {
     pub async fn ask_limits(
         &self,
         request: &mut Request,
+        limits: Option<Limits>,
         output_tokens: u32,
         head: &Head,
         tally: &mut Tally,
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         let tenant = &request.namespace.tenant;
-        let limits = self.api.tenants.limits(tenant);
         request.meter = tally.meter(limits.is_some());
         if let Some(trace) = request.trace().filter(|_| request.model.is_engine()).cloned() {
             trace.pass_on(&mut request.headers);

@@ -12,7 +12,7 @@ use quillpath_core::{KeyHash, Tenant};
 use super::Api;
 use super::error::{ApiError, Dialect};
 use crate::tenants::file::hash;
-use crate::tenants::{Tenants, Unserved, Watch};
+use crate::tenants::{Grant, Tenants, Unserved, Watch};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const TRACE_PARENT: HeaderName = HeaderName::from_static("traceparent");
@@ -32,7 +32,7 @@ const MAX_TRACE_HEADER_BYTES: usize = 512;
 /// Copied out, because a header's value pins the whole buffer that it was read into.
 #[derive(Clone)]
 pub struct Head {
-    pub tenant: Result<Tenant, Unserved>,
+    pub grant: Result<Arc<Grant>, Unserved>,
     key: Option<Arc<[u8]>>,
     pub visit: Option<Box<Visit>>,
     pub dialect: Dialect,
@@ -101,7 +101,7 @@ impl Head {
             trace.push((REQUEST_ID, header_value(format!("{answer_id:016x}"))));
         }
         Self {
-            tenant: Err(Unserved::Unlisted),
+            grant: Err(Unserved::Unlisted),
             key: key.map(Arc::from),
             visit: None,
             dialect,
@@ -120,7 +120,7 @@ impl Head {
     pub fn headers(&self) -> Vec<(String, Bytes)> {
         // Every field is named, so that a new one cannot be forgotten.
         let Self {
-            tenant: _,
+            grant: _,
             key: _,
             visit: _,
             dialect: _,
@@ -142,10 +142,10 @@ impl Head {
         all.map(|(name, value)| (name.to_string(), Bytes::copy_from_slice(value))).collect()
     }
 
-    pub fn forwarded(self, request: &Forwarded) -> Self {
+    pub fn forwarded(self, request: &Forwarded, grant: Arc<Grant>) -> Self {
         let &Forwarded { key, home_key, is_accepted, cached_tokens, answer_id, .. } = request;
         let visit = Some(Box::new(Visit { key, home_key, is_accepted, cached_tokens }));
-        Self { tenant: Ok(request.tenant.clone()), visit, answer_id, ..self }
+        Self { grant: Ok(grant), visit, answer_id, ..self }
     }
 
     /// Whether its client has had the start of the answer from a cell that was then lost.
@@ -158,15 +158,15 @@ impl Head {
     }
 
     pub async fn identify(&mut self, tenants: &Tenants) {
-        self.tenant = self.look_up(tenants).await;
+        self.grant = self.look_up(tenants).await;
     }
 
-    async fn look_up(&self, tenants: &Tenants) -> Result<Tenant, Unserved> {
+    async fn look_up(&self, tenants: &Tenants) -> Result<Arc<Grant>, Unserved> {
         if self.visit.is_some() {
-            return self.tenant.clone();
+            return self.grant.clone();
         }
         tenants.fresh(self.key.as_deref()).await;
-        tenants.identify(self.key.as_deref())
+        tenants.identify(self.key.as_deref()).map(Arc::new)
     }
 
     pub fn request_id(&self) -> &str {
@@ -179,10 +179,6 @@ impl Head {
 
     fn traced(&self, header: HeaderName) -> Option<&str> {
         self.trace.iter().find(|(name, _)| *name == header)?.1.to_str().ok()
-    }
-
-    pub fn key_name(&self, tenants: &Tenants) -> Option<Arc<str>> {
-        tenants.key_name(self.key_hash()?)
     }
 
     pub fn engine_headers(&self) -> Vec<(String, String)> {
@@ -198,11 +194,15 @@ impl Head {
         }
     }
 
-    pub fn tenant(&self) -> Result<&Tenant, ApiError> {
-        self.tenant.as_ref().map_err(|&why| self.unauthorised(why))
+    pub fn grant(&self) -> Result<&Arc<Grant>, ApiError> {
+        self.grant.as_ref().map_err(|&why| self.unauthorised(why))
     }
 
-    pub async fn tenant_now(&self, tenants: &Tenants) -> Result<Tenant, ApiError> {
+    pub fn tenant(&self) -> Result<&Tenant, ApiError> {
+        Ok(&self.grant()?.tenant)
+    }
+
+    pub async fn grant_now(&self, tenants: &Tenants) -> Result<Arc<Grant>, ApiError> {
         self.look_up(tenants).await.map_err(|why| self.unauthorised(why))
     }
 

@@ -38,7 +38,6 @@ use anyhow::{Context, ensure};
 use futures_util::future::{FutureExt, join};
 use parking_lot::Mutex;
 use quillpath_cells::Cells;
-use quillpath_core::Tenant;
 use quillpath_core::ledger::Retired;
 use quillpath_prompt::{Encoder, Histories, Tokenizer};
 use tokio::net::TcpListener;
@@ -63,7 +62,7 @@ use self::answer::batch::Batching;
 use self::body::Reply;
 use self::metering::Metering;
 use self::service::Service;
-use crate::tenants::Tenants;
+use crate::tenants::{Grant, Tenants};
 use quillpath_directory::quota::Quotas;
 use quillpath_node::host::{self, OpenFiles};
 use quillpath_node::http::{self, Limits};
@@ -288,8 +287,8 @@ impl Api {
     }
 
     /// How long the tenant's requests may wait for a first token.
-    fn max_wait(&self, tenant: &Tenant) -> Duration {
-        self.tenants.max_wait(tenant).unwrap_or(self.max_wait)
+    fn max_wait(&self, grant: &Grant) -> Duration {
+        grant.max_wait.unwrap_or(self.max_wait)
     }
 
     pub fn memo_bytes(&self) -> usize {

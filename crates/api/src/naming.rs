@@ -11,6 +11,7 @@ use quillpath_core::{Namespace, Tenant};
 use super::error::ApiError;
 use super::head::{Head, VERSION};
 use super::service::Service;
+use super::tenants::Grant;
 use super::{Api, Backend};
 
 pub(super) const NOT_JOINED: &str = "no worker for this model has joined the router";
@@ -62,32 +63,30 @@ impl Api {
 }
 
 impl<B: Backend> Service<B> {
-    /// As [`Api::find`], among the names that `tenant` may use. The only model need not be named.
+    /// As [`Api::find`], among the names that `grant` allows. The only model need not be named.
     pub(super) fn resolve(
         &self,
-        tenant: &Tenant,
+        grant: &Grant,
         name: Option<&str>,
     ) -> Result<Arc<Served>, ApiError> {
-        self.resolve_in(&self.backend.names(), tenant, name)
+        self.resolve_in(&self.backend.names(), grant, name)
     }
 
     fn resolve_in(
         &self,
         names: &Names,
-        tenant: &Tenant,
+        grant: &Grant,
         name: Option<&str>,
     ) -> Result<Arc<Served>, ApiError> {
         let found = match name {
             Some(name) => self.api.find(names, name).map_err(Some),
             None => names.only_model().cloned().ok_or(None),
         };
-        let allowed = self.api.tenants.models(tenant);
-        let allows =
-            |name: &str| allowed.as_ref().is_none_or(|all| all.iter().any(|it| it == name));
+        let allows = |name: &str| grant.bounds.allows(&[Some(name)]);
         let meant = found.as_ref().map_or_else(|&missing| missing, |served| Some(&*served.name));
-        if let Some(allowed) = &allowed
-            && !name.into_iter().chain(meant).any(allows)
-        {
+        if !grant.bounds.allows(&[name, meant]) {
+            let listed = grant.bounds.models.iter().take(1).flat_map(|list| list.iter());
+            let allowed = Vec::from_iter(listed.map(String::as_str).filter(|it| allows(it)));
             // The same whether or not it exists, since its name may be another tenant's secret.
             let message = format!("this key may use only these models: {}", allowed.join(", "));
             return Err(ApiError::new(StatusCode::FORBIDDEN, "model_not_allowed", message));
@@ -119,7 +118,7 @@ impl<B: Backend> Service<B> {
     /// The same for a request whose prompt is to be keyed.
     pub(super) fn resolve_keyed(
         &self,
-        tenant: &Tenant,
+        grant: &Grant,
         name: Option<&str>,
     ) -> Result<Arc<Served>, ApiError> {
         let names = self.backend.names();
@@ -127,16 +126,16 @@ impl<B: Backend> Service<B> {
         if !names.are_keyed {
             return Err(ApiError::unavailable(NOT_JOINED));
         }
-        self.resolve_in(&names, tenant, name)
+        self.resolve_in(&names, grant, name)
     }
 
     /// The same for a body, whose text this router must also read as the others do.
     pub(super) fn resolve_for(
         &self,
-        tenant: &Tenant,
+        grant: &Grant,
         body: &quillpath_prompt::Body,
     ) -> Result<Arc<Served>, ApiError> {
-        let served = self.resolve_keyed(tenant, body.model.as_deref())?;
+        let served = self.resolve_keyed(grant, body.model.as_deref())?;
         if body.needs_tokenizer() && self.backend.has_odd_tokenizer(&served.model) {
             return Err(ApiError::unavailable(
                 "this router's tokeniser is not the one that the model is defined with. Correct \

@@ -9,7 +9,7 @@ use quillpath_core::catalog::Catalog;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::task::Task;
-use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
+use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, TenantTag, Time};
 use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, rendering_bytes};
 use quillpath_routing::admission::{Ask, Share};
 use tokio::time::Instant;
@@ -25,6 +25,7 @@ use super::metering::limits;
 use super::naming::{check_tenant, needs};
 use super::service::Service;
 use super::tasks::check_task;
+use super::tenants::Grant;
 use super::wording::{self, Misfits, Wordings};
 use super::{Backend, RefusalKind};
 use quillpath_node::clock;
@@ -45,6 +46,7 @@ const COMPLETION_TOKENS: u32 = 16;
 
 /// What is kept of a request's body, besides its prompt.
 pub struct Asked {
+    pub grant: Arc<Grant>,
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
     pub needs: Needs,
@@ -96,9 +98,9 @@ impl<B: Backend> Service<B> {
         room: &Reservation,
         patience: Patience,
     ) -> Result<(), ApiError> {
-        let tenant = head.tenant()?;
-        if let Some(limits) = self.api.tenants.limits(tenant)
-            && let Some(verdict) = self.api.quotas.refuses_all(tenant, limits).await
+        let grant = head.grant()?;
+        if let Some(limits) = grant.limits()
+            && let Some(verdict) = self.api.quotas.refuses_all(&grant.tenant, limits).await
         {
             limits::standing(limits, verdict, head.dialect)?;
         }
@@ -106,8 +108,8 @@ impl<B: Backend> Service<B> {
     }
 
     pub fn patience(&self, head: &Head, body_bytes: usize) -> Result<Patience, ApiError> {
-        let extra = self.api.max_wait(head.tenant()?).saturating_sub(PROMISED_WAIT);
-        let Share { weight, priority } = self.api.tenants.share(head.tenant()?);
+        let extra = self.api.max_wait(head.grant()?).saturating_sub(PROMISED_WAIT);
+        let Share { weight, priority } = head.grant()?.share;
         let (cost, is_turn) =
             (1.0 + body_bytes as f32 / DOUBLING_BYTES, head.last_event_id.is_some());
         let ask = Ask { weight, priority, cost, is_turn, ..Ask::default() };
@@ -145,23 +147,23 @@ impl<B: Backend> Service<B> {
         &self,
         shape: Shape,
         head: &Head,
-        tenant: Tenant,
+        grant: Arc<Grant>,
         Received { bytes, patience, .. }: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
-        if patience.extra.is_zero() && self.backend.turns_away(&tenant) {
+        if patience.extra.is_zero() && self.backend.turns_away(&grant.tenant) {
             return Err(RefusalKind::Congestion.into());
         }
         let (account, id, is_codex) = (room.account.clone(), head.answer_id, head.is_codex);
         let day = head.last_event_id.as_deref().and_then(day_of);
         let (kind, histories) = (shape.kind(), &self.api.histories);
-        let recalled = histories.recall(kind, &tenant, &bytes);
-        let begun = recalled.and_then(|it| self.begin(tenant.clone(), id, day, is_codex, it).ok());
+        let recalled = histories.recall(kind, &grant.tenant, &bytes);
+        let begun = recalled.and_then(|it| self.begin(grant.clone(), id, day, is_codex, it).ok());
         let (mut asked, mut pending) = match begun {
             Some(begun) => begun,
             None if let Some(body) = Body::parse_if_light(kind, &bytes)? => {
-                let body = histories.watch(kind, &tenant, body);
-                self.begin(tenant, id, day, is_codex, body)?
+                let body = histories.watch(kind, &grant.tenant, body);
+                self.begin(grant, id, day, is_codex, body)?
             }
             None => {
                 room.hold(bytes.len() + rendering_bytes(&bytes))?;
@@ -169,8 +171,8 @@ impl<B: Backend> Service<B> {
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
                 let work = move || {
                     let body =
-                        service.api.histories.watch(kind, &tenant, Body::parse(kind, bytes)?);
-                    service.begin(tenant, id, day, is_codex, body)
+                        service.api.histories.watch(kind, &grant.tenant, Body::parse(kind, bytes)?);
+                    service.begin(grant, id, day, is_codex, body)
                 };
                 account.turns.on_thread(Line::Parse, patience, work).await?
             }
@@ -214,7 +216,7 @@ impl<B: Backend> Service<B> {
 
     fn begin(
         &self,
-        tenant: Tenant,
+        grant: Arc<Grant>,
         id: u64,
         day: Option<Day>,
         is_codex: bool,
@@ -223,12 +225,13 @@ impl<B: Backend> Service<B> {
         if is_codex {
             body.take_as_codex();
         }
-        let served = self.resolve_for(&tenant, &body)?;
-        check_tenant(&served, &tenant)?;
+        let served = self.resolve_for(&grant, &body)?;
+        check_tenant(&served, &grant.tenant)?;
         let model = served.model.clone();
         let name =
             body.model.replace(served.name.to_string()).unwrap_or_else(|| model.name.clone());
-        let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
+        let mut namespace =
+            Namespace { tenant: grant.tenant.clone(), salt: body.cache_salt.clone() };
         let catalog = self.backend.catalog(&model);
         check_task(catalog.as_deref(), Task::Generate, &model)?;
         suit_engines(&served, catalog, &mut body, &mut namespace);
@@ -247,6 +250,7 @@ impl<B: Backend> Service<B> {
         let envelope = Envelope { id, model: name, stream_options, aliases, echo };
         let (is_streamed, echoes_prompt) = (body.stream, body.echoes_prompt);
         let asked = Asked {
+            grant,
             answers,
             model,
             namespace,

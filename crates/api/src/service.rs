@@ -133,8 +133,8 @@ impl<B: Backend> http::Handler for Service<B> {
             if is_http1 && !body.is_read() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            if !is_http1 && let Ok(tenant) = head.tenant.clone() {
-                response.extensions_mut().insert(tenant);
+            if !is_http1 && let Ok(grant) = &head.grant {
+                response.extensions_mut().insert(grant.tenant.clone());
             }
             tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
             head.sign(response.headers_mut());
@@ -223,9 +223,9 @@ impl<B: Backend> Service<B> {
     }
 
     fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
-        let tenant = head.tenant()?;
+        let grant = head.grant()?;
         let describe = |name: &str| {
-            let served = self.resolve(tenant, Some(name))?;
+            let served = self.resolve(grant, Some(name))?;
             let parent = (served.sense == Sense::Adapter).then_some(&served.model.name);
             let window = window(&served);
             Ok::<_, ApiError>(match head.dialect {

@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Response;
 use hyper::header::{HeaderName, HeaderValue};
+use quillpath_core::Namespace;
 use quillpath_core::catalog::Catalog;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Served, Wish};
 use quillpath_core::task::Task;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
-use quillpath_core::{Namespace, Tenant};
 use quillpath_node::http::Connection;
 use quillpath_prompt::Prompt;
 use serde::Deserialize;
@@ -32,6 +32,7 @@ use super::naming::{NOT_JOINED, check_tenant, needs};
 use super::prepare::Received;
 use super::service::Service;
 use super::{Backend, Request, Unread, Wordings};
+use crate::tenants::Grant;
 
 /// A body this short is read where it arrived.
 const LIGHT_BYTES: usize = 16 << 10;
@@ -112,7 +113,7 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
         (tally, headers): (&mut Tally, &mut Vec<(HeaderName, HeaderValue)>),
     ) -> Result<B::Answer, ApiError> {
-        let (has_workers, tenant, Received { bytes, arrived, patience }) =
+        let (has_workers, grant, Received { bytes, arrived, patience }) =
             self.take_body(head, body, connection, tally).await?;
         if !has_workers {
             return Err(ApiError::unavailable(NOT_JOINED));
@@ -121,7 +122,8 @@ impl<B: Backend> Service<B> {
         // The body, the words that are made of it, and their keys.
         room.hold(3 * bytes.len() + STREAM_BYTES)?;
         let (service, body, account) = (self.clone(), bytes.clone(), room.account.clone());
-        let read = move || service.read_task(task, tenant, &body);
+        let granted = grant.clone();
+        let read = move || service.read_task(task, &granted, &body);
         let Read { served, namespace, prompt, is_streamed, most_output, user } = match bytes.len() {
             ..=LIGHT_BYTES => read()?,
             _ => account.turns.on_thread(Line::Parse, patience, read).await?,
@@ -145,8 +147,8 @@ impl<B: Backend> Service<B> {
         let mut request = Request {
             model: model.clone(),
             pass: head.pass(&self.api),
-            share: self.api.tenants.share(&namespace.tenant),
-            max_wait: self.api.max_wait(&namespace.tenant),
+            share: grant.share,
+            max_wait: self.api.max_wait(&grant),
             namespace,
             needs,
             prompt: prompt.into(),
@@ -163,7 +165,8 @@ impl<B: Backend> Service<B> {
             meter: None,
             wants_counts: false,
         };
-        *headers = self.ask_limits(&mut request, likely_tokens, head, tally).await?;
+        *headers =
+            self.ask_limits(&mut request, grant.limits(), likely_tokens, head, tally).await?;
         // Engines show that they lack a task only when they are first asked for it.
         let check = || check_task(self.backend.catalog(&model).as_deref(), task, &model);
         let lacking = async {
@@ -180,16 +183,17 @@ impl<B: Backend> Service<B> {
         }
     }
 
-    fn read_task(&self, task: Task, tenant: Tenant, body: &Bytes) -> Result<Read, ApiError> {
+    fn read_task(&self, task: Task, grant: &Grant, body: &Bytes) -> Result<Read, ApiError> {
         if !body.trim_ascii_start().starts_with(b"{") {
             return Err(ApiError::bad_request("the body must be a JSON object"));
         }
         let fields: Fields = serde_json::from_slice(body)
             .map_err(|error| ApiError::bad_request(format!("the body is not valid: {error}")))?;
-        let served = self.resolve_keyed(&tenant, fields.model.as_deref())?;
-        check_tenant(&served, &tenant)?;
+        let served = self.resolve_keyed(grant, fields.model.as_deref())?;
+        check_tenant(&served, &grant.tenant)?;
         check_task(self.backend.catalog(&served.model).as_deref(), task, &served.model)?;
-        let mut namespace = Namespace { tenant, salt: fields.cache_salt.unwrap_or_default() };
+        let mut namespace =
+            Namespace { tenant: grant.tenant.clone(), salt: fields.cache_salt.unwrap_or_default() };
         served.divide(&mut namespace);
         let root = namespace.root(&served.model);
         let is_infill = task == Task::Infill;

@@ -1,7 +1,8 @@
 //! Choosing between the two caches of a key, in a cluster that has no tenants file and served
 //! requests before its first folder of release 92908b1b joined.
 
-use quillpath_core::Tenant;
+use std::sync::Arc;
+
 use quillpath_prompt::Prompt;
 
 use super::Backend;
@@ -11,6 +12,7 @@ use super::format::Shape;
 use super::head::Head;
 use super::prepare::{Asked, Received};
 use super::service::Service;
+use super::tenants::Grant;
 
 impl<B: Backend> Service<B> {
     /// Prepares a request for whichever of its tenant's caches has more of its prompt.
@@ -18,13 +20,13 @@ impl<B: Backend> Service<B> {
         &self,
         shape: Shape,
         head: &Head,
-        mut tenant: Tenant,
+        mut grant: Arc<Grant>,
         received: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
-        if let Some(other) = self.api.tenants.other_cache(&tenant) {
+        if let Some(tenant) = self.api.tenants.other_cache(&grant.tenant) {
             let mut least = u32::MAX;
-            for candidate in [tenant.clone(), other] {
+            for candidate in [grant.clone(), Grant { tenant, ..(*grant).clone() }.into()] {
                 let copy = Received { bytes: received.bytes.clone(), ..received };
                 let (arrived, tried) = (received.arrived, candidate.clone());
                 let count = async {
@@ -37,10 +39,10 @@ impl<B: Backend> Service<B> {
                 // Boxed, so that other requests carry no room for it.
                 let uncached = Box::pin(count).await?;
                 if uncached < least {
-                    (tenant, least) = (candidate, uncached);
+                    (grant, least) = (candidate, uncached);
                 }
             }
         }
-        self.prepare(shape, head, tenant, received, room).await
+        self.prepare(shape, head, grant, received, room).await
     }
 }

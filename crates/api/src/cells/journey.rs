@@ -11,7 +11,7 @@ use futures_util::stream::{self, BoxStream};
 use memchr::memmem::rfind;
 use quillpath_cells::{Bearing, Cells, SILENCE, TICK, WINDOW_BYTES};
 use quillpath_core::wire::{Forwarded, ReplyPart};
-use quillpath_core::{DEADLINE, PROMISED_WAIT, Tenant, Time};
+use quillpath_core::{DEADLINE, PROMISED_WAIT, Time};
 use quillpath_node::clock;
 use quillpath_node::http::Connection;
 use quillpath_routing::MOST_AGEING;
@@ -25,7 +25,7 @@ use crate::generate::cached_in;
 use crate::head::Head;
 use crate::prepare::Received;
 use crate::service::Service;
-use crate::tenants::Watch;
+use crate::tenants::{Grant, Watch};
 
 /// So many of a cell's routers are tried before the next cell.
 const ROUTERS_TRIED: usize = 2;
@@ -38,7 +38,7 @@ pub struct Journey<B> {
     connection: Arc<Connection>,
     room: Reservation,
     watch: Watch,
-    tenant: Tenant,
+    grant: Arc<Grant>,
     path: String,
     head: Head,
     body: Bytes,
@@ -72,16 +72,16 @@ impl<B: Backend> Journey<B> {
         bearing: Bearing,
         room: Reservation,
     ) -> Result<Self, ApiError> {
-        let tenant = head.tenant()?.clone();
+        let grant = head.grant()?.clone();
         let mut journey = Self {
-            watch: head.watch(&service.api.tenants, &tenant),
+            watch: head.watch(&service.api.tenants, &grant.tenant),
             // If no cell serves it, this one says why.
             cell: cells.home(&bearing, &[]).unwrap_or_else(|| cells.name().clone()),
             service,
             cells,
             connection,
             room,
-            tenant,
+            grant,
             path,
             head,
             body,
@@ -125,7 +125,8 @@ impl<B: Backend> Journey<B> {
         }
         let request = Forwarded {
             cell: self.cell.clone(),
-            tenant: self.tenant.clone(),
+            tenant: self.grant.tenant.clone(),
+            bounds: self.grant.bounds.clone(),
             key: self.head.key_hash(),
             path: self.path.clone(),
             headers: self.head.headers(),
@@ -139,7 +140,12 @@ impl<B: Backend> Journey<B> {
             cached_tokens: self.cached_tokens.filter(|_| is_accepted),
         };
         let reply = match self.is_here() {
-            true => Some(self.service.visit(&self.cells, request, &self.connection, true)),
+            true => Some(self.service.visit(
+                &self.cells,
+                request,
+                &self.connection,
+                Some(self.grant.clone()),
+            )),
             false => self
                 .cells
                 .call(request, Some(self.failures))
@@ -197,7 +203,7 @@ impl<B: Backend> Journey<B> {
     }
 
     fn deadline(&self) -> Time {
-        let extra = self.service.api.max_wait(&self.tenant).saturating_sub(PROMISED_WAIT);
+        let extra = self.service.api.max_wait(&self.grant).saturating_sub(PROMISED_WAIT);
         self.waiting_since + DEADLINE + extra
     }
 

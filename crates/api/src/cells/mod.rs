@@ -47,8 +47,8 @@ impl<B: Backend> Service<B> {
             let received = self.receive(head, body, &mut room).await?;
             hold(received.patience.since, || cells.is_informed()).await?;
             let mut head = head.clone();
-            let tenant = head.tenant_now(&self.api.tenants).await?;
-            head.tenant = Ok(tenant.clone());
+            head.identify(&self.api.tenants).await;
+            let tenant = head.tenant()?.clone();
 
             let (fleet, bytes, session) =
                 (cells.clone(), received.bytes.clone(), head.session.clone());

@@ -28,6 +28,7 @@ use crate::head::Head;
 use crate::metering::tally::Tally;
 use crate::prepare::{Received, hold};
 use crate::service::{Endpoint, Service};
+use crate::tenants::Grant;
 
 const CELL: &str = "x-quillpath-cell";
 
@@ -35,22 +36,22 @@ impl<B: Backend> Service<B> {
     /// Has this router answer other cells' requests.
     pub fn take_visits(&self, cells: &Arc<Cells>) {
         let (service, own, connection) = (self.clone(), cells.clone(), Connection::detached());
-        cells.answer_with(move |request| service.visit(&own, request, &connection, false));
+        cells.answer_with(move |request| service.visit(&own, request, &connection, None));
     }
 
-    /// A request that `is_own` has come from a client of this router, on `connection`.
+    /// A request that has its `grant` has come from a client of this router, on `connection`.
     pub(super) fn visit(
         &self,
         cells: &Arc<Cells>,
         request: Forwarded,
         connection: &Arc<Connection>,
-        is_own: bool,
+        grant: Option<Arc<Grant>>,
     ) -> BoxStream<'static, ReplyPart> {
         let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
-        let model = request.model.clone();
+        let (model, is_own) = (request.model.clone(), grant.is_some());
         let reply = stream! {
             // Boxed, so that an open stream carries no room for it.
-            match Box::pin(service.welcome(&own, request, &connection, is_own)).await {
+            match Box::pin(service.welcome(&own, request, &connection, grant)).await {
                 Ok(response) => for await part in parts(response, own.name()) { yield part; },
                 Err(part) => yield part,
             }
@@ -75,22 +76,25 @@ impl<B: Backend> Service<B> {
         cells: &Cells,
         mut request: Forwarded,
         connection: &Arc<Connection>,
-        is_own: bool,
+        grant: Option<Arc<Grant>>,
     ) -> Result<Response<Reply>, ReplyPart> {
         let arrived = clock::now() - request.age;
         let endpoint = Endpoint::at(&request.path, &Method::POST).or(Err(ReplyPart::Failed))?;
         let (mut parts, ()) = hyper::Request::new(()).into_parts();
         parts.uri = request.path.parse().or(Err(ReplyPart::Failed))?;
         parts.headers = header_map(std::mem::take(&mut request.headers));
-        let head = Head::read(&parts).forwarded(&request);
+        let is_own = grant.is_some();
+        let grant = match grant {
+            Some(grant) => grant,
+            None => {
+                self.api.tenants.fresh(None).await;
+                self.api.tenants.recognise(&request).ok_or(ReplyPart::Failed)?.into()
+            }
+        };
+        let head = Head::read(&parts).forwarded(&request, grant);
         let patience = self.patience(&head, request.body.len()).or(Err(ReplyPart::Failed))?;
         if !is_own {
             hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;
-            // A file that lags would not have the tenant's own models and limits.
-            self.api.tenants.fresh(None).await;
-            if !self.api.tenants.recognises(&request.tenant, request.key) {
-                return Err(ReplyPart::Failed);
-            }
         }
         if !is_own && !request.is_accepted {
             let entering = async {
@@ -124,10 +128,9 @@ impl<B: Backend> Service<B> {
         received: Received,
         connection: &Arc<Connection>,
     ) -> Result<(u32, u32), ApiError> {
-        let (tenant, arrived) = (head.tenant()?, received.arrived);
-        let mut room = self.api.accounts.reserve(tenant, connection)?;
-        let (asked, prompt) =
-            self.prepare(shape, head, tenant.clone(), received, &mut room).await?;
+        let (grant, arrived) = (head.grant()?, received.arrived);
+        let mut room = self.api.accounts.reserve(&grant.tenant, connection)?;
+        let (asked, prompt) = self.prepare(shape, head, grant.clone(), received, &mut room).await?;
         let uncached =
             self.backend.uncached_tokens(&asked.model, &asked.namespace, &prompt, arrived);
         Ok((prompt.token_count() as u32, uncached.await))

@@ -10,7 +10,6 @@ use serde::Serialize;
 use super::Metering;
 use crate::Outcome;
 use crate::head::Head;
-use crate::tenants::Tenants;
 
 /// A line of the log.
 #[derive(Default, Serialize)]
@@ -40,16 +39,16 @@ pub(super) struct Entry {
 impl Metering {
     /// `None` unless there is a log or an exporter. Without a valid key there is nobody to bill, and
     /// anybody could fill the disk.
-    pub(super) fn entry(&self, path: [&str; 2], head: &Head, tenants: &Tenants) -> Option<Entry> {
+    pub(super) fn entry(&self, path: [&str; 2], head: &Head) -> Option<Entry> {
         let is_wanted = self.log.is_some() || self.exporter.is_some();
-        let tenant = head.tenant.as_ref().ok().filter(|_| is_wanted)?;
+        let grant = head.grant.as_ref().ok().filter(|_| is_wanted)?;
         let endpoint = path.concat();
         let trace = self.exporter.as_ref().map(|it| it.begin(&endpoint, head.engine_headers()));
         Some(Entry {
             id: head.request_id().to_owned(),
             trace_id: trace.as_ref().map(Trace::id).or_else(|| head.trace_id().map(String::from)),
-            tenant: tenant.to_string(),
-            key: head.key_name(tenants),
+            tenant: grant.tenant.to_string(),
+            key: grant.key_name.clone(),
             endpoint,
             session: head.session.clone(),
             trace,

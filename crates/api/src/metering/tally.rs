@@ -77,14 +77,14 @@ impl Tally {
     pub fn open<B>(service: &Service<B>, path: &str, suffix: &str, head: &Head) -> Self {
         service.observer.received();
         let metering = service.api.metering.clone();
-        let entry = metering.entry([path, suffix], head, &service.api.tenants);
+        let entry = metering.entry([path, suffix], head);
         let meter = entry.as_ref().map(|it| Meter::of(it.trace.clone()));
         Self {
             observer: service.observer.clone(),
             meter: meter.map(|it| (it, metering.unsettled.token())),
             metering,
             dialect: head.dialect,
-            tenant: head.tenant.clone().ok(),
+            tenant: head.tenant().ok().cloned(),
             job: None,
             began: None,
             unserved: None,

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use quillpath_core::quota::{Limits, Measure};
+use quillpath_core::quota::Measure;
 use quillpath_core::scheduler::Priority;
+use quillpath_core::wire::Bounds;
 use quillpath_core::{Fingerprint, IdBasis, KeyHash, TenantId};
 use quillpath_routing::admission::Share;
 use sha2::{Digest, Sha256};
@@ -92,9 +93,8 @@ pub struct Settings {
     /// The one that has its keys.
     pub section: Option<Section>,
     pub share: Share,
-    pub limits: Limits,
+    pub bounds: Bounds,
     pub max_wait: Option<Duration>,
-    pub models: Option<Arc<[String]>>,
     /// A hash of `requests_ended`. A new value ends the requests whose keys have been revoked.
     pub requests_ended: Option<u64>,
 }
@@ -333,8 +333,8 @@ fn entry<'a, T>(
                 let names = value.get_ref().as_array().and_then(|list| {
                     list.iter().map(|it| it.get_ref().as_str().map(String::from)).collect()
                 });
-                found.models =
-                    Some(names.ok_or_else(|| wrong("`models` must be a list, as in [\"MODEL\"]"))?);
+                found.bounds.models =
+                    vec![names.ok_or_else(|| wrong("`models` must be a list, as in [\"MODEL\"]"))?];
             }
             "max_wait_s" => {
                 let wait = number(value.get_ref())
@@ -346,7 +346,7 @@ fn entry<'a, T>(
             name if let Some(measure) = Measure::ALL.iter().find(|it| it.setting() == name) => {
                 let limit = limit(value.get_ref())
                     .ok_or_else(|| wrong("a limit must be a whole number from 1 to 4294967295"))?;
-                found.limits.0[*measure as usize] = Some(limit);
+                found.bounds.limits.0[*measure as usize] = Some(limit);
             }
             _ => {
                 let limits = Measure::ALL.map(Measure::setting).join(", ");

@@ -2,6 +2,7 @@
 
 mod absence;
 pub mod file;
+mod grant;
 pub mod migration;
 mod reading;
 mod remains;
@@ -13,19 +14,18 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::ledger::Ledger;
-use quillpath_core::quota::Limits;
+use quillpath_core::wire::Forwarded;
 use quillpath_core::{KeyHash, Tenant, TenantId, TenantTag};
-use quillpath_routing::admission::Share;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::file::MAX_WAITS;
-use self::file::{Listing, hash};
+use self::file::{Listing, Settings, hash};
+pub use self::grant::Grant;
 use self::reading::Freshness;
 pub use self::trouble::Trouble;
 use quillpath_node::ledger::SharedLedger;
@@ -119,24 +119,54 @@ impl Tenants {
         Self { ledger, ..self }
     }
 
-    /// The tenant of the entry that has `key`, even if it has been removed.
-    fn listed(&self, key: Option<&[u8]>) -> Option<Tenant> {
+    fn grant(
+        &self,
+        listing: &Listing,
+        (name, settings): (&Arc<str>, &Settings),
+        key: Option<KeyHash>,
+    ) -> Grant {
+        Grant {
+            tenant: self.ledger.get().tenant(name.clone(), settings.id),
+            key_name: key.and_then(|key| listing.key_names.get(&key).cloned()),
+            share: settings.share,
+            max_wait: settings.max_wait,
+            bounds: settings.bounds.clone(),
+        }
+    }
+
+    /// What the entry that has `key` grants, even if its tenant has been removed.
+    fn listed(&self, key: Option<&[u8]>) -> Option<Grant> {
         let name = match (&self.file, key.map(hash)) {
             (Some((_, listing)), hash) => {
                 let listing = listing.read();
-                let (name, settings) = listing.entry(&hash?)?;
-                return Some(self.ledger.get().tenant(name.clone(), settings.id));
+                return Some(self.grant(&listing, listing.entry(&hash?)?, hash));
             }
             (None, Some(hash)) => hex::encode(&hash[..NAME_BYTES]).into(),
             (None, None) => KEYLESS.into(),
         };
-        Some(self.ledger.get().keyless(name))
+        Some(Grant::unbounded(self.ledger.get().keyless(name)))
     }
 
-    /// The tenant of a request that bears `key`. Wait until the file is [`fresh`](Self::fresh) first.
-    pub fn identify(&self, key: Option<&[u8]>) -> Result<Tenant, Unserved> {
-        let tenant = self.listed(key).ok_or(Unserved::Unlisted)?;
-        self.removal(&tenant, || key.map(hash)).map_or(Ok(tenant), Err)
+    /// What a request that bears `key` may do. Wait until the file is [`fresh`](Self::fresh) first.
+    pub fn identify(&self, key: Option<&[u8]>) -> Result<Grant, Unserved> {
+        let grant = self.listed(key).ok_or(Unserved::Unlisted)?;
+        self.removal(&grant.tenant, || key.map(hash)).map_or(Ok(grant), Err)
+    }
+
+    /// The same for another cell's request. `None` unless the entry of its tenant's name is the same
+    /// customer's here: where a file lags, the name may be a predecessor's or a successor's.
+    pub fn recognise(&self, Forwarded { tenant, key, bounds, .. }: &Forwarded) -> Option<Grant> {
+        let (name, mut has_key) = (tenant.as_str(), false);
+        let mut own = match &self.file {
+            Some((_, listing)) => {
+                let listing = listing.read();
+                has_key = key.and_then(|key| listing.entry(&key)).is_some_and(|it| **it.0 == *name);
+                self.grant(&listing, listing.tenants.get_key_value(name)?, *key)
+            }
+            None => Grant::unbounded(self.ledger.get().keyless(name.into())),
+        };
+        own.bounds.narrow(bounds);
+        (has_key || own.tenant.has_id_of(tenant)).then(|| Grant { tenant: tenant.clone(), ..own })
     }
 
     /// An id that follows from keys changes with any edit of them, so a file that lags may have one
@@ -192,7 +222,7 @@ impl Tenants {
     /// The tenant that an operator means by `text`, which is taken for a key only if it is no name.
     pub fn by_name_or_key(&self, text: &str) -> Tenant {
         let by_key = (!self.is_name(text)).then(|| self.listed(Some(text.as_bytes()))).flatten();
-        by_key.or_else(|| self.named(text)).unwrap_or_else(|| {
+        by_key.map(|it| it.tenant).or_else(|| self.named(text)).unwrap_or_else(|| {
             // Once its grace has passed, no request reaches a cache of a name that the file lacks.
             let id = self.absent.lock().get(text).copied().unwrap_or_default();
             self.ledger.get().tenant(text.into(), id)
@@ -208,7 +238,7 @@ impl Tenants {
             "no tenant has that name or key: it is empty, or has white space or a byte order mark \
              at an end"
         );
-        let by_key = self.listed(Some(text.as_bytes())).map(|it| it.as_str().into());
+        let by_key = self.listed(Some(text.as_bytes())).map(|it| it.tenant.as_str().into());
         Ok(match (self.is_name(text), by_key) {
             (true, Some(name)) if self.file.is_none() && text != KEYLESS => vec![text.into(), name],
             (false, Some(name)) => vec![name],
@@ -227,45 +257,9 @@ impl Tenants {
             || self.file.as_ref().is_some_and(|(_, listing)| listing.read().revoked.contains(&key))
     }
 
-    /// A tenant's weight and priority, as the file has them now.
-    pub fn share(&self, tenant: &Tenant) -> Share {
-        let Some((_, listing)) = &self.file else { return Share::default() };
-        listing.read().tenants.get(tenant.as_str()).map(|it| it.share).unwrap_or_default()
-    }
-
-    /// The tenant's own `max_wait_s`.
-    pub fn max_wait(&self, tenant: &Tenant) -> Option<Duration> {
-        self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.max_wait
-    }
-
-    /// The only names of models that the tenant may use, if it is kept to some.
-    pub fn models(&self, tenant: &Tenant) -> Option<Arc<[String]>> {
-        self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.models.clone()
-    }
-
-    pub fn key_name(&self, key: KeyHash) -> Option<Arc<str>> {
-        self.file.as_ref()?.1.read().key_names.get(&key).cloned()
-    }
-
-    /// `None` if the tenant has no limit at all.
-    pub fn limits(&self, tenant: &Tenant) -> Option<Limits> {
-        let limits = self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.limits;
-        (limits != Limits::default()).then_some(limits)
-    }
-
     /// False only if there is a file, and `name` is not in it.
     pub fn admits(&self, name: &str) -> bool {
         self.file.as_ref().is_none_or(|(_, listing)| listing.read().tenants.contains_key(name))
-    }
-
-    /// Whether the entry of that name is the same customer's as at the router that named `tenant`.
-    /// Where a file lags, the name may be a predecessor's or a successor's.
-    pub fn recognises(&self, tenant: &Tenant, key: Option<KeyHash>) -> bool {
-        let name = tenant.as_str();
-        let has_key = self.file.as_ref().zip(key).is_some_and(|((_, listing), key)| {
-            listing.read().entry(&key).is_some_and(|it| **it.0 == *name)
-        });
-        has_key || self.named(name).is_some_and(|it| it.has_id_of(tenant))
     }
 
     pub fn watch(&self, tenant: &Tenant, key: Option<KeyHash>) -> Watch {

@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use quillpath_core::TenantId;
 use quillpath_core::scheduler::Priority;
-
+use quillpath_routing::admission::Share;
 use tokio::time::sleep;
 
 use super::absence::GRACE;
@@ -16,7 +18,7 @@ fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
 #[test]
 fn only_listed_keys_are_served_from_a_file_saved_on_windows() {
     let tenants = open("\u{feff}[tenants.acme]\r\n\r\nkeys = [\"sk-1\", \"sk-2\"]\r\n").unwrap();
-    assert_eq!(tenants.identify(Some(b"sk-2")).unwrap().as_str(), "acme");
+    assert_eq!(tenants.identify(Some(b"sk-2")).unwrap().tenant.as_str(), "acme");
     assert_eq!(tenants.identify(Some(b"sk-3")), Err(Unserved::Unlisted));
     assert_eq!(tenants.identify(None), Err(Unserved::Unlisted));
 }
@@ -25,7 +27,7 @@ fn only_listed_keys_are_served_from_a_file_saved_on_windows() {
 fn without_a_file_the_tenant_is_the_start_of_the_keys_hash() {
     let tenants = Tenants::open(None).unwrap();
     for (key, name) in [(Some(&b"abc"[..]), "ba7816bf8f01cfea"), (None, "default")] {
-        let tenant = tenants.identify(key).unwrap();
+        let tenant = tenants.identify(key).unwrap().tenant;
         assert_eq!((tenant.as_str(), tenant.seed()), (name, 0));
     }
 }
@@ -74,6 +76,10 @@ async fn reload(tenants: &Tenants, text: &str) {
     replace(listing, edit);
 }
 
+fn grant(tenants: &Tenants, key: &str) -> Grant {
+    tenants.identify(Some(key.as_bytes())).unwrap()
+}
+
 const OTHER: &str = "[tenants.other]\nkeys = ['other']\n";
 
 fn acme_with(key: &str) -> String {
@@ -82,32 +88,35 @@ fn acme_with(key: &str) -> String {
 
 #[tokio::test]
 async fn a_share_has_defaults_and_follows_the_file() {
-    let (tenants, other) = (open(OTHER).unwrap(), Tenant::new("other"));
-    assert_eq!(tenants.share(&other), Share { weight: 1.0, priority: Priority::Interactive });
+    let tenants = open(OTHER).unwrap();
+    assert_eq!(
+        grant(&tenants, "other").share,
+        Share { weight: 1.0, priority: Priority::Interactive }
+    );
     for (settings, weight, priority) in [
         ("weight = 1_000", 1000.0, Priority::Interactive),
         ("weight = 0.25\npriority = 'batch'", 0.25, Priority::Batch),
     ] {
         reload(&tenants, &format!("{OTHER}{settings}\n[tenants.plain]\nkeys = []")).await;
-        assert_eq!(tenants.share(&other), Share { weight, priority });
+        assert_eq!(grant(&tenants, "other").share, Share { weight, priority });
     }
-    assert_eq!(tenants.identify(Some(b"other")).unwrap().as_str(), "other");
+    assert_eq!(tenants.identify(Some(b"other")).unwrap().tenant.as_str(), "other");
 }
 
 #[test]
 fn a_tenant_waits_ten_seconds_unless_it_is_given_longer() {
     let tenants = open(acme_with("key") + "\nmax_wait_s = 45.5").unwrap();
-    let waits = ["acme", "other"]
-        .map(|name| tenants.max_wait(&Tenant::new(name)).map(|it| it.as_secs_f32()));
+    let waits =
+        ["key", "other"].map(|key| grant(&tenants, key).max_wait.map(|it| it.as_secs_f32()));
     assert_eq!(waits, [Some(45.5), None]);
 }
 
 #[test]
 fn only_the_ratios_of_weights_count() {
     let shares = |weights: [u32; 3]| {
-        let entry = |(at, weight)| format!("[tenants.{at}]\nkeys = []\nweight = {weight}\n");
+        let entry = |(at, weight)| format!("[tenants.{at}]\nkeys = ['{at}']\nweight = {weight}\n");
         let tenants = open(weights.iter().enumerate().map(entry).collect::<String>()).unwrap();
-        ["0", "1", "2"].map(|name| tenants.share(&Tenant::new(name)).weight)
+        ["0", "1", "2"].map(|key| grant(&tenants, key).share.weight)
     };
     assert_eq!(shares([100, 100, 100]), [1.0; 3]);
     assert_eq!(shares([50, 400, 100]), [0.5, 4.0, 1.0]);
@@ -135,7 +144,7 @@ impl Router {
     }
 
     fn begin(&self, key: &str) -> (Tenant, Watch) {
-        let tenant = self.tenants.identify(Some(key.as_bytes())).unwrap();
+        let tenant = self.tenants.identify(Some(key.as_bytes())).unwrap().tenant;
         (tenant.clone(), self.tenants.watch(&tenant, None))
     }
 

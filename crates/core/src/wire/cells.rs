@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Incarnation, Member};
 use crate::ledger::{Ledger, Outline, TokenizerId};
 use crate::model::Definition;
-use crate::quota::Used;
+use crate::quota::{Limits, Used};
 use crate::{KeyHash, Tenant, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +133,33 @@ pub struct Forwarded {
     /// What an accepted request's client was told had come from a cache. Its usage repeats that.
     #[serde(default)]
     pub cached_tokens: Option<u32>,
+    /// Those of the entry at the first router. They hold beside those of the answering router's.
+    #[serde(default)]
+    pub bounds: Bounds,
+}
+
+/// What a tenant is kept to.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub limits: Limits,
+    /// A model must be on each of these lists, which may know it by different names.
+    pub models: Vec<Arc<[String]>>,
+}
+
+impl Bounds {
+    /// Keeps the tenant to `other` as well.
+    pub fn narrow(&mut self, other: &Self) {
+        for (own, other) in self.limits.0.iter_mut().zip(other.limits.0) {
+            *own = own.iter().copied().chain(other).min();
+        }
+        self.models.extend_from_slice(&other.models);
+        self.models.dedup();
+    }
+
+    /// Whether it may use the model that has these names.
+    pub fn allows(&self, names: &[Option<&str>]) -> bool {
+        self.models.iter().all(|list| list.iter().any(|it| names.contains(&Some(it))))
+    }
 }
 
 /// Part of the reply to a [`Forwarded`] request.
