@@ -14,6 +14,12 @@ from world import World
 os.environ["QUILLPATH_TRUST_TEMPLATE"] = "true"
 
 
+@pytest.fixture(autouse=True)
+def own_default_folders(tmp_path_factory, monkeypatch):
+    """Nodes of one name share a default folder, and tests use the same names."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
 @pytest.fixture(scope="session")
 def cluster():
     """A light cluster for every test that leaves its nodes running. Others start their own."""

@@ -13,7 +13,7 @@ use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::relay::{CallWatch, Evidence, RunningCounts, Truncation};
-use super::scrub::{passes, without_media_ids};
+use super::scrub::{Place, may_have_media_ids, passes, without_media_ids};
 
 /// Fields that would make a notice more than one unstreamed token.
 const OF_THE_ANSWER: [&str; 6] =
@@ -91,6 +91,8 @@ pub struct Changes<'a> {
     pub is_vllm: bool,
     pub is_sglang: bool,
     pub is_converted: bool,
+    /// It is neither a completion nor a chat.
+    pub is_task: bool,
     /// The router needs a stream's counts as they rise.
     pub needs_counts: bool,
     /// The kind of the engine, if the router can move the stream.
@@ -150,6 +152,13 @@ impl Outgoing {
     pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
         let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at, .. } = changes;
         let mut given = allowed_fields(body)?;
+        let place = if changes.is_task { Place::Input } else { Place::Message };
+        for (name, value) in &mut given {
+            let is_input = name == "messages" || changes.is_task && name != "tools";
+            if is_input && may_have_media_ids(value.get().as_bytes()) {
+                *value = Cow::Owned(without_media_ids(value, place)?);
+            }
+        }
         if is_notice {
             given.retain(|name, _| !OF_THE_ANSWER.contains(&name.as_str()));
             set(&mut given, "max_tokens", &1)?;
@@ -162,9 +171,6 @@ impl Outgoing {
         transfer_params.map(|it| set(&mut fields, "kv_transfer_params", &it)).transpose()?;
         if let Some(extras) = inner("vllm_xargs") {
             set(&mut fields, "vllm_xargs", &extras?)?;
-        }
-        if let Some(messages) = given.get("messages") {
-            fields.insert("messages".into(), Cow::Owned(without_media_ids(messages)?));
         }
         // llama.cpp leaves every other field out, and a request is charged by these.
         if let Some(mut shown) =

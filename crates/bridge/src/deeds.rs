@@ -1,19 +1,19 @@
 //! The record of whose prompts an engine holds that lies beside it, and so outlasts every router.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
 use k8s_openapi::api::coordination::v1::Lease;
 use kube::Api;
 use quillpath_core::ledger::{Claim, Claims};
-use quillpath_node::state::{StateFile, default_folder, on_own_thread};
+use quillpath_node::state::{DefaultFolders, StateFile, on_own_thread};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Args;
 use super::sources::PodId;
 
+const FILE: &str = "claims.json";
 const ANNOTATION: &str = "quillpath/tenant";
 
 #[derive(Clone)]
@@ -36,9 +36,11 @@ impl Folder {
     pub fn open(args: &Args) -> anyhow::Result<Self> {
         let mut routers = args.holder.routers.clone();
         routers.sort();
-        let default = || default_folder(&args.holder.node.name, routers.join(",").as_bytes());
-        let file = |folder: &Path| StateFile::new(folder, "claims.json");
-        let file = args.data.clone().or_else(default).as_deref().map(file);
+        let (name, place) = (&args.holder.node.name, routers.join(","));
+        let default =
+            || Some(DefaultFolders::of_user()?.of("bridge", name, FILE, &[place.as_bytes()]));
+        let folder = args.data.clone().map(Ok).or_else(default).transpose()?;
+        let file = folder.map(|it| StateFile::new(&it, FILE));
         let found = file.as_ref().filter(|it| it.stamp().is_some());
         let saved: Claims = found.map(StateFile::load).transpose()?.unwrap_or_default();
         Ok(Self { file, saved: saved.into(), writing: Arc::default() })

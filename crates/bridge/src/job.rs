@@ -297,9 +297,9 @@ impl RelayJob {
         let (is_notice, needs_counts) = (*is_notice || only_counts, self.relay.wants_counts);
         let (own_salt, transfer_params, is_converted) =
             (salt.clone(), self.transfer_params(), self.relay.is_converted);
-        let traced_on = Some(kind).filter(|_| {
-            self.relay.wants_trail && self.relay.client_streams && Task::at(path).is_none()
-        });
+        let is_task = Task::at(path).is_some();
+        let traced_on =
+            Some(kind).filter(|_| self.relay.wants_trail && self.relay.client_streams && !is_task);
         let (bulk, rest) = Bulk::take(body);
         let rewriting = work_on(rest, move |body| {
             let (salt, model) = (own_salt.as_deref(), Some(&*model));
@@ -314,6 +314,7 @@ impl RelayJob {
                     is_vllm,
                     is_sglang,
                     is_converted,
+                    is_task,
                     needs_counts,
                     traced_on,
                 },

@@ -140,8 +140,8 @@ pub struct Args {
     #[arg(long, value_name = "ID", requires = "tenant")]
     pub tenant_id: Option<String>,
 
-    /// Folder in which to remember whose prompts lie in engines that ignore cache_salt [default: one
-    /// under ~/.local/state/quillpath, for this --name and --routers]
+    /// Folder in which to remember whose prompts lie in engines that ignore cache_salt [default:
+    /// ~/.local/state/quillpath/NAME.bridge]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
 

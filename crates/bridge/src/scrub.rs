@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use memchr::memmem;
 use serde::Deserialize;
 use serde::de::{MapAccess, Visitor};
@@ -65,6 +65,8 @@ const REMOVED: &[&str] = &[
 /// The names under which vLLM and SGLang look media up without reading it.
 const MEDIA_IDS: [&str; 2] = ["uuid", "content_hash"];
 const MEDIA: [&str; 4] = ["image", "video", "audio", "file"];
+/// Each level is read once more, and no engine looks for media so deep.
+const MAX_DEPTH: usize = 16;
 
 fn has_any(name: &str, list: &[&str]) -> bool {
     let ends = name.match_indices('_').map(|(at, _)| at + 1);
@@ -121,14 +123,13 @@ impl<'de> Visitor<'de> for Fields<'de> {
     }
 }
 
-/// What a value within `messages` is to the engine.
+/// What an object is to the engine, in however many lists it lies.
 #[derive(Clone, Copy, PartialEq)]
-enum Place {
-    Messages,
+pub enum Place {
+    /// Any field of an embedding or ranking. Engines take chats and parts in many shapes there.
+    Input,
     Message,
-    Content,
     Part,
-    Media,
     /// The client's own data, which engines only render.
     Other,
 }
@@ -140,43 +141,51 @@ pub fn may_have_media_ids(json: &[u8]) -> bool {
         || memmem::find_iter(json, br"\u00").any(spells_letter)
 }
 
-/// The messages without their media's ids, and otherwise as they were written.
-pub fn without_media_ids(messages: &RawValue) -> Result<Box<RawValue>> {
-    let mut scrubbed = String::with_capacity(messages.get().len());
-    copy(messages.get(), Place::Messages, &mut scrubbed).context("`messages` cannot be read")?;
+/// A value without its media's ids, and otherwise as it was written.
+pub fn without_media_ids(value: &RawValue, place: Place) -> Result<Box<RawValue>> {
+    let mut scrubbed = String::with_capacity(value.get().len());
+    copy(value.get(), place, 0, &mut scrubbed).context("its input cannot be read")?;
     Ok(RawValue::from_string(scrubbed)?)
 }
 
-fn copy(json: &str, place: Place, to: &mut String) -> serde_json::Result<()> {
-    match (place, json.bytes().next()) {
-        (Place::Messages | Place::Content, Some(b'[')) => {
-            let within = if place == Place::Messages { Place::Message } else { Place::Part };
-            to.push('[');
-            for (index, item) in serde_json::from_str::<Vec<&RawValue>>(json)?.iter().enumerate() {
-                to.extend((index > 0).then_some(','));
-                copy(item.get(), within, to)?;
-            }
-            to.push(']');
-        }
-        (Place::Message | Place::Part | Place::Media, Some(b'{')) => {
-            let Fields(mut fields) = serde_json::from_str(json)?;
-            fields.retain(|(name, _)| place == Place::Message || !MEDIA_IDS.contains(&&**name));
-            to.push('{');
-            for (index, (name, value)) in fields.iter().enumerate() {
-                let within = match place {
-                    Place::Message if name == "content" => Place::Content,
-                    Place::Part if has_any(name, &MEDIA) => Place::Media,
-                    _ => Place::Other,
-                };
-                to.extend((index > 0).then_some(','));
-                *to += &serde_json::to_string(name)?;
-                to.push(':');
-                copy(value.get(), within, to)?;
-            }
-            to.push('}');
-        }
-        _ => *to += json,
+fn copy(json: &str, place: Place, depth: usize, to: &mut String) -> Result<()> {
+    if place == Place::Other
+        || !json.starts_with(['[', '{'])
+        || !may_have_media_ids(json.as_bytes())
+    {
+        *to += json;
+        return Ok(());
     }
+    ensure!(depth < MAX_DEPTH, "it is nested too deeply");
+    if json.starts_with('[') {
+        to.push('[');
+        for (index, item) in serde_json::from_str::<Vec<&RawValue>>(json)?.iter().enumerate() {
+            to.extend((index > 0).then_some(','));
+            copy(item.get(), place, depth + 1, to)?;
+        }
+        to.push(']');
+        return Ok(());
+    }
+    let Fields(mut fields) = serde_json::from_str(json)?;
+    let is_media = |name: &str| has_any(name, &MEDIA);
+    let is_part = place == Place::Part
+        || place == Place::Input && fields.iter().any(|(name, _)| name == "type" || is_media(name));
+    fields.retain(|(name, _)| !is_part || !MEDIA_IDS.contains(&&**name));
+    to.push('{');
+    for (index, (name, value)) in fields.iter().enumerate() {
+        let within = match &**name {
+            "content" => Place::Part,
+            "tool_calls" => Place::Other,
+            _ if is_part && is_media(name) => Place::Part,
+            _ if place == Place::Input => Place::Input,
+            _ => Place::Other,
+        };
+        to.extend((index > 0).then_some(','));
+        *to += &serde_json::to_string(name)?;
+        to.push(':');
+        copy(value.get(), within, depth + 1, to)?;
+    }
+    to.push('}');
     Ok(())
 }
 
@@ -185,7 +194,7 @@ mod tests {
     use super::*;
 
     fn scrubbed(messages: &str) -> Result<String> {
-        Ok(without_media_ids(serde_json::from_str(messages)?)?.get().to_owned())
+        Ok(without_media_ids(serde_json::from_str(messages)?, Place::Message)?.get().to_owned())
     }
 
     #[test]
@@ -208,6 +217,14 @@ mod tests {
     #[test]
     fn a_part_that_cannot_be_read_is_not_passed_on() {
         assert!(scrubbed(r#"[{"content":[{"\ud800":1,"uuid":"theirs"}]}]"#).is_err());
+    }
+
+    #[test]
+    fn no_depth_hides_an_id_or_overflows_the_stack() {
+        let nested = |depth, inner| "[".repeat(depth) + inner + &"]".repeat(depth);
+        let [with, without] = [r#"{"content":{"uuid":1}}"#, r#"{"content":{}}"#];
+        assert_eq!(scrubbed(&nested(5, with)).unwrap(), nested(5, without));
+        assert!(scrubbed(&nested(100_000, with)).is_err());
     }
 
     #[test]

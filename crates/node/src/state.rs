@@ -2,11 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use serde::de::DeserializeOwned;
+use anyhow::{Context, Result, bail};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -18,6 +18,14 @@ pub struct StateFile {
     folder: PathBuf,
     path: PathBuf,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{} is damaged, or has been edited. Put a sound copy in its place. If another running node \
+     knows what it held, you may move it away instead",
+    .0.display()
+)]
+pub struct Damaged(PathBuf);
 
 /// Nodes pass on what they load, so damage that still parses must not go unnoticed.
 #[derive(Serialize, Deserialize)]
@@ -38,7 +46,7 @@ impl StateFile {
         Self { folder: folder.to_owned(), path: folder.join(name) }
     }
 
-    /// A file that is missing or damaged gives the default. Other nodes have what it held.
+    /// A file that is missing gives the default. One that is [`Damaged`] is an error.
     pub fn load<T: DeserializeOwned + Default>(&self) -> Result<T> {
         let shown = self.path.display();
         let bytes = match create_folder(&self.folder).and_then(|()| fs::read(&self.path)) {
@@ -47,10 +55,17 @@ impl StateFile {
         };
         let value =
             Checked::whole(&bytes).and_then(|it| serde_json::from_str(it.contents.get()).ok());
-        Ok(value.unwrap_or_else(|| {
-            tracing::error!("{shown} is damaged, so this node starts without it");
-            T::default()
-        }))
+        Ok(value.ok_or_else(|| Damaged(self.path.clone()))?)
+    }
+
+    /// Keeps a damaged file under another name. Only for one without which the node can do no harm.
+    pub fn set_aside_if_damaged(&self) -> Result<()> {
+        if self.load::<IgnoredAny>().is_err_and(|error| error.is::<Damaged>()) {
+            let (shown, kept) = (self.path.display(), self.path.with_extension("damaged"));
+            fs::rename(&self.path, &kept).with_context(|| format!("cannot move {shown}"))?;
+            tracing::error!("{shown} is damaged, and is kept as {}", kept.display());
+        }
+        Ok(())
     }
 
     /// What the file holds, if it is there and whole.
@@ -79,7 +94,9 @@ impl StateFile {
         let write = || -> io::Result<()> {
             let (bytes, draft) = (bytes()?, self.path.with_extension("draft"));
             create_folder(&self.folder)?;
-            let mut file = File::create(&draft)?;
+            // A ledger has the nonce of the salts.
+            let mut file =
+                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
             file.write_all(&bytes)?;
             file.sync_all()?;
             fs::rename(draft, &self.path)?;
@@ -94,12 +111,53 @@ impl StateFile {
     }
 }
 
-/// For a node without `--data`, unless it has no home. `place` tells it from others of its name.
-pub fn default_folder(name: &str, place: &[u8]) -> Option<PathBuf> {
-    let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
-        .filter(|folder| folder.is_absolute())
-        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
-    Some(state.join(format!("quillpath/{name}-{}", hex::encode(&Sha256::digest(place)[..8]))))
+/// The folders of nodes without `--data`.
+pub struct DefaultFolders(PathBuf);
+
+impl DefaultFolders {
+    /// None if the user has no home.
+    pub fn of_user() -> Option<Self> {
+        let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+            .filter(|folder| folder.is_absolute())
+            .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+        Some(Self(state.join("quillpath")))
+    }
+
+    /// A node's folder, which depends on its role and name alone. It may not be there yet.
+    ///
+    /// Earlier releases named it after one of the node's `places` too. Such a folder with the
+    /// node's `record` in it is linked to, and so stays where they would look.
+    pub fn of(&self, role: &str, name: &str, record: &str, places: &[&[u8]]) -> Result<PathBuf> {
+        let folder = self.0.join(format!("{name}.{role}"));
+        if folder.is_symlink() || folder.exists() {
+            return Ok(folder);
+        }
+        let names = match fs::read_dir(&self.0) {
+            Err(_) if !self.0.is_dir() => return Ok(folder),
+            entries => entries.and_then(|all| all.map(|it| Ok(it?.file_name())).collect()),
+        };
+        let mut names: Vec<_> =
+            names.with_context(|| format!("cannot read {}", self.0.display()))?;
+        names.retain(|it| {
+            let digest = it.to_str().and_then(|it| it.strip_prefix(name)?.strip_prefix('-'));
+            digest.is_some_and(|it| it.len() == 16 && hex::decode(it).is_ok())
+                && self.0.join(it).join(record).try_exists().unwrap_or(true)
+        });
+        let at = |place| format!("{name}-{}", hex::encode(&Sha256::digest(place)[..8]));
+        let own = places.iter().map(at).find_map(|own| names.iter().find(|it| **it == *own));
+        match (own, &names[..]) {
+            (None, []) => {}
+            (Some(earlier), _) | (None, [earlier]) => symlink(earlier, &folder)
+                .and_then(|()| File::open(&self.0)?.sync_all())
+                .with_context(|| format!("cannot make {}", folder.display()))?,
+            (None, _) => bail!(
+                "any of {names:?} in {} may have this {role}'s records. Give it the right one as \
+                 --data",
+                self.0.display()
+            ),
+        }
+        Ok(folder)
+    }
 }
 
 /// Makes a folder and the missing ones above it, so that their names outlast a power cut.
@@ -131,7 +189,28 @@ mod tests {
         file.save(&["acme"]).unwrap();
         assert_eq!(file.load::<Vec<String>>().unwrap(), ["acme"]);
         let damaged = fs::read_to_string(&file.path).unwrap().replace("acme", "acne");
-        fs::write(&file.path, damaged).unwrap();
-        assert_eq!(file.load::<Vec<String>>().unwrap(), [""; 0]);
+        fs::write(&file.path, &damaged).unwrap();
+        assert!(file.load::<Vec<String>>().unwrap_err().is::<Damaged>());
+        file.set_aside_if_damaged().unwrap();
+        assert_eq!(fs::read_to_string(file.path.with_extension("damaged")).unwrap(), damaged);
+    }
+
+    #[test]
+    fn an_earlier_releases_folder_is_found_from_any_address_unless_there_are_several() {
+        let home = tempfile::tempdir().unwrap();
+        let folders = DefaultFolders(home.path().into());
+        let found = |name, place: &str| {
+            let folder = folders.of("router", name, "record", &[place.as_bytes()]).ok()?;
+            Some(fs::read_to_string(folder.join("record")).unwrap_or_default())
+        };
+        for (name, place) in [("one", "a"), ("two", "a"), ("two", "b"), ("one-more", "b")] {
+            let digest = hex::encode(&Sha256::digest(place)[..8]);
+            let folder = home.path().join(format!("{name}-{digest}"));
+            fs::create_dir(&folder).and_then(|()| fs::write(folder.join("record"), place)).unwrap();
+        }
+        assert_eq!(found("one", "moved").unwrap(), "a");
+        assert_eq!(found("new", "a").unwrap(), "");
+        assert_eq!(found("two", "moved"), None);
+        assert_eq!(["b", "moved", "a"].map(|it| found("two", it).unwrap()), ["b"; 3]);
     }
 }

@@ -14,6 +14,7 @@ const FILE: &str = "founder.json";
 /// As [`SharedLedger::keep_in`], but a router that was a founder, and now joins, brings no models.
 pub fn keep_ledger(ledger: &SharedLedger, folder: &Path, is_founder: bool) -> Result<()> {
     let file = StateFile::new(folder, FILE);
+    file.set_aside_if_damaged()?;
     let was_founder: Option<bool> = file.load()?;
     match (is_founder, was_founder) {
         (true, _) | (false, Some(false)) => ledger.keep_in(folder)?,

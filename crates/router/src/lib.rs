@@ -7,6 +7,7 @@ pub mod metrics;
 pub mod monitor;
 mod page;
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ use quillpath_node::clock;
 use quillpath_node::ledger::{bar_earlier_routers, unix_time};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
+use quillpath_node::state::{DefaultFolders, create_folder};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -34,7 +36,7 @@ pub struct Args {
     pub node: NodeArgs,
 
     /// Folder in which to remember models' definitions, purges and usage across restarts
-    /// [default: one under ~/.local/state/quillpath]
+    /// [default: ~/.local/state/quillpath/NAME.router]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
 
@@ -54,11 +56,10 @@ pub async fn run(args: Args) -> Result<()> {
     let ledger = directory.ledger().clone();
     let network = Network::new(&args.node.link)?.for_routers();
     ledger.belong_to(&network);
-    let data = args.data.clone().or_else(|| {
-        // A container may have nowhere to write, and other nodes have the ledger too.
-        let warn = |error: &_| tracing::warn!("give this router a --data folder: {error:#}");
-        default_folder(&args.node.name, &network).inspect_err(warn).ok()
-    });
+    let (data, _lock) = match &args.data {
+        Some(folder) => (Some(folder.clone()), None),
+        None => default_folder(&args.node.name, &network)?.unzip(),
+    };
     if let Some(folder) = &data {
         args.api.tenants.iter().try_for_each(|file| ensure_migrated(file, folder))?;
         founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
@@ -126,20 +127,30 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The same name at the same address is the same router, even if the cluster secret has changed.
-fn default_folder(name: &str, network: &Network) -> Result<PathBuf> {
-    let named_after = |prefix: &[u8]| {
-        let place = [prefix, network.advertised().as_bytes()].concat();
-        quillpath_node::state::default_folder(name, &place).context("there is no home folder")
-    };
+/// The same name is the same router, whatever its address and secret. The file is the folder's lock.
+fn default_folder(name: &str, network: &Network) -> Result<Option<(PathBuf, File)>> {
+    let address = network.advertised();
     // Releases 4998ff3 and 9bb35fe named it after the secret too.
-    let earlier = named_after(&network.keyed(ModelSpec::engine(name)).key_seed.0)?;
-    let folder = named_after(&[])?;
-    if earlier.exists() && !folder.exists() {
-        std::fs::rename(&earlier, &folder)
-            .with_context(|| format!("cannot rename {}", earlier.display()))?;
+    let keyed =
+        [&network.keyed(ModelSpec::engine(name)).key_seed.0[..], address.as_bytes()].concat();
+    let find =
+        |it: DefaultFolders| it.of("router", name, "ledger.json", &[address.as_bytes(), &keyed]);
+    let open = |folder: PathBuf| {
+        let opened = create_folder(&folder).and_then(|()| File::open(&folder));
+        Ok((opened.with_context(|| format!("cannot make {}", folder.display()))?, folder))
+    };
+    let found = DefaultFolders::of_user().map(find).transpose()?;
+    match found.context("there is no home folder").and_then(open) {
+        Ok((lock, folder)) => {
+            lock.try_lock().with_context(|| {
+                format!("another router has {}. Give this one a --data folder", folder.display())
+            })?;
+            Ok(Some((folder, lock)))
+        }
+        // A container may have nowhere to write, and other nodes have the ledger too.
+        Err(error) => {
+            tracing::warn!("give this router a --data folder: {error:#}");
+            Ok(None)
+        }
     }
-    std::fs::create_dir_all(&folder)
-        .with_context(|| format!("cannot make {}", folder.display()))?;
-    Ok(folder)
 }

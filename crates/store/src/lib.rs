@@ -54,6 +54,7 @@ use self::service::Service;
 use self::shard::{Settings, Shard};
 use quillpath_node::admin::{self, Holding, Tier};
 use quillpath_node::args::{HolderArgs, ModelArgs, store_size};
+use quillpath_node::ledger::set_damaged_ledgers_aside;
 use quillpath_node::link::Network;
 use quillpath_node::uplink::Uplink;
 use quillpath_node::{host, shutdown};
@@ -140,6 +141,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let start = async {
         let shard = once_readable(&args.data, open).await?;
+        once_readable(&args.data, || set_damaged_ledgers_aside(&args.data)).await?;
         once_readable(&args.data, || uplink.ledger().keep_tenants_in(&args.data)).await?;
         once_readable(&args.data, || shard.keep_seeds_in(&args.data)).await?;
         anyhow::Ok(shard)

@@ -57,6 +57,7 @@ impl Quotas {
         named: impl Fn(&str) -> Option<Tenant>,
     ) -> Result<UsageFile> {
         let file = StateFile::new(folder, FILE);
+        file.set_aside_if_damaged()?;
         let saved: Saved = file.load()?;
         let age = saved.age();
         for mut replica in saved.replicas {

@@ -30,6 +30,11 @@ pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, bool)> 
     Ok((ledger, is_current))
 }
 
+/// For a store, which is sent no work until a router has given it a sound ledger.
+pub fn set_damaged_ledgers_aside(folder: &Path) -> Result<()> {
+    [FILE, OLD_FILE].iter().try_for_each(|it| StateFile::new(folder, it).set_aside_if_damaged())
+}
+
 /// Whether this release has written the folder's ledger. Only its opening is read, since it may be large.
 pub fn is_current(folder: &Path) -> bool {
     let mut opening = String::new();
@@ -120,6 +125,8 @@ mod tests {
         counted(folder, 0);
         assert!(opened(folder).is_retired(&ended));
         fs::write(folder.join(FILE), "damage").unwrap();
+        assert!(read(folder, ClusterId::default()).is_err());
+        fs::remove_file(folder.join(FILE)).unwrap();
         assert!(opened(folder).is_retired(&ended));
         assert_eq!(fs::read(folder.join(OLD_FILE)).unwrap(), first);
     }

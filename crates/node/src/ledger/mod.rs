@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use self::folder::FILE;
 pub use self::folder::{
     bar_earlier_routers, is_current, merge_folders, note_heritage_in, owners_file, read_owners,
+    set_damaged_ledgers_aside,
 };
 use crate::link::Network;
 use crate::state::{Stamp, StateFile, on_own_thread};

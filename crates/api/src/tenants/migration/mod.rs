@@ -180,7 +180,7 @@ fn nodes_in(folder: &Path) -> impl Iterator<Item = PathBuf> {
 /// file at `path` would lose. Call before any node opens it.
 pub fn ensure_migrated(path: &Path, folder: &Path) -> Result<()> {
     let mut old = OldCaches::default();
-    // A node starts without a ledger that is damaged, and says so.
+    // A node reports a damaged ledger itself.
     let nodes = nodes_in(folder).filter(|node| !is_current(node));
     let nodes = nodes.filter(|node| old.add(node, LEDGER).unwrap_or(false));
     if nodes.count() == 0 {

@@ -1,0 +1,63 @@
+"""A node's saved records outlast a change of its address, and damage never reads as nothing."""
+
+import json
+
+import pytest
+from cluster import eventually
+from test_first_tenant import await_service, serve, served, status
+
+
+def flip_a_bit(data):
+    return data[: len(data) // 2] + bytes([data[len(data) // 2] ^ 1]) + data[len(data) // 2 + 1 :]
+
+
+def indent(data):
+    return json.dumps(json.loads(data), indent=2).encode()
+
+
+def router_without_data(nodes, *flags):
+    http = nodes.address()
+    return nodes.node("router", ["--http", http, "--memo-mib", 64], flags, url=f"http://{http}")
+
+
+@pytest.mark.parametrize("damage", [flip_a_bit, indent])
+def test_a_router_or_bridge_keeps_a_damaged_record_and_does_not_start_without_it(nodes, damage):
+    [router], [engine], [bridge] = serve(nodes)
+    assert status(router, "ann") == 200
+    router.kill(), bridge.kill()
+    for node, name in [(router, "ledger.json"), (bridge, "claims.json")]:
+        [path] = nodes.folder.rglob(name)
+        sound = path.read_bytes()
+        path.write_bytes(damage(sound))
+        assert node.start().process.wait(30) == 1
+        assert node.says(name, "is damaged") and path.read_bytes() == damage(sound)
+        path.write_bytes(sound)
+    router.start(), bridge.start(), nodes.ready()
+    assert [status(router, it) for it in ("bob", "ann")] == [403, 200]
+    assert served(engine) == {"ann"}
+
+
+def test_a_store_sets_a_damaged_ledger_aside_and_saves_its_routers(nodes):
+    _, _, store = nodes.router(), nodes.worker(), nodes.store()
+    path = nodes.folder / store.name / "ledger.json"
+    eventually(path.exists, "its ledger")
+    store.kill()
+    path.write_bytes(damaged := flip_a_bit(path.read_bytes()))
+    store.start(), nodes.ready()
+    assert path.with_suffix(".damaged").read_bytes() == damaged
+    eventually(path.exists, "a sound ledger")
+
+
+def test_default_folders_stay_the_same_when_a_router_moves_to_another_port(nodes):
+    router, engine = router_without_data(nodes), nodes.engine(owner="llamacpp")
+    bridge, listen = nodes.bridge(engine), nodes.address()
+    await_service(router, "ann")
+    router.kill(), bridge.kill()
+    router.start("--listen", listen), bridge.start("--routers", listen), nodes.ready()
+    assert [status(router, it) for it in ("bob", "ann")] == [403, 200]
+
+
+def test_two_routers_do_not_share_a_default_folder(nodes):
+    first = router_without_data(nodes).answers("/live")
+    second = router_without_data(nodes, "--name", first.name)
+    assert second.process.wait(30) == 1 and second.says("--data")
