@@ -75,7 +75,8 @@ def test_keys_that_were_changed_by_hand_get_the_id_only_from_keep(file):
     file.write_text(file.read_text().replace("sk-1", "sk-3"))
     other, basis = ids(file)["acme"]
     assert other != id and basis == "stale"
-    assert '"acme"' in quillpath("tenant", "check", "--tenants", file).stderr
+    advice = quillpath("tenant", "check", "--tenants", file).stderr
+    assert '"acme"' in advice and "put back any name" in advice
     edited = file.read_text()
     tenant(file, "rotate", "acme")
     assert ids(file)["acme"] == (other, "checked")

@@ -27,6 +27,7 @@ const ANTHROPIC_VERSION: HeaderName = HeaderName::from_static("anthropic-version
 const ANTHROPIC_REQUEST_ID: HeaderName = HeaderName::from_static("request-id");
 /// Claude Code's, Codex's, and that of several load generators and gateways.
 const SESSION_HEADERS: [&str; 3] = ["x-claude-code-session-id", "session-id", "x-session-affinity"];
+pub const NO_TENANTS: &str = "this router cannot check the key until its tenants file is put right";
 const MAX_TRACE_HEADER_BYTES: usize = 512;
 
 /// Copied out, because a header's value pins the whole buffer that it was read into.
@@ -216,6 +217,7 @@ impl Head {
 
     fn unauthorised(&self, why: Unserved) -> ApiError {
         let message = match (why, &self.key) {
+            (Unserved::Unknown, _) => return ApiError::unavailable(NO_TENANTS),
             (Unserved::Removed, _) => {
                 "the API key's tenant was removed; its entry in the tenants file needs a new id"
             }

@@ -18,7 +18,7 @@ use super::browsers::Welcome;
 use super::counting::{COUNT_TOKENS, TOKENIZE};
 use super::error::{ApiError, Dialect};
 use super::format::Shape;
-use super::head::{Head, header_value};
+use super::head::{Head, NO_TENANTS, header_value};
 use super::prepare::window;
 use super::{Alias, Api, Backend, Observer, RefusalKind};
 use quillpath_node::http::{self, Connection};
@@ -215,6 +215,9 @@ impl<B: Backend> Service<B> {
             Endpoint::Count(kind) => Ok(Box::pin(self.count(kind, head, body, connection)).await),
             Endpoint::Preflight => Ok(body::json("{}")),
             Endpoint::Models(name) => self.models(head, name.as_deref()),
+            Endpoint::Health if self.api.tenants.has_lost_file() => {
+                Err(ApiError::unavailable(NO_TENANTS))
+            }
             Endpoint::Health if self.backend.is_ready() && self.backend.names().has_workers() => {
                 Ok(body::json(r#"{"status":"ok"}"#))
             }

@@ -65,7 +65,8 @@ pub async fn run(args: Args) -> Result<()> {
         founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
     }
     ledger.change(|ledger| ledger.found(fastrand::u64(..), unix_time()));
-    let tenants = Tenants::open(args.api.tenants.as_deref())?.in_cluster(ledger.clone());
+    let tenants = Tenants::open_for_router(args.api.tenants.as_deref(), data.as_deref())?
+        .in_cluster(ledger.clone());
     data.iter().filter(|_| args.api.tenants.is_some()).for_each(|it| bar_earlier_routers(it));
     let cells = Cells::new(&args.cells, &network, &directory, data.as_deref())?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;

@@ -1,7 +1,7 @@
 //! The tenants file.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -19,6 +19,7 @@ use sha2::{Digest, Sha256};
 use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue};
 
+use super::remains::Remains;
 use quillpath_node::args::positive;
 
 /// From the promised wait to the time after which OpenAI's and Anthropic's SDKs give up.
@@ -26,38 +27,63 @@ pub const MAX_WAITS: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(10)..=Duration::from_secs(600);
 const MOST_NAMED: usize = 20;
 const PART_BYTES: usize = 1 << 15;
+/// A shorter key may be a part of another key's name by chance.
+const TELLING_KEY_BYTES: usize = 8;
 
 #[derive(Default, PartialEq)]
 pub struct Listing {
     /// By their hash, so that the time a lookup takes says nothing about them.
     pub keys: HashMap<KeyHash, Arc<str>>,
+    /// They go into the log, so those that hold a key are left out.
     pub key_names: HashMap<KeyHash, Arc<str>>,
+    /// The tenants that have such a name, in order.
+    telling: Vec<Arc<str>>,
+    key_lengths: BTreeSet<usize>,
     pub tenants: HashMap<Arc<str>, Settings>,
     pub(super) has_ids: bool,
     /// Each `id_from` whose `id_check` fits.
     pub(super) id_sources: HashMap<Arc<str>, Box<str>>,
     /// The tenants whose `id_check` does not fit, in order.
     stale: Vec<Arc<str>>,
-    /// What is wrong with the file that has come since this one, and the keys which that revokes.
+    /// What is wrong with the file that has come since this one, and what that takes away.
     pub(super) fault: Option<String>,
-    pub(super) revoked: HashSet<KeyHash>,
+    pub(super) remains: Remains,
+    /// If this is only a part of a file, the words of the rest. Any of them may be a key.
+    pub(super) unread: Option<HashSet<KeyHash>>,
 }
 
 impl Listing {
     pub fn entry(&self, key: &KeyHash) -> Option<(&Arc<str>, &Settings)> {
-        self.tenants.get_key_value(self.keys.get(key).filter(|_| !self.revoked.contains(key))?)
+        self.tenants
+            .get_key_value(self.keys.get(key).filter(|_| !self.remains.revoked.contains(key))?)
     }
 
-    /// What to tell the operator of the entries that do not have the `id` that is written in them.
+    /// Whether `text` would give one of its keys away.
+    pub fn has_key_in(&self, text: &str) -> bool {
+        let lengths = self.key_lengths.range(TELLING_KEY_BYTES.min(text.len())..=text.len());
+        let mut parts = lengths.flat_map(|&length| text.as_bytes().windows(length));
+        parts.any(|part| self.keys.contains_key(&hash(part)))
+    }
+
+    /// What to tell the operator of the entries that do not work as they are written.
     pub fn notice(&self) -> Option<String> {
-        (!self.stale.is_empty()).then(|| {
+        let stale = (!self.stale.is_empty()).then(|| {
             format!(
-                "These tenants' keys or names were edited by hand, and no longer reach the cache \
-                 of their `id`: {}. For the same customer run `quillpath tenant keep`, and for \
-                 another delete `id` and `id_check`.",
+                "These entries were edited by hand, and no longer reach the cache of their `id`: \
+                 {}. A cache belongs to a name too, so for the same customer put back any name \
+                 that has changed, and run `quillpath tenant keep`. For another, delete `id` and \
+                 `id_check`.",
                 some_of(&self.stale)
             )
-        })
+        });
+        let telling = (!self.telling.is_empty()).then(|| {
+            format!(
+                "These tenants have a key whose name holds another key, so the request log leaves \
+                 that name out: {}.",
+                some_of(&self.telling)
+            )
+        });
+        stale.into_iter().chain(telling).reduce(|one, other| one + " " + &other)
     }
 }
 
@@ -126,7 +152,7 @@ pub fn parse(path: &Path, read: Result<Vec<u8>, String>) -> anyhow::Result<Listi
 }
 
 /// A mistake in the file. It quotes nothing from the file, since a misplaced key could be anywhere.
-struct Fault {
+pub(super) struct Fault {
     offset: usize,
     problem: String,
 }
@@ -141,19 +167,12 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         problem: "TOML must be saved as UTF-8, and this is not".to_owned(),
     })?;
     let sections = Vec::from_iter(sections(bytes));
-    let mut reader =
-        Reader { sections: &sections, listing: Listing::default(), ids: <_>::default() };
+    let mut reader = Reader { sections: &sections, ..Reader::default() };
     for part in parts(text, &sections) {
         let start = part.start;
         reader.read(&text[part], start).map_err(|it| Fault { offset: start + it.offset, ..it })?;
     }
-    let Reader { mut listing, ids, .. } = reader;
-    if !listing.tenants.is_empty() {
-        scale_weights(&mut listing);
-    }
-    listing.has_ids = !ids.is_empty();
-    listing.stale.sort_unstable();
-    Ok(listing)
+    Ok(reader.finish())
 }
 
 /// Ranges that can be parsed one by one. The parser takes 15 times a text's size, and is much quicker
@@ -176,28 +195,56 @@ fn parts(text: &str, sections: &[(Range<usize>, Section)]) -> Vec<Range<usize>> 
     parts
 }
 
-struct Reader<'a> {
+#[derive(Default)]
+pub(super) struct Reader<'a> {
     sections: &'a [(Range<usize>, Section)],
     listing: Listing,
-    /// Those that are written in the file.
-    ids: foldhash::HashSet<TenantId>,
+    /// Those that are written in the file, with their tenants.
+    ids: foldhash::HashMap<TenantId, Arc<str>>,
+    /// The tenants that have a mistake, or a key or id that another has too.
+    pub spoilt: foldhash::HashSet<Arc<str>>,
 }
 
 impl Reader<'_> {
     /// The part is at `start` in the file.
-    fn read(&mut self, part: &str, start: usize) -> Result<(), Fault> {
+    pub fn read(&mut self, part: &str, start: usize) -> Result<(), Fault> {
         let file = DeTable::parse(part).map_err(|error| Fault {
             offset: error.span().map_or(0, |span| span.start),
             problem: error.message().to_owned(),
         })?;
+        let mut outcome = Ok(());
         for (heading, tenants) in file.get_ref() {
             let ("tenants", DeValue::Table(tenants)) = (&**heading.get_ref(), tenants.get_ref())
             else {
-                return Err(fault(heading, "expected a heading of the form [tenants.NAME]"));
+                let problem = "expected a heading of the form [tenants.NAME]";
+                outcome = outcome.and(Err(fault(heading, problem)));
+                continue;
             };
-            tenants.iter().try_for_each(|(name, it)| self.add(name, it.get_ref(), start))?;
+            for (name, settings) in tenants {
+                if let Err(fault) = self.add(name, settings.get_ref(), start) {
+                    self.spoilt.insert(Arc::from(&**name.get_ref()));
+                    outcome = outcome.and(Err(fault));
+                }
+            }
         }
-        Ok(())
+        outcome
+    }
+
+    /// All that it has read, less the entries that are spoilt.
+    pub fn finish(self) -> Listing {
+        let Self { mut listing, ids, spoilt, .. } = self;
+        listing.tenants.retain(|name, _| !spoilt.contains(name));
+        listing.keys.retain(|_, name| !spoilt.contains(name));
+        if !listing.tenants.is_empty() {
+            scale_weights(&mut listing);
+        }
+        listing.has_ids = !ids.is_empty();
+        listing.stale.sort_unstable();
+        let mut names = std::mem::take(&mut listing.key_names);
+        let telling = names.extract_if(|_, name| listing.has_key_in(name));
+        let telling =
+            BTreeSet::from_iter(telling.filter_map(|it| listing.keys.get(&it.0).cloned()));
+        Listing { key_names: names, telling: telling.into_iter().collect(), ..listing }
     }
 
     fn add(
@@ -206,15 +253,16 @@ impl Reader<'_> {
         settings: &DeValue<'_>,
         start: usize,
     ) -> Result<(), Fault> {
-        let Self { sections, listing, ids } = self;
+        let Self { sections, listing, ids, spoilt } = self;
         let tenant = Arc::<str>::from(&**name.get_ref());
         let Entry::Vacant(place) = listing.tenants.entry(tenant.clone()) else {
             return Err(fault(name, "duplicate key"));
         };
         let (Written { keys, id, check, source }, mut settings) = entry(name, settings)?;
         if let Some(id) = &id
-            && !ids.insert(*id.get_ref())
+            && let Some(other) = ids.insert(*id.get_ref(), tenant.clone())
         {
+            spoilt.insert(other);
             return Err(fault(id, "this `id` is listed twice; an id names one tenant"));
         }
         settings.section = keys.first().zip(keys.last()).and_then(|(first, last)| {
@@ -227,7 +275,9 @@ impl Reader<'_> {
             let hash = hash(secret.as_bytes());
             listing.key_names.extend(name.map(|name| (hash, name.into())));
             hashes.push(hash);
-            if listing.keys.insert(hash, tenant.clone()).is_some() {
+            listing.key_lengths.insert(secret.len());
+            if let Some(other) = listing.keys.insert(hash, tenant.clone()) {
+                spoilt.insert(other);
                 return Err(fault(key, "this key is listed twice; a key names one tenant"));
             }
         }

@@ -3,9 +3,12 @@
 mod absence;
 pub mod file;
 mod grant;
+mod lines;
 pub mod migration;
+mod origin;
 mod reading;
 mod remains;
+mod salvage;
 #[cfg(test)]
 mod tests;
 mod trouble;
@@ -26,7 +29,8 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::file::MAX_WAITS;
 use self::file::{Listing, Settings, hash};
 pub use self::grant::Grant;
-use self::reading::Freshness;
+use self::origin::Origin;
+use self::reading::{Freshness, Loss};
 pub use self::trouble::Trouble;
 use quillpath_node::ledger::SharedLedger;
 
@@ -47,6 +51,8 @@ pub struct Tenants {
     /// The ids of the names whose open requests are within their [grace](absence).
     absent: Mutex<HashMap<Arc<str>, TenantId>>,
     freshness: Freshness,
+    origin: Arc<Mutex<Origin>>,
+    loss: RwLock<Option<Loss>>,
     ledger: SharedLedger,
     next_watch: AtomicU64,
     watches: Arc<Watches>,
@@ -60,6 +66,8 @@ pub enum Unserved {
     Removed,
     /// The same, under another cluster secret.
     RemovedElsewhere,
+    /// The router has lost its file, or cannot read the entry that may have the key.
+    Unknown,
 }
 
 type Watches = Mutex<HashMap<u64, Watched>>;
@@ -93,22 +101,40 @@ impl Drop for Watch {
 }
 
 impl Tenants {
-    /// Without a file, every key is its own tenant.
+    /// Without a file, every key is its own tenant. A file must be valid.
     pub fn open(path: Option<&Path>) -> Result<Self> {
-        let mut tenants = Self::default();
-        if let Some(path) = path {
-            let contents = file::read(path);
-            let listing = file::parse(path, contents.clone())?;
-            ensure!(
-                !listing.tenants.is_empty(),
-                "cannot use the tenants file {}: no tenants; add [tenants.NAME] and \
-                 keys = [\"KEY\"] below it",
-                path.display()
-            );
-            tenants.file = Some((path.to_owned(), Arc::new(RwLock::new(listing))));
-            tenants.first_contents = contents.unwrap_or_default().into();
-        }
-        Ok(tenants)
+        let tenants = Self::open_for_router(path, None)?;
+        tenants.trouble().fault.map_or(Ok(tenants), |fault| bail!(fault))
+    }
+
+    /// The same, but a mistake costs only the entries that have it, so that it keeps no router from
+    /// restarting. `data` is the router's folder.
+    pub fn open_for_router(path: Option<&Path>, data: Option<&Path>) -> Result<Self> {
+        let Some(path) = path else { return Ok(Self::default()) };
+        let mut origin = data.map(Origin::kept_in).unwrap_or_default();
+        // This notes the file's names before it is read. Following it tells what becomes of them.
+        _ = origin.loss(path);
+        let contents = file::read(path);
+        let listing = match (file::parse(path, contents.clone()), &contents) {
+            (Err(fault), Ok(bytes)) => {
+                let mut listing = salvage::whole_entries(bytes);
+                listing.fault = Some(format!("{fault:#}"));
+                listing
+            }
+            (outcome, _) => outcome?,
+        };
+        ensure!(
+            !listing.tenants.is_empty() || listing.fault.is_some(),
+            "cannot use the tenants file {}: no tenants; add [tenants.NAME] and \
+             keys = [\"KEY\"] below it",
+            path.display()
+        );
+        Ok(Self {
+            file: Some((path.to_owned(), Arc::new(RwLock::new(listing)))),
+            first_contents: contents.unwrap_or_default().into(),
+            origin: Arc::new(origin.into()),
+            ..Self::default()
+        })
     }
 
     /// Has it go by the cluster's purges and removals.
@@ -125,12 +151,14 @@ impl Tenants {
         (name, settings): (&Arc<str>, &Settings),
         key: Option<KeyHash>,
     ) -> Grant {
+        let mut bounds = settings.bounds.clone();
+        listing.remains.bounds.get(name).inspect(|later| bounds.narrow(later));
         Grant {
             tenant: self.ledger.get().tenant(name.clone(), settings.id),
             key_name: key.and_then(|key| listing.key_names.get(&key).cloned()),
             share: settings.share,
             max_wait: settings.max_wait,
-            bounds: settings.bounds.clone(),
+            bounds,
         }
     }
 
@@ -149,7 +177,15 @@ impl Tenants {
 
     /// What a request that bears `key` may do. Wait until the file is [`fresh`](Self::fresh) first.
     pub fn identify(&self, key: Option<&[u8]>) -> Result<Grant, Unserved> {
-        let grant = self.listed(key).ok_or(Unserved::Unlisted)?;
+        if self.has_lost_file() {
+            return Err(Unserved::Unknown);
+        }
+        let is_unread =
+            || Some(self.file.as_ref()?.1.read().unread.as_ref()?.contains(&hash(key?)));
+        let grant = self.listed(key).ok_or_else(|| match is_unread() {
+            Some(true) => Unserved::Unknown,
+            _ => Unserved::Unlisted,
+        })?;
         self.removal(&grant.tenant, || key.map(hash)).map_or(Ok(grant), Err)
     }
 
@@ -158,6 +194,7 @@ impl Tenants {
     pub fn recognise(&self, Forwarded { tenant, key, bounds, .. }: &Forwarded) -> Option<Grant> {
         let (name, mut has_key) = (tenant.as_str(), false);
         let mut own = match &self.file {
+            _ if self.has_lost_file() => return None,
             Some((_, listing)) => {
                 let listing = listing.read();
                 has_key = key.and_then(|key| listing.entry(&key)).is_some_and(|it| **it.0 == *name);
@@ -207,9 +244,11 @@ impl Tenants {
         listing.read().tenants.get(name).map(|settings| ledger.tenant(name.into(), settings.id))
     }
 
-    /// Those of the names in the file, if there is one.
+    /// Those of the names in the file, if there is one and all of it has been read.
     pub fn tags(&self) -> Option<HashSet<TenantTag>> {
-        Some(self.file.as_ref()?.1.read().tenants.keys().map(|name| TenantTag::of(name)).collect())
+        let listing = self.file.as_ref()?.1.read();
+        let tags = listing.tenants.keys().map(|name| TenantTag::of(name));
+        listing.unread.is_none().then(|| tags.collect())
     }
 
     fn is_name(&self, text: &str) -> bool {
@@ -254,7 +293,10 @@ impl Tenants {
         let (key, random) = (hash(text.as_bytes()), text.strip_prefix(KEY_PREFIX).map(hex::decode));
         matches!(random, Some(Ok(bytes)) if bytes.len() == KEY_BYTES)
             || self.departed.lock().contains(&key)
-            || self.file.as_ref().is_some_and(|(_, listing)| listing.read().revoked.contains(&key))
+            || self
+                .file
+                .as_ref()
+                .is_some_and(|(_, listing)| listing.read().remains.revoked.contains(&key))
     }
 
     /// False only if there is a file, and `name` is not in it.

@@ -1,6 +1,5 @@
 //! Following the tenants file.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +27,14 @@ const SECOND_LOOK: Duration = Duration::from_millis(20);
 const LONGEST_TRUNCATION: Duration = Duration::from_millis(180);
 /// After this a file that does not answer counts as a bad one, and the earlier tenants stay.
 const HUNG_DISK: Duration = Duration::from_secs(1);
+/// For so long the earlier keys work without their file. It may have revoked any of them.
+pub(super) const LONGEST_LOSS: Duration = Duration::from_secs(30);
+
+/// The file is missing or forbidden, or the router may see only an old copy.
+pub(super) struct Loss {
+    pub since: Instant,
+    pub cause: String,
+}
 
 pub(super) struct Freshness {
     seen: watch::Sender<Seen>,
@@ -86,14 +93,6 @@ impl Edit {
 type Contents = Result<Vec<u8>, String>;
 
 async fn read(path: &Path) -> Contents {
-    // A mount of the file alone stays with the old copy when a new one is renamed over it.
-    if tokio::fs::metadata(path).await.is_ok_and(|found| found.nlink() == 0) {
-        return Err(
-            "it has been replaced, and this router sees only the old copy; mount its folder \
-                    in place of the file"
-                .into(),
-        );
-    }
     let path = path.to_owned();
     spawn_blocking(move || file::read(&path)).await.map_err(|error| error.to_string())?
 }
@@ -134,15 +133,15 @@ async fn parse_patiently(
     if earlier == *contents { first } else { parse(path, contents.clone(), old).await }
 }
 
-/// A bad file only revokes keys. One that cannot be read says nothing of them.
+/// A bad file only takes away. One that cannot be read says nothing.
 async fn take_fault(listing: &Arc<RwLock<Listing>>, contents: Contents, fault: anyhow::Error) {
     let known = listing.clone();
-    let revoked = spawn_blocking(move || Some(remains::revoked(&known.read(), &contents.ok()?)));
-    let revoked = revoked.await.ok().flatten();
+    let remains = spawn_blocking(move || Some(remains::of(&known.read(), &contents.ok()?)));
+    let remains = remains.await.ok().flatten();
     let mut listing = listing.write();
     listing.fault = Some(format!("{fault:#}"));
-    listing.revoked = revoked.unwrap_or_else(|| std::mem::take(&mut listing.revoked));
-    let revoked = RwLockWriteGuard::downgrade(listing).revoked.len();
+    listing.remains = remains.unwrap_or_else(|| std::mem::take(&mut listing.remains));
+    let revoked = RwLockWriteGuard::downgrade(listing).remains.revoked.len();
     error!(revoked, "the earlier tenants stay in force, less the keys that have left: {fault:#}");
 }
 
@@ -181,7 +180,28 @@ impl Tenants {
     /// Follows changes to the file for as long as it is polled.
     pub async fn follow(&self) -> ! {
         let Some((path, listing)) = &self.file else { std::future::pending().await };
+        if let Some(fault) = &listing.read().fault {
+            error!("only the entries that can be read whole are served: {fault}");
+        }
         self.reload(path, listing).await
+    }
+
+    /// Whether the router has been without its file for so long that it serves no key.
+    pub fn has_lost_file(&self) -> bool {
+        self.loss.read().as_ref().is_some_and(|it| it.since.elapsed() >= LONGEST_LOSS)
+    }
+
+    async fn note_loss(&self, path: &Path) {
+        let (origin, own) = (self.origin.clone(), path.to_owned());
+        let Ok(Ok(cause)) = spawn_blocking(move || origin.lock().loss(&own)).await else { return };
+        let mut loss = self.loss.write();
+        *loss = cause.map(|cause| {
+            let cause = format!("cannot use the tenants file {}: {cause}", path.display());
+            if loss.is_none() {
+                warn!("no key is served if this lasts for {LONGEST_LOSS:?}: {cause}");
+            }
+            Loss { since: loss.as_ref().map_or_else(Instant::now, |it| it.since), cause }
+        });
     }
 
     /// It compares contents, because neither timestamps nor file notifications survive every way
@@ -198,6 +218,7 @@ impl Tenants {
             // Again, for a request that was just between its key's check and its watch.
             self.end_revoked(listing, &std::mem::take(&mut ended));
             let (began, contents) = (Instant::now(), read(path).await);
+            self.note_loss(path).await;
             let gap = began - self.freshness.seen.borrow().read_at;
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
             if last != contents {

@@ -1,230 +1,144 @@
-//! Which keys a tenants file still has when it is not valid.
+//! What a tenants file still allows when it is not valid.
 //!
-//! Such a file grants nothing, but it revokes. Each line is read by itself, so that a stray quote
-//! or bracket cannot take every later tenant's keys with it.
+//! Such a file grants nothing, but it revokes and narrows. A key stays only if it is found in its own
+//! tenant's `keys`.
 
-use std::borrow::Cow;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use quillpath_core::KeyHash;
-use toml_parser::lexer::TokenKind;
-use toml_parser::{ParseError, Source};
+use quillpath_core::quota::Measure;
+use quillpath_core::wire::Bounds;
 
 use super::file::{Listing, hash};
+use super::lines::{Token, heading, spells, tokens, uncommented};
 
-/// People comment a key out with these too, which is why the file is not valid.
-const OTHER_COMMENTS: [&str; 3] = ["//", "/*", ";"];
+#[derive(Default, PartialEq)]
+pub struct Remains {
+    pub revoked: HashSet<KeyHash>,
+    /// These hold beside the earlier ones.
+    pub bounds: HashMap<Arc<str>, Bounds>,
+}
 
-/// The keys of `listing` that are missing from `bytes`, are only in a comment, or have been moved to
-/// another tenant or out of `keys`.
-pub fn revoked(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
-    // Keys are ASCII, so this finds them in UTF-16 too.
-    let ascii = Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
-    let text = String::from_utf8_lossy(&ascii);
-    let mut reader = Reader {
-        listing,
-        revoked: listing.keys.keys().copied().collect(),
-        entry: Entry::default(),
-        is_under_own_heading: false,
-    };
-    let text = text.trim_start_matches(['\u{feff}', char::REPLACEMENT_CHARACTER]);
-    text.split(['\n', '\r']).for_each(|line| reader.read(line));
-    reader.begin(None);
-    reader.revoked
+/// What `bytes` leave of `listing`.
+pub fn of(listing: &Listing, bytes: &[u8]) -> Remains {
+    let remains = Remains { revoked: listing.keys.keys().copied().collect(), ..Remains::default() };
+    let mut reader = Reader { listing, remains, place: Place::default() };
+    uncommented(bytes).split(['\n', '\r']).for_each(|line| reader.read(&tokens(line)));
+    reader.remains
 }
 
 struct Reader<'a> {
     listing: &'a Listing,
-    revoked: HashSet<KeyHash>,
-    entry: Entry,
-    is_under_own_heading: bool,
+    remains: Remains,
+    place: Place,
 }
 
+/// Where in the document a value is.
 #[derive(Default)]
-struct Entry {
-    /// `None` if its heading makes no sense.
-    name: Option<String>,
-    has_keys: bool,
-    is_in_keys: bool,
-    /// The keys under other settings. They count if `keys` is missing, and so may be misspelt.
-    elsewhere: Vec<KeyHash>,
-    named_key: Option<NamedKey>,
+struct Place {
+    /// The words of the heading, then those of the open inline tables, and then the setting's.
+    path: Vec<String>,
+    heading: usize,
+    /// The length of the path within each of those tables.
+    tables: Vec<usize>,
+    /// The field of a named key to which the next value belongs.
+    field: Option<String>,
+    awaits_value: bool,
 }
 
-/// An open table in the list of keys. Its `key` is to it as `keys` is to an entry.
-#[derive(Default)]
-struct NamedKey {
-    has_key: bool,
-    is_in_unknown_field: bool,
-    elsewhere: Vec<KeyHash>,
+impl Place {
+    /// The tenant and its setting.
+    fn setting(&self) -> Option<(&str, &str)> {
+        let [tenants, name, setting] = &self.path[..] else { return None };
+        spells(tenants, "tenants").then_some((name, setting))
+    }
+
+    fn is_in_keys(&self) -> bool {
+        self.setting().is_some_and(|it| spells(it.1, "keys"))
+    }
+
+    fn end_setting(&mut self) {
+        self.path.truncate(self.tables.last().copied().unwrap_or(self.heading));
+    }
+
+    fn assign(&mut self, words: Vec<String>, value: Option<&Token<'_>>) {
+        if self.is_in_keys() && value.is_some_and(|it| it.word().is_some()) {
+            return self.field = Some(words.join("."));
+        }
+        // An entry has no table in it, so the last one lacks its closing brace.
+        if value == Some(&Token::Mark('{')) {
+            self.tables.retain(|&length| length < 2);
+        }
+        self.end_setting();
+        self.path.extend(words);
+    }
+
+    fn pass(&mut self, mark: char) {
+        match mark {
+            ']' => self.end_setting(),
+            '{' | '}' if self.is_in_keys() => {}
+            '{' => self.tables.push(self.path.len()),
+            '}' => {
+                self.tables.pop();
+                self.end_setting();
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Reader<'_> {
-    fn read(&mut self, line: &str) {
-        let Line { tokens, garbled } = Line::of(line);
-        let first = tokens.iter().find_map(Token::word);
-        let is_heading = !tokens.contains(&Token::Mark(TokenKind::Equals))
-            && (first == Some("tenants")
-                || tokens.first() == Some(&Token::Mark(TokenKind::LeftSquareBracket)));
-        if is_heading {
-            let mut words = tokens.iter().filter_map(Token::word);
-            let (is_sound, name) = (words.next() == Some("tenants"), words.next());
-            self.begin(name.filter(|_| is_sound));
-            self.is_under_own_heading = name.is_some();
-            if is_sound {
-                return;
-            }
-        }
-        let mut path = Vec::new();
-        for (at, token) in tokens.iter().enumerate() {
-            if let Token::Mark(mark) = token {
-                self.pass(*mark);
-            }
-            let Some(word) = token.word() else { continue };
-            match tokens.get(at + 1) {
-                Some(Token::Mark(TokenKind::Dot)) => path.push(word),
-                Some(Token::Mark(TokenKind::Equals)) => {
-                    path.push(word);
-                    let brace = Token::Mark(TokenKind::LeftCurlyBracket);
-                    self.assign(&std::mem::take(&mut path), tokens.get(at + 2) == Some(&brace));
-                }
-                _ => {
-                    path.clear();
-                    let naming = [Token::Word("name".into()), Token::Mark(TokenKind::Equals)];
-                    if !tokens[..at].ends_with(&naming) {
-                        self.see(word);
-                    }
-                }
-            }
-        }
-        let is_between_keys = |it: char| !it.is_ascii_graphic() || "\"'[]{},".contains(it);
-        garbled.split(is_between_keys).filter(|it| !it.is_empty()).for_each(|it| self.see(it));
-        if !garbled.is_empty() {
-            self.end_named_key();
-        }
-    }
-
-    fn pass(&mut self, mark: TokenKind) {
-        use TokenKind::{LeftCurlyBracket, RightCurlyBracket, RightSquareBracket};
-        if matches!(mark, LeftCurlyBracket | RightCurlyBracket | RightSquareBracket) {
-            self.end_named_key();
-        }
-        if mark == LeftCurlyBracket && self.entry.is_in_keys {
-            self.entry.named_key = Some(NamedKey::default());
-        }
-    }
-
-    fn end_named_key(&mut self) {
-        if let Some(last) = self.entry.named_key.take().filter(|it| !it.has_key) {
-            last.elsewhere.iter().for_each(|key| _ = self.revoked.remove(key));
-        }
-    }
-
-    fn assign(&mut self, path: &[&str], is_table: bool) {
-        let is_field = matches!(path, ["key" | "name"]) && !is_table;
-        if is_table || path.last() == Some(&"keys") {
-            self.end_named_key();
-        }
-        if let Some(named) = &mut self.entry.named_key {
-            named.has_key |= matches!(path, ["key"]);
-            named.is_in_unknown_field = !is_field;
-            return;
-        }
-        // Its opening brace is missing.
-        if self.entry.is_in_keys && is_field {
-            return;
-        }
-        let name = match path {
-            _ if self.is_under_own_heading => None,
-            [.., name] if is_table => Some(*name),
-            [.., name, _] => Some(*name),
-            _ => None,
+    fn read(&mut self, tokens: &[Token<'_>]) {
+        let is_list = |words: &[String]| {
+            self.place.awaits_value && !tokens.contains(&Token::Mark('.')) && words != ["tenants"]
         };
-        if name.is_some() && name != self.entry.name.as_deref() {
-            self.begin(name);
+        if let Some(path) = heading(tokens).filter(|words| !is_list(words)) {
+            return self.place = Place { heading: path.len(), path, ..Place::default() };
         }
-        self.entry.is_in_keys = path.last() == Some(&"keys");
-        self.entry.has_keys |= self.entry.is_in_keys;
-    }
-
-    fn see(&mut self, word: &str) {
-        let key = hash(word.as_bytes());
-        let Some(owner) = self.listing.keys.get(&key) else { return };
-        match (self.entry.name.as_deref(), &mut self.entry.named_key) {
-            (Some(name), _) if *name != **owner => {}
-            (_, Some(named)) if named.is_in_unknown_field => named.elsewhere.push(key),
-            _ if self.entry.is_in_keys => _ = self.revoked.remove(&key),
-            _ => self.entry.elsewhere.push(key),
-        }
-    }
-
-    fn begin(&mut self, name: Option<&str>) {
-        let next = Entry { name: name.map(String::from), ..Entry::default() };
-        let last = std::mem::replace(&mut self.entry, next);
-        if !last.has_keys {
-            last.elsewhere.iter().for_each(|key| _ = self.revoked.remove(key));
-        }
-    }
-}
-
-#[derive(PartialEq)]
-enum Token<'a> {
-    Word(Cow<'a, str>),
-    Mark(TokenKind),
-}
-
-impl Token<'_> {
-    fn word(&self) -> Option<&str> {
-        if let Self::Word(word) = self { Some(word) } else { None }
-    }
-}
-
-struct Line<'a> {
-    /// Without white space and comments.
-    tokens: Vec<Token<'a>>,
-    /// From a word with missing or wrong quotes up to the first comment.
-    garbled: &'a str,
-}
-
-impl<'a> Line<'a> {
-    fn of(line: &'a str) -> Self {
-        let (source, mut tokens, mut garbled) = (Source::new(line), Vec::new(), None);
-        let mut value = 0;
-        for token in source.lex() {
-            let Some(raw) = source.get(token) else { break };
-            let text = &line[token.span().start()..token.span().end()];
-            let mut word = Cow::Borrowed("");
-            let is_whole = match token.kind() {
-                TokenKind::Whitespace => continue,
-                TokenKind::Comment | TokenKind::Eof => break,
-                TokenKind::Atom if OTHER_COMMENTS.iter().any(|it| text.starts_with(it)) => break,
-                TokenKind::Atom => {
-                    word = text.into();
-                    text.is_ascii() && !text.contains(['"', '\''])
+        let mut words = Vec::new();
+        for (at, token) in tokens.iter().enumerate() {
+            self.place.awaits_value = *token == Token::Mark('=');
+            match (token, tokens.get(at + 1)) {
+                (Token::Mark(mark), _) => self.place.pass(*mark),
+                (Token::Word(word), Some(Token::Mark('.'))) => words.push(word.to_string()),
+                (Token::Word(word), Some(Token::Mark('='))) => {
+                    words.push(word.to_string());
+                    self.place.assign(std::mem::take(&mut words), tokens.get(at + 2));
+                    self.narrow(None);
                 }
-                kind if kind.encoding().is_some() => {
-                    let mut error = None::<ParseError>;
-                    _ = raw.decode_scalar(&mut word, &mut error);
-                    error.is_none()
+                (Token::Word(word), _) => {
+                    words.clear();
+                    self.keep(word);
+                    self.narrow(Some(word));
                 }
-                kind => {
-                    if kind == TokenKind::Equals {
-                        value = token.span().end();
-                    }
-                    tokens.push(Token::Mark(kind));
-                    continue;
-                }
-            };
-            if !is_whole {
-                // A quote that is missing shifts every string after the last equals sign.
-                let rest = &line[value..];
-                let ends = OTHER_COMMENTS.iter().chain(&["#"]).filter_map(|it| rest.find(it));
-                garbled = rest.get(..ends.min().unwrap_or(rest.len()));
-                break;
             }
-            tokens.push(Token::Word(word));
         }
-        Self { tokens, garbled: garbled.unwrap_or_default() }
+    }
+
+    fn keep(&mut self, word: &str) {
+        let is_key = self.place.field.take().is_none_or(|it| spells(&it, "key"));
+        let key = hash(word.as_bytes());
+        let owner = self.listing.keys.get(&key).map(|name| &**name);
+        if is_key && self.place.is_in_keys() && owner == self.place.setting().map(|it| it.0) {
+            self.remains.revoked.remove(&key);
+        }
+    }
+
+    /// Takes in the start of a setting, or one of its values.
+    fn narrow(&mut self, value: Option<&str>) -> Option<()> {
+        let (name, setting) = self.place.setting()?;
+        let bounds = self.remains.bounds.entry(self.listing.tenants.get_key_value(name)?.0.clone());
+        if spells(setting, "models") {
+            let lists = &mut bounds.or_default().models;
+            let earlier = value.and_then(|_| lists.pop()).unwrap_or_default();
+            lists.push(earlier.iter().cloned().chain(value.map(String::from)).collect());
+        } else {
+            let measure = Measure::ALL.into_iter().find(|it| spells(setting, it.setting()))?;
+            let limit = value?.replace('_', "").parse().ok().filter(|&it| it > 0);
+            bounds.or_default().limits.0[measure as usize] = limit;
+        }
+        Some(())
     }
 }
 
@@ -239,7 +153,7 @@ mod tests {
     fn revoked_by(bytes: &[u8]) -> Vec<&'static str> {
         let listing = parse("".as_ref(), Ok(GOOD.into())).unwrap();
         assert!(parse("".as_ref(), Ok(bytes.into())).is_err());
-        let gone = revoked(&listing, bytes);
+        let gone = of(&listing, bytes).revoked;
         ["a1", "a.2", "z#\"1"]
             .into_iter()
             .filter(|it| gone.contains(&hash(it.as_bytes())))
@@ -262,6 +176,10 @@ mod tests {
             "[tenants.y]\nkeys = []\ntenants.acme]\nkeys = ['a1', 'a.2']",
             "[tenants.y]\nkeys = ['a1']\n[tenant.acme]\nkeys = ['a1', 'a.2']",
             "[tenants]\ny = { keys = [] }\n'acme' = { weight = 0.5, keys = ['a1', 'a.2'] }",
+            "[tenants]\ny = { keys = []\nacme = { keys = ['a1', 'a.2'] }",
+            "[[tenants.acme.keys]]\nkye = 'a1'\n[[tenants.acme.keys]]\nnmae = 'n'\nkey = 'a.2'",
+            "[[tenants.acme.kyes]]\nkey = 'a1'\n[[tenant.acme.keys]\nkey = 'a.2'",
+            "[tenants.acme] # /*\nmodels = ['/*']\nkeys = ['a1', /* 'x' */ 'a.2']",
             "tenants.y.keys = []\ntenants.acme.keys = ['a1', 'a.2']",
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), [""; 0], "{acme}");
@@ -284,12 +202,38 @@ mod tests {
             "[tenants.acme]\nrevoked = ['a1']\nkeys = ['a.2']",
             "[tenants.acme]\nkeys = ['a.2']\n[tenants.y]\nkeys = ['a1']",
             "[tenants.acme]\nkeys = ['a.2']\n[tenants.a1]",
+            "[tenants.acme]\nkeys = ['a.2',\n/*\n'a1',\n*/\n]",
+            "[tenants.acme]\nkeys = ['a.2',\n<!-- 'a1' -->\n]",
+            "[tenants.acme]\nkeys = [\n-- 'a1',\n'a.2']",
+            "[tenants.acme]\nkeys = ['a.2']\n\"\"\"\nkeys = ['a1']\n\"\"\"",
+            "[tenants.acme]\nkeys = ['a.2']\nrevoked: ['a1']",
+            "[tenants.acme]\nkeys = ['a.2'\nrevoked = ['x', 'a1']",
+            "[tenants.acme]\nkeys = ['a.2', { old_key = 'a1', name = 'n' }]",
+            "revoked = ['a1']\n[tenants.acme]\nkeys = ['a.2']",
+            "[tenants.acme]\nkeys = ['a.2']\n[revoked]\nkeys = ['a1']",
+            "[tenants.acme]\nkeys = ['a.2']\n[revoked.acme]\nkeys = ['a1']",
+            "[tenants.acme]\nkeys = ['a.2']\n[tenants.acme.revoked]\nkeys = ['a1']",
+            "[tenants.acme]\nkeys = ['a.2']\nrevoked.keys = ['a1']",
+            "[[tenants.acme.keys]]\nkey = 'a.2'\nold = 'a1'",
+            "[[tenants.acme.keys]]\nkey = 'a.2'\n[[tenants.acme.old_keys]]\nkey = 'a1'",
             "[tenants]\nacme = { keys = ['a.2'] }\ny = { keys = ['a1'] }",
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), ["a1"], "{acme}");
         }
         let commented = format!("[tenants.y]\nkeys = []\n#[tenants.acme]\nkeys = ['a1', 'a.2']{Z}");
         assert_eq!(revoked_by(commented.as_bytes()), ["a1", "a.2"]);
+    }
+
+    #[test]
+    fn an_entry_is_revoked_however_it_was_taken_out() {
+        for acme in [
+            "/*\n[tenants.acme]\nkeys = ['a1', 'a.2']\n*/",
+            "[tenants.acme]\nrevoked_keys = ['a1', 'a.2']",
+            "[tenants.acme]\n_keys = ['a1', 'a.2']",
+            "[old_tenants.acme]\nkeys = ['a1', 'a.2']",
+        ] {
+            assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), ["a1", "a.2"], "{acme}");
+        }
     }
 
     #[test]

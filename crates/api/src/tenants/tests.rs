@@ -6,7 +6,7 @@ use quillpath_routing::admission::Share;
 use tokio::time::sleep;
 
 use super::absence::GRACE;
-use super::reading::{Edit, READING_INTERVAL, replace};
+use super::reading::{Edit, LONGEST_LOSS, READING_INTERVAL, replace};
 use super::*;
 
 fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
@@ -262,6 +262,47 @@ async fn a_bad_file_that_keeps_changing_revokes_keys_in_half_a_second_and_ends_n
     assert!(!watch.is_cancelled() && router.tenants.trouble().fault.unwrap().contains("line 3"));
     router.hold(&format!("{}\nwieght = 1", acme_with("leaked")), 2 * SOON).await;
     assert!(router.takes("leaked"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_key_outlasts_its_file_by_long_and_all_return_with_it() {
+    let router = Router::listing(OTHER);
+    let (path, (_, watch)) = (router.file.path(), router.begin("other"));
+    for is_folder in [false, true] {
+        std::fs::remove_file(path).unwrap();
+        is_folder.then(|| std::fs::create_dir(path).unwrap());
+        sleep(LONGEST_LOSS - SOON).await;
+        assert!(router.takes("other") && router.tenants.trouble().fault.is_some());
+        sleep(3 * SOON).await;
+        assert_eq!(router.tenants.identify(Some(b"other")), Err(Unserved::Unknown));
+        is_folder.then(|| std::fs::remove_dir(path).unwrap());
+        router.hold(OTHER, SOON).await;
+        assert!(router.takes("other") && !watch.is_cancelled());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_an_editor_left_behind_is_served_again_only_once_it_is_touched() {
+    for keeps_backup in [false, true] {
+        let (router, folder) = (Router::listing(OTHER), tempfile::tempdir().unwrap());
+        let edited = folder.path().join("tenants.toml");
+        std::fs::hard_link(&router.file, &edited).unwrap();
+        let touch = |second| {
+            let time = std::time::UNIX_EPOCH + Duration::from_secs(second);
+            router.file.as_file().set_modified(time).unwrap();
+        };
+        touch(1);
+        sleep(SOON).await;
+        match keeps_backup {
+            true => std::fs::rename(&edited, edited.with_extension("toml~")).unwrap(),
+            false => std::fs::remove_file(&edited).unwrap(),
+        }
+        sleep(LONGEST_LOSS + SOON).await;
+        assert_eq!(router.tenants.identify(Some(b"other")), Err(Unserved::Unknown));
+        touch(2);
+        sleep(SOON).await;
+        assert!(router.takes("other"));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,13 +1,18 @@
 //! What an operator should be told about the tenants file.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::Tenants;
+use super::reading::LONGEST_LOSS;
 
 /// A router with an empty folder hears of those caches only once it runs.
 const UNMIGRATED: &str = "No entry of the tenants file has an id, so none reaches what an earlier \
     release has cached. If the names still belong to the same customers, run `quillpath tenant \
     migrate --tenants FILE --from DIR` with a store's folder.";
+/// A command takes a linked file's name away for a moment.
+const BRIEF_LOSS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Trouble {
@@ -28,6 +33,10 @@ impl Tenants {
         } else {
             listing.notice()
         };
-        Trouble { fault: listing.fault.clone(), notice }
+        let loss = self.loss.read();
+        let loss = loss.as_ref().filter(|it| it.since.elapsed() >= BRIEF_LOSS);
+        let loss = loss
+            .map(|it| format!("{}. After {LONGEST_LOSS:?} of that, no key is served", it.cause));
+        Trouble { fault: loss.or_else(|| listing.fault.clone()), notice }
     }
 }

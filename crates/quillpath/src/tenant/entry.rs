@@ -2,7 +2,7 @@
 
 use quillpath_api::tenants::file::hash;
 use quillpath_core::{Fingerprint, TenantId};
-use toml_edit::{Array, InlineTable, Item, RawString, TableLike, Value};
+use toml_edit::{Array, ArrayOfTables, InlineTable, Item, RawString, TableLike, Value, value};
 
 pub struct Entry<'a> {
     pub name: &'a str,
@@ -13,10 +13,15 @@ impl<'a> Entry<'a> {
     /// `None` unless `settings` is a table with a list of keys.
     pub fn new(name: &'a str, settings: &'a mut Item) -> Option<Self> {
         let settings = settings.as_table_like_mut()?;
-        settings.get("keys")?.is_array().then_some(Self { name, settings })
+        let keys = settings.get("keys")?;
+        (keys.is_array() || keys.is_array_of_tables()).then_some(Self { name, settings })
     }
 
+    /// Keys under headings of their own become a list, since only that takes one without a name.
     fn keys(&mut self) -> &mut Array {
+        if let Some(tables) = self.settings.get("keys").and_then(Item::as_array_of_tables) {
+            self.settings.insert("keys", value(as_list(tables)));
+        }
         self.settings.get_mut("keys").and_then(Item::as_array_mut).expect("`new` has seen them")
     }
 
@@ -89,6 +94,22 @@ impl<'a> Entry<'a> {
         }
         self.settings.insert(setting, new.into());
     }
+}
+
+/// Each key has a line, below the comments that were around it.
+fn as_list(tables: &ArrayOfTables) -> Array {
+    let mut list = Array::new();
+    for table in tables {
+        let fields = table.get_values();
+        let inner = fields.iter().flat_map(|(path, value)| [path[0].leaf_decor(), value.decor()]);
+        let decor = [table.decor()].into_iter().chain(inner);
+        let lines = decor.flat_map(|it| [it.prefix(), it.suffix()]).flat_map(|it| text(it).lines());
+        let comments = lines.map(str::trim).filter(|it| !it.is_empty());
+        let prefix = String::from_iter(comments.chain([""]).flat_map(|it| ["\n  ", it]));
+        list.push_formatted(Value::from(table.clone().into_inline_table()).decorated(prefix, ""));
+    }
+    list.set_trailing("\n");
+    list
 }
 
 fn secret(key: &Value) -> Option<&str> {

@@ -8,11 +8,13 @@ use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use quillpath_api::tenants::file::{self, Listing, Settings};
 use quillpath_core::KeyHash;
-use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
+use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fremovexattr, fsetxattr};
+use rustix::io::Errno;
 
 /// Where Linux keeps a file's access list, and the most that it holds.
 const ACCESS_LIST: &str = "system.posix_acl_access";
@@ -34,6 +36,10 @@ pub struct Draft {
     /// Locked, so that no command begins while it stands in.
     file: File,
     text: String,
+    /// The file's own inode, with room for the text.
+    own: File,
+    /// Another that a killed command has left. Links and mounts may lead to either.
+    leftover: Option<File>,
     old: LockedFile,
 }
 
@@ -73,7 +79,13 @@ impl LockedFile {
             .with_context(|| format!("cannot write a new copy of {}", self.path.display()))?;
         file::parse(&self.path, Ok(text.clone().into()))
             .context("the edit would spoil the file")?;
-        Ok(Draft { path, file, text, old: self })
+        let no_room = || format!("cannot make room for the edit in {}", self.path.display());
+        let own = with_room(&self.path, &text).with_context(no_room)?;
+        let original = self.beside("original");
+        let is_left = is_like(&original, &self.file) && !is_same(&original, &self.file);
+        let leftover =
+            is_left.then(|| with_room(&original, &text)).transpose().with_context(no_room)?;
+        Ok(Draft { path, file, text, own, leftover, old: self })
     }
 
     /// A command that is killed can leave the file apart from its links. What has been done through
@@ -106,26 +118,51 @@ impl Draft {
             fs::read(path).is_ok_and(|now| now == self.old.text.as_bytes()),
             "another program changed {shown} meanwhile, so it is left as it is; run this again"
         );
-        // A command that was killed may have left the inode there, and this one then finishes its work.
         let original = self.old.beside("original");
-        let is_kept = fs::hard_link(path, &original).is_ok() || is_like(&original, &self.file);
-        let old = self.old.file.metadata()?;
-        ensure!(
-            old.nlink() == 1 || fs::metadata(&original).is_ok_and(|it| it.ino() == old.ino()),
-            "{shown} has hard links that cannot be updated; give routers its folder, and delete them"
-        );
+        let is_kept = is_like(&original, &self.file) || link(path, &original)?;
         let sync_folder = || File::open(path.parent().unwrap_or(path))?.sync_all();
         let renamed = self.path.persist(path).map_err(|failure| failure.error);
-        renamed.and_then(|()| sync_folder()).with_context(|| format!("cannot replace {shown}"))?;
+        renamed.with_context(|| format!("cannot replace {shown}"))?;
         let put_back = || {
-            rewrite(&original, &self.file, &self.text)?;
-            fs::rename(&original, path)?;
+            sync_folder()?;
+            let mut inodes = self.leftover.iter().chain([&self.own]);
+            inodes.try_for_each(|it| rewrite(it, &self.file, &self.text))?;
+            if is_kept {
+                fs::rename(&original, path)?;
+                // Routers doubt a copy that has been renamed since it was written.
+                self.leftover.as_ref().unwrap_or(&self.own).set_modified(SystemTime::now())?;
+            }
             anyhow::Ok(sync_folder()?)
         };
-        is_kept.then(put_back).transpose().map(drop).with_context(|| {
+        put_back().with_context(|| {
             format!("{shown} is changed, but its hard links and mounts are not until the next edit")
-        })
+        })?;
+        if self.leftover.is_some() || !is_kept {
+            tracing::warn!(
+                "restart any router that mounts {shown} alone, or it misses the next edit"
+            );
+        }
+        Ok(())
     }
+}
+
+/// False if the file system has no hard links.
+fn link(path: &Path, new: &Path) -> Result<bool> {
+    let Err(error) = fs::hard_link(path, new) else { return Ok(true) };
+    let has_none =
+        matches!(Errno::from_io_error(&error), Some(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS));
+    match has_none && fs::metadata(path)?.nlink() == 1 {
+        true => Ok(false),
+        false => Err(error).context(format!(
+            "cannot make {}, without which the file's hard links and mounts cannot be updated",
+            new.display()
+        )),
+    }
+}
+
+fn is_same(path: &Path, file: &File) -> bool {
+    let both = fs::metadata(path).ok().zip(file.metadata().ok());
+    both.is_some_and(|(one, other)| (one.dev(), one.ino()) == (other.dev(), other.ino()))
 }
 
 fn is_like(path: &Path, model: &File) -> bool {
@@ -133,12 +170,26 @@ fn is_like(path: &Path, model: &File) -> bool {
     both.is_some_and(|(found, model)| found.is_file() && found.uid() == model.uid())
 }
 
-/// It is never empty meanwhile, since routers may be reading it.
-fn rewrite(path: &Path, model: &File, text: &str) -> Result<()> {
+/// Opens a file that is to be rewritten, so that a full disk cannot leave it half written.
+fn with_room(path: &Path, text: &str) -> Result<File> {
+    let found = fs::metadata(path)?;
     // It may be read-only.
-    fs::set_permissions(path, Permissions::from_mode(fs::metadata(path)?.mode() | 0o200))?;
-    let file = OpenOptions::new().write(true).open(path)?;
-    copy_access(model, &file)?;
+    fs::set_permissions(path, Permissions::from_mode(found.mode() | 0o200))?;
+    let file = OpenOptions::new().write(true).open(path);
+    fs::set_permissions(path, found.permissions())?;
+    let file = file?;
+    let reserved = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, text.len().max(1) as u64);
+    // That is no edit, and the time tells which copy has had one.
+    file.set_modified(found.modified()?)?;
+    match reserved {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Ok(file),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// It is never empty meanwhile, since routers may be reading it.
+fn rewrite(file: &File, model: &File, text: &str) -> Result<()> {
+    copy_access(model, file)?;
     file.write_all_at(text.as_bytes(), 0)?;
     file.set_len(text.len() as u64)?;
     Ok(file.sync_all()?)
@@ -155,8 +206,7 @@ fn lock(path: &Path) -> io::Result<(PathBuf, File, Vec<u8>)> {
         let writable = OpenOptions::new().read(true).write(true).open(&real);
         let mut file = writable.or_else(|_| File::open(&real))?;
         file.lock()?;
-        let (locked, now) = (file.metadata()?, fs::metadata(path)?);
-        if (locked.dev(), locked.ino()) == (now.dev(), now.ino()) {
+        if is_same(path, &file) {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
             return Ok((real, file, bytes));

@@ -153,6 +153,12 @@ fn new_id() -> Result<TenantId> {
     Ok(TenantId::new(u64::from_le_bytes(random()?)))
 }
 
+fn check_key_name(file: &LockedFile, name: Option<&str>) -> Result<()> {
+    let has_key = name.is_some_and(|name| file.listing.has_key_in(name));
+    ensure!(!has_key, "--key-name holds a key, which the request log would show");
+    Ok(())
+}
+
 fn add(Named { name, file }: &Named, key_name: Option<&str>) -> Result<()> {
     ensure!(
         !name.is_empty() && name.trim() == name && !name.contains(char::is_control),
@@ -163,6 +169,7 @@ fn add(Named { name, file }: &Named, key_name: Option<&str>) -> Result<()> {
         !file.listing.tenants.contains_key(name.as_str()),
         "there already is a tenant {name:?}; `quillpath tenant rotate` gives it a new key"
     );
+    check_key_name(&file, key_name)?;
     let (key, id) = (new_key()?, new_id()?);
     let text = text::add(&file.text, name, |entry| {
         entry.push_key(&key, key_name);
@@ -202,6 +209,7 @@ fn rotate(rotation: &Rotation) -> Result<()> {
     let chosen = Vec::from_iter(file.keys_of(name).into_iter().filter(is_chosen));
     ensure!(only.is_none() || !chosen.is_empty(), "--only is not one of {name:?}'s keys");
     let inherited = chosen.iter().map(name_of).reduce(|one, other| one.filter(|_| one == other));
+    check_key_name(&file, key_name.as_deref())?;
     let key_name = key_name.as_deref().or(inherited.flatten());
     let key = (!drop_old).then(new_key).transpose()?;
     let mut stale_id = None;

@@ -2,6 +2,7 @@
 //!
 //! TOML keeps a table's settings under one heading, so the text from one heading to the next can be
 //! edited as a document of its own. The whole of a large file would take gigabytes as one.
+//! It is edited whole only if a line opens a list, or is `[[tenants.NAME.keys]]`, which may be anywhere.
 
 use anyhow::{Context, Result, ensure};
 use quillpath_api::tenants::file::sections;
@@ -98,8 +99,12 @@ fn rewrite(
 ) -> Result<Option<String>> {
     let body = text.trim_start_matches(BYTE_ORDER_MARK);
     let (mut new, mut is_changed) = (text[..text.len() - body.len()].to_owned(), false);
-    for (range, _) in sections(body.as_bytes()) {
-        let section = &body[range];
+    let mut sections = Vec::from_iter(sections(body.as_bytes()).map(|(range, _)| &body[range]));
+    let mut openings = sections.iter().filter_map(|it| it.trim_start().strip_prefix('['));
+    if openings.any(|it| !it.starts_with("tenants")) {
+        sections = vec![body];
+    }
+    for section in sections {
         // The parser's message would quote the text, keys and all.
         let document = is_wanted(section).then(|| section.parse::<DocumentMut>().ok());
         ensure!(!matches!(document, Some(None)), "a string has a line that looks like a heading");
@@ -151,6 +156,10 @@ mod tests {
             (
                 "[tenants]\n# a\nacme = { keys = ['a'] } # b\nz.keys = []\n",
                 "[tenants]\n# a\nacme = { keys = [\"new\"], id = \"7\" } # b\nz.keys = []\n",
+            ),
+            (
+                "tenants.acme = { keys =\n['a'] }\n",
+                "tenants.acme = { keys =\n[\"new\"], id = \"7\" }\n",
             ),
             (
                 "tenants.acme.keys = [] # a\n",

@@ -139,7 +139,8 @@ impl Parts {
         }
         let conflict = |problem: &str| Failure(StatusCode::CONFLICT, problem.into());
         let listed = self.listed_tags().await;
-        let listed = listed.ok_or_else(|| conflict("this router has no tenants file"))?;
+        let listed = listed
+            .ok_or_else(|| conflict("this router has no tenants file that it can read whole"))?;
         if tags.iter().any(|tag| listed.contains(tag)) {
             return Err(conflict("this router's tenants file has one of those names"));
         }

@@ -1,0 +1,131 @@
+//! The words of a tenants file that is not valid.
+//!
+//! Each line is read by itself, so that a stray quote cannot take the rest of the file with it.
+
+use std::borrow::Cow;
+
+use toml_parser::lexer::TokenKind;
+use toml_parser::{ParseError, Source};
+
+/// People comment keys out as in other languages too, which is why the file is not valid.
+const BLOCK_COMMENTS: [(&str, &str); 2] = [("/*", "*/"), ("<!--", "-->")];
+const LONG_QUOTES: [&str; 2] = ["\"\"\"", "'''"];
+const LINE_COMMENTS: [&str; 4] = ["#", "//", ";", " --"];
+
+/// The text of `bytes` without the comments that may span lines.
+pub fn uncommented(bytes: &[u8]) -> String {
+    // Keys are ASCII, so this finds them in UTF-16 too.
+    let ascii = Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
+    let text = String::from_utf8_lossy(&ascii);
+    let mut rest = text.trim_start_matches(['\u{feff}', char::REPLACEMENT_CHARACTER]);
+    let mut kept = String::with_capacity(rest.len());
+    while let Some(line) = rest.split_inclusive(['\n', '\r']).next() {
+        let (start, opening, closing) = block_comment(line).unwrap_or((line.len(), "", ""));
+        kept += &line[..start];
+        rest = rest[start + opening.len()..].split_once(closing).map_or("", |it| it.1);
+    }
+    kept
+}
+
+/// Where one begins, and its two marks.
+fn block_comment(line: &str) -> Option<(usize, &'static str, &'static str)> {
+    let bare = line.trim_start();
+    if let Some(mark) = LONG_QUOTES.into_iter().find(|it| bare.starts_with(it)) {
+        return Some((line.len() - bare.len(), mark, mark));
+    }
+    let atoms = Source::new(line).lex().filter(|it| it.kind() == TokenKind::Atom);
+    atoms.map(|it| it.span()).find_map(|span| {
+        let atom = &line[span.start()..span.end()];
+        let find =
+            |(opening, closing)| Some((span.start() + atom.find(opening)?, opening, closing));
+        BLOCK_COMMENTS.into_iter().find_map(find)
+    })
+}
+
+#[derive(PartialEq)]
+pub enum Token<'a> {
+    Word(Cow<'a, str>),
+    Mark(char),
+}
+
+impl Token<'_> {
+    pub fn word(&self) -> Option<&str> {
+        if let Self::Word(word) = self { Some(word) } else { None }
+    }
+}
+
+/// Without white space and comments.
+pub fn tokens(line: &str) -> Vec<Token<'_>> {
+    let (source, mut tokens) = (Source::new(line), Vec::new());
+    // Where the last value began, in the line and among the tokens.
+    let mut value = (0, 0);
+    for token in source.lex() {
+        let Some(raw) = source.get(token) else { break };
+        let text = &line[token.span().start()..token.span().end()];
+        let mut word = Cow::Borrowed("");
+        let is_whole = match token.kind() {
+            TokenKind::Whitespace | TokenKind::Newline => continue,
+            TokenKind::Comment | TokenKind::Eof => break,
+            TokenKind::Atom if is_comment(text) => break,
+            TokenKind::Atom => {
+                word = text.into();
+                text.is_ascii() && !text.contains(['"', '\''])
+            }
+            kind if kind.encoding().is_some() => {
+                let mut error = None::<ParseError>;
+                _ = raw.decode_scalar(&mut word, &mut error);
+                error.is_none()
+            }
+            kind => {
+                tokens.extend(text.chars().map(Token::Mark));
+                if kind == TokenKind::Equals {
+                    value = (token.span().end(), tokens.len());
+                }
+                continue;
+            }
+        };
+        if !is_whole {
+            // A quote that is missing shifts every string after the last equals sign.
+            tokens.truncate(value.1);
+            tokens.extend(garbled(&line[value.0..]));
+            break;
+        }
+        tokens.push(Token::Word(word));
+    }
+    tokens
+}
+
+/// No name or number begins with a sign such as `//`, `;`, `--` or `%`.
+fn is_comment(atom: &str) -> bool {
+    let start = atom.strip_prefix(['-', '+']).unwrap_or(atom);
+    start.starts_with(|it: char| it.is_ascii_punctuation() && it != '_')
+}
+
+/// The tokens of text whose quotes cannot be trusted.
+fn garbled(text: &str) -> impl Iterator<Item = Token<'_>> {
+    let end = LINE_COMMENTS.iter().filter_map(|it| text.find(it)).min().unwrap_or(text.len());
+    let is_mark = |it: char| "[]{},".contains(it);
+    let ends_word = move |it: char| !it.is_ascii_graphic() || "\"'".contains(it) || is_mark(it);
+    text[..end].split_inclusive(ends_word).flat_map(move |piece| {
+        let word = match piece.trim_end_matches(ends_word) {
+            "" => None,
+            "=" => Some(Token::Mark('=')),
+            word => Some(Token::Word(word.into())),
+        };
+        word.into_iter().chain(piece.chars().next_back().filter(|&it| is_mark(it)).map(Token::Mark))
+    })
+}
+
+/// Whether `word` is `right`, but for a letter that is swapped, dropped or doubled. A word such as
+/// `old_keys` or `_keys` is no slip: it is how people take keys out.
+pub fn spells(word: &str, right: &str) -> bool {
+    word == right
+        || word.chars().all(|it| right.contains(it)) && strsim::osa_distance(word, right) == 1
+}
+
+/// The words of a line that is meant for a heading.
+pub fn heading(tokens: &[Token<'_>]) -> Option<Vec<String>> {
+    let opens = |it: &Token| *it == Token::Mark('[') || it.word() == Some("tenants");
+    (opens(tokens.first()?) && !tokens.contains(&Token::Mark('=')))
+        .then(|| tokens.iter().filter_map(Token::word).map(String::from).collect())
+}

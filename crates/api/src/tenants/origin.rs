@@ -1,0 +1,112 @@
+//! Whether the router's path still leads to the tenants file that its operator edits.
+//!
+//! Most editors save a new copy under the file's name. A hard link, or a mount of the file alone,
+//! then stays with the old copy, which shows only that it has lost a name or been renamed.
+
+use std::fs::{self, File};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use quillpath_node::state::StateFile;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use tracing::error;
+
+const RECORD: &str = "tenants-link.json";
+/// Any other error is the disk's or the router's, and says nothing of the file.
+const ABSENCES: [Errno; 7] = [
+    Errno::NOENT,
+    Errno::ACCESS,
+    Errno::PERM,
+    Errno::ISDIR,
+    Errno::NOTDIR,
+    Errno::LOOP,
+    Errno::STALE,
+];
+const LEFT_BEHIND: &str = "it has lost a name or been renamed, so this router may see only an old \
+    copy; mount its folder in place of the file, or link it again. If it is the right copy, `touch` it";
+
+#[derive(Default)]
+pub(super) struct Origin {
+    /// A link that has been left behind looks like any other file to a router that restarts.
+    record: Option<StateFile>,
+    copy: Copy,
+    /// The inode that was last found, and its events if the path is not its only one.
+    watched: Option<(u64, Option<OwnedFd>)>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Copy {
+    inode: u64,
+    written: (i64, i64),
+    /// How many it had when it was first seen with this time.
+    names: u64,
+    is_renamed: bool,
+}
+
+impl Origin {
+    pub fn kept_in(folder: &Path) -> Self {
+        let record = StateFile::new(folder, RECORD);
+        Self { copy: record.peek().unwrap_or_default(), record: Some(record), watched: None }
+    }
+
+    /// Why the file is lost to this router, if it is.
+    pub fn loss(&mut self, path: &Path) -> io::Result<Option<String>> {
+        match self.is_left_behind(path) {
+            Err(error) if Errno::from_io_error(&error).is_some_and(|it| ABSENCES.contains(&it)) => {
+                Ok(Some(error.to_string()))
+            }
+            outcome => Ok(outcome?.then(|| LEFT_BEHIND.into())),
+        }
+    }
+
+    fn is_left_behind(&mut self, path: &Path) -> io::Result<bool> {
+        let found = match fs::metadata(path)? {
+            found if found.is_dir() => return Err(Errno::ISDIR.into()),
+            found if found.is_file() => File::open(path)?.metadata()?,
+            _ => return Ok(false),
+        };
+        let (inode, names, before) = (found.ino(), found.nlink(), self.copy.clone());
+        let written = (found.mtime(), found.mtime_nsec());
+        if (inode, written) != (before.inode, before.written) {
+            self.copy = Copy { inode, written, names, is_renamed: false };
+        }
+        let is_shared = names > 1 || is_mounted(path);
+        if self.watched.as_ref().is_none_or(|it| it.0 != inode || it.1.is_some() != is_shared) {
+            self.watched = Some((inode, is_shared.then(|| watch(path).ok()).flatten()));
+        }
+        if let Some((_, Some(events))) = &self.watched {
+            let mut buffer = [MaybeUninit::uninit(); 1024];
+            let mut events = inotify::Reader::new(events, &mut buffer);
+            // A command renames the copy back into its place, and closes it afterwards.
+            while let Ok(event) = events.next() {
+                self.copy.is_renamed = event.events().contains(ReadFlags::MOVE_SELF);
+            }
+        }
+        if let Some(record) = &self.record
+            && is_shared
+            && self.copy != before
+            && let Err(error) = record.save(&self.copy)
+        {
+            error!("{error:#}");
+        }
+        Ok(names < self.copy.names.max(1) || self.copy.is_renamed)
+    }
+}
+
+fn is_mounted(path: &Path) -> bool {
+    let found = statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
+    found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+fn watch(path: &Path) -> io::Result<OwnedFd> {
+    let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+    let kinds = WatchFlags::MOVE_SELF | WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE;
+    inotify::add_watch(&events, path, kinds)?;
+    Ok(events)
+}

@@ -1,0 +1,133 @@
+"""However the tenants file is written, linked or mounted, it decides which keys work."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from clients import prompt_of, quillpath
+from cluster import binary, eventually, request
+from fleet import metric
+from tenancy import cached, list_keys, send, takes, tenant
+
+PROMPT = prompt_of("file", 256)
+
+
+def serve(nodes, *flags):
+    router, _ = nodes.router(*flags), nodes.worker()
+    nodes.ready()
+    return router
+
+
+def statuses(router, *keys):
+    return [send(router, key, [1]).status for key in keys]
+
+
+def is_bad(router):
+    return metric(router, "tenants_file_bad")
+
+
+def test_a_bad_file_revokes_keys_that_were_set_aside_and_narrows_what_the_others_may_do(nodes):
+    list_keys(nodes, **{it: [f"sk-{it}"] for it in "abcdef"})
+    router = serve(nodes)
+    list_keys(
+        nodes,
+        a=["sk-a"],
+        b="keys = []\n[revoked]\nkeys = ['sk-b']\n/*",
+        c="keys = ['sk-c']\n*/",
+        d="revoked_keys = ['sk-d']",
+        e="keys = ['sk-e']\nmodels = ['another']",
+        f="keys = ['sk-f']\nrequests_per_minute = 1",
+    )
+    eventually(lambda: is_bad(router), "the edit")
+    keys = [f"sk-{it}" for it in "abcdeff"]
+    assert statuses(router, *keys) == [200, 401, 401, 401, 403, 200, 429]
+
+
+def test_a_router_that_restarts_beside_a_mistake_serves_the_other_entries(nodes):
+    list_keys(nodes, acme=["sk-a"], globex=["sk-g"])
+    router = serve(nodes)
+    cached(router, "sk-a", PROMPT)
+    list_keys(nodes, acme=["sk-a"], globex="keys = ['sk-g']\nmodles = ['another']")
+    router.restart(), nodes.ready()
+    assert cached(router, "sk-a", PROMPT) == len(PROMPT) and is_bad(router)
+    assert statuses(router, "sk-g", "sk-x") == [503, 401]
+    assert request(router.admin + "/prune", {"tags": [1]}).status == 409
+    for command in (["tenant", "check"], ["up", "--dir", nodes.folder / "up"]):
+        done = quillpath(*command, "--tenants", nodes.tenants)
+        assert done.returncode == 1 and "line 5" in done.stderr, done
+    list_keys(nodes, acme=["sk-a"], globex=["sk-g"])
+    eventually(lambda: statuses(router, "sk-g") == [200] and not is_bad(router), "the mending")
+
+
+@pytest.mark.parametrize("edit", ["replace", "keep a backup", "replace while it is down"])
+def test_a_hard_link_that_an_editor_left_behind_is_reported_until_it_is_made_again(nodes, edit):
+    list_keys(nodes, acme=["sk-old"])
+    (link := nodes.folder / "link.toml").hardlink_to(nodes.tenants)
+    router = serve(nodes, "--tenants", link)
+    if "down" in edit:
+        router.stop()
+    elif "backup" in edit:
+        nodes.tenants.rename(nodes.folder / "tenants.toml~")
+    list_keys(nodes, acme=["sk-new"])
+    if router.is_running:
+        eventually(lambda: is_bad(router), "the report"), router.kill()
+    router.start().answers("/live")
+    eventually(lambda: is_bad(router), "the report after a restart")
+    link.unlink(), link.hardlink_to(nodes.tenants)
+    eventually(lambda: takes(router, "sk-new") and not is_bad(router), "the new link")
+
+
+def test_a_rotation_reaches_a_mount_that_is_newer_than_a_killed_command(nodes):
+    """An open file stays with its inode, as the mount of one file in a container does."""
+    list_keys(nodes, acme=["sk-old"])
+    original = shutil.copy2(nodes.tenants, nodes.folder / ".tenants.toml.original")
+    with original.open() as older, nodes.tenants.open() as newer:
+        key = tenant(nodes, "rotate", "acme")
+        assert older.read() == newer.read() == nodes.tenants.read_text()
+    assert key in nodes.tenants.read_text()
+
+
+@pytest.mark.parametrize("lacking", ["names", "bytes"])
+def test_a_rotation_on_a_nearly_full_disk_fails_and_changes_nothing(tmp_path, lacking):
+    """The disk has room for the draft, and no more."""
+    entries = '[tenants.acme]\nkeys = ["sk-a"]\n[tenants.other]\nkeys = ["sk-o"]\n'
+    page = os.sysconf("SC_PAGESIZE")
+    text = "#" * (page - 16 - len(entries)) + "\n" + entries
+    room = "nr_inodes=3" if lacking == "names" else f"size={3 * page}"
+    script = f"""mount -t tmpfs -o {room} none "$1" && cd "$1" && cat > file && exec 3< file &&
+        ! "$0" tenant rotate acme --tenants file && cat - file <&3 && ls -A"""
+    argv = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, binary(), tmp_path]
+    done = subprocess.run(argv, input=text, capture_output=True, text=True)
+    assert done.stdout == 2 * text + "file\n" and "No space" in done.stderr, done.stderr
+
+
+def test_no_name_of_a_key_puts_another_key_in_the_log(nodes):
+    named = "keys = [{ key = 'sk-a', name = 'after sk-secret' }]"
+    list_keys(nodes, acme=named, globex=["sk-secret"])
+    router = serve(nodes)
+    assert statuses(router, "sk-a") == [200]
+    assert "sk-secret" not in str(eventually(lambda: nodes.logged(router), "its line"))
+    assert '"acme"' in quillpath("tenant", "check", "--tenants", nodes.tenants).stderr
+    for command in (["add", "new"], ["rotate", "globex"], ["rotate", "globex", "--keep-old"]):
+        flags = ["--key-name", "for sk-secret", "--tenants", nodes.tenants]
+        done = quillpath("tenant", *command, *flags)
+        assert done.returncode == 1 and "sk-secret" not in done.stderr, done
+
+
+def test_keys_under_headings_of_their_own_are_rotated_and_removed(nodes):
+    def key(name, text):
+        return f'# above {text}\n[[tenants.{name}.keys]]\nkey = "sk-{text}"\nname = "{text}" # by\n'
+
+    rest = key("other", "o")
+    parts = ["[tenants.acme]\nweight = 2\n", key("acme", "a"), key("gone", "g"), key("bare", "c")]
+    nodes.tenants.write_text("".join([*parts, rest, key("acme", "b"), key("gone", "h")]))
+    router = serve(nodes)
+    cached(router, "sk-a", PROMPT)
+    new = [tenant(nodes, "rotate", "acme", "--only", "b"), tenant(nodes, "rotate", "bare")]
+    tenant(nodes, "remove", "gone", "--admin", router.admin)
+    eventually(lambda: all(takes(router, it) for it in new), "the new keys")
+    assert [it for it in "abcgho" if takes(router, f"sk-{it}")] == ["a", "o"]
+    assert cached(router, new[0], PROMPT) == len(PROMPT)
+    text = nodes.tenants.read_text()
+    assert rest in text and "# above b\n  # by\n" in text and "gone" not in text
