@@ -84,7 +84,7 @@ def check(nodes, engines, answers):
 
 
 @pytest.mark.parametrize("shape", ["alone", "tls", "routers", "ranks", "engines"])
-@pytest.mark.parametrize("waits_for_links", [True, False])
+@pytest.mark.parametrize("waits_for_links", [True, pytest.param(False, marks=pytest.mark.alone)])
 def test_every_answer_is_whole_while_links_break(nodes, pool, shape, waits_for_links):
     flags = tls_flags(nodes) if shape == "tls" else []
     routers = [nodes.router(*flags) for _ in range(2 if shape == "routers" else 1)]
@@ -121,6 +121,20 @@ def test_every_answer_is_whole_while_links_break(nodes, pool, shape, waits_for_l
             snap(chance.choice(links), chance.choice([0, 0.02, 0.1]))
 
     check(nodes, engines, record(pool, routers, trouble if waits_for_links else ceaseless_trouble))
+
+
+def test_a_new_request_waits_for_the_only_bridge_while_a_proxy_closes_its_dials(nodes, pool):
+    router = nodes.router()
+    link, _ = behind_proxy(nodes, router)
+    nodes.ready()
+    link.target = nodes.address()
+    link.reset()
+    eventually(lambda: departures(router), "the link's end")
+    answer = pool.submit(send, router, 1, 4)
+    # A request waits 1 s if no worker is expected.
+    time.sleep(1.3)
+    link.target = router.listen
+    assert is_right(answer.result(), 1, 4), answer.result().body
 
 
 def test_a_stopping_router_takes_a_new_link_for_its_last_answers(nodes, pool):

@@ -94,6 +94,10 @@ impl Surroundings for Context {
             && self.jobs.iter().any(|(its, job)| *its == id && job.updates.has_count())
     }
 
+    fn bridge_due(&self) -> Time {
+        *self.model.bridge_due.lock()
+    }
+
     fn is_unlinked(&self, id: AttemptId) -> bool {
         self.jobs.iter().any(|(its, job)| *its == id && job.worker.link().is_none())
     }

@@ -4,7 +4,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use quillpath_core::Time;
 use quillpath_core::model::ModelSpec;
 use quillpath_routing::Pool;
 
@@ -17,6 +18,8 @@ pub struct Model {
     pub spec: Arc<ModelSpec>,
     pub pool: Pool,
     pub newcomers: Newcomers,
+    /// Until then, a bridge whose link a proxy has closed may be on its way back.
+    pub bridge_due: Mutex<Time>,
     requests: AtomicUsize,
 }
 
@@ -91,6 +94,7 @@ impl Models {
                         spec: spec.into(),
                         pool,
                         newcomers,
+                        bridge_due: Mutex::default(),
                         requests: 0.into(),
                     }))
                     .clone()

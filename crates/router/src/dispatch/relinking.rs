@@ -20,6 +20,12 @@ const GAP: Duration = Duration::from_millis(900);
 /// For so long after one, the bridge's dial may still be waiting for TCP to try again.
 const RECOVERY: Duration = Duration::from_secs(2);
 
+/// Until when new requests wait for a bridge, if they have no other. A proxy that closes a link may
+/// close the next few dials too, and the router sees nothing of those.
+pub fn due_back(now: Time, end: LinkEnd) -> Option<Time> {
+    (end.was_hung_up && end.is_proxied).then(|| now + 2 * REDIALLING + RECOVERY)
+}
+
 /// When a bridge's reports of progress have come.
 #[derive(Default)]
 pub struct Beat {

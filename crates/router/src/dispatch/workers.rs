@@ -20,7 +20,7 @@ use quillpath_routing::Errand;
 use super::inbox::{self, Inbox, News, Updates};
 use super::models::{Model, Models};
 use super::naming::Naming;
-use super::relinking::{Beat, Patience, Verdict};
+use super::relinking::{Beat, Patience, Verdict, due_back};
 use crate::metrics::Metrics;
 use quillpath_api::{Exchange, JobMeter, Request};
 use quillpath_directory::{LinkEnd, Watcher, WorkerLink};
@@ -296,6 +296,10 @@ impl Watcher for Workers {
         if let Some(worker) = self.get(slot) {
             let jobs = &mut *worker.jobs.lock();
             jobs.patience = jobs.beat.patience(clock::now(), end);
+            if let Some(due) = due_back(clock::now(), end).filter(|_| worker.model.spec.is_engine())
+            {
+                *worker.model.bridge_due.lock() = due;
+            }
         }
     }
 

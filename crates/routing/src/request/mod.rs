@@ -68,6 +68,11 @@ pub trait Surroundings {
         false
     }
 
+    /// Until when a bridge of the request's model, whose link has broken, may be on its way back.
+    fn bridge_due(&self) -> Time {
+        Time::ZERO
+    }
+
     /// Whether the attempt's worker has no link just now.
     fn is_unlinked(&self, _: AttemptId) -> bool {
         false

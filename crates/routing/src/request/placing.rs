@@ -191,7 +191,7 @@ impl Request {
         let pause_s = match obstacle {
             Obstacle::NoWorker if has_fallback => f32::MAX,
             // This router may be cut off, and the client is better off at another.
-            Obstacle::NoWorker if is_new && now >= grace_ends => {
+            Obstacle::NoWorker if is_new && now >= grace_ends.max(router.bridge_due()) => {
                 return Some(Output::Refuse(Refusal::Held(obstacle)));
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
