@@ -16,6 +16,7 @@ import next_release
 import pytest
 from cluster import binary, eventually, request
 from engines import Answer, ask, await_plugins, await_saves, holders, metric, running, token_ids
+from fleet import known_bug, promise
 from hazards import ENGINE_TOKENS, HAZARDS, Trial
 
 TOKENS, LOADED = 3000, 2944
@@ -57,7 +58,8 @@ def restart(fleet, program):
     program.kill()
     program.start()
     program.await_ready()
-    eventually(lambda: ask(fleet.url, "engine-0", [1]).ending == "whole", "the engine to serve")
+    [name] = (it for it in fleet.engines if program in (fleet.engines[it], fleet.bridges[it]))
+    eventually(lambda: ask(fleet.url, name, [1]).ending == "whole", "the engine to serve")
     await_plugins(fleet)
 
 
@@ -131,6 +133,15 @@ def test_blocks_move_between_bridges_and_stores_of_this_release_and_the_next(sta
             for prompt, engine in zip(prompts, itertools.cycle(fleet.engines)):
                 read = ask(fleet.url, engine, prompt)
                 assert (read.sources, read.text) == (sources(store=LOADED), right(fleet, prompt))
+
+
+@known_bug("cpu_flags_hide_stored_blocks")
+def test_blocks_serve_a_processor_whose_kernel_lists_another_mitigation(start):
+    with start(["--cpu-flags=avx2"], ["--cpu-flags=avx2 ibpb"]) as fleet:
+        prompt = stored(fleet)
+        answer = ask(fleet.url, "engine-1", prompt)
+        assert answer.text == right(fleet, prompt)
+        promise(answer.sources == sources(peer=LOADED), answer.sources)
 
 
 def test_notice_of_a_turn_brings_it_into_an_engine(start):
