@@ -72,6 +72,7 @@ def served_at_once(routers):
     return {sum(it.status == 200 for it in answers) for answers in zip(*rounds, strict=True)}
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("settling_s", [0, 2])
 def test_far_routers_hold_no_request_for_long_and_still_share_one_limit(nodes, settling_s):
     routers, proxies = proxied(nodes, 12, "requests_per_minute = 2")
