@@ -13,7 +13,7 @@ import pytest
 from clients import KEYS, complete, expected, prompt_of, quillpath, sources, text_of
 from cluster import binary, eventually, request, up
 from fleet import ask, credit, metric
-from releases.record import AFTER, BEFORE, FLAGS, REQUESTS, TRUNK, add_engine, ask_engine, purge
+from releases.record import AFTER, BEFORE, FLAGS, REQUESTS, TRUNK, add_engine, ask_engine
 from tenancy import cached, list_keys, send
 
 RELEASES = ["0.1.0", "674b11b", "4998ff3", "9bb35fe", "92908b1b"]
@@ -75,7 +75,9 @@ def blocks(stores):
 def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release, tmp_path):
     file = migrated(release, tmp_path)
     with up(*FLAGS, *SLOW, "--tenants", file, unpack=archive(release)) as cluster:
-        purge(cluster, "a-stranger")
+        purged = quillpath("purge", "a-stranger", "--dir", cluster.folder)
+        # The first two releases' blocks name no tenant, which only a finished purge reports.
+        assert purged.returncode == ("name no tenant" in purged.stderr) == (release in RELEASES[:2])
         for store in cluster.stores:
             assert "quillpath_store_disk_failures_total 0\n" in store.call("/metrics").text
         for prompt, fields in REQUESTS:
@@ -251,12 +253,31 @@ def test_a_hand_over_between_a_rotation_and_the_migration_gets_no_cache(is_signe
     assert not credit(start(nodes, "stores/store-0", "stores/store-1"), TRUNK, "acme")
 
 
+@pytest.mark.parametrize("folder", ["stores/store-0", "routers/router-0"])
+def test_a_migration_does_not_bring_back_a_tenant_that_was_removed_before_it(nodes, folder):
+    """The store has heard of the removal, and the old router's folder has not."""
+    file = unpack("92908b1b", nodes.folder)
+    last_used = Path(shutil.copy(file, nodes.folder / "last-used.toml"))
+    router = start(nodes, "stores/store-0", "stores/store-1")
+    tenant("remove", "globex", "--tenants", file, "--admin", router.admin)
+    report = tenant("migrate", "--tenants", last_used, "--from", nodes.folder / folder)
+    last_used.replace(file)
+    eventually(lambda: held(router, TRUNK) == len(TRUNK), "the migrated file")
+    assert send(router, KEYS["globex"], TRUNK).status == 401
+    assert ("removed since" in report) == folder.startswith("stores")
+
+
+def remove_beside_unowned(name, file, router):
+    removed = quillpath("tenant", "remove", name, "--tenants", file, "--admin", router.admin)
+    assert removed.returncode == 1 and "--purge-unowned" in removed.stderr
+
+
 def test_blocks_that_name_no_owner_outlast_purges_and_removals_of_other_tenants(nodes):
     file = migrated("674b11b", nodes.folder)
     tenant("add", "stranger", "--tenants", file)
     router = start(nodes, "stores/store-0", "stores/store-1")
-    assert quillpath("purge", "globex", "--admin", router.admin).returncode == 0
-    tenant("remove", "stranger", "--tenants", file, "--admin", router.admin)
+    assert quillpath("purge", "globex", "--admin", router.admin).returncode == 1
+    remove_beside_unowned("stranger", file, router)
     assert held(router, TRUNK) == len(TRUNK)
     assert not credit(router, TRUNK[:480], "globex", cache_salt="pepper")
 
@@ -276,10 +297,12 @@ def test_blocks_that_name_no_owner_outlast_every_removal_until_stores_are_told_t
     router = start(nodes, "stores/store-0")
     for name in KEYS:
         assert blocks(nodes.of("store")) > 0
-        tenant("remove", name, "--tenants", file, "--admin", router.admin)
+        remove_beside_unowned(name, file, router)
+        assert send(router, KEYS[name], TRUNK).status == 401
     assert not credit(router, TRUNK, "acme") and blocks(nodes.of("store")) > 0
     nodes["store-0"].restart("--purge-unowned")
     eventually(lambda: blocks(nodes.of("store")) == 0, "the earlier removals to erase them")
+    tenant("remove", "acme", "--tenants", file, "--admin", router.admin)
 
 
 def test_a_purge_puts_blocks_that_name_no_owner_out_of_reach_and_says_where_they_are(tmp_path):
@@ -287,7 +310,7 @@ def test_a_purge_puts_blocks_that_name_no_owner_out_of_reach_and_says_where_they
     with up(*FLAGS, "--tenants", file, unpack=archive("674b11b")) as cluster:
         before = blocks(cluster.stores)
         purged = quillpath("purge", "acme", "--dir", cluster.folder)
-        assert purged.returncode == 0 and "--purge-unowned" in purged.stdout + purged.stderr
+        assert purged.returncode == 1 and "--purge-unowned" in purged.stderr
         assert blocks(cluster.stores) == before and held(cluster.routers[0], TRUNK) == 0
 
 

@@ -1,7 +1,5 @@
 # Converted blocks stayed on disk when all their heirs had been removed
 
-**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
-
 **Found by** an independent test of the operator's tools (by a model).
 
 **How it showed.** After an upgrade from 674b11b, both tenants were taken out of the tenants file. Their blocks stayed.
@@ -17,3 +15,17 @@
 **Cost.** None, since nothing has changed.
 
 **Test.** `test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_removed`, which is expected to fail.
+
+## The command no longer reports success
+
+**Found by** review.
+
+**How it showed.** `tenant remove` exited with 0 for the last heir.
+
+**Cause.** [The same](purge_leaves_copies.md) as for a purge.
+
+**Fix.** The key stops working at once, but the command exits with 1 and leaves the entry until no such block is left.
+
+**Test.** `test_blocks_that_name_no_owner_outlast_every_removal_until_stores_are_told_to_erase_them` in `tests/test_upgrade.py`.
+
+**Cost.** None beyond the purge's.

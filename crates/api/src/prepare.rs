@@ -104,6 +104,7 @@ impl<B: Backend> Service<B> {
         {
             limits::standing(limits, verdict, head.dialect)?;
         }
+        self.api.metering.ensure_room()?;
         room.account.turns.enter(patience).await
     }
 

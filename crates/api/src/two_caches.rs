@@ -1,5 +1,5 @@
-//! Choosing between the two caches of a key, in a cluster that has no tenants file and served
-//! requests before its first folder of release 92908b1b joined.
+//! Choosing between the caches of a key. It has several only if a cluster served it before one of
+//! its folders of release 92908b1b joined.
 
 use std::sync::Arc;
 
@@ -24,9 +24,11 @@ impl<B: Backend> Service<B> {
         received: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
-        if let Some(tenant) = self.api.tenants.other_cache(&grant.tenant) {
-            let mut least = u32::MAX;
-            for candidate in [grant.clone(), Grant { tenant, ..(*grant).clone() }.into()] {
+        let others = self.api.tenants.other_caches(&grant.tenant);
+        if !others.is_empty() {
+            let (own, mut least) = (grant.clone(), u32::MAX);
+            let others = others.into_iter().map(|tenant| Grant { tenant, ..(*own).clone() }.into());
+            for candidate in Vec::from_iter([own.clone()].into_iter().chain(others)) {
                 let copy = Received { bytes: received.bytes.clone(), ..received };
                 let (arrived, tried) = (received.arrived, candidate.clone());
                 let count = async {

@@ -90,15 +90,15 @@ fn conclude(receipt: PurgeReceipt, done: &str) -> anyhow::Result<()> {
         cannot_forget.join(", ")
     );
     check(&receipt)?;
+    ensure!(
+        unowned.is_empty(),
+        "the cache is out of reach, but blocks that name no tenant stay on the disks of {}, and may \
+         be part of it. Run this again once they have been evicted, or once those stores have \
+         --purge-unowned, which erases them whoever's they are",
+        unowned.join(", ")
+    );
     println!("{done}");
     print_count(&receipt);
-    if !unowned.is_empty() {
-        println!(
-            "Blocks that name no tenant are out of its reach, and stay on the disks of {}. \
-             A store erases them all with --purge-unowned.",
-            unowned.join(", ")
-        );
-    }
     Ok(())
 }
 

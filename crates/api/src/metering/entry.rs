@@ -72,7 +72,9 @@ impl Metering {
             });
         }
         if let Some(log) = &self.log {
-            log.add(&Entry { prompt_tokens, ..entry });
+            let tokens = [prompt_tokens.cached(), prompt_tokens.computed, entry.output_tokens];
+            let has_work = entry.outcome == Outcome::Answered || tokens != [0; 3];
+            log.add(&Entry { prompt_tokens, ..entry }, has_work);
         }
     }
 }

@@ -25,7 +25,7 @@ const WRITE_TIME: Duration = Duration::from_secs(1);
 const REMINDER: Duration = Duration::from_secs(5);
 /// How long a router that stops waits for its last lines to be written.
 const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
-/// Five seconds of a busy router's lines.
+/// Five seconds of a busy router's lines. Past this, the router takes no new request.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const LONGEST_LINE: u64 = 1 << 20;
 
@@ -53,6 +53,10 @@ struct Unwritten {
 }
 
 impl Unwritten {
+    fn is_full(&self) -> bool {
+        self.taken + self.lines.len() >= MAX_UNWRITTEN_BYTES
+    }
+
     fn trouble(&self) -> Option<String> {
         let hangs = self.writing_since.is_some_and(|since| since.elapsed() >= WRITE_TIME);
         if hangs { Some("a write hangs".into()) } else { self.failure.clone() }
@@ -73,12 +77,18 @@ impl RequestLog {
         Ok(log)
     }
 
-    pub fn add(&self, entry: &impl Serialize) {
+    pub fn is_full(&self) -> bool {
+        self.unwritten.lock().is_full()
+    }
+
+    /// A full log drops a line unless it `has_work` to bill. Those are of requests that
+    /// it had let in, which bounds them.
+    pub fn add(&self, entry: &impl Serialize, has_work: bool) {
         let mut line = Vec::with_capacity(512);
         serde_json::to_writer(&mut line, entry).expect("plain data can be written to memory");
         line.push(b'\n');
         let mut unwritten = self.unwritten.lock();
-        if unwritten.taken + unwritten.lines.len() < MAX_UNWRITTEN_BYTES {
+        if has_work || !unwritten.is_full() {
             unwritten.lines.extend_from_slice(&line);
             unwritten.added += 1;
             self.has_lines.notify_one();
@@ -87,7 +97,7 @@ impl RequestLog {
         unwritten.dropped += 1;
         if unwritten.dropped == 1 {
             drop(unwritten);
-            self.report("too many lines wait, so new ones are dropped");
+            self.report("too many lines wait, so new requests are refused, and get no line");
         }
     }
 
@@ -148,7 +158,10 @@ impl RequestLog {
             drop(unwritten);
             self.written.send_replace(added);
             if dropped_lines > 0 {
-                error!(dropped_lines, "the request log is written again, but has lost lines");
+                error!(
+                    dropped_lines,
+                    "the request log is written again, but lacks the lines of refused requests"
+                );
             }
         }
     }
@@ -229,9 +242,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let log = RequestLog::open(&folder.path().join("log")).unwrap();
         std::fs::remove_dir_all(&folder).unwrap();
-        log.add(&1);
+        log.add(&1, true);
         assert!(!log.is_written_within(INTERVAL).await);
-        log.add(&2);
+        log.add(&2, true);
         std::fs::create_dir(&folder).unwrap();
         assert!(log.is_written_within(Duration::from_secs(60)).await);
         assert_eq!(std::fs::read_to_string(&log.path).unwrap(), "1\n2\n");

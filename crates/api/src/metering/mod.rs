@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::log::RequestLog;
+use crate::error::ApiError;
 
 /// How long a router that stops waits to hear what was computed for the requests that it cut off.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -42,6 +43,16 @@ impl Metering {
         let version = quillpath_node::release::current().to_string();
         let exporter = Exporter::from_environment(version)?.map(Arc::new);
         Ok(Arc::new(Self { log, exporter, unsettled, closing, closed }))
+    }
+
+    /// Refuses a new request that the log could not account for.
+    pub fn ensure_room(&self) -> Result<(), ApiError> {
+        match &self.log {
+            Some(log) if log.is_full() => {
+                Err(ApiError::unavailable("this router cannot write its request log"))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub async fn watch_log(&self) -> ! {

@@ -212,11 +212,9 @@ impl Tenants {
         let ledger = self.ledger.get();
         let has_id_from_keys = || {
             self.file.as_ref().is_some_and(|(_, listing)| {
-                listing
-                    .read()
-                    .tenants
-                    .get(tenant.as_str())
-                    .is_some_and(|it| it.basis.is_from_keys())
+                let (listing, name) = (listing.read(), tenant.as_str());
+                listing.tenants.get(name).is_some_and(|it| it.basis.is_from_keys())
+                    || listing.migrated(name).is_some()
             })
         };
         if ledger.is_removed(tenant) || ledger.has_removed_key(tenant, &key) && has_id_from_keys() {
@@ -232,9 +230,17 @@ impl Tenants {
         self.ledger.get().is_retired(tenant)
     }
 
-    /// A second cache of the same key.
-    pub fn other_cache(&self, tenant: &Tenant) -> Option<Tenant> {
-        self.file.is_none().then(|| self.ledger.get().interim_keyless(tenant.as_str()))?
+    /// The further caches that an earlier release has left to the same keys.
+    pub fn other_caches(&self, tenant: &Tenant) -> Vec<Tenant> {
+        let name = tenant.as_str();
+        let Some((_, listing)) = &self.file else {
+            return Vec::from_iter(self.ledger.get().interim_keyless(name));
+        };
+        let (listing, with_id) = (listing.read(), |id| self.ledger.get().tenant(name.into(), id));
+        // The name may have changed hands since the request came.
+        let is_same = || with_id(listing.tenants[name].id).has_id_of(tenant);
+        let others = listing.migrated(name).into_iter().flatten().map(with_id);
+        others.filter(|other| is_same() && !self.has_lost(other)).collect()
     }
 
     /// The tenant that has `name` now.

@@ -14,6 +14,8 @@ use crate::state::StateFile;
 pub(super) const FILE: &str = "ledger.json";
 /// An earlier release's ledger, which `quillpath tenant migrate` reads. It is never written over.
 const OLD_FILE: &str = "ledger.old.json";
+/// The last that an earlier release wrote, if it was run again after this one.
+const LATER_FILE: &str = "ledger.later.json";
 const OWNERS_FILE: &str = "owners.json";
 
 /// What `folder` says to a node of `cluster`, and whether its file is of this release.
@@ -22,9 +24,12 @@ pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, bool)> 
         (StateFile::new(folder, FILE).load::<Saved>()?, StateFile::new(folder, OLD_FILE));
     let (is_current, is_earlier) = (found.is_of_this_release(), found.is_of_earlier_release());
     let mut ledger = found.in_cluster(cluster);
-    if is_earlier && old.stamp().is_none() {
+    if is_earlier && !folder.join(OLD_FILE).try_exists()? {
         old.copy_from(&folder.join(FILE))?;
     } else if !is_current {
+        if is_earlier {
+            StateFile::new(folder, LATER_FILE).copy_from(&folder.join(FILE))?;
+        }
         ledger.merge(&old.load::<Saved>()?.in_cluster(cluster).without_models());
     }
     Ok((ledger, is_current))
@@ -69,7 +74,7 @@ pub fn owners_file(folder: &Path) -> StateFile {
 
 /// Until a store has such a list, an earlier release's ledger stands in for it.
 pub fn read_owners(folder: &Path) -> Result<Vec<(Owner, u64)>> {
-    if owners_file(folder).stamp().is_some() {
+    if folder.join(OWNERS_FILE).try_exists()? {
         return owners_file(folder).load();
     }
     let old =
@@ -79,13 +84,21 @@ pub fn read_owners(folder: &Path) -> Result<Vec<(Owner, u64)>> {
 
 /// Adds what a backup of a store knows to a stopped store's `folder`, which keeps its own purges.
 pub fn merge_folders(backup: &Path, folder: &Path) -> Result<()> {
-    let peek = |folder, name| StateFile::new(folder, name).peek::<Saved>();
+    let load = |folder, name| StateFile::new(folder, name).load::<Saved>();
     let owners = BTreeMap::from_iter(read_owners(backup)?.into_iter().chain(read_owners(folder)?));
     let places = [(folder, OLD_FILE), (folder, FILE), (backup, OLD_FILE), (backup, FILE)];
-    let found = Vec::from_iter(places.into_iter().filter_map(|it| Some((it, peek(it.0, it.1)?))));
+    let found: Vec<_> =
+        places.into_iter().map(|it| Ok((it, load(it.0, it.1)?))).collect::<Result<_>>()?;
     let old = found.iter().find(|it| it.1.is_of_earlier_release()).map(|it| it.0);
     if let Some((from, name)) = old.filter(|&it| it != (folder, OLD_FILE)) {
         StateFile::new(folder, OLD_FILE).copy_from(&from.join(name))?;
+    }
+    if let Some((from, OLD_FILE)) = old {
+        for name in [LATER_FILE, FILE] {
+            if load(from, name)?.is_of_earlier_release() {
+                StateFile::new(folder, LATER_FILE).copy_from(&from.join(name))?;
+            }
+        }
     }
     // The oldest formats name no cluster. If none does, the store imports its old file as it starts.
     if let Some(cluster) = found.iter().find_map(|it| it.1.cluster()) {
@@ -122,13 +135,23 @@ mod tests {
         StateFile::new(folder, FILE).save(&opened(folder)).unwrap();
         assert!(is_current(folder));
         // The earlier release is started again, and writes over it.
-        counted(folder, 0);
+        let later = counted(folder, 0);
         assert!(opened(folder).is_retired(&ended));
+        assert_eq!(fs::read(folder.join(LATER_FILE)).unwrap(), later);
         fs::write(folder.join(FILE), "damage").unwrap();
         assert!(read(folder, ClusterId::default()).is_err());
         fs::remove_file(folder.join(FILE)).unwrap();
         assert!(opened(folder).is_retired(&ended));
         assert_eq!(fs::read(folder.join(OLD_FILE)).unwrap(), first);
+    }
+
+    #[test]
+    fn a_restore_does_not_take_a_ledger_that_it_cannot_read_for_none() {
+        for (unreadable, name) in [(0, FILE), (1, FILE), (0, OLD_FILE), (1, OLD_FILE)] {
+            let folders = [(); 2].map(|()| tempdir().unwrap());
+            std::os::unix::fs::symlink(name, folders[unreadable].path().join(name)).unwrap();
+            assert!(merge_folders(folders[0].path(), folders[1].path()).is_err());
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use quillpath_api::tenants::file::{self, Listing, some_of};
-use quillpath_api::tenants::migration::{OldCaches, Plan, id_source};
+use quillpath_api::tenants::migration::{OldCaches, Plan, id_source, migrated_source};
 use quillpath_api::tenants::{KEY_BYTES, KEY_PREFIX};
 use quillpath_core::{IdBasis, KeyHash, TenantId, TenantTag};
 
@@ -310,7 +310,7 @@ fn check(path: &Path) -> Result<()> {
 fn migrate(path: &Path, from: &[PathBuf]) -> Result<()> {
     let old = OldCaches::read(from)?;
     let file = LockedFile::open(path)?;
-    let Plan { ids, cold, is_done } = old.plan(&file.listing);
+    let Plan { ids, others, cold, removed, is_done } = old.plan(&file.listing);
     ensure!(
         !is_done,
         "{} already has the ids of earlier caches. It is migrated only once, since a name may have \
@@ -319,14 +319,20 @@ fn migrate(path: &Path, from: &[PathBuf]) -> Result<()> {
     );
     if !ids.is_empty() {
         let text = text::edit_all(&file.text, |entry| {
-            ids.get(entry.name).into_iter().for_each(|&id| entry.sign(id));
+            if let Some(&id) = ids.get(entry.name) {
+                entry.sign(id);
+                entry.set("id_from", &migrated_source(id, &others[entry.name]));
+            }
         })?;
         file.draft(text)?.commit()?;
     }
     let done = format!("Tenants that keep their caches: {}.", ids.len());
-    let rest = format!(
-        "These have no earlier cache under their keys, or have an `id` of their own: {}.",
-        some_of(&cold)
-    );
-    print([done].into_iter().chain((!cold.is_empty()).then_some(rest)))
+    let rest = [
+        ("These have no earlier cache under their keys, or have an `id` of their own", cold),
+        ("These have been removed since, so delete their entries", removed),
+    ];
+    let rest = rest.iter().filter(|(_, names)| !names.is_empty());
+    print(
+        [done].into_iter().chain(rest.map(|(what, names)| format!("{what}: {}.", some_of(names)))),
+    )
 }

@@ -27,7 +27,7 @@ use super::heads::Heads;
 
 const CONTENTS: &str = "contents";
 /// What a store knows of tenants and purges.
-const LEDGERS: [&str; 3] = ["ledger.json", "ledger.old.json", "owners.json"];
+const LEDGERS: [&str; 4] = ["ledger.json", "ledger.old.json", "ledger.later.json", "owners.json"];
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Command {

@@ -1,6 +1,6 @@
 //! Release 92908b1b filed a cache by its holder, whose keys it followed from edit to edit.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use quillpath_core::{Generation, KeyHash, TenantId, TenantTag};
 use serde::Deserialize;
@@ -142,14 +142,17 @@ impl Book {
     }
 }
 
-/// The id of the living holder of `name` whom `keys` reached.
-pub fn find(books: &[Book], name: &str, keys: &[KeyHash]) -> Option<TenantId> {
+/// The ids of the living caches of `name` that `keys` reached, with the one in use first.
+pub fn find(books: &[Book], name: &str, keys: &[KeyHash]) -> Vec<TenantId> {
     let all = books.iter().flat_map(|book| book.holders(name).iter().map(move |it| (book, it)));
-    let (_, holder) = all
+    let mut living: Vec<_> = all
         .filter(|(_, it)| it.trail.ends_at(keys))
         .filter(|(_, it)| !books.iter().any(|book| book.has_ended(name, it)))
-        .min_by_key(|(book, it)| book.precedence(it))?;
-    Some(holder.inherited.map_or(TenantId::new(holder.id), heir))
+        .collect();
+    living.sort_by_key(|(book, it)| book.precedence(it));
+    let mut caches = HashSet::new();
+    living.retain(|(_, it)| caches.insert(it.inherited.ok_or(it.id)));
+    living.iter().map(|(_, it)| it.inherited.map_or(TenantId::new(it.id), heir)).collect()
 }
 
 /// Whether `id` is that of a holder of `name`.

@@ -1,5 +1,6 @@
 //! Finds the ids under which the entries of a tenants file reach an earlier release's caches.
 
+mod folders;
 mod generations;
 mod holders;
 #[cfg(test)]
@@ -9,36 +10,18 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
+use quillpath_core::ledger::Ledger;
 use quillpath_core::{Generation, IdBasis, KeyHash, TenantId};
 use quillpath_node::ledger::is_current;
-use quillpath_node::state::StateFile;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 
-use self::generations::{Former, Roster, Tenure};
+use self::folders::Node;
+use self::generations::{Former, Roster};
 use self::holders::Book;
 use super::file::{self, Listing};
 
-const LEDGER: &str = "ledger.json";
-/// What a node of this release has renamed it to.
-const KEPT_LEDGER: &str = "ledger.old.json";
-const ROSTERS: [&str; 2] = ["tenants.json", "tenants.old.json"];
-/// A store of release 674b11b had this, and no ledger.
-const FIRST_STORE: &str = "blocks-v1.sqlite";
+const MIGRATED: &str = "migrated";
 const KNOWN_BYTES: usize = 8;
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Saved {
-    /// Only releases 4998ff3 and 9bb35fe wrote this.
-    tenants: HashMap<String, Tenure>,
-    /// Only 92908b1b wrote this, with a book for each cluster that it had heard of.
-    books: HashMap<u64, Book>,
-    cluster: u64,
-    /// Only later releases write this.
-    facts: Option<IgnoredAny>,
-}
 
 /// What the folders of earlier releases say about whose each cache is.
 #[derive(Default)]
@@ -48,14 +31,21 @@ pub struct OldCaches {
     formers: HashMap<String, Former>,
     rosters: Vec<Roster>,
     books: Vec<Book>,
+    /// What this release has saved in those folders since.
+    ledgers: Vec<Ledger>,
 }
 
 /// What a migration would do to a file.
+#[derive(Default)]
 pub struct Plan {
     /// The entries without an id of their own that have a cache.
     pub ids: BTreeMap<Arc<str>, TenantId>,
     /// The entries that will reach no earlier cache, in order.
     pub cold: Vec<Arc<str>>,
+    /// The further caches of each of those. Most have none.
+    pub others: HashMap<Arc<str>, Vec<TenantId>>,
+    /// The entries that have been removed since. A new id would make their keys work again.
+    pub removed: Vec<Arc<str>>,
     /// Some entry already has the id of such a cache.
     pub is_done: bool,
 }
@@ -64,67 +54,62 @@ impl OldCaches {
     /// Each folder is a router's, a store's or an `up`'s. This release may have opened it since.
     pub fn read(folders: &[PathBuf]) -> Result<Self> {
         let mut old = Self::default();
+        folders::earlier_nodes(folders)?.into_iter().for_each(|node| old.add(node));
         for folder in folders {
-            let shown = folder.display();
-            std::fs::read_dir(folder).with_context(|| format!("cannot read {shown}"))?;
-            let mut is_old = false;
-            for node in nodes_in(folder) {
-                is_old |= old.add(&node, KEPT_LEDGER)? || old.add(&node, LEDGER)?;
+            for node in folders::within(folder)? {
+                old.ledgers.extend(folders::current_ledger(&node)?);
             }
-            ensure!(
-                is_old,
-                "{shown} holds nothing of an earlier release; give the --dir of `up`, or the \
-                 --data of a router or a store"
-            );
         }
         Ok(old)
     }
 
-    /// False if the node's `folder` has no such ledger of an earlier release.
-    fn add(&mut self, folder: &Path, ledger: &str) -> Result<bool> {
-        let path = folder.join(ledger);
-        let mut saved: Saved = match path.try_exists() {
-            Ok(false) if ledger == LEDGER && folder.join(FIRST_STORE).exists() => Saved::default(),
-            Ok(false) => return Ok(false),
-            _ => StateFile::new(folder, ledger).peek().with_context(|| {
-                let shown = path.display();
-                format!("{shown} is damaged or cannot be read; give other nodes' folders as --from")
-            })?,
-        };
-        if saved.facts.is_some() {
-            return Ok(false);
-        }
+    fn add(&mut self, Node { ledger: mut saved, rosters, .. }: Node) {
         // A node that never heard from a router has an empty book, or none.
-        self.has_generations |= saved.books.is_empty() && saved.cluster == 0;
-        self.books.extend(saved.books.remove(&saved.cluster));
+        self.has_generations |= saved.books.is_empty() && saved.cluster.is_none();
+        self.books.extend(saved.cluster.and_then(|it| saved.books.remove(&it)));
         for (name, tenure) in saved.tenants {
             let latest = self.formers.entry(name).or_default();
             *latest = tenure.former().max(std::mem::take(latest));
         }
-        self.rosters.extend(ROSTERS.iter().filter_map(|it| StateFile::new(folder, it).peek()));
-        Ok(true)
+        self.rosters.extend(rosters);
+    }
+
+    fn is_removed(&self, name: &Arc<str>, id: TenantId, keys: &[KeyHash]) -> bool {
+        self.ledgers.iter().any(|ledger| {
+            let tenant = ledger.tenant(name.clone(), id);
+            let is_barred = |&key: &KeyHash| {
+                ledger.has_removed_key(&tenant, || Some(key))
+                    || ledger.was_removed_elsewhere(&tenant, || Some(key), || true)
+            };
+            ledger.is_removed(&tenant) || keys.iter().any(is_barred)
+        })
     }
 
     pub fn plan(&self, listing: &Listing) -> Plan {
         let mut keys = HashMap::<&str, Vec<KeyHash>>::new();
         listing.keys.iter().for_each(|(key, name)| keys.entry(name).or_default().push(*key));
         let mut taken = HashSet::<_>::from_iter(listing.tenants.values().map(|it| it.id));
-        let mut plan = Plan { ids: BTreeMap::new(), cold: Vec::new(), is_done: false };
+        let mut plan = Plan::default();
         for (name, settings) in BTreeMap::from_iter(&listing.tenants) {
             if settings.id.inherited.is_some() || holders::has(&self.books, name, settings.id) {
                 plan.is_done = true;
                 continue;
             }
             let keys = keys.get(&**name).map_or(&[][..], Vec::as_slice);
-            let id = match listing.id_sources.get(name) {
-                Some(source) => {
-                    keys_behind(source, settings.id).and_then(|keys| self.id_of(name, &keys))
-                }
-                None if settings.basis == IdBasis::Default => self.id_of(name, keys),
-                None => None,
+            if self.is_removed(name, settings.id, keys) {
+                plan.removed.push(name.clone());
+                continue;
+            }
+            let keys = match listing.id_sources.get(name) {
+                Some(source) => keys_behind(source, settings.id),
+                None => (settings.basis == IdBasis::Default).then(|| keys.to_vec()),
             };
-            match id.filter(|&id| taken.insert(id)) {
-                Some(id) => _ = plan.ids.insert(name.clone(), id),
+            let ids = keys.map_or_else(Vec::new, |keys| self.ids_of(name, &keys));
+            match ids.first().filter(|&&id| taken.insert(id)) {
+                Some(&id) => {
+                    plan.ids.insert(name.clone(), id);
+                    plan.others.insert(name.clone(), ids[1..].to_vec());
+                }
                 None => plan.cold.push(name.clone()),
             }
         }
@@ -132,17 +117,14 @@ impl OldCaches {
     }
 
     /// Where 92908b1b has given out the caches, an older folder beside it has no say.
-    fn id_of(&self, name: &str, keys: &[KeyHash]) -> Option<TenantId> {
-        if let Some(id) = holders::find(&self.books, name, keys) {
-            return Some(id);
-        }
+    fn ids_of(&self, name: &str, keys: &[KeyHash]) -> Vec<TenantId> {
         let is_unclaimed = self.has_generations || self.books.iter().any(Book::has_heritage);
         if !is_unclaimed || self.books.iter().any(|book| book.has_given_out(name)) {
-            return None;
+            return holders::find(&self.books, name, keys);
         }
         let formers = self.books.iter().filter_map(|book| book.former(name));
         let former = formers.chain(self.formers.get(name)).max();
-        generations::find(former, &self.rosters, name, keys).map(heir)
+        Vec::from_iter(generations::find(former, &self.rosters, name, keys).map(heir))
     }
 }
 
@@ -151,6 +133,21 @@ impl OldCaches {
 pub fn id_source(id: TenantId, keys: &[KeyHash]) -> String {
     let starts = keys.iter().map(|key| format!(" {}", hex::encode(&key[..KNOWN_BYTES])));
     format!("{id}{}", String::from_iter(starts))
+}
+
+/// The `id_from` of an entry whose id a migration wrote, which also names its `others`.
+pub fn migrated_source(id: TenantId, others: &[TenantId]) -> String {
+    format!("{id} {MIGRATED}{}", String::from_iter(others.iter().map(|it| format!(" {it}"))))
+}
+
+impl Listing {
+    /// The ids of an entry's further caches, if a migration has found its id from its keys.
+    pub(super) fn migrated(&self, name: &str) -> Option<impl Iterator<Item = TenantId>> {
+        let mut words = self.id_sources.get(name)?.split(' ');
+        let (id, kind) = (words.next()?, words.next()?);
+        let is_migrated = kind == MIGRATED && TenantId::parse(id) == self.tenants.get(name)?.id;
+        is_migrated.then(|| words.map(TenantId::parse))
+    }
 }
 
 /// `None` if the entry has had another id since.
@@ -169,23 +166,17 @@ fn heir(generation: Generation) -> TenantId {
     TenantId { number: fastrand::u64(..), inherited: Some(generation) }
 }
 
-/// The folder itself, and those that `up` gives its nodes.
-fn nodes_in(folder: &Path) -> impl Iterator<Item = PathBuf> {
-    let lists = ["routers", "stores"].map(|role| std::fs::read_dir(folder.join(role)));
-    let nodes = lists.into_iter().flatten().flatten().flatten().map(|entry| entry.path());
-    nodes.filter(|path| path.is_dir()).chain([folder.to_owned()])
-}
-
 /// Fails if `folder` was last used by an earlier release, and has caches that the entries of the
 /// file at `path` would lose. Call before any node opens it.
 pub fn ensure_migrated(path: &Path, folder: &Path) -> Result<()> {
     let mut old = OldCaches::default();
-    // A node reports a damaged ledger itself.
-    let nodes = nodes_in(folder).filter(|node| !is_current(node));
-    let nodes = nodes.filter(|node| old.add(node, LEDGER).unwrap_or(false));
-    if nodes.count() == 0 {
+    // A node reports a folder that it cannot read by itself, and a cold start erases nothing.
+    let nodes = folders::within(folder).into_iter().flatten().filter(|node| !is_current(node));
+    let nodes = Vec::from_iter(nodes.filter_map(|node| Node::read(&node).ok()?));
+    if nodes.is_empty() {
         return Ok(());
     }
+    nodes.into_iter().for_each(|node| old.add(node));
     let contents = file::read(path);
     let plan = old.plan(&file::parse(path, contents)?);
     if !plan.is_done && !plan.ids.is_empty() {

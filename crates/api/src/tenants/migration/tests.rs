@@ -1,6 +1,9 @@
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use quillpath_node::state::StateFile;
+
+use super::folders::{KEPT_LEDGER, LATER_LEDGER, LEDGER, ROSTERS};
 use super::*;
 use crate::tenants::file::hash;
 
@@ -11,10 +14,12 @@ fn folder(files: &[(&str, Value)]) -> TempDir {
     folder
 }
 
+fn read(folders: &[&TempDir]) -> Result<OldCaches> {
+    OldCaches::read(&Vec::from_iter(folders.iter().map(|it| it.path().to_owned())))
+}
+
 fn plan(folders: &[&TempDir], text: &str) -> Plan {
-    let folders = Vec::from_iter(folders.iter().map(|it| it.path().to_owned()));
-    let listing = file::parse(Path::new(""), Ok(text.into())).unwrap();
-    OldCaches::read(&folders).unwrap().plan(&listing)
+    read(folders).unwrap().plan(&file::parse(Path::new(""), Ok(text.into())).unwrap())
 }
 
 fn id(folders: &[&TempDir], keys: &[&str]) -> Option<TenantId> {
@@ -36,6 +41,10 @@ fn holder(id: u64, lists: &[&[&str]], changes: Value) -> Value {
 }
 
 fn with_holders(holders: &[Value]) -> TempDir {
+    folder(&[(LEDGER, ledger_of(7, holders))])
+}
+
+fn ledger_of(cluster: u64, holders: &[Value]) -> Value {
     let tag = quillpath_core::TenantTag::of("acme").0;
     let book = json!({
         "origins": {"ranking": {"order": [{"Drawn": 2}]}, "used": [[5, {"Drawn": 1}]]},
@@ -43,7 +52,7 @@ fn with_holders(holders: &[Value]) -> TempDir {
         "newcomers": {},
         "tenures": {(tag as u8).to_string(): {tag.to_string(): {"holders": holders}}},
     });
-    folder(&[(LEDGER, json!({"cluster": 7, "books": {"7": book}}))])
+    json!({"cluster": cluster, "books": {cluster.to_string(): book}})
 }
 
 #[test]
@@ -99,4 +108,53 @@ fn only_the_id_of_an_old_cache_shows_that_a_file_has_been_migrated() {
     let added = with("0000000000000001");
     assert!(!added.is_done && added.ids.contains_key("a") && added.cold == ["b".into()]);
     assert!(with("old-0-0000000000000001").is_done);
+}
+
+#[test]
+fn a_tenant_keeps_each_of_its_caches_until_its_keys_are_edited_by_hand() {
+    let nodes = [9, 8, 9].map(|id| with_holders(&[holder(id, &[&["a"]], json!({}))]));
+    let Plan { ids, others, .. } = plan(&nodes.each_ref(), "tenants.acme.keys = ['a']");
+    let (id, source) = (ids["acme"], migrated_source(ids["acme"], &others["acme"]));
+    let check = quillpath_core::Fingerprint::of("acme", &mut [hash(b"a")]).check(id);
+    let further = |key: &str| {
+        let file = nodes[0].path().join("tenants.toml");
+        let ids = format!("id = '{id}', id_check = '{check}', id_from = '{source}'");
+        std::fs::write(&file, format!("tenants.acme = {{keys = ['{key}'], {ids}}}")).unwrap();
+        let tenants = crate::tenants::Tenants::open(Some(&file)).unwrap();
+        tenants.other_caches(&tenants.named("acme").unwrap())
+    };
+    assert_eq!(id, TenantId::new(8));
+    assert_eq!(further("a"), [Ledger::default().tenant("acme".into(), TenantId::new(9))]);
+    assert_eq!(further("stranger"), []);
+}
+
+#[test]
+fn the_last_ledger_that_an_earlier_release_wrote_counts() {
+    let [first, last] = [8, 9].map(|id| ledger_of(7, &[holder(id, &[&["a"]], json!({}))]));
+    for name in [LEDGER, LATER_LEDGER] {
+        let current = (LEDGER, json!(Ledger::default()));
+        let node = folder(&[current, (KEPT_LEDGER, first.clone()), (name, last.clone())]);
+        assert_eq!(id(&[&node], &["a"]), Some(TenantId::new(9)));
+    }
+}
+
+#[test]
+fn folders_of_an_earlier_secret_are_passed_over_under_up_and_otherwise_refused() {
+    let [old, new] = [8, 9].map(|id| ledger_of(id, &[holder(id, &[&["a"]], json!({}))]));
+    let up = folder(&[]);
+    for (node, ledger) in [("routers/router-0", &new), ("routers/router-1", &old)] {
+        StateFile::new(&up.path().join(node), LEDGER).save(ledger).unwrap();
+    }
+    assert_eq!(id(&[&up], &["a"]), Some(TenantId::new(9)));
+    let nodes = [old, new].map(|it| folder(&[(LEDGER, it)]));
+    assert!(read(&nodes.each_ref()).is_err_and(|it| it.to_string().contains("cluster secrets")));
+}
+
+#[test]
+fn a_roster_or_a_list_of_nodes_that_cannot_be_read_is_not_absent() {
+    for name in [ROSTERS[0], ROSTERS[1], "routers"] {
+        let node = folder(&[(LEDGER, json!({"tenants": {}}))]);
+        std::os::unix::fs::symlink(name, node.path().join(name)).unwrap();
+        assert!(read(&[&node]).is_err_and(|it| it.to_string().contains(name)));
+    }
 }
