@@ -10,6 +10,6 @@
 
 **Test.** `without_its_disk_a_store_saves_nothing_there_drops_nothing_and_confirms_no_purge` and the two after it, in `crates/store/src/tests/absent.rs`.
 
-**Cost.** Three or four more system calls for each engine's block. Deleting `blocks-v3` now takes one more step. Routers go on crediting the blocks that are away, though bridges are told that the store lacks them.
+**Cost.** Three or four more system calls for each engine's block. Deleting `blocks-v3` now takes one more step. Routers go on crediting the blocks that are away, though bridges are turned away and read any copy.
 
 **Other ways.** A mark with a fixed name would let another store's disk pass. Marking at the first start would bind a store that has saved nothing to a bare mount point.

@@ -27,6 +27,12 @@ pub(super) const PARENT_WAIT: Duration = Duration::from_secs(2);
 
 impl Shard {
     pub(super) fn serve_bulk(&self, link: &mut Bulk, request: ToBulk) -> io::Result<()> {
+        if matches!(request, ToBulk::Offer(_) | ToBulk::Look(_))
+            && self.folder.files.mark.is_expected()
+        {
+            // While its disk is away the store closes the link, and the bridge asks the others.
+            self.folder.files.mark.open()?;
+        }
         match request {
             ToBulk::Offer(chunks) => link.send(&self.offer_in_use(&chunks)),
             ToBulk::Look(chunks) => link.send(&self.look(&chunks)),
@@ -57,9 +63,6 @@ impl Shard {
     }
 
     fn look(&self, chunks: &[ChunkRead]) -> Vec<u8> {
-        if self.folder.files.mark.open().is_err() {
-            return chunks.iter().map(|read| read.skip).collect();
-        }
         let held = |read: &ChunkRead| read.skip.saturating_add(self.find(read).blocks() as u8);
         let mut counts: Vec<u8> = chunks.iter().rev().map(held).collect();
         counts.reverse();

@@ -42,6 +42,18 @@ fn a_lookup_that_a_frozen_store_holds_up_finds_the_copies() {
 }
 
 #[test]
+fn the_copy_is_read_while_either_stores_disk_is_away() {
+    for away in ["a/blocks-v3", "b/blocks-v3"] {
+        let (rig, context) = (with_two_copies(), chain("t", 1, 1, 8));
+        let stores = ["a", "b"].map(|name| rig.store(name, 100));
+        write(&rig.client(), &context);
+        wait_until(|| stores.iter().all(|it| blocks(it, 1) == 8));
+        std::fs::rename(rig.data(away), rig.data("aside")).unwrap();
+        assert_eq!(read(&rig.client(), &context), 8);
+    }
+}
+
+#[test]
 fn a_store_that_has_missed_a_purge_cannot_copy_the_tenant_back() {
     let rig = with_two_copies();
     let (_late, client) = (rig.store("late", 100), rig.client());
