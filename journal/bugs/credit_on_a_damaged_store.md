@@ -1,6 +1,6 @@
 # A store kept its credit for records that had been overwritten
 
-**Now a limit**, in [docs/store.md](../../docs/store.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+**Open**, and we know of no fix. Its test in `tests/test_open_stores.py` is expected to fail.
 
 **Found by** reading the source (by a model), and then reproduced.
 

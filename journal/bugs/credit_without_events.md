@@ -1,6 +1,6 @@
 # Credit outlasts five seconds where nothing tells of an eviction
 
-**Now a limit**, in [docs/engines.md](../../docs/engines.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
+**Open**, and we know of no fix. Its test in `tests/test_open_stores.py` is expected to fail.
 
 **Found by** reading the source (by a model), and then reproduced. One case is fixed, and three are open. Each costs a recompute, and never a wrong answer.
 

@@ -112,6 +112,12 @@ fn just_enough_room_costs_a_full_store_that_leaves_less_than_a_chunk() {
 }
 
 #[test]
+#[should_panic(expected = "replaced_store_leaves_engine_blocks")]
+fn just_enough_room_lets_a_full_store_leave_without_loss() {
+    assert!(lost_to_a_replacement(12, 12) == 0, "replaced_store_leaves_engine_blocks");
+}
+
+#[test]
 fn an_earlier_releases_folder_takes_engines_blocks_and_keeps_its_own() {
     let chunks = |store: &Node| match &store.holder().snapshot().1[..] {
         [Event::ChunksStored(chunks)] => chunks.clone(),
