@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use foldhash::HashSet;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -62,13 +62,16 @@ pub async fn leave(
         }
     }
     let left: u64 = leaving.left().await.iter().map(|run| u64::from(run.blocks)).sum();
-    let loss = format!("{left} blocks were not copied, and are only in this store's folder");
-    match limit {
-        _ if left == 0 => {}
-        _ if was_alone => tracing::info!("{left} blocks were not copied: no other store"),
-        Some(_) if is_late => bail!("{loss}: --handover-s ran out"),
-        None if is_late => bail!("{loss}: the other stores have stalled"),
-        _ => tracing::warn!("{loss}: the other stores are full, stopping or out of reach"),
+    let why = match limit {
+        Some(_) if is_late => "--handover-s ran out",
+        None if is_late => "the other stores have stalled",
+        _ => "the other stores are full, stopping or out of reach",
+    };
+    if left > 0 && was_alone {
+        tracing::info!("{left} blocks were not copied: no other store");
+    } else if left > 0 {
+        tracing::warn!("{left} blocks were not copied, and are only in this store's folder: {why}");
+        ensure!(!is_late, "the handover is not finished, so keep this store's disk");
     }
     Ok(())
 }

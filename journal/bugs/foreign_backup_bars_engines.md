@@ -1,0 +1,13 @@
+# Another cluster's backup shuts an engine's tenant out
+
+**Found by** an independent test (by a model).
+
+**How it showed.** A staging cluster's backup was restored into production. Production's only tenant then got 403 from its llama.cpp, even after that store was emptied.
+
+**Cause.** Claims on engines are added up over the books of all secrets, and the store passes the foreign book on.
+
+**Fix.** None yet. Dropping other secrets' claims from a store's folder would also drop this cluster's own after a change of secret, while its notes still vouched for those engines. That could give one to another tenant.
+
+**Test.** `test_another_clusters_backup_takes_no_engine_from_its_tenant` in `tests/test_open_stores.py`, which is expected to fail.
+
+**Cost.** An outage, until the bridges are given a `--tenant`.
