@@ -163,3 +163,11 @@ def test_engines_of_one_tenant_serve_someone_after_two_came_first_in_different_c
         promise(200 in statuses())
     for _ in range(300):
         promise(200 in statuses())
+
+
+@pytest.mark.parametrize("alias", ["*=small", "large=small"])
+def test_an_alias_does_not_answer_for_another_cells_model(world, monkeypatch, alias):
+    monkeypatch.setenv("QUILLPATH_MODEL_ALIAS", alias)
+    start(world, a=["--model=small"], b=["--model=small", "--model=large"])
+    world.ready()
+    assert outcomes(world["a"], model="large") == {(200, "b")}

@@ -114,6 +114,18 @@ def test_a_mistake_in_a_name_or_in_models_is_placed_and_shows_no_key(nodes, sett
     assert done.returncode == 1 and "line " in done.stderr and "sk-secret" not in done.stderr
 
 
+def test_a_tenants_models_include_their_other_served_names(nodes):
+    list_keys(nodes, acme='keys = ["a"]\nmodels = ["coder"]')
+    router = nodes.router()
+    listed = [{"id": it, "root": "/coder", "owned_by": "vllm"} for it in ("coder", "latest")]
+    listed += [{"id": "sql", "root": "/sql", "parent": "coder", "owned_by": "vllm"}]
+    engine = nodes.engine(on_get=lambda it: it.path == "/v1/models" and it.reply({"data": listed}))
+    nodes.bridge(engine), nodes.ready()
+    models = request(f"{router.url}/v1/models", None, {"x-api-key": "a"}).json()["data"]
+    assert {it["id"] for it in models} == {"coder", "latest"}
+    assert [send(router, "a", [1], model=it).status for it in ("latest", "sql")] == [200, 403]
+
+
 def test_a_tenant_that_is_kept_to_some_models_neither_uses_nor_sees_others(nodes):
     list_keys(nodes, acme='keys = ["a"]\nmodels = ["coder"]', other=["o"])
     router = nodes.router("--model-alias", "claude=coder", "--model-alias", "gpt=secret")

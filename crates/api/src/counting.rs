@@ -26,7 +26,7 @@ use super::error::ApiError;
 use super::head::Head;
 use super::metering::guess::Guess;
 use super::metering::tally::Tally;
-use super::naming::check_tenant;
+use super::naming::{check_tenant, conversation, needs, session_by};
 use super::prepare::{Received, suit_engines, window};
 use super::service::Service;
 use super::tenants::Grant;
@@ -89,11 +89,16 @@ impl<B: Backend> Service<B> {
         let (service, granted) = (self.clone(), grant.clone());
         // A template may take long over the shortest body.
         let choose = move || service.choose_counter(kind, &granted, bytes);
-        let (served, counter, peak) =
+        let (served, session, counter, peak) =
             account.turns.on_thread(Line::Parse, patience, choose).await?;
         room.hold(held + peak)?;
+        let wish = Wish { answer_tokens: Some(0), session, ..Wish::default() };
         let (count, list) = match counter {
             Counter::Router(counting) => {
+                if head.version.is_some() {
+                    let namespace = Namespace { tenant: grant.tenant.clone(), salt: String::new() };
+                    needs(&served, head, wish, &namespace)?;
+                }
                 let finish = move || Ok(counting.finish()?.ids);
                 let ids = account.turns.on_thread(Line::Tokenise, patience, finish).await?;
                 let mut list = Vec::new();
@@ -101,8 +106,7 @@ impl<B: Backend> Service<B> {
                 (ids.len(), Bytes::from(list))
             }
             Counter::Engine(namespace, prompt, wordings, misfits) => {
-                let wish = Wish { answer_tokens: Some(0), ..Wish::default() };
-                let mut needs = served.needs(wish, &namespace);
+                let mut needs = needs(&served, head, wish, &namespace)?;
                 wordings.narrow(misfits, &served, &namespace.tenant, &mut needs)?;
                 let request = Request {
                     model: served.model.clone(),
@@ -145,15 +149,17 @@ impl<B: Backend> Service<B> {
         Ok([opening.as_bytes(), &list, b"}"].concat())
     }
 
-    /// Also gives the memory that counting takes.
+    /// Also gives its session, and the memory that counting takes.
     fn choose_counter(
         &self,
         kind: Kind,
         grant: &Grant,
         bytes: Bytes,
-    ) -> Result<(Arc<Served>, Counter, usize), ApiError> {
+    ) -> Result<(Arc<Served>, u64, Counter, usize), ApiError> {
         let mut body = Body::parse(kind, bytes.clone())?;
         let served = self.resolve_for(grant, &body)?;
+        let session =
+            conversation(&grant.tenant, &body).unwrap_or_else(|| session_by(&grant.tenant, &bytes));
         let (model, encoder) = (&served.model, self.api.encoder(&served.model.name));
         let mut namespace = Namespace { tenant: grant.tenant.clone(), salt: String::new() };
         suit_engines(&served, self.backend.catalog(model), &mut body, &mut namespace);
@@ -168,7 +174,7 @@ impl<B: Backend> Service<B> {
             return Err(ApiError::bad_request("an image's tokens are counted only in an answer"));
         } else if counting.is_exact() || !model.is_engine() {
             let peak = counting.peak_bytes(&bytes);
-            return Ok((served, Counter::Router(counting), peak));
+            return Ok((served, session, Counter::Router(counting), peak));
         }
         check_tenant(&served, &namespace.tenant)?;
         if wordings.longest_bytes() > MAX_ORDER_WEIGHT {
@@ -178,7 +184,7 @@ impl<B: Backend> Service<B> {
         }
         let held = wordings.held_bytes();
         let prompt = no_prompt(&namespace, model, counting.is_unchecked());
-        Ok((served, Counter::Engine(namespace, prompt, wordings, misfits), held))
+        Ok((served, session, Counter::Engine(namespace, prompt, wordings, misfits), held))
     }
 
     /// The router's count of a request's prompt, with the means to ask an engine for the true one.

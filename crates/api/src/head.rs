@@ -113,7 +113,8 @@ impl Head {
             is_codex: (given(ORIGINATOR).and_then(|name| name.get(.."codex".len())))
                 .is_some_and(|start| start.eq_ignore_ascii_case(b"codex")),
             session: (SESSION_HEADERS.iter())
-                .find_map(|name| Some(headers.get(*name)?.to_str().ok()?.to_owned())),
+                .find_map(|name| headers.get(*name)?.to_str().ok().filter(|it| !it.is_empty()))
+                .map(str::to_owned),
         }
     }
 

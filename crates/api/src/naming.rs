@@ -6,7 +6,9 @@ use hyper::StatusCode;
 use quillpath_core::catalog::Barred;
 use quillpath_core::ledger::Sense;
 use quillpath_core::names::{Names, Needs, Served, Standing, Wish};
-use quillpath_core::{Namespace, Tenant};
+use quillpath_core::{Namespace, Tenant, TenantTag};
+use quillpath_prompt::{Body, Prompt};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::error::ApiError;
 use super::head::{Head, VERSION};
@@ -15,6 +17,8 @@ use super::tenants::Grant;
 use super::{Api, Backend};
 
 pub(super) const NOT_JOINED: &str = "no worker for this model has joined the router";
+/// A prompt that is not a chat is told from other sessions' by so many blocks.
+const OPENING_BLOCKS: usize = 512;
 
 /// Fails if all of the name's engines serve only other tenants.
 pub fn check_tenant(served: &Served, tenant: &Tenant) -> Result<(), ApiError> {
@@ -25,6 +29,30 @@ pub fn check_tenant(served: &Served, tenant: &Tenant) -> Result<(), ApiError> {
     Ok(())
 }
 
+/// The session of a request that names none. Tenants that send the same `content` have their own.
+pub fn session_by(tenant: &Tenant, content: &[u8]) -> u64 {
+    xxh3_64_with_seed(content, tenant.tag().0)
+}
+
+/// The session that a body names, or else that of a chat's first question.
+pub fn conversation(tenant: &Tenant, body: &Body) -> Option<u64> {
+    let hash = body.conversation()?;
+    Some(if body.session.is_some() { hash } else { session_by(tenant, &hash.to_le_bytes()) })
+}
+
+/// The session of a prompt that is part of no conversation.
+pub fn opening(tenant: &Tenant, prompt: &Prompt) -> u64 {
+    match prompt.keys().iter().take(OPENING_BLOCKS).next_back() {
+        Some(key) => key.short_hash().0,
+        None => {
+            let tokens = prompt.tail().1.iter().flat_map(|it| it.to_le_bytes());
+            session_by(tenant, &Vec::from_iter(tokens))
+        }
+    }
+}
+
+/// Every endpoint draws its version here. A session header goes before the `wish`'s session.
+///
 /// Fails if the client asks for a version of the weights that the name does not have.
 pub fn needs(
     served: &Served,
@@ -32,6 +60,8 @@ pub fn needs(
     wish: Wish,
     namespace: &Namespace,
 ) -> Result<Needs, ApiError> {
+    let named = head.session.as_deref().map(|name| TenantTag::of(name).0);
+    let wish = Wish { session: named.unwrap_or(wish.session), ..wish };
     let Some(version) = &head.version else { return Ok(served.needs(wish, namespace)) };
     served.needs_of_version(version, wish, namespace).map_err(|others| {
         let others = if others.is_empty() { "none".into() } else { others.join(", ") };
@@ -46,11 +76,12 @@ pub fn needs(
 impl Api {
     /// What a client's `name` stands for, or else the name that does not exist.
     ///
-    /// A name that has been served never falls to a pattern, whether or not its workers are in
+    /// A name that any cell has served never falls to a pattern, whether or not its workers are in
     /// reach. Once it is withdrawn, an alias that spells it out may take it.
     pub fn find<'a>(&'a self, names: &Names, name: &'a str) -> Result<Arc<Served>, &'a str> {
         let alias = match names.get(name) {
             Some(served) if served.standing > Standing::Withdrawn => None,
+            _ if self.cells.get().is_some_and(|cells| cells.knows(name)) => None,
             Some(_) => self.aliases.iter().find(|alias| alias.name() == Some(name)),
             None => self.aliases.iter().find(|alias| alias.matches(name)),
         };
@@ -84,7 +115,8 @@ impl<B: Backend> Service<B> {
         };
         let allows = |name: &str| grant.bounds.allows(&[Some(name)]);
         let meant = found.as_ref().map_or_else(|&missing| missing, |served| Some(&*served.name));
-        if !grant.bounds.allows(&[name, meant]) {
+        let alias = found.as_ref().ok().filter(|served| served.sense == Sense::Alias);
+        if !grant.bounds.allows(&[name, meant, alias.map(|served| &*served.model.name)]) {
             let listed = grant.bounds.models.iter().take(1).flat_map(|list| list.iter());
             let allowed = Vec::from_iter(listed.map(String::as_str).filter(|it| allows(it)));
             // The same whether or not it exists, since its name may be another tenant's secret.
@@ -130,11 +162,7 @@ impl<B: Backend> Service<B> {
     }
 
     /// The same for a body, whose text this router must also read as the others do.
-    pub(super) fn resolve_for(
-        &self,
-        grant: &Grant,
-        body: &quillpath_prompt::Body,
-    ) -> Result<Arc<Served>, ApiError> {
+    pub(super) fn resolve_for(&self, grant: &Grant, body: &Body) -> Result<Arc<Served>, ApiError> {
         let served = self.resolve_keyed(grant, body.model.as_deref())?;
         if body.needs_tokenizer() && self.backend.has_odd_tokenizer(&served.model) {
             return Err(ApiError::unavailable(

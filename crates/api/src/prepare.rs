@@ -9,7 +9,7 @@ use quillpath_core::catalog::Catalog;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::task::Task;
-use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, TenantTag, Time};
+use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Time};
 use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, rendering_bytes};
 use quillpath_routing::admission::{Ask, Share};
 use tokio::time::Instant;
@@ -22,7 +22,7 @@ use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
 use super::metering::limits;
-use super::naming::{check_tenant, needs};
+use super::naming::{check_tenant, conversation, needs, opening};
 use super::service::Service;
 use super::tasks::check_task;
 use super::tenants::Grant;
@@ -39,8 +39,6 @@ const ENTRY_TURN: Duration = Duration::from_millis(1);
 
 /// How long a request waits for a router that is starting. Its client may know of another.
 const READY_WAIT: Duration = Duration::from_secs(3);
-/// A prompt that is not a chat is told from other sessions' by so many blocks.
-const OPENING_BLOCKS: usize = 512;
 /// What engines give a completion that sets no limit. A chat may fill the window.
 const COMPLETION_TOKENS: u32 = 16;
 
@@ -197,15 +195,14 @@ impl<B: Backend> Service<B> {
         };
         drop(bytes);
         if asked.model.is_engine() || head.version.is_some() {
-            let opening = || prompt.keys().iter().take(OPENING_BLOCKS).next_back();
-            let named = head.session.as_deref().map(|name| TenantTag::of(name).0);
-            let known = named.or(asked.conversation);
             let usual_tokens = (shape.kind() == Kind::Completion).then_some(COMPLETION_TOKENS);
             let wish = Wish {
                 prompt_tokens: prompt.token_count() as u32,
                 images: asked.images,
                 answer_tokens: asked.max_tokens.or(usual_tokens).or(self.api.answer_room),
-                session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
+                session: asked
+                    .conversation
+                    .unwrap_or_else(|| opening(&asked.namespace.tenant, &prompt)),
             };
             asked.needs = needs(&asked.served, head, wish, &asked.namespace)?;
             let (misfits, tenant) = (std::mem::take(&mut asked.misfits), &asked.namespace.tenant);
@@ -236,7 +233,7 @@ impl<B: Backend> Service<B> {
         let catalog = self.backend.catalog(&model);
         check_task(catalog.as_deref(), Task::Generate, &model)?;
         suit_engines(&served, catalog, &mut body, &mut namespace);
-        let conversation = model.is_engine().then(|| body.conversation()).flatten();
+        let conversation = model.is_engine().then(|| conversation(&grant.tenant, &body)).flatten();
         let images = if model.is_engine() { body.opaque_parts() as u32 } else { 0 };
         let encoder = self.api.encoder(&model.name).on(day);
         let (wordings, misfits) = match model.is_engine() {

@@ -16,7 +16,7 @@ use quillpath_core::names::{Served, Wish};
 use quillpath_core::task::Task;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
 use quillpath_node::http::Connection;
-use quillpath_prompt::Prompt;
+use quillpath_prompt::{MAX_NAME_BYTES, Prompt};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -28,7 +28,7 @@ use super::error::ApiError;
 use super::generate::source_headers;
 use super::head::Head;
 use super::metering::tally::Tally;
-use super::naming::{NOT_JOINED, check_tenant, needs};
+use super::naming::{NOT_JOINED, check_tenant, needs, session_by};
 use super::prepare::Received;
 use super::service::Service;
 use super::{Backend, Request, Unread, Wordings};
@@ -64,6 +64,7 @@ struct Read {
     is_streamed: bool,
     most_output: u32,
     user: Option<String>,
+    session: u64,
 }
 
 /// Fails if the model has engines, and all are known to lack the task.
@@ -124,10 +125,11 @@ impl<B: Backend> Service<B> {
         let (service, body, account) = (self.clone(), bytes.clone(), room.account.clone());
         let granted = grant.clone();
         let read = move || service.read_task(task, &granted, &body);
-        let Read { served, namespace, prompt, is_streamed, most_output, user } = match bytes.len() {
-            ..=LIGHT_BYTES => read()?,
-            _ => account.turns.on_thread(Line::Parse, patience, read).await?,
-        };
+        let Read { served, namespace, prompt, is_streamed, most_output, user, session } =
+            match bytes.len() {
+                ..=LIGHT_BYTES => read()?,
+                _ => account.turns.on_thread(Line::Parse, patience, read).await?,
+            };
         if Relay::weight(bytes.len(), prompt.keys().len()) > MAX_ORDER_WEIGHT {
             let limit = MAX_ORDER_WEIGHT >> 20;
             return Err(ApiError::too_large(format!(
@@ -139,8 +141,12 @@ impl<B: Backend> Service<B> {
         tally.prepared(arrived, &served, None);
         tally.most_output = most_output;
         // A batch may be far longer than the window, so any engine's will do.
-        let mut needs =
-            needs(&served, head, Wish { answer_tokens: Some(0), ..Wish::default() }, &namespace)?;
+        let mut needs = needs(
+            &served,
+            head,
+            Wish { answer_tokens: Some(0), session, ..Wish::default() },
+            &namespace,
+        )?;
         needs.task = task;
         let likely_tokens = account.usual_answer_tokens().min(most_output);
         let reserved = if is_streamed { STREAM_BYTES } else { 0 };
@@ -189,6 +195,10 @@ impl<B: Backend> Service<B> {
         }
         let fields: Fields = serde_json::from_slice(body)
             .map_err(|error| ApiError::bad_request(format!("the body is not valid: {error}")))?;
+        if fields.cache_salt.as_ref().is_some_and(|it| it.len() > MAX_NAME_BYTES) {
+            let message = format!("`cache_salt` must be at most {MAX_NAME_BYTES} bytes");
+            return Err(ApiError::bad_request(message));
+        }
         let served = self.resolve_keyed(grant, fields.model.as_deref())?;
         check_tenant(&served, &grant.tenant)?;
         check_task(self.backend.catalog(&served.model).as_deref(), task, &served.model)?;
@@ -208,11 +218,14 @@ impl<B: Backend> Service<B> {
             }
             _ => Prompt::from_text(root, body, false),
         };
+        // An editor's requests share the cache of their other files.
+        let files = fields.input_extra.filter(|it| is_infill && it.get().contains('{'));
+        let session = session_by(&grant.tenant, files.map_or(body, |it| it.get().as_bytes()));
         let limit = fields.n_predict.or(fields.max_tokens).and_then(|it| u32::try_from(it).ok());
         let most_output = if is_infill { limit.unwrap_or(u32::MAX) } else { 0 };
         let is_streamed = is_infill && fields.stream == Some(true);
-        let user = fields.user.filter(|it| it.get().len() <= quillpath_prompt::MAX_NAME_BYTES);
+        let user = fields.user.filter(|it| it.get().len() <= MAX_NAME_BYTES);
         let user = user.and_then(|it| serde_json::from_str(it.get()).ok());
-        Ok(Read { user, served, namespace, prompt, is_streamed, most_output })
+        Ok(Read { user, served, namespace, prompt, is_streamed, most_output, session })
     }
 }

@@ -22,9 +22,15 @@ pub enum Aborted {
 pub struct Choices {
     has_finished: BTreeMap<i64, bool>,
     gives_reasons: bool,
+    /// How many the request asks for. The first may end before the next has begun.
+    expected: usize,
 }
 
 impl Choices {
+    pub fn expecting(answers: u32) -> Self {
+        Self { expected: answers as usize, ..Self::default() }
+    }
+
     /// Reads a response, or the next event's data. It fails if the engine cut an answer short for
     /// reasons of its own, as when it shuts down.
     pub fn read(&mut self, json: &[u8]) -> Result<(), Aborted> {
@@ -33,7 +39,7 @@ impl Choices {
 
     /// The same for one that has been read.
     pub fn take(&mut self, Chunk { choices, .. }: &Chunk, json: &[u8]) -> Result<(), Aborted> {
-        if json == b"[DONE]" && self.gives_reasons && !self.have_finished() {
+        if json == b"[DONE]" && self.gives_reasons && self.has_open() {
             return Err(Aborted::Otherwise);
         }
         for Choice { index, finish_reason, matched_stop, .. } in choices {
@@ -54,7 +60,11 @@ impl Choices {
     }
 
     pub fn have_finished(&self) -> bool {
-        !self.has_finished.is_empty() && self.has_finished.values().all(|&has| has)
+        self.has_finished.len() >= self.expected.max(1) && !self.has_open()
+    }
+
+    fn has_open(&self) -> bool {
+        self.has_finished.values().any(|&has| !has)
     }
 }
 

@@ -378,11 +378,11 @@ impl Bridge {
     }
 
     fn is_serving(&self, state: &State) -> bool {
-        self.is_healthy(state) && state.pulse.takes_requests(now())
+        self.is_healthy(state) && state.is_tried() && state.pulse.takes_requests(now())
     }
 
     fn is_healthy(&self, state: &State) -> bool {
-        *self.is_up.borrow() && state.is_tried() && !state.pulse.declines()
+        *self.is_up.borrow() && !state.pulse.declines()
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {

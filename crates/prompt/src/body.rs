@@ -244,7 +244,8 @@ impl Reader<'_> {
         let choices = choices.max(fields.read("n_cmpl", integer)?.unwrap_or(1));
         let option = |name| Ok(fields.read_inner(["stream_options", name], flag)?.unwrap_or(false));
         let user = || fields.get("metadata").and_then(Record::of)?.get("user_id");
-        let session = fields.get("prompt_cache_key").or_else(user);
+        let mut sessions = [fields.get("prompt_cache_key"), user()].into_iter().flatten();
+        let session = sessions.find(|it| it.as_str() != Some(""));
         let user = fields.get("safety_identifier").or_else(|| fields.get("user")).or_else(user);
         Ok(Body {
             model: fields.read("model", name)?,

@@ -113,10 +113,12 @@ impl Chat {
     /// A hash of the user's first message.
     pub fn first_question(&self) -> Option<u64> {
         let parts = &self.messages.iter().find(|it| it.is("user"))?.content.parts;
-        Some(parts.iter().fold(0, |hash, part| match part {
-            Part::Text(text) => xxh3_64_with_seed(text.as_bytes(), hash),
+        parts.iter().fold(None, |hash, part| match part {
+            Part::Text(text) if !text.is_empty() => {
+                Some(xxh3_64_with_seed(text.as_bytes(), hash.unwrap_or(0)))
+            }
             _ => hash,
-        }))
+        })
     }
 
     pub fn may_call(&self) -> bool {

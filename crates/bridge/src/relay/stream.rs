@@ -81,7 +81,8 @@ impl<'a> Stream<'a> {
         seam: Option<Box<(Seam, Planner<Caller<'a>>)>>,
     ) -> Self {
         let stops = Some(&job.relay.cut_at).filter(|it| !it.is_empty());
-        let (scanner, (choices, usage, last_chunk)) =
+        let choices = Choices::expecting(request.answers);
+        let (scanner, (usage, last_chunk)) =
             (stops.cloned().map(StopScanner::new), Default::default());
         Self {
             job,
@@ -190,8 +191,11 @@ impl<'a> Stream<'a> {
 
     fn release_last_chunk(&mut self, usage: Option<&[u8]>) {
         if let Some(chunk) = self.last_chunk.take() {
-            let whole = usage.and_then(|it| with_trailing_fields(&chunk, it));
-            self.outbox.append(&whole.unwrap_or(chunk));
+            match usage {
+                Some(it) => self.outbox.append(&with_trailing_fields(&chunk, it).unwrap_or(chunk)),
+                // More answers may follow than the request seemed to ask for.
+                None => self.outbox.put(now(), &chunk),
+            }
         }
     }
 

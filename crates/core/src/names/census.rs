@@ -468,7 +468,9 @@ impl Census {
                 let place = if keeps_place { old.place } else { next_place() };
                 let lots =
                     if name == model { lots::deal(&old.lots, &sightings) } else { Lots::new() };
-                let listing = Listing { edition: old.edition + 1, place, sightings, lots };
+                let promoted = lots::holder_of_all(&lots).or(old.promoted.as_ref()).cloned();
+                let listing =
+                    Listing { edition: old.edition + 1, place, sightings, lots, promoted };
                 changes.push(Relisting { model: model.into(), name: name.into(), listing });
             }
         }
@@ -488,8 +490,9 @@ impl Census {
         listings.extend(ledger.listings().map(|(key, listing)| (key, Some(listing))));
 
         let own_listings = ledger.listings().filter(|((model, name), _)| model == name);
-        let lots: HashMap<_, _> =
-            own_listings.map(|((model, _), it)| (model, Arc::new(it.lots.clone()))).collect();
+        let lots: HashMap<_, _> = own_listings
+            .map(|((model, _), it)| (model, (Arc::new(it.lots.clone()), it.promoted.clone())))
+            .collect();
 
         let holding = |it: &&Worker| it.hold() > Reach::Closed && ledger.serves(&it.spec);
         let holds = self.workers.values().filter(holding).map(|it| (it.hold(), it.version()));
@@ -499,7 +502,7 @@ impl Census {
         let served = listings.into_iter().map(|(key @ (model, name), listing)| {
             let claimed = claims.remove(&key).unwrap_or_default();
             let mut served = self.served(name, specs[model].clone(), listing, claimed, &holds);
-            served.lots = lots.get(model).cloned().unwrap_or_default();
+            (served.lots, served.promoted) = lots.get(model).cloned().unwrap_or_default();
             let place =
                 listing.filter(|it| !it.sightings.is_empty()).map_or(u32::MAX, |it| it.place);
             let right = (served.standing == Standing::Withdrawn, place, model != name, model);
@@ -554,6 +557,15 @@ impl Census {
         let sense = if is_own { Sense::Own } else { first };
         let workers = workers.into_iter().filter(|(it, _)| it.sense == sense).collect();
         let shares = self.shares.get(&*model.name).cloned();
-        Served { name: name.into(), model, sense, standing, workers, lots: Arc::default(), shares }
+        Served {
+            name: name.into(),
+            model,
+            sense,
+            standing,
+            workers,
+            lots: Arc::default(),
+            promoted: None,
+            shares,
+        }
     }
 }

@@ -51,24 +51,24 @@ pub(super) fn deal(old: &Lots, sightings: &BTreeSet<Sighting>) -> Lots {
     dealt.collect()
 }
 
-/// A session's own version, if versions take shares. `Some(None)` is any that sets no share.
+pub(super) fn holder_of_all(lots: &Lots) -> Option<&String> {
+    lots.iter().find(|(_, held)| u64::from(held.count_ones()) == LOTS).map(|(name, _)| name)
+}
+
+/// A session's own version, if versions take shares. `Some(None)` is whichever takes the rest.
 pub(super) fn draw<'a>(
     shares: BTreeMap<&'a str, u64>,
-    has_others: bool,
     lots: &Lots,
     session: u64,
 ) -> Option<Option<&'a str>> {
-    let total: u64 = shares.values().sum();
-    if shares.is_empty() || total == 0 && !has_others {
+    if shares.is_empty() {
         return None;
     }
-    let holds = |name: &&str| lots.get(*name).is_some_and(|it| it >> (session % LOTS) & 1 == 1);
-    let holder = shares.keys().copied().find(holds);
-    let mut left = match lots.is_empty() {
-        true => session % if has_others { total.max(LOTS) } else { total },
-        false if holder.is_some() || has_others => return Some(holder),
-        false => session / LOTS % total,
-    };
+    if !lots.is_empty() {
+        let holds = |name: &&str| lots.get(*name).is_some_and(|it| it >> (session % LOTS) & 1 == 1);
+        return Some(shares.into_keys().find(holds));
+    }
+    let mut left = session % shares.values().sum::<u64>().max(LOTS);
     let mut is_drawn = |percent| left.checked_sub(percent).map(|rest| left = rest).is_none();
     Some(shares.into_iter().find(|(_, percent)| is_drawn(*percent)).map(|(name, _)| name))
 }

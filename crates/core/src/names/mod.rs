@@ -38,6 +38,7 @@ pub struct Served {
     pub standing: Standing,
     workers: Vec<(Traits, Reach)>,
     lots: Arc<lots::Lots>,
+    promoted: Option<String>,
     shares: Option<Arc<Shares>>,
 }
 
@@ -78,6 +79,7 @@ impl Names {
             standing: Standing::Present,
             workers: vec![(Traits::of(Sense::Own, None, None), Reach::Open)],
             lots: Arc::default(),
+            promoted: None,
             shares: None,
         }))
     }

@@ -8,7 +8,7 @@ use super::{Names, Reach, Served, lots};
 use crate::ledger::{Sense, Shares, Traits};
 use crate::offer::{Manner, Offer};
 use crate::task::Task;
-use crate::{Namespace, Tenant, TenantTag};
+use crate::{Namespace, Tenant};
 
 /// Only an engine can count an image. This is the most that Qwen's models make of one.
 const IMAGE_TOKENS: u32 = 16_384;
@@ -219,15 +219,18 @@ impl Served {
         // Versions that are down keep their sessions in the draw, and lend them out afterwards.
         let shares = (workers.clone())
             .filter_map(|(it, reach)| Some((it.share.as_ref()?, *reach > Reach::Closed)));
-        let has_others = workers.clone().any(|(it, _)| it.share.is_none());
-        let drawn = lots::draw(lots::percentages(shares), has_others, &self.lots, wish.session);
+        let drawn = lots::draw(lots::percentages(shares), &self.lots, wish.session);
+        let drawn = drawn.map(|own| own.or_else(|| self.taker_of_rest(workers.clone())));
         let drawn = drawn.filter(|_| needs.asked.is_none());
         let is_live = |least: Reach, drawn: Option<&str>| {
             let own = || workers.clone().filter(|(it, _)| it.version() == drawn);
             own().any(|(_, reach)| *reach >= least) && own().any(|(it, _)| it.has_window(window))
         };
         let other = drawn.and_then(|drawn| {
-            stand_by(workers.clone().filter(|(it, _)| it.version() != drawn), window, wish.session)
+            let others = workers.clone().filter(|(it, reach)| {
+                it.version() != drawn && *reach == Reach::Open && it.has_window(window)
+            });
+            others.map(|(it, _)| it).min_by_key(|it| self.precedence(it)).map(Traits::version)
         });
         let least = if is_pressed { Reach::Stalled } else { Reach::Quiet };
         let stays = is_live(least, drawn.flatten());
@@ -246,19 +249,4 @@ impl Served {
         let version = version.map(|version| version.map(str::to_owned));
         Fit { version, weights, shares: self.shares.clone(), has_fallback, least_window }
     }
-}
-
-/// The version that takes a session whose own cannot answer, if any can.
-fn stand_by<'a>(
-    workers: impl Iterator<Item = &'a (Traits, Reach)>,
-    window: u32,
-    session: u64,
-) -> Option<Option<&'a str>> {
-    let preference = |it: &&Traits| {
-        let lot =
-            |version| (session ^ TenantTag::of(version).0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        it.share.as_ref().map(|(version, percent)| (*percent == 0, lot(version)))
-    };
-    let others = workers.filter(|(it, reach)| *reach == Reach::Open && it.has_window(window));
-    others.map(|(it, _)| it).min_by_key(preference).map(Traits::version)
 }

@@ -395,3 +395,45 @@ fn a_versions_new_percentage_counts_at_once_though_its_engines_have_new_names() 
     router.tick(10);
     assert!(router.sessions(&offers).iter().all(|it| *it == [0]));
 }
+
+#[test]
+fn canaries_that_follow_each_other_get_their_printed_shares() {
+    for seed in 0..40 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut offers = vec![version("first", None)];
+        let (mut router, mut stable) = (Router::with(&offers), 0);
+        for canary in 1..5 {
+            // Their names are in no order.
+            offers.push(version(&format!("v{}", rng.u64(..)), Some(0)));
+            let name = |at: usize| offers[at].version.as_deref().unwrap();
+            let set = |router: &mut Router, at: usize, percent: Option<u8>| {
+                router.ledger.set_share("m", name(at), percent, Duration::ZERO);
+            };
+            let check = |router: &mut Router, percent: u8| {
+                router.tick(census::LINKING_TICKS);
+                let (sessions, served) = (router.sessions(&offers), router.get("m"));
+                for (at, wanted) in [(canary, percent), (stable, 100 - percent)] {
+                    let got = sessions.iter().filter(|it| **it == [at]).count();
+                    assert_eq!(got, usize::from(wanted), "seed {seed}");
+                    assert!(
+                        served.versions()[name(at)].is_none_or(|it| it == wanted),
+                        "seed {seed}"
+                    );
+                }
+                assert_eq!(served.versions()[name(canary)], Some(percent), "seed {seed}");
+            };
+            router.join(canary as u32, "m", &offers[canary]);
+            set(&mut router, stable, None);
+            check(&mut router, 0);
+            let is_promoted = rng.bool();
+            for percent in [rng.u8(..100), rng.u8(..100), if is_promoted { 100 } else { 0 }] {
+                set(&mut router, canary, Some(percent));
+                check(&mut router, percent);
+            }
+            let retired = if is_promoted { std::mem::replace(&mut stable, canary) } else { canary };
+            if retired == 0 || rng.bool() {
+                router.stop(retired as u32);
+            }
+        }
+    }
+}

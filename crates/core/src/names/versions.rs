@@ -1,13 +1,55 @@
 //! The versions of a model's weights, as operators and testers see them.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Needs, Reach, Served, Wish, lots};
 use crate::Namespace;
+use crate::ledger::Traits;
 
 impl Served {
+    /// The least takes the sessions that no share covers, and those of versions that are down.
+    pub(super) fn precedence<'a>(&self, traits: &'a Traits) -> impl Ord + use<'a> {
+        traits.share.as_ref().map(|(version, percent)| {
+            let set = self.shares.as_ref().and_then(|it| it.get(&**version));
+            let is_rolled_back = set == Some(&0);
+            (is_rolled_back, self.promoted.as_ref() != Some(version), Reverse(*percent), version)
+        })
+    }
+
+    /// The version with a share that takes the rest too, since none without a share can.
+    pub(super) fn taker_of_rest<'a>(
+        &self,
+        mut workers: impl Iterator<Item = &'a (Traits, Reach)> + Clone,
+    ) -> Option<&'a str> {
+        let order =
+            |(it, reach): &&'a (Traits, Reach)| (*reach == Reach::Closed, self.precedence(it));
+        let (first, reach) = workers.clone().min_by_key(order)?;
+        // Those may be about to link too.
+        let is_early = *reach == Reach::Opening && workers.any(|(it, _)| it.share.is_none());
+        first.version().filter(|_| !is_early)
+    }
+
     /// Each with its percentage of the sessions, unless it is among those that take the rest.
     pub fn versions(&self) -> BTreeMap<&str, Option<u8>> {
+        let mut versions = self.shares_asked();
+        if let Some(taker) = self.taker_of_rest(self.workers.iter()) {
+            let asked = versions.values_mut().map(|it| u64::from(*it.get_or_insert(0)));
+            if asked.sum::<u64>() < lots::LOTS {
+                versions.insert(taker, None);
+            }
+        }
+        versions
+    }
+
+    /// The versions that have engines in reach. One that has no name is `None`.
+    pub fn versions_in_reach(&self) -> BTreeSet<Option<&str>> {
+        let in_reach = self.workers.iter().filter(|(_, reach)| *reach > Reach::Closed);
+        in_reach.map(|(it, _)| it.weights.as_deref()).collect()
+    }
+
+    /// Each version's percentage as the operator or its bridges give it, if they do.
+    pub fn shares_asked(&self) -> BTreeMap<&str, Option<u8>> {
         let all = self.workers.iter();
         let named = all.clone().filter_map(|(it, _)| Some((it.weights.as_deref()?, None)));
         let shares =

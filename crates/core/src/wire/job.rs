@@ -47,15 +47,17 @@ impl Order {
     pub fn weight(&self) -> usize {
         match self {
             Self::Run(job) => size_of_val(&job.prompt.tokens[..]),
-            Self::Relay(relay) => Relay::weight(relay.body.len(), relay.short_hashes.len()),
+            Self::Relay(relay) => relay.whole_weight(),
             Self::Tokens(tokens) => size_of_val(&tokens[..]),
             Self::Plan(_) | Self::Cancel | Self::Claim(_) | Self::Ticket(_) => 0,
         }
     }
 }
 
-/// The most that an order may [weigh](Order::weight). The rest of a frame is for names and headers.
+/// The most that a prompt and its body may [weigh](Order::weight), beside their names and headers.
 pub const MAX_ORDER_WEIGHT: usize = MAX_FRAME_BYTES - (1 << 20);
+/// No heavier order or update is given to a link, which would close if no frame could hold it.
+pub const MAX_SENT_WEIGHT: usize = MAX_FRAME_BYTES - (512 << 10);
 
 /// From a worker to a router.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,8 +169,8 @@ impl Update {
     /// The bytes of an engine's response that it carries.
     pub fn weight(&self) -> usize {
         match self {
+            Self::RelayTraced { events, trail, .. } => events.len() + trail.len(),
             Self::RelayBody(body)
-            | Self::RelayTraced { events: body, .. }
             | Self::RelayEnd(body)
             | Self::Declined(EngineResponse { body, .. })
             | Self::EngineError(EngineResponse { body, .. }) => body.len(),
@@ -298,6 +300,14 @@ pub struct Relay {
 }
 
 impl Relay {
+    fn whole_weight(&self) -> usize {
+        let headers = self.headers.iter().flat_map(|(name, value)| [name, value]);
+        let names = [&self.namespace.salt].into_iter().chain(&self.adapter).chain(&self.alias);
+        let texts = names.chain(headers).chain(&self.cut_at).map(|it| size_of::<u32>() + it.len());
+        let bytes = self.body.len() + self.trail.len() + texts.sum::<usize>();
+        Self::weight(bytes, self.short_hashes.len())
+    }
+
     /// With this path it is not answered. The response is a list of its prompt's tokens.
     pub const TOKENS_PATH: &str = "/tokenize";
     /// The same, but the response is only their number.

@@ -100,7 +100,7 @@ pub struct Load {
 /// What only a bridge has to report, so that a stand-in's reports do not grow with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bridged {
-    /// Its engine passes its health checks, so if it is down, that is only for want of a step.
+    /// Its engine passes its health checks, so if it is down, it only awaits a step or a trial.
     pub is_healthy: bool,
     /// Stands for the engine of a worker in a group, whose name changes with its bridge.
     pub shared_id: Option<u32>,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quillpath_core::TenantTag;
-use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, ToRouter, Update};
+use quillpath_core::wire::{JobId, MAX_SENT_WEIGHT, PROGRESS_INTERVAL, ToRouter, Update};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -116,6 +116,7 @@ impl Tie {
 
     /// Returns false if the job has an update in the link's line.
     fn keep(self: &Arc<Self>, state: &mut State, id: JobId, update: Update) -> bool {
+        let update = if update.weight() > MAX_SENT_WEIGHT { Update::Failed } else { update };
         if let Update::Progress(own) = update {
             state.logs.entry(id).and_modify(|log| log.own = own);
         }
@@ -235,6 +236,26 @@ impl Tie {
                 }
             }
             self.moved.notify_waiters();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use quillpath_core::wire::frame::MAX_FRAME_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn an_update_that_no_frame_can_hold_fails_its_job() {
+        let half = Bytes::from(vec![0; MAX_FRAME_BYTES / 2]);
+        let traced = Update::RelayTraced { events: half.clone(), kept: 0, trail: half };
+        for update in [Update::RelayEnd(vec![0; MAX_FRAME_BYTES].into()), traced] {
+            let tie = Arc::<Tie>::default();
+            tie.open(JobId(0), TenantTag(0));
+            tie.send(JobId(0), update);
+            assert!(tie.state.lock().logs[&JobId(0)].kept == [Update::Failed]);
         }
     }
 }

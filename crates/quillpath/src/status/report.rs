@@ -202,14 +202,24 @@ fn write_model(f: &mut Formatter<'_>, model: &ModelStatus, recent: &Interval) ->
             it.percent.map_or("the rest".into(), |percent| format!("{percent}%")),
             all.to_string(),
             percent(it.requests.failed, all),
+            percent(it.requests.invalid, all),
             percent(it.requests.refused(), all),
             it.first_token_seconds.map_or("-".into(), |wait| time(wait.p99)),
             it.between_tokens_seconds.map_or("-".into(), time),
             cached(&it.prompt_tokens),
         ]
     });
-    let heads =
-        ["Weights", "Sessions", "Requests (60 s)", "Failed", "Refused", "p99", "A token", "Cached"];
+    let heads = [
+        "Weights",
+        "Sessions",
+        "Requests (60 s)",
+        "Failed",
+        "Rejected",
+        "Refused",
+        "p99",
+        "A token",
+        "Cached",
+    ];
     write_table(f, heads, rows)
 }
 

@@ -48,7 +48,7 @@ impl Parts {
         };
         let served =
             served.ok_or_else(|| choose_from("name a model", models().map(|it| &*it.name)))?;
-        let (model, mut versions) = (served.name.to_string(), served.versions());
+        let (model, mut versions) = (served.name.to_string(), served.shares_asked());
         let earlier = self.directory.ledger().get().shares().remove(&*model).unwrap_or_default();
         for (version, &percent) in &percents {
             if !versions.contains_key(&**version) && !earlier.contains_key(&**version) {
@@ -61,10 +61,24 @@ impl Parts {
         let sum = |all: BTreeMap<_, Option<u8>>| all.into_values().flatten().map(u32::from).sum();
         // Bridges' flags may ask for too much, and that must not prevent a rollback.
         let total: u32 = sum(versions);
-        if total > sum(served.versions()).max(100) || percents.values().any(|it| *it > Some(100)) {
+        if total > sum(served.shares_asked()).max(100)
+            || percents.values().any(|it| *it > Some(100))
+        {
             return Err(Failure::bad_request(format!(
                 "the shares would add up to {total}%; lower another in the same command"
             )));
+        }
+        let set =
+            |version: &str| percents.get(version).copied().unwrap_or(earlier.get(version).copied());
+        let in_reach = served.versions_in_reach();
+        // One that runs alone may be rolled back for when the others return.
+        if percents.values().any(Option::is_some)
+            && in_reach.len() > 1
+            && in_reach.iter().all(|it| it.and_then(set) == Some(0))
+        {
+            let problem =
+                "every running version would be at 0%. Give one a share in the same command";
+            return Err(choose_from(problem, in_reach.into_iter().flatten()));
         }
         for (version, percent) in &percents {
             tracing::info!(model, version, percent, "setting a version's share");

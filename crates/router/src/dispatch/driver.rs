@@ -10,7 +10,8 @@ use std::time::{Duration, SystemTime};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::{
-    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, Order, Rank, Relay, Slot, TokenSources,
+    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, MAX_SENT_WEIGHT, Order, Rank, Relay,
+    Slot, TokenSources,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 use quillpath_prompt::{Folded, Prompt};
@@ -383,13 +384,15 @@ impl Context {
         self.before_prefill.unwrap_or(EarlierTries { computed, ..self.ended })
     }
 
-    /// None if the worker has left since it was chosen.
+    /// None if the worker has left since it was chosen, or no link could carry the order.
     async fn begin(&self, route: Route, state: &routing::Request) -> Option<OpenJob> {
         let (Self { shared, model, request, .. }, slot, ping) = (self, route.slot, route.ping);
         let offer = model.spec.is_engine().then(|| model.pool.offer(slot)).flatten();
         let manner = offer.as_ref().map(|it| it.manner());
         let wording = request.wordings.for_engine(manner);
         let order = self.order(route, state, wording).await?;
+        // Every request fits as it arrives, but a stream's trail grows.
+        (order.weight() <= MAX_SENT_WEIGHT).then_some(())?;
         let begin = || shared.workers.begin(slot, model, order, request);
         let mut job = link::at_once(|| begin().inspect(|job| job.ping(ping)))?;
         if !model.spec.is_engine() && !self.jobs.is_empty() {

@@ -1,0 +1,13 @@
+# An alias answered for another cell's model
+
+**Found by** an independent test (by a model).
+
+**How it showed.** With `--model-alias '*=small'`, 6 of 20 requests for `large` got `small`'s text at a router whose cell lacked `large`.
+
+**Cause.** Aliases were tried on any name that the router's own cell did not have.
+
+**Fix.** No alias takes a name that another cell serves.
+
+**Test.** `test_an_alias_does_not_answer_for_another_cells_model`.
+
+**Cost.** A look through the other cells' names, for a name that the own cell lacks.
