@@ -75,3 +75,12 @@ def open_salt(router, engine):
 
 def purge(router, name):
     return quillpath("purge", name, "--admin", router.admin)
+
+
+def awaits(done, name):
+    """Whether a command has failed for want of this member's confirmation."""
+    return done.returncode == 1 and name in done.stderr.partition("not yet confirmed by")[2]
+
+
+def forget(router, name, kind="node"):
+    return quillpath(kind, "forget", name, "--admin", router.admin).returncode

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import KEYS, complete, expected, prompt_of, quillpath, sources, text_of
 from cluster import eventually, request, up
+from tenancy import awaits, forget
 
 FLEET = ["--routers", 2, "--workers", 2, "--store-blocks", 20_000, "--profile", "light"]
 PROMPT = prompt_of(1, 2048)
@@ -208,6 +209,8 @@ def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cac
             endless = pool.submit(ask, awake, rotated, max_tokens=100_000, stream=True)
             eventually(lambda: tokens_served(awake) == 3 * len(PROMPT), "the stream to begin")
             removed = quillpath("tenant", "remove", "acme", *file, "--dir", cluster.folder)
+            assert awaits(removed, absent.name) and forget(awake, absent.name) == 0, removed
+            removed = quillpath("tenant", "remove", "acme", *file, "--dir", cluster.folder)
             assert removed.returncode == 0, removed
             assert "event: error" in endless.result().text
         holders = cluster.workers + cluster.stores
@@ -261,6 +264,8 @@ def test_a_purge_reaches_every_tier_and_memo_and_nodes_that_were_down(tmp_path):
         os.kill(store.pid, signal.SIGTERM)
         eventually(lambda: status_of(f"{store.admin}/live") is None, "the store to stop")
 
+        purged = quillpath("purge", "acme", "--dir", cluster.folder)
+        assert awaits(purged, store.name) and forget(cluster.routers[0], store.name) == 0, purged
         purged = quillpath("purge", "acme", "--dir", cluster.folder)
         assert purged.returncode == 0 and "2 workers and stores" in purged.stdout, purged
         assert sum(map(blocks, cluster.workers)) == len(PROMPT) / 16

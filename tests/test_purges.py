@@ -10,7 +10,7 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import credit, metric, status_of
-from tenancy import cached, id_of, list_keys, purge, send
+from tenancy import awaits, cached, forget, id_of, list_keys, purge, send
 from test_store_damage import on_disk
 
 PROMPT = prompt_of(1, 1025)
@@ -58,7 +58,7 @@ def test_a_purge_reaches_the_nodes_and_requests_of_other_routers_or_fails(nodes)
     assert metric(worker, "worker_blocks ") == 0 and cached(far, "a", PROMPT) == 0
 
 
-def test_a_purge_waits_for_a_silent_router_and_not_for_one_that_has_stopped(nodes):
+def test_a_purge_waits_for_a_silent_or_killed_router_and_not_for_one_that_has_stopped(nodes):
     list_keys(nodes, acme=["a"])
     near, far, _ = nodes.router(), nodes.router(), nodes.worker()
     nodes.ready()
@@ -66,6 +66,8 @@ def test_a_purge_waits_for_a_silent_router_and_not_for_one_that_has_stopped(node
         failed = purge(near, "acme")
     assert failed.returncode == 1 and far.listen in failed.stderr and not failed.stdout, failed
     far.kill()
+    assert awaits(purge(near, "acme"), far.name)
+    far.start(), nodes.ready(), far.stop()
     assert purge(near, "acme").returncode == 0
 
 
@@ -74,8 +76,9 @@ def test_a_purge_ends_a_cache_that_its_router_had_not_heard_of(nodes, fast_clock
     first, second = nodes.router(env=fast_clock), nodes.router()
     worker, store = nodes.worker(), nodes.store()
     nodes.ready()
-    second.kill()
     assert purge(first, "acme").returncode == 0
+    second.kill()
+    assert forget(first, second.name) == 0 and purge(first, "acme").returncode == 0
     cached(first, "a", PROMPT)
     eventually(lambda: metric(store, "store_blocks "), "the blocks to be stored")
     for node in [first, worker, store]:
@@ -83,6 +86,7 @@ def test_a_purge_ends_a_cache_that_its_router_had_not_heard_of(nodes, fast_clock
     second.start()
     worker.start()
     nodes.ready()
+    assert [forget(second, it.name) for it in (first, store)] == [0, 0]
     assert purge(second, "acme").returncode == 0
     store.start()
     nodes.ready()
@@ -217,6 +221,7 @@ def test_a_router_that_was_cut_off_from_a_purge_gives_a_waiting_request_no_hit(n
     cached(router, "a", PROMPT)
     eventually(lambda: cached(away, "a", PROMPT) == WHOLE, "a hit")
     with way.cut():
+        assert awaits(purge(router, "acme"), away.name) and forget(router, away.name) == 0
         eventually(lambda: purge(router, "acme").returncode == 0, "a confirmed purge", 60)
         asked = pool.submit(send, away, "a", PROMPT)
         time.sleep(0.3)
@@ -235,7 +240,7 @@ def test_a_store_that_missed_a_purge_erases_its_part_after_a_change_of_secret(no
     cached(router, "", PROMPT)
     eventually(lambda: on_disk(store, "default", [PROMPT]), "the save")
     store.stop()
-    assert purge(router, "default").returncode == 0 and on_disk(store, "default", [PROMPT])
+    assert awaits(purge(router, "default"), store.name) and on_disk(store, "default", [PROMPT])
     router.stop(), worker.stop()
     secret.write_text("the secret that replaces the first one")
     for node in nodes.nodes:

@@ -5,8 +5,20 @@ import shutil
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
-from fleet import known_bug, metric, promise
-from tenancy import cached, change, id_of, list_keys, purge, send, show, takes, tenant, with_id
+from fleet import metric
+from tenancy import (
+    awaits,
+    cached,
+    change,
+    id_of,
+    list_keys,
+    purge,
+    send,
+    show,
+    takes,
+    tenant,
+    with_id,
+)
 from test_purges import begin_stream
 from test_store_damage import on_disk
 
@@ -14,11 +26,11 @@ PROMPT, WHOLE = prompt_of(1, 1025), 1024
 BLOCKS = WHOLE // 16
 
 
-def remove(nodes, router, name):
+def remove(nodes, router, name, absent=None):
     """The command edits a copy, so the routers' file keeps the entry, as one that lags does."""
     copy = shutil.copy(nodes.tenants, nodes.folder / "operators.toml")
     done = quillpath("tenant", "remove", name, "--tenants", copy, "--admin", router.admin)
-    assert done.returncode == 0, done
+    assert awaits(done, absent.name) if absent else done.returncode == 0, done
 
 
 def prune(nodes, router):
@@ -88,7 +100,7 @@ def test_a_removal_reaches_a_late_store_from_any_one_node_that_knew(nodes, survi
     late.stop()
     store = nodes.store()
     nodes.ready()
-    remove(nodes, router, "acme")
+    remove(nodes, router, "acme", absent=late)
     for node in [router, worker, store]:
         if node.role != survivor:
             node.kill()
@@ -173,7 +185,7 @@ def test_blocks_of_an_earlier_secret_are_erased(nodes, how):
     router, worker, store = filled(nodes, "--cluster-secret-file", secret)
     store.stop()
     if "removal" in how:
-        remove(nodes, router, "acme")
+        remove(nodes, router, "acme", absent=store)
     router.stop(), worker.stop()
     secret.write_text("the second secret of this cluster")
     list_keys(nodes, other=["o"])
@@ -194,7 +206,7 @@ def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nod
     del router.argv[(at := router.argv.index("--data")) : at + 2]
     router.start(env=state)
     nodes.ready()
-    remove(nodes, router, "acme")
+    remove(nodes, router, "acme", absent=store)
     router.stop(), worker.stop()
     secret.write_text("the second secret of this cluster")
     assert on_disk(store.start().answers("/live"), "acme", [PROMPT])
@@ -203,17 +215,19 @@ def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nod
     assert on_disk(store, "other", [PROMPT])
 
 
-def test_a_removed_key_stays_refused_through_a_change_of_secret_while_its_entry_is_listed(nodes):
-    """Another secret's removals may be another cluster's, so they bar keys and close no id."""
+def test_a_removed_id_stays_closed_through_a_change_of_secret(nodes):
     secret = nodes.folder / "secret"
     secret.write_text("the first secret of this cluster")
     router, _, _ = filled(nodes, "--cluster-secret-file", secret)
+    change(nodes, router, acme=with_id("one", "a"), other=["o"])
     remove(nodes, router, "acme")
     secret.write_text("the second secret of this cluster")
     assert takes(router.restart(), "o")
-    assert not takes(router, "a") and "tenant rotate" in send(router, "a", [1]).body
-    key = tenant(nodes, "rotate", "acme")
-    eventually(lambda: takes(router, key), "the new key")
+    assert not takes(router, "a") and "was removed" in send(router, "a", [1]).body
+    change(nodes, router, acme=with_id("one", "earlier"), other=["o"])
+    assert not takes(router, "earlier")
+    change(nodes, router, acme=with_id("next", "a"), other=["o"])
+    assert takes(router, "a")
 
 
 def test_a_foreign_disks_removal_bars_only_the_same_key_and_costs_no_cache(nodes):
@@ -255,7 +269,6 @@ def test_a_purge_holds_after_a_restore_and_a_return_to_the_old_secret(nodes, kee
     assert cached(router, "a", PROMPT) == 0 and on_disk(store, "other", [PROMPT])
 
 
-@known_bug("purge_misses_forgotten_secret")
 def test_a_purge_holds_under_an_old_secret_that_only_a_stopped_store_knew(nodes):
     secret = nodes.folder / "secret"
     secret.write_text("the first secret of this cluster")
@@ -268,4 +281,5 @@ def test_a_purge_holds_under_an_old_secret_that_only_a_stopped_store_knew(nodes)
     secret.write_text("the first secret of this cluster")
     router.start(), worker.start(), store.start(), nodes.ready()
     eventually(lambda: on_disk(store, "other", [PROMPT]), "the other's blocks")
-    promise(cached(router, "a", PROMPT) == 0)
+    assert cached(router, "a", PROMPT) == 0
+    eventually(lambda: not on_disk(store, "acme", [PROMPT]), "the erasure")

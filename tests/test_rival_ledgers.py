@@ -82,14 +82,6 @@ def test_a_purge_and_a_hand_over_end_both_of_a_tenants_caches(nodes):
     assert [cached(router, "b", it) for it in prompts] == [0, 0]
 
 
-def test_a_purge_in_another_cluster_with_the_same_secret_counts_once(nodes):
-    """Its disk cannot be told from that of a late store, whose purges must hold."""
-    list_keys(nodes, acme=["a"])
-    disk = disk_of_an_earlier_cluster(nodes, is_purged=True)
-    assert hit_after_joining(nodes, disk, stores=1) == 0
-    assert cached(nodes["router-0"], "a", prompt_of(2, 1025)) == WHOLE
-
-
 def test_a_store_that_is_late_after_a_restart_brings_its_caches_back(nodes):
     list_keys(nodes, acme=["a"])
     hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0)

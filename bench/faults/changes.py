@@ -166,7 +166,11 @@ async def purge_tenant(faults: Faults) -> None:
         cut = asyncio.create_task(faults.cut(worker, fleet.hosts, "both", [], 14))
         # By then its links have closed, so the purge does not wait for it.
         await asyncio.sleep(12)
-        await purge(faults)
+        is_done, said = await command(faults, "purge", LEAVER, *at_router(faults))
+        is_right = is_done != bool(stores) and all(it.name in said for it in stores)
+        faults.audit(
+            "service", "a purge waits for a store that is down, and no worker", is_right, said
+        )
         await cut
     # The worker that was cut off has to dial again before it hears of the purge.
     await asyncio.sleep(6)

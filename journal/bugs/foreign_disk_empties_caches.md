@@ -1,8 +1,6 @@
 # A store with another cluster's disk turned every cache cold
 
-**Narrowed** by [declared identity](../identity.md). A foreign disk brings no rival cache any more. Under the same secret it still brings its purges, since it cannot be told from a late store. What follows is from before that.
-
-**Open**, and we know of no fix. One test asserts what does hold, and another is expected to fail under this name.
+**Fixed** in two steps. With [declared identity](../identity.md), a foreign disk brings no rival cache. And a store that brings purges is turned away if its ledger shares no nonce with the router's and does not list that router's name and address (`crates/directory/src/doubts.rs`). A late store of a cluster that has lost every other ledger and changed its addresses looks the same, and needs `quillpath node admit`. The test is `test_another_clusters_purges_count_only_once_its_disk_is_admitted`. What follows is from before both steps.
 
 **Found by** the fault check (`foreign-disk`), and in two other forms by an independent test of tenants (by a model).
 
@@ -24,7 +22,7 @@ when routers restart without their folders and serve one request before it has o
 
 **Since then.** A foreign disk in a cluster's *first* store still won. We had called that unfixable, because a late store takes the same steps and a tenant had one root. Now [both caches stay within reach](late_store_hides_warm_cache.md).
 
-**What no fix can do.** A purge on a disk with the same secret is obeyed. Take two groups of nodes that have never met. One caches a tenant's prompt, the other purges that tenant, and then they meet. If the purge came second, it must erase the cache: that is a purge at new routers while the others were down. If it came first, it need not. Each node has seen the same in both histories but for its clock, and a confirmed purge must hold whatever the clocks say. `test_a_purge_in_another_cluster_with_the_same_secret_leaves_caches_warm` is expected to fail.
+**What no fix can do.** A purge on a disk with the same secret is obeyed. Take two groups of nodes that have never met. One caches a tenant's prompt, the other purges that tenant, and then they meet. If the purge came second, it must erase the cache: that is a purge at new routers while the others were down. If it came first, it need not. Each node has seen the same in both histories but for its clock, and a confirmed purge must hold whatever the clocks say.
 
 **Tests.** `tests/test_rival_ledgers.py` and `crates/core/src/ledger/tests/rivals.rs`.
 

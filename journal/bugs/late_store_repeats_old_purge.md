@@ -10,7 +10,7 @@ that tenant's streams ended with an error.
 **Fix.** A request is ended only by what is known to be later than it: the purge command itself, which goes to every router, or the tenant's
 absence from the router's own file. Comparing the purge's time with the request's would have brought clocks back in.
 
-**Cost.** The blocks cached in between are still erased, since [nothing shows that they came after the purge](foreign_disk_empties_caches.md). A router that a failed purge did
-not reach lets its running requests finish. Without a purge [they are kept](late_store_hides_warm_cache.md).
+**Cost.** The blocks cached in between are still erased, since [nothing shows that they came after the purge](foreign_disk_empties_caches.md). Other late purges
+[do end requests](stream_outlives_confirmed_purge.md). Without a purge [the blocks are kept](late_store_hides_warm_cache.md).
 
 **Test.** `test_an_old_purge_that_a_late_store_brings_cuts_no_stream` in `tests/test_purges.py`.

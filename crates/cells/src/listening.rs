@@ -101,10 +101,16 @@ impl OtherCells for Cells {
         })
     }
 
+    fn own(&self) -> Arc<str> {
+        self.me.cell.clone()
+    }
+
     fn names(&self) -> Vec<Arc<str>> {
         let state = self.state.lock();
         let routers = state.peers.0.values().filter_map(|it| it.router.as_ref()).chain([&self.me]);
-        Vec::from_iter(BTreeSet::from_iter(routers.map(|it| it.cell.clone())))
+        let ledger = self.directory.ledger().get();
+        let cells = routers.map(|it| &it.cell).chain(ledger.members.cells());
+        Vec::from_iter(BTreeSet::from_iter(cells.cloned()))
     }
 
     fn routers(&self) -> Vec<(Arc<str>, Vec<Arc<str>>)> {

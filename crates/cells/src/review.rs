@@ -123,6 +123,7 @@ impl Cells {
         loop {
             self.review(survey(), self.directory.routers());
             self.changed.notify_one();
+            self.enrol();
             self.share_usage();
             self.log_changes();
             sleep(TICK).await;

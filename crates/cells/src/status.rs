@@ -77,8 +77,9 @@ impl Cells {
     /// Every cell that this router knows of, in order of name.
     pub fn status(&self) -> Vec<CellStatus> {
         let (state, now) = (self.state.lock(), clock::now());
-        let view = self.view.read();
+        let (view, ledger) = (self.view.read(), self.directory.ledger().get());
         let mut cells = BTreeMap::<_, Vec<(&Arc<str>, &Peer)>>::from([(&self.me.cell, vec![])]);
+        cells.extend(ledger.members.cells().map(|cell| (cell, vec![])));
         for (address, peer) in &state.peers.0 {
             if peer.router.as_ref().map_or(address, |it| &it.address) != &self.me.address {
                 let name = peer.router.as_ref().map_or(address, |it| &it.cell);
@@ -152,7 +153,24 @@ impl Cells {
         self.save().await
     }
 
-    /// Has every router in reach give up a cell that is gone, so that purges do not wait for it.
+    /// Puts the cells that this router knows on the ledger's list, and gives up those struck off it.
+    pub(crate) fn enrol(&self) {
+        let (peers, ledger) = (&mut self.state.lock().peers, self.directory.ledger());
+        let is_listed = |cell: &str| ledger.get().members.lists_cell(cell);
+        peers.0.retain(|_, peer| {
+            let cell = peer.router.as_ref().filter(|_| peer.failure.is_some()).map(|it| &it.cell);
+            cell.is_none_or(|it| is_listed(it) != Some(false))
+        });
+        let known =
+            peers.0.values().filter_map(|it| Some((it.router.as_ref()?, it.live().is_some())));
+        for (router, is_live) in known.chain([(&self.me, true)]) {
+            if is_listed(&router.cell).is_none_or(|is_listed| is_live && !is_listed) {
+                ledger.change(|it| it.members.list_cell(&router.cell, unix_time()));
+            }
+        }
+    }
+
+    /// Has every router in reach stop dialling a cell that is gone.
     pub fn forget(&self, cell: &str) -> Result<()> {
         match self.status().iter().find(|it| *it.name == *cell).map(|it| it.state) {
             None => bail!("this router knows no cell named {cell:.128?}"),

@@ -16,6 +16,8 @@ pub trait OtherCells: Send + Sync {
         link: (Sender<FromRouter>, Receiver<ToRouter>),
     ) -> BoxFuture<'static, ()>;
 
+    fn own(&self) -> Arc<str>;
+
     /// Every cell that this router knows by name, with its own.
     fn names(&self) -> Vec<Arc<str>>;
 

@@ -6,10 +6,12 @@
 
 mod cells;
 mod courier;
+mod doubts;
 mod groups;
 mod indexer;
 mod joining;
 mod members;
+mod membership;
 mod metrics;
 mod names;
 mod pace;
@@ -44,6 +46,7 @@ use quillpath_index::partition::Ownership;
 use quillpath_index::stream::{Leases, Progress};
 
 pub use self::cells::OtherCells;
+use self::doubts::Doubts;
 use self::indexer::{QUEUES, Queue};
 use self::joining::Joining;
 use self::members::Members;
@@ -226,6 +229,9 @@ pub struct Directory {
     purging: OnceLock<Purging>,
     cells: OnceLock<Arc<dyn OtherCells>>,
     members: Mutex<Members>,
+    /// This run of the router has put itself on the ledger's list.
+    has_enrolled: AtomicBool,
+    doubts: Doubts,
     /// What other routers have sent for operators, and has yet to be read.
     summaries: Mutex<Vec<Bytes>>,
     queues: [Queue; QUEUES],
@@ -260,6 +266,8 @@ impl Directory {
             quotas: Quotas::new(),
             tokenizers: OnceLock::new(),
             members: Mutex::new(members),
+            has_enrolled: AtomicBool::new(false),
+            doubts: Doubts::default(),
             purging: OnceLock::new(),
             cells: OnceLock::new(),
             summaries: Mutex::default(),
@@ -277,7 +285,10 @@ impl Directory {
         network: Network,
         watcher: Arc<dyn Watcher>,
     ) -> Result<()> {
+        self.doubts.begin_with(&self.ledger.get());
+        self.members.lock().sealer = Some(network.clone());
         let mut listener = network.listen().await?;
+        self.enrol(&self.members.lock());
         let (reader, reading) = reader::spawn(self.pace.clone())?;
         listener.serve_patient_links_on(reader.clone());
         let reception = Reception::new(self.clone(), watcher.clone(), network.clone(), reader)?;
@@ -299,6 +310,8 @@ impl Directory {
         loop {
             tokio::time::sleep(CHORE_INTERVAL).await;
             let (mut members, now) = (self.members.lock(), clock::now());
+            self.enrol(&members);
+            self.is_blank();
             // In this order, workers have been told of a store by the time that it is ready.
             members.tell(now);
             self.vet(&mut members, &*watcher, now);

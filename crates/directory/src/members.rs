@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quillpath_core::Time;
-use quillpath_core::ledger::{Applicant, Ledger, Outline, Vetting};
+use quillpath_core::ledger::{Applicant, Ledger, Outline, Seal, Vetting};
 use quillpath_core::wire::FleetSize;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::Departure;
 use super::stock::StockTaker;
 use quillpath_node::ledger::in_parts;
-use quillpath_node::link::{Frame, Sender};
+use quillpath_node::link::{Frame, Network, Sender};
 
 /// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
 const ROUTER_LISTING: Duration = Duration::from_secs(25);
@@ -64,8 +64,10 @@ impl Node {
 
     /// Sends a node that has just said hello whatever its copy of the ledger lacks. Even if that is
     /// nothing it must confirm, since it may still be erasing.
-    fn catch_up(&mut self, ours: &Ledger, theirs: &Outline) {
-        self.send_ledger(in_parts(ours.beyond(theirs)), 0);
+    fn catch_up(&mut self, ours: &Ledger, seal: Option<Seal>, theirs: &Outline) {
+        let mut lacking = ours.beyond(theirs);
+        lacking.seal = seal;
+        self.send_ledger(in_parts(lacking), 0);
     }
 
     fn send_ledger(&mut self, parts: impl DoubleEndedIterator<Item = Box<Ledger>>, edition: u64) {
@@ -100,6 +102,11 @@ pub struct Members {
     told_ledger: Arc<Ledger>,
     /// How often that has changed.
     pub edition: u64,
+    /// Of the ledger that was told.
+    seal: Option<Seal>,
+    pub sealer: Option<Network>,
+    /// This router has taken itself off the ledger's list.
+    pub has_signed_off: bool,
     /// The nodes that have gone since this was last taken.
     pub departures: Vec<Departure>,
 }
@@ -131,7 +138,7 @@ impl Members {
         now: Time,
     ) -> Result<Slot, String> {
         // Even one that is turned away, which then tells a router that has forgotten.
-        node.catch_up(&self.told_ledger, its);
+        node.catch_up(&self.told_ledger, self.seal, its);
         let applicant = node.applicant();
         if let Some(worker) = &applicant
             && let Err(reason) = self.vetting.check(worker, &self.told_ledger, now)
@@ -264,7 +271,10 @@ impl Members {
             return false;
         }
         self.edition += 1;
-        let mut parts = Vec::from_iter(in_parts(ledger.news_for(&self.told_ledger)));
+        self.seal = self.sealer.as_ref().and_then(|it| it.seal(&ledger));
+        let mut news = ledger.news_for(&self.told_ledger);
+        news.seal = self.seal;
+        let mut parts = Vec::from_iter(in_parts(news));
         // Most news has only this part, which is encoded once for all.
         let last = Frame::new(&FromRouter::Ledger(parts.pop().expect("there is a part")));
         for node in self.nodes.values_mut() {

@@ -27,11 +27,11 @@ pub(super) const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
 pub type Tokenizers = Box<dyn Fn(&str) -> TokenizerId + Send + Sync>;
 
 /// How far a change to the ledger has got.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Receipt {
     /// The workers and stores that have acted on it.
     pub confirmed: usize,
-    /// Those that are linked and have not yet. They act on it when they next answer.
+    /// Those that are linked or listed, and have not yet. They act on it when they next answer.
     pub pending: Vec<Arc<str>>,
     /// Whether it is on the router's disk or, for a purge, a store's.
     pub durable: bool,
@@ -63,9 +63,11 @@ impl Directory {
         });
     }
 
-    /// What is wrong with each misconfigured worker, by its name.
+    /// What is wrong with each misconfigured worker or store, by its name.
     pub fn problems(&self) -> BTreeMap<Arc<str>, String> {
-        self.members.lock().vetting.problems().clone()
+        let mut problems = self.members.lock().vetting.problems().clone();
+        problems.extend(self.doubts.problems());
+        problems
     }
 
     pub fn stores_holding_up_purges(&self) -> std::collections::BTreeSet<Arc<str>> {
@@ -85,8 +87,8 @@ impl Directory {
         Some((spec, self.receipt().await))
     }
 
-    /// For all that the ledger has now.
-    pub async fn receipt(&self) -> Receipt {
+    /// For all that the ledger has now, from this router's own nodes.
+    async fn receipt(&self) -> Receipt {
         let Confirmations { confirmed, pending, is_saved, .. } = self.confirmations().await;
         Receipt { confirmed: confirmed.len(), pending, durable: is_saved }
     }

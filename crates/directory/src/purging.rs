@@ -1,4 +1,4 @@
-//! A purge, which counts only once every router has confirmed it for its own nodes.
+//! Purges, removals and shares, which count only once all on the ledger's list have confirmed them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
-use quillpath_core::ledger::Ledger;
+use quillpath_core::ledger::{Kind, Ledger, Membership, NO_CELL};
 use quillpath_core::wire::{Confirmations, FromRouter, Remains, ToRouter};
 use quillpath_core::{TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
@@ -29,14 +30,19 @@ const RETRIES: [Duration; 3] =
 /// Ends the requests of purged names at this router, and drops all retired memos.
 type Forget = Box<dyn Fn(&[Arc<str>]) -> BoxFuture<'static, ()> + Send + Sync>;
 
+/// What the routers of each cell have said.
+type Answers = BTreeMap<Arc<str>, Vec<Confirmations>>;
+
 pub(super) struct Purging {
-    network: Network,
+    /// This router's.
+    pub name: Arc<str>,
+    pub network: Network,
     forget: Forget,
     /// By then the live nodes have dialled, and have named the other routers.
     informed_at: Instant,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct PurgeReceipt {
     #[serde(flatten)]
     pub receipt: Receipt,
@@ -47,10 +53,9 @@ pub struct PurgeReceipt {
 }
 
 impl PurgeReceipt {
-    /// Nodes of different cells may have one name.
-    fn add(&mut self, cell: &str, Self { receipt, cannot_forget, unowned }: Self) {
-        let named =
-            |names: Vec<_>| names.into_iter().map(|it| format!("{it} of cell {cell}").into());
+    /// Nodes of different cells may have one name, so other cells' have a `suffix`.
+    fn add(&mut self, suffix: &str, Self { receipt, cannot_forget, unowned }: Self) {
+        let named = |names: Vec<_>| names.into_iter().map(|it| format!("{it}{suffix}").into());
         self.receipt.confirmed += receipt.confirmed;
         self.receipt.durable |= receipt.durable;
         self.receipt.pending.extend(named(receipt.pending));
@@ -63,11 +68,12 @@ impl Directory {
     /// Call once, before [`start`](Self::start).
     pub fn take_purges(
         &self,
+        name: &str,
         network: Network,
         forget: impl Fn(&[Arc<str>]) -> BoxFuture<'static, ()> + Send + Sync + 'static,
     ) {
         let (forget, informed_at) = (Box::new(forget), Instant::now() + SHORTEST_START);
-        self.purging.get_or_init(|| Purging { network, forget, informed_at });
+        self.purging.get_or_init(|| Purging { name: name.into(), network, forget, informed_at });
     }
 
     /// Ends the caches of these tenants on every node.
@@ -97,26 +103,64 @@ impl Directory {
         tags: Vec<TenantTag>,
         end: impl Fn(&mut Ledger, TenantTag),
     ) -> PurgeReceipt {
-        let Purging { network, informed_at, .. } = self.purging.get().expect("it takes purges");
-        sleep_until(*informed_at).await;
-        let before = self.ledger.get();
+        let before = self.informed().await;
         self.ledger.change(|ledger| tags.iter().for_each(|&tag| end(ledger, tag)));
-        let news = self.ledger.get().news_for(&before).into();
-        let order = ToRouter::Purge { names: names.clone(), news };
+        self.confirm(&before, names, &tags).await
+    }
 
-        let peers = self.routers().into_iter().filter(|peer| *peer != network.advertised());
-        let asking = join_all(peers.map(|peer| confirmations_of(network, peer, &order)));
-        let asked = self.cell_names();
-        let cells = self.cells.get().into_iter().flat_map(|it| it.routers());
-        let cells = join_all(cells.map(|cell| confirmations_of_cell(network, cell, &order)));
-        let (own, peers, cells) = tokio::join!(self.confirm_purge(&names), asking, cells);
-        // A router that is newer than the loss of a cell has never heard from that one.
-        let named = cells.iter().flat_map(|it| &it.1).chain(&peers).flat_map(|it| &it.cells);
-        let unasked = BTreeSet::from_iter(named.filter(|it| !asked.contains(it)).cloned());
-        let mut sum = sum_up(&tags, peers.into_iter().chain([own]).collect());
-        unasked.iter().for_each(|cell| sum.add(cell, sum_up(&tags, Vec::new())));
-        cells.into_iter().for_each(|(cell, all)| sum.add(&cell, sum_up(&tags, all)));
+    /// The ledger, once the live nodes have had the time to add to it.
+    pub async fn informed(&self) -> Arc<Ledger> {
+        sleep_until(self.purging.get().expect("it takes purges").informed_at).await;
+        self.ledger.get()
+    }
+
+    /// Has every router, cell and store confirm what the ledger has gained since `before`, which
+    /// includes the purges of any `names` and `tags`.
+    pub async fn confirm(
+        &self,
+        before: &Ledger,
+        names: Vec<Arc<str>>,
+        tags: &[TenantTag],
+    ) -> PurgeReceipt {
+        let Purging { network, .. } = self.purging.get().expect("it takes purges");
+        let news = self.ledger.get().news_for(before);
+        let order = |news: Ledger| ToRouter::Purge { names: names.clone(), news: news.into() };
+        // Each cell defines its own models.
+        let (near, far, own) = (order(news.clone()), order(news.without_models()), self.cell());
+
+        let mut cells = self.cells.get().map(|it| it.routers()).unwrap_or_default();
+        cells.push((own.clone(), self.other_routers(network)));
+        let routers = cells.iter().flat_map(|(cell, all)| all.iter().map(move |it| (cell, it)));
+        let asking = Vec::from_iter(routers.map(|(cell, router)| {
+            let order = if *cell == own { &near } else { &far };
+            confirmations_of(network, router.clone(), order).map(|it| (cell.clone(), it))
+        }));
+        let (ours, theirs) = tokio::join!(self.confirm_purge(&names), join_all(asking));
+
+        let mut answers = Answers::new();
+        for (asked, mut answer) in theirs.into_iter().chain([(own.clone(), ours)]) {
+            // A router that is newer than the loss of a member may never have heard of that one.
+            self.ledger.merge(&std::mem::take(&mut answer.members).into());
+            let ledger = self.ledger.get();
+            let named =
+                answer.cells.iter().filter(|it| ledger.members.lists_cell(it) != Some(false));
+            named.for_each(|cell| _ = answers.entry(cell.clone()).or_default());
+            // Another cell's router may have taken the address.
+            let cell = answer.by.as_ref().map_or(asked, |it| it.0.clone());
+            answers.entry(cell).or_default().push(answer);
+        }
+        add_absent(&mut answers, &self.ledger.get().members, &own);
+        let mut sum = PurgeReceipt::default();
+        for (cell, all) in answers {
+            let is_own = cell == own || *cell == *NO_CELL;
+            let suffix = if is_own { String::new() } else { format!(" of cell {cell}") };
+            sum.add(&suffix, sum_up(tags, all));
+        }
         sum
+    }
+
+    pub(super) fn other_routers(&self, network: &Network) -> Vec<Arc<str>> {
+        self.routers().into_iter().filter(|it| *it != network.advertised()).collect()
     }
 
     pub(super) async fn answer_purge(
@@ -130,12 +174,19 @@ impl Directory {
     }
 
     async fn confirm_purge(&self, names: &[Arc<str>]) -> Confirmations {
-        let Some(Purging { forget, .. }) = self.purging.get() else {
+        let Some(Purging { name, forget, .. }) = self.purging.get() else {
             return Confirmations::default();
         };
+        self.informed().await;
         let mut confirmations = tokio::join!(forget(names), self.confirmations()).1;
         confirmations.is_saved |= confirmations.has_store;
-        Confirmations { cells: self.cell_names(), ..confirmations }
+        confirmations.pending.extend(self.doubts.problems().into_keys());
+        Confirmations {
+            cells: self.cell_names(),
+            by: Some((self.cell(), name.clone())),
+            members: self.ledger.get().members.clone(),
+            ..confirmations
+        }
     }
 
     fn cell_names(&self) -> Vec<Arc<str>> {
@@ -143,12 +194,24 @@ impl Directory {
     }
 }
 
-async fn confirmations_of_cell(
-    network: &Network,
-    (cell, routers): (Arc<str>, Vec<Arc<str>>),
-    order: &ToRouter,
-) -> (Arc<str>, Vec<Confirmations>) {
-    (cell, join_all(routers.into_iter().map(|it| confirmations_of(network, it, order))).await)
+/// Adds as pending each member that no answer speaks for.
+fn add_absent(answers: &mut Answers, members: &Membership, own: &Arc<str>) {
+    members.cells().for_each(|cell| _ = answers.entry(cell.clone()).or_default());
+    for kind in Kind::ALL {
+        for (cell, name) in members.nodes(kind) {
+            let speaks_for_it = |answer: &Confirmations| match kind {
+                Kind::Router => answer.by.as_ref().is_some_and(|it| it.1 == *name),
+                Kind::Store => answer.confirmed.iter().any(|it| it.0 == *name),
+            };
+            // It may have been given a cell since it joined.
+            let has_cell = **cell != *NO_CELL;
+            let relevant = answers.iter().filter(|it| !has_cell || it.0 == cell);
+            if !relevant.flat_map(|it| it.1).any(speaks_for_it) {
+                let absent = Confirmations { pending: vec![name.clone()], ..<_>::default() };
+                answers.entry(if has_cell { cell } else { own }.clone()).or_default().push(absent);
+            }
+        }
+    }
 }
 
 async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -> Confirmations {
@@ -172,7 +235,7 @@ async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -
     let outcome: Result<Result<_>, _> = timeout(CONFIRMATION_TIME + REPLY_TIME, asking).await;
     match outcome.unwrap_or_else(|late| Err(late.into())) {
         Ok(confirmations) => confirmations,
-        // Nothing listens there. It hears of the purge from its nodes before it uses them again.
+        // Unless it has stopped cleanly, it is still on the list, and so is pending by its name.
         Err(error) if is_refusal(&error) => Confirmations::default(),
         Err(error) => {
             warn!("the router at {peer} has not confirmed a purge: {error:#}");
@@ -190,13 +253,16 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 /// A node's word to any one router is enough.
 fn sum_up(tags: &[TenantTag], all: Vec<Confirmations>) -> PurgeReceipt {
     let durable = all.iter().any(|it| it.is_saved);
+    let is_reached = all.iter().any(|it| it.by.is_some());
+    // Only routers act on a share.
+    let needs_nodes = !tags.is_empty() || !is_reached;
     let mut confirmed: BTreeMap<_, _> = all.iter().flat_map(|it| it.confirmed.clone()).collect();
     let keeps = |_: &_, it: &mut _| matches!(it, Remains::Cached(name) if tags.contains(&TenantTag::of(name)));
     let cannot_forget: Vec<_> = confirmed.extract_if(.., keeps).map(|it| it.0).collect();
     let pending = all.into_iter().flat_map(|it| it.pending).chain(cannot_forget.clone());
     let mut pending: BTreeSet<_> = pending.filter(|name| !confirmed.contains_key(name)).collect();
     // The router may be cut off from them all.
-    if confirmed.is_empty() && pending.is_empty() {
+    if needs_nodes && confirmed.is_empty() && (pending.is_empty() || !is_reached) {
         pending.insert("any worker or store".into());
     }
     let receipt = Receipt { confirmed: confirmed.len(), pending: Vec::from_iter(pending), durable };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use quillpath_core::ledger::Outline;
+use quillpath_core::ledger::{Ledger, Outline};
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
 use quillpath_index::stream::{PROBE_INTERVAL, Prober, Turn};
@@ -129,7 +129,10 @@ impl Reception {
     }
 
     /// Welcomes a node, and waits for its hello and its job link.
-    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Box<Outline>, Link)> {
+    async fn greet(
+        &self,
+        (sender, receiver): &mut Link,
+    ) -> Option<(Node, (Ledger, Box<Outline>), Link)> {
         let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
         let Peer { is_store, ahead_ms, .. } = receiver.peer();
         self.tickets.lock().insert((ticket, is_store), waiting);
@@ -138,9 +141,11 @@ impl Reception {
         let outline = ledger.get().outline().into();
         let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket, outline });
         let greeted = async {
+            let mut theirs = Ledger::default();
+            theirs.cluster = ledger.get().cluster;
             let (member, role, incarnation, block_secret, outline) = loop {
                 match timeout(STALL_LIMIT, receiver.recv()).await.ok()?? {
-                    ToRouter::Ledger(part) => ledger.merge(&part.sent_by_clock(ahead_ms)),
+                    ToRouter::Ledger(part) => theirs.merge(&part.sent_by_clock(ahead_ms)),
                     ToRouter::Hello {
                         member,
                         role,
@@ -149,7 +154,7 @@ impl Reception {
                         ledger: last,
                         outline,
                     } => {
-                        ledger.merge(&last.sent_by_clock(ahead_ms));
+                        theirs.merge(&last.sent_by_clock(ahead_ms));
                         break (member, role, incarnation, block_secret, outline);
                     }
                     _ => return None,
@@ -171,7 +176,7 @@ impl Reception {
                 unreached: Vec::new(),
                 gone,
             };
-            Some((node, outline, timeout(STALL_LIMIT, jobs).await.ok()?.ok()?))
+            Some((node, (theirs, outline), timeout(STALL_LIMIT, jobs).await.ok()?.ok()?))
         };
         let greeted = greeted.await;
         self.tickets.lock().remove(&(ticket, is_store));
@@ -180,7 +185,9 @@ impl Reception {
 
     async fn run(self: Arc<Self>, mut link: Link) {
         let (directory, welcomed) = (&*self.directory, clock::now());
-        let Some((node, outline, (orders, updates))) = self.greet(&mut link).await else { return };
+        let Some((node, (theirs, outline), (orders, updates))) = self.greet(&mut link).await else {
+            return;
+        };
         // Its job link took three to open.
         let round_trip = (clock::now() - welcomed) / 3;
         let (member, role, incarnation) =
@@ -194,6 +201,13 @@ impl Reception {
             return turn_away(
                 "its --cluster-secret-file is a store's, which admits no worker".into(),
             );
+        }
+        if role != Role::Store {
+            directory.hear_news(theirs, true);
+        } else if let Err(reason) =
+            directory.hear_store(&node, !receiver.peer().is_store, (theirs, &outline))
+        {
+            return turn_away(reason);
         }
         let is_needed = matches!(&role, Role::Worker(spec) if self.watcher.is_in_use(spec));
         let slot = match admit(directory, node, &outline, is_needed).await {
@@ -304,7 +318,9 @@ async fn admit(
             let mut members = directory.members.lock();
             let Some((slot, old)) = members.named(&node.member.name) else {
                 directory.spread(&mut members, clock::now());
-                return members.insert(node, outline, is_needed, clock::now());
+                let slot = members.insert(node, outline, is_needed, clock::now())?;
+                directory.enrol(&members);
+                return Ok(slot);
             };
             // Two live nodes of one name would otherwise replace each other without end. One that
             // has restarted dials again once its old link has closed, or has lost its lease.
@@ -373,7 +389,8 @@ impl Session<'_> {
                     members.lock().vouch(routers, clock::now())
                 }
                 (Some(ToRouter::Ledger(news)), _) => {
-                    self.directory.ledger.merge(&news.sent_by_clock(receiver.peer().ahead_ms))
+                    let Peer { is_store, ahead_ms, .. } = receiver.peer();
+                    self.directory.hear_news(news.sent_by_clock(ahead_ms), !is_store)
                 }
                 (Some(ToRouter::Stock(part)), _) => members.lock().took_stock(slot, part),
                 (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),

@@ -6,6 +6,7 @@ mod client;
 mod demo;
 mod logs;
 mod names;
+mod node;
 mod process;
 mod share;
 mod status;

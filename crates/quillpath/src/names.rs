@@ -15,8 +15,8 @@ Example:
   quillpath purge acme --dir cluster
 
 The tenant's requests end, and its keys go on working with an empty cache. A node that is down drops
-the tenant's blocks when it returns. It exits with 1 if a router or a linked node has not confirmed,
-or if an engine that ignores salts serves the tenant.";
+the tenant's blocks when it returns. It exits with 1 if a cell, a store, a router or a linked worker
+has not confirmed, or if an engine that ignores salts serves the tenant.";
 
 pub const REDEFINE_EXAMPLES: &str = "\
 Example:
@@ -144,12 +144,17 @@ async fn call<T: DeserializeOwned>(
 
 fn print_count(Receipt { confirmed, .. }: &Receipt) {
     println!(
-        "{confirmed} workers and stores have confirmed. Any that are down follow when they return."
+        "{confirmed} workers and stores have confirmed. Workers that are down follow when they return."
     );
 }
 
 pub fn check(Receipt { pending, durable, .. }: &Receipt) -> anyhow::Result<()> {
-    ensure!(pending.is_empty(), "not yet confirmed by {}", pending.join(", "));
+    ensure!(
+        pending.is_empty(),
+        "not yet confirmed by {}. Run this again once they are back. If one is gone for good, first \
+         run `quillpath node forget` or `quillpath cell forget`",
+        pending.join(", ")
+    );
     ensure!(*durable, "it is on no disk: the router has no usable --data folder");
     Ok(())
 }

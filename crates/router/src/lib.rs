@@ -73,14 +73,14 @@ pub async fn run(args: Args) -> Result<()> {
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
     let (purged, known) = (api.clone(), ledger.clone());
-    directory.take_purges(network.clone(), move |names| {
+    directory.take_purges(&args.node.name, network.clone(), move |names| {
         purged.tenants().end_purged(names);
         let (memos, retired) = (purged.clone(), known.get().retired());
         tokio::task::spawn_blocking(move || memos.retire(&retired)).map(drop).boxed()
     });
     tokio::spawn(ledger.follow_retirements(move |retired| {
         let memos = memos.clone();
-        memos.tenants().end_removed();
+        memos.tenants().end_retired();
         tokio::task::spawn_blocking(move || memos.retire(&retired));
     }));
     let mut registry = quillpath_node::admin::registry();
@@ -125,6 +125,7 @@ pub async fn run(args: Args) -> Result<()> {
     let leaving = monitor.clone();
     let stop = stop.map(|()| leaving.note_leaving());
     monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
+    directory.sign_off().await;
     Ok(())
 }
 

@@ -33,6 +33,8 @@ pub use decode::Timing;
 pub use kernel::{After, DIGEST_BYTES, Kernel, StandIn};
 pub use outbox::{Caller, Counts, Output, Ticket};
 
+use std::collections::BTreeSet;
+
 use self::cache::Cache;
 use self::decode::Decoder;
 use self::feed::Feed;
@@ -73,6 +75,9 @@ pub struct Worker<K> {
     /// In order of rank.
     jobs: Vec<PrefillJob>,
     decoder: Decoder,
+    retired: Retired,
+    /// Jobs that may have added to a cache after it was ended.
+    stragglers: BTreeSet<Ticket>,
     lane: Paced<Slice>,
     /// The lane has had work ever since its last slice ended, so any gap is for want of CPU.
     lane_is_eager: bool,
@@ -107,6 +112,8 @@ impl<K: Kernel> Worker<K> {
             decode_pace: None,
             jobs: Vec::new(),
             decoder: Decoder::default(),
+            retired: Retired::default(),
+            stragglers: BTreeSet::new(),
             lane: Paced::default(),
             lane_is_eager: false,
             short_work: Meter::default(),
@@ -168,7 +175,14 @@ impl<K: Kernel> Worker<K> {
 
     /// Drops every block of the tenants that are retired.
     pub fn retire(&mut self, retired: &Retired) {
-        self.discard(self.cache.begin_retire(|owner| retired.covers(owner)));
+        let late = self.jobs.iter().filter(|job| retired.covers(job.owner));
+        self.stragglers.extend(late.map(|job| job.ticket));
+        self.retired = retired.clone();
+        self.drop_retired();
+    }
+
+    fn drop_retired(&mut self) {
+        self.discard(self.cache.begin_retire(|owner| self.retired.covers(owner)));
     }
 
     /// Begins to evict everything that is not pinned, no faster than the store can be written.

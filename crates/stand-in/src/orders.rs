@@ -62,6 +62,7 @@ impl<K: Kernel> Worker<K> {
             self.out.counts.jobs_refused += 1;
             return self.out.update(ticket, Update::Refused(Box::new(self.load(now))));
         }
+        self.stragglers.extend(self.retired.covers(job.owner).then_some(ticket));
         self.claim.end(now, Some(job.terms.rank));
         self.short_work.add_short(now, &estimate.compute);
         self.reading.add(now, (job.end() * BLOCK_TOKENS) as f32 / self.paces.compute);
@@ -87,7 +88,10 @@ impl<K: Kernel> Worker<K> {
             self.cache.release(job.pin);
             self.out.counts.jobs_abandoned += 1;
         }
-        self.decoder.cancel(tickets, &mut self.cache);
+        self.decoder.cancel(tickets.clone(), &mut self.cache);
+        if self.stragglers.extract_if(tickets, |_| true).count() > 0 {
+            self.drop_retired();
+        }
         self.load_changed = true;
     }
 

@@ -76,6 +76,8 @@ type Watches = Mutex<HashMap<u64, Watched>>;
 struct Watched {
     tenant: Tenant,
     key: Option<KeyHash>,
+    /// The ledger's when the request began.
+    nonce: Option<u64>,
     token: CancellationToken,
 }
 
@@ -313,7 +315,12 @@ impl Tenants {
     pub fn watch(&self, tenant: &Tenant, key: Option<KeyHash>) -> Watch {
         let (token, id) =
             (CancellationToken::new(), self.next_watch.fetch_add(1, Ordering::Relaxed));
-        let watched = Watched { tenant: tenant.clone(), key, token: token.clone() };
+        let watched = Watched {
+            tenant: tenant.clone(),
+            key,
+            nonce: self.ledger.get().nonce(),
+            token: token.clone(),
+        };
         self.watches.lock().insert(id, watched);
         // After inserting, so that a purge is seen either here or by `end_purged`.
         if self.ledger.get().is_retired(tenant) {
@@ -322,17 +329,22 @@ impl Tenants {
         Watch { token, id, watches: self.watches.clone() }
     }
 
-    /// Ends the requests that began before a purge of `names`. A purge that is only heard of through
-    /// the ledger ends none, since it may be older than they are.
+    /// Ends the requests that began before a purge of `names`.
     pub fn end_purged(&self, names: &[Arc<str>]) {
         let ledger = self.ledger.get();
         let is_named = |tenant: &Tenant| names.iter().any(|name| **name == *tenant.as_str());
         self.cancel_watches(|it| is_named(&it.tenant) && ledger.is_retired(&it.tenant));
     }
 
-    /// Ends the requests of closed ids, however late this router hears of them.
-    pub fn end_removed(&self) {
-        self.cancel_watches(|it| self.removal(&it.tenant, || it.key).is_some());
+    /// Ends the requests of closed ids and purged caches, however late this router hears of them.
+    /// A changed nonce shows that a lost ledger has been found, whose purges came before the request.
+    pub fn end_retired(&self) {
+        // A copy from before a request began would take its newer cache for an ended one.
+        let is_purged = |it: &Watched| {
+            let ledger = self.ledger.get();
+            it.nonce == ledger.nonce() && ledger.is_retired(&it.tenant)
+        };
+        self.cancel_watches(|it| is_purged(it) || self.removal(&it.tenant, || it.key).is_some());
     }
 
     fn cancel_watches(&self, is_ended: impl Fn(&Watched) -> bool) {

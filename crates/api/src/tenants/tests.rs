@@ -203,7 +203,7 @@ async fn a_closed_id_is_refused_and_its_requests_end_though_the_file_has_it() {
     let router = Router::listing(&(acme_with("key") + "\nid = 'one'"));
     let ((acme, watch), (_, bystander)) = (router.begin("key"), router.begin("other"));
     router.tenants.ledger.change(|ledger| ledger.remove(acme.tag(), TenantId::parse("one")));
-    router.tenants.end_removed();
+    router.tenants.end_retired();
     assert!(watch.is_cancelled() && !bystander.is_cancelled());
     assert_eq!(router.tenants.identify(Some(b"key")), Err(Unserved::Removed));
     router.hold(&(acme_with("key") + "\nid = 'two'"), SOON).await;

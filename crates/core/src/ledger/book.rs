@@ -1,7 +1,10 @@
 //! What the ledger says of the tenants of one cluster.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
+use super::ClusterId;
 use super::claims::Claim;
 use super::shards::Shards;
 use super::table::{self, Table};
@@ -29,6 +32,9 @@ pub(super) struct Book {
     /// A router without a tenants file has started while it knew of no `keyless_id`.
     #[serde(default)]
     pub has_served_plain_ids: bool,
+    /// The secrets that its routers had before this one. Other books may be other clusters'.
+    #[serde(default)]
+    pub former: BTreeSet<ClusterId>,
 }
 
 fn least<T: Ord>(one: Option<T>, other: Option<T>) -> Option<T> {
@@ -44,6 +50,7 @@ impl Book {
         self.has_purge |= other.has_purge;
         self.has_earlier_caches |= other.has_earlier_caches;
         self.has_served_plain_ids |= other.has_served_plain_ids;
+        self.former.extend(&other.former);
         self.nonce = least(self.nonce, other.nonce);
         self.keyless_id = least(self.keyless_id, other.keyless_id);
         table::merge(&mut self.claims, &other.claims);
@@ -64,13 +71,15 @@ impl Book {
             }
         }
         let claims = table::news(&self.claims, &known.claims);
+        let former = &self.former - &known.former;
         let is_news = !claims.is_empty()
+            || !former.is_empty()
             || self.has_purge && !known.has_purge
             || self.has_earlier_caches && !known.has_earlier_caches
             || self.has_served_plain_ids && !known.has_served_plain_ids
             || least(self.nonce, known.nonce) != known.nonce
             || least(self.keyless_id, known.keyless_id) != known.keyless_id
             || tenures.iter().next().is_some();
-        is_news.then_some(Self { tenures, claims, ..*self })
+        is_news.then_some(Self { tenures, claims, former, ..*self })
     }
 }

@@ -1,4 +1,5 @@
-//! What names stand for: each tenant's purges and removals, and each model's definition.
+//! What names stand for: each tenant's purges and removals, each model's definition and shares, and
+//! who belongs to the cluster.
 //!
 //! These are the only facts in a cluster that cannot be recomputed. Every node keeps a copy and
 //! merges in what it hears. Merging only moves forward, and in any order gives the same result, so
@@ -8,8 +9,10 @@ mod book;
 mod claims;
 mod earlier;
 mod listing;
+mod members;
 mod models;
 mod outline;
+mod provenance;
 mod retired;
 mod roster;
 mod saved;
@@ -29,11 +32,15 @@ use serde::{Deserialize, Serialize};
 use self::book::Book;
 pub use self::claims::{Claim, Claimed, Claims};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
+pub use self::members::{Kind, Membership, NO_CELL};
+use self::models::Share;
 pub use self::models::{Models, Shares, TokenizerId};
 pub use self::outline::Outline;
+pub use self::provenance::Seal;
 pub use self::retired::Retired;
 use self::roster::Roster;
 pub use self::saved::Saved;
+use self::table::Table;
 pub use self::vetting::{Applicant, Verdict, Vetting};
 use crate::model::ModelSpec;
 
@@ -58,6 +65,14 @@ pub struct Ledger {
     models: Models,
     #[serde(default)]
     engines: Roster,
+    #[serde(default)]
+    pub members: Membership,
+    /// By model and version. They outlast the models' definitions.
+    #[serde(default)]
+    shares: Table<Table<Share>>,
+    /// Only stores keep one.
+    #[serde(default)]
+    pub seal: Option<Seal>,
     /// Stands for this process in the purges that it makes.
     #[serde(skip)]
     writer: u64,
@@ -74,7 +89,12 @@ fn after(last: u64, unix_time: Duration) -> u64 {
 
 impl Ledger {
     pub fn is_empty(&self) -> bool {
-        self.books.is_empty() && self.models.is_empty() && self.engines.len() == 0
+        self.books.is_empty()
+            && self.members.is_empty()
+            && self.shares.is_empty()
+            && self.seal.is_none()
+            && self.models.is_empty()
+            && self.engines.len() == 0
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -83,10 +103,18 @@ impl Ledger {
         }
         self.models.merge(&other.models);
         self.engines.merge(&other.engines);
+        self.members.merge(&other.members);
+        table::merge(&mut self.shares, &other.shares);
+        self.mirror_shares();
+        self.seal = other.seal.filter(|it| it.digest == self.digest()).or(self.seal);
     }
 
     pub fn without_models(self) -> Self {
         Self { models: Models::default(), ..self }
+    }
+
+    pub fn without_seal(self) -> Self {
+        Self { seal: None, ..self }
     }
 
     /// The part of this ledger that would change `known`.
@@ -95,11 +123,16 @@ impl Ledger {
         let news = |(cluster, ours): (&ClusterId, &Book)| {
             Some((*cluster, ours.news_for(known.books.get(cluster).unwrap_or(&nothing))?))
         };
-        Self {
+        let news = Self {
             books: self.books.iter().filter_map(news).collect(),
             models: self.models.news_for(&known.models),
             engines: self.engines.news_for(&known.engines),
+            members: self.members.news_for(&known.members),
+            shares: table::news(&self.shares, &known.shares),
+            seal: None,
             ..*self
-        }
+        };
+        let may_fit = |it: &Seal| !news.is_empty() || it.digest == known.digest();
+        Self { seal: self.seal.filter(|it| Some(*it) != known.seal && may_fit(it)), ..news }
     }
 }

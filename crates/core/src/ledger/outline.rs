@@ -18,6 +18,12 @@ pub struct Outline {
     models: u64,
 }
 
+impl Outline {
+    pub(super) fn tenures_of(&self, cluster: ClusterId) -> Option<&Digests> {
+        self.tenures.get(&cluster)
+    }
+}
+
 impl Ledger {
     pub fn outline(&self) -> Outline {
         let tenures = self.books.iter().map(|(&cluster, book)| (cluster, book.tenures.digests()));
@@ -35,6 +41,8 @@ impl Ledger {
             books,
             models: if is_news { self.models.clone() } else { Models::default() },
             engines: self.engines.clone(),
+            members: self.members.clone(),
+            shares: self.shares.clone(),
             ..*self
         }
     }

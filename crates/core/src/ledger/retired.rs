@@ -20,16 +20,16 @@ impl Ledger {
 
     /// A store keeps its blocks through a change of the secret, so another cluster's word counts,
     /// but only against generations that this cluster cannot be using. It may be using any that an
-    /// earlier release began.
+    /// earlier release began, unless that word is its own under a former secret.
     pub(super) fn covers(&self, Owner { tag, generation }: Owner) -> bool {
-        let may_be_in_use = || {
-            generation.is_counted()
-                || [MARK, self.tenure(tag).purge_bits(self.cluster)]
-                    .contains(&generation.purge_bits())
+        let is_earlier = generation.is_counted() || generation.purge_bits() == MARK;
+        let may_be_in_use = |cluster| {
+            is_earlier && !self.book().former.contains(&cluster)
+                || self.tenure(tag).purge_bits(self.cluster) == generation.purge_bits()
         };
         self.books.iter().any(|(&cluster, book)| {
             book.tenures.get(tag).is_some_and(|tenure| tenure.has_ended(generation, cluster))
-                && (cluster == self.cluster || !may_be_in_use())
+                && (cluster == self.cluster || !may_be_in_use(cluster))
         })
     }
 }
@@ -41,7 +41,8 @@ impl Retired {
 
     /// Whether an operator has ever purged a tenant. Blocks of unknown owners may then have to go.
     pub fn has_purge(&self) -> bool {
-        self.0.book().has_purge
+        let former = self.0.book().former.iter().filter_map(|it| self.0.books.get(it));
+        former.chain([self.0.book()]).any(|it| it.has_purge)
     }
 
     /// Takes the place of `last`, and says whether it covers other owners. Comparing costs as much
@@ -61,6 +62,9 @@ impl Retired {
 
 impl PartialEq for Retired {
     fn eq(&self, other: &Self) -> bool {
-        self.has_purge() == other.has_purge() && self.agrees_with(other) && other.agrees_with(self)
+        self.has_purge() == other.has_purge()
+            && self.0.book().former == other.0.book().former
+            && self.agrees_with(other)
+            && other.agrees_with(self)
     }
 }

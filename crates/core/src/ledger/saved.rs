@@ -7,7 +7,7 @@ use serde::Deserialize;
 use super::book::Book;
 use super::earlier::{CountedTenure, HoldersBook};
 use super::roster::Roster;
-use super::{Claim, Claimed, ClusterId, Ledger, Models};
+use super::{Claim, Claimed, ClusterId, Ledger, Membership, Models, Seal, Share, Table};
 use crate::{Owner, Tenant};
 
 #[derive(Default, Deserialize)]
@@ -17,6 +17,9 @@ pub struct Saved {
     facts: Option<BTreeMap<ClusterId, Book>>,
     models: Models,
     engines: Roster,
+    members: Membership,
+    shares: Table<Table<Share>>,
+    seal: Option<Seal>,
     /// Release 92908b1b wrote this in place of `facts`.
     books: Option<BTreeMap<ClusterId, HoldersBook>>,
     /// Releases 4998ff3 and 9bb35fe wrote this, and no `cluster`.
@@ -46,7 +49,6 @@ impl Saved {
     pub fn in_cluster(self, cluster: ClusterId) -> Ledger {
         let is_earlier = self.is_of_earlier_release();
         let is_own = self.cluster.is_none_or(|it| it == cluster);
-        let models = if is_own { self.models } else { Models::default() };
         let mut books = self.facts.unwrap_or_default();
         books.extend(self.books.iter().flatten().map(|(&cluster, old)| (cluster, old.facts())));
         books.extend(self.tenants.map(|old| (cluster, CountedTenure::facts(&old))));
@@ -56,6 +58,11 @@ impl Saved {
             claims.insert(Claimed::REST.into(), Claim::of(Tenant::OPEN));
         }
         books.retain(|_, book| *book != Book::default());
-        Ledger { cluster, books, models, engines: self.engines, writer: 0 }
+        let Self { models, engines, members, shares, seal, .. } = self;
+        let seal = seal.filter(|_| is_own);
+        let mut ledger =
+            Ledger { cluster, books, models, engines, members, shares, seal, writer: 0 };
+        ledger.mirror_shares();
+        if is_own { ledger } else { ledger.without_models() }
     }
 }

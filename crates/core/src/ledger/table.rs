@@ -9,6 +9,12 @@ pub(super) trait Entry: Clone + PartialEq {
 
 pub(super) type Table<E> = BTreeMap<Arc<str>, E>;
 
+impl<E: Entry> Entry for Table<E> {
+    fn merge(&mut self, other: &Self) {
+        merge(self, other);
+    }
+}
+
 pub(super) fn merge<E: Entry>(ours: &mut Table<E>, theirs: &Table<E>) {
     for (name, entry) in theirs {
         ours.entry(name.clone())

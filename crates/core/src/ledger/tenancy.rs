@@ -24,6 +24,12 @@ impl Ledger {
         self.book().tenures.get(tag).unwrap_or(&NO_TENURE)
     }
 
+    /// Under this secret and the cluster's former ones.
+    fn tenures(&self, tag: TenantTag) -> impl Iterator<Item = &Tenure> {
+        let secrets = self.book().former.iter().chain([&self.cluster]);
+        secrets.filter_map(move |it| self.books.get(it)?.tenures.get(tag))
+    }
+
     /// A router calls it once it has read its folder. `random` is new for each process.
     pub fn found(&mut self, random: u64, unix_time: Duration) {
         self.book_mut().nonce.get_or_insert(Nonce { drawn_at: millis(unix_time), random });
@@ -53,7 +59,7 @@ impl Ledger {
     fn first_open_id(&self, name: &str, drawn: Option<TenantId>) -> TenantId {
         let tenure = self.tenure(TenantTag::of(name));
         let mut id = drawn.unwrap_or(TenantId { number: 0, inherited: Some(tenure.floor) });
-        while tenure.is_closed(id) {
+        while self.tenures(TenantTag::of(name)).any(|it| it.is_closed(id)) {
             id = TenantId::new(hash(&number_of(id)));
         }
         id
@@ -84,12 +90,12 @@ impl Ledger {
 
     /// Whether its id is closed.
     pub fn is_removed(&self, tenant: &Tenant) -> bool {
-        self.tenure(tenant.tag()).is_removed(tenant.generation())
+        self.tenures(tenant.tag()).any(|it| it.is_removed(tenant.generation()))
     }
 
     /// Whether an entry of this name had the key when it was removed. Most names need no `key`.
     pub fn has_removed_key(&self, tenant: &Tenant, key: impl Fn() -> Option<KeyHash>) -> bool {
-        self.tenure(tenant.tag()).has_closed_key(tenant.as_str(), key)
+        self.tenures(tenant.tag()).any(|it| it.has_closed_key(tenant.as_str(), &key))
     }
 
     /// Whether this entry was removed under another secret, and had the key then. That may have been

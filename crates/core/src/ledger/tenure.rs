@@ -91,6 +91,12 @@ impl Tenure {
         }
     }
 
+    /// Only its purges, with other numbers for their writers.
+    pub fn purges_as(&self, writer: impl Fn(u64) -> u64) -> Self {
+        let purges = self.purges.iter().map(|&(old, count)| (writer(old), count));
+        Self { purges: purges.collect(), ..Self::default() }
+    }
+
     pub fn close(&mut self, number: u64) {
         self.merge(&Self { closed: vec![number], ..Self::default() });
     }

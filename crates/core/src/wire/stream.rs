@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::codec::known_items;
 use super::{JobId, Load, Mate, Order, Update, packed};
 use crate::TenantTag;
-use crate::ledger::{Claim, Claimed, Claims, Ledger, Outline};
+use crate::ledger::{Claim, Claimed, Claims, Ledger, Membership, Outline};
 use crate::model::ModelSpec;
 use crate::wire::FleetSize;
 use crate::wire::Holdings;
@@ -204,6 +204,12 @@ pub struct Confirmations {
     /// The cells that it knows of, all of which must confirm a purge.
     #[serde(default)]
     pub cells: Vec<Arc<str>>,
+    /// The router's cell and name. Release 0.2.0 gives none, and its routers are on no list.
+    #[serde(default)]
+    pub by: Option<(Arc<str>, Arc<str>)>,
+    /// Those who must confirm, as far as it knows.
+    #[serde(default)]
+    pub members: Membership,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -226,7 +232,8 @@ pub enum ToRouter {
     Ledger(Box<Ledger>),
     /// The node has acted on one [`FromRouter::Ledger`], and a store has it on disk.
     Noted(Remains),
-    /// From another router, which has purged these names and waits for [`FromRouter::Purged`].
+    /// From another router, which has purged these names, if any, and waits for
+    /// [`FromRouter::Purged`] to confirm the `news`.
     Purge {
         names: Vec<Arc<str>>,
         news: Box<Ledger>,
@@ -330,4 +337,6 @@ pub enum FromRouter {
         #[serde(with = "packed")]
         chunks: Vec<ShortHash>,
     },
+    /// To a store, before any of the ledger: its nonce and members are not the cluster's.
+    Disbelieved,
 }

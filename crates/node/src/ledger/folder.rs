@@ -16,13 +16,16 @@ pub(super) const FILE: &str = "ledger.json";
 const OLD_FILE: &str = "ledger.old.json";
 /// The last that an earlier release wrote, if it was run again after this one.
 const LATER_FILE: &str = "ledger.later.json";
+/// A second copy of a ledger with purges. Releases before 0.2.0 write over the first, unread.
+pub(super) const KEPT_FILE: &str = "ledger.kept.json";
 const OWNERS_FILE: &str = "owners.json";
 
-/// What `folder` says to a node of `cluster`, and whether its file is of this release.
-pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, bool)> {
+/// What `folder` says to a node of `cluster`, and the secret of its file if that is of this release.
+pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, Option<ClusterId>)> {
     let (found, old) =
         (StateFile::new(folder, FILE).load::<Saved>()?, StateFile::new(folder, OLD_FILE));
     let (is_current, is_earlier) = (found.is_of_this_release(), found.is_of_earlier_release());
+    let written_under = found.cluster().filter(|_| is_current);
     let mut ledger = found.in_cluster(cluster);
     if is_earlier && !folder.join(OLD_FILE).try_exists()? {
         old.copy_from(&folder.join(FILE))?;
@@ -32,12 +35,18 @@ pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, bool)> 
         }
         ledger.merge(&old.load::<Saved>()?.in_cluster(cluster).without_models());
     }
-    Ok((ledger, is_current))
+    if is_earlier {
+        let kept = StateFile::new(folder, KEPT_FILE).load::<Saved>()?;
+        ledger.merge(&kept.in_cluster(cluster).without_models());
+    }
+    Ok((ledger, written_under))
 }
 
 /// For a store, which is sent no work until a router has given it a sound ledger.
 pub fn set_damaged_ledgers_aside(folder: &Path) -> Result<()> {
-    [FILE, OLD_FILE].iter().try_for_each(|it| StateFile::new(folder, it).set_aside_if_damaged())
+    [FILE, OLD_FILE, KEPT_FILE]
+        .iter()
+        .try_for_each(|it| StateFile::new(folder, it).set_aside_if_damaged())
 }
 
 /// Whether this release has written the folder's ledger. Only its opening is read, since it may be large.
@@ -86,7 +95,13 @@ pub fn read_owners(folder: &Path) -> Result<Vec<(Owner, u64)>> {
 pub fn merge_folders(backup: &Path, folder: &Path) -> Result<()> {
     let load = |folder, name| StateFile::new(folder, name).load::<Saved>();
     let owners = BTreeMap::from_iter(read_owners(backup)?.into_iter().chain(read_owners(folder)?));
-    let places = [(folder, OLD_FILE), (folder, FILE), (backup, OLD_FILE), (backup, FILE)];
+    let places = [
+        (folder, OLD_FILE),
+        (folder, FILE),
+        (backup, OLD_FILE),
+        (backup, FILE),
+        (folder, KEPT_FILE),
+    ];
     let found: Vec<_> =
         places.into_iter().map(|it| Ok((it, load(it.0, it.1)?))).collect::<Result<_>>()?;
     let old = found.iter().find(|it| it.1.is_of_earlier_release()).map(|it| it.0);

@@ -7,12 +7,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
+use quillpath_core::ledger::Seal;
 use quillpath_core::model::KeySeed;
 
 use crate::secret::Secret;
 
 const FLAG: &str = "--cluster-secret-file";
 const STORE_PREFIX: &str = "quillpath-store-secret:";
+const SEAL_PREFIX: &[u8] = b"quillpath-ledger-seal-1";
 
 pub struct Keys {
     /// None if this node has only a store's secret.
@@ -60,6 +62,16 @@ impl Keys {
 
     pub fn are_a_stores(&self) -> bool {
         self.whole.is_none()
+    }
+
+    pub fn seal(&self, digest: [u8; 32]) -> Option<Seal> {
+        let tag = hmac::sign(self.whole.as_ref()?, &[SEAL_PREFIX, &digest].concat());
+        Some(Seal { digest, signature: tag.as_ref().try_into().ok()? })
+    }
+
+    pub fn has_signed(&self, Seal { digest, signature }: &Seal) -> bool {
+        let text = [SEAL_PREFIX, digest].concat();
+        self.whole.as_ref().is_some_and(|key| hmac::verify(key, &text, signature).is_ok())
     }
 
     /// The strongest key that both ends of a link say they have.

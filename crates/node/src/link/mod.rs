@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use quillpath_core::ledger::{Ledger, Seal};
 use quillpath_core::model::ModelSpec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -148,6 +149,16 @@ impl Network {
     /// Whether this node has a secret that would admit a worker.
     pub fn has_whole_secret(&self) -> bool {
         self.credentials.has_secret() && !self.credentials.keys.are_a_stores()
+    }
+
+    /// `None` if this node has only a store's secret.
+    pub fn seal(&self, ledger: &Ledger) -> Option<Seal> {
+        self.credentials.keys.seal(ledger.digest())
+    }
+
+    /// Whether a node with the whole secret made it.
+    pub fn has_signed(&self, seal: &Seal) -> bool {
+        self.credentials.keys.has_signed(seal)
     }
 
     /// `model` with the block keys of this cluster, which follow from its secret.

@@ -279,9 +279,10 @@ impl Dialler {
         }
     }
 
-    fn note(&self, news: &Ledger, sender: &Sender<ToRouter>) {
+    fn note(&self, news: Ledger, sender: &Sender<ToRouter>) {
         let (ledger, sender) = (self.shared.ledger.clone(), sender.clone());
-        ledger.merge(news);
+        let news = if self.shared.role == Role::Store { news } else { news.without_seal() };
+        ledger.merge(&news);
         self.retire(news.has_retirements());
         let holder = self.holder.clone();
         tokio::spawn(async move {
@@ -428,7 +429,10 @@ impl Dialler {
                 FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
                 FromRouter::Ledger(news) => {
-                    self.note(&news.sent_by_clock(receiver.peer().ahead_ms), sender)
+                    self.note(news.sent_by_clock(receiver.peer().ahead_ms), sender)
+                }
+                FromRouter::Disbelieved => {
+                    self.shared.ledger.change(Ledger::forget_founding);
                 }
                 FromRouter::Copy { to, chunks } => self.holder.copy(to, &chunks),
                 FromRouter::TakeStock => {

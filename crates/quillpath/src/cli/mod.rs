@@ -12,7 +12,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
-use crate::{cell, demo, names, process, share, status, tenant, up, usage};
+use crate::{cell, demo, names, node, process, share, status, tenant, up, usage};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -65,6 +65,9 @@ Example:
     /// Drain a cell, fill it again, or forget it
     #[command(subcommand, after_help = cell::EXAMPLES)]
     Cell(cell::Command),
+    /// Forget a store or a router that is gone, or admit a store that is turned away
+    #[command(subcommand, after_help = node::EXAMPLES)]
+    Node(node::Command),
     /// Delete one tenant's blocks from every tier and memo, disk included
     #[command(after_help = names::PURGE_EXAMPLES)]
     Purge(names::PurgeArgs),
@@ -124,6 +127,7 @@ impl Command {
             Self::Tenant(command) => process::on_one_thread(tenant::run(command)),
             Self::Usage(args) => usage::run(&args),
             Self::Cell(command) => process::on_one_thread(cell::run(command)),
+            Self::Node(command) => process::on_one_thread(node::run(command)),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
             Self::Share(args) => process::on_one_thread(share::run(args)),

@@ -11,6 +11,7 @@ use quillpath_cells::{CellStatus, Cells};
 use serde::{Deserialize, Serialize};
 
 use super::Parts;
+use super::nodes::conflict;
 use quillpath_node::admin::Failure;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub(super) fn routes(parts: &Arc<Parts>) -> Router {
     Router::new()
         .route("/cell/drain", post(async move |body| draining.steer(0.0, body).await.map(Json)))
         .route("/cell/fill", post(async move |body| filling.steer(1.0, body).await.map(Json)))
-        .route("/cell/forget", post(async move |body| forgetting.forget(body).map(Json)))
+        .route("/cell/forget", post(async move |body| forgetting.forget(body).await.map(Json)))
 }
 
 impl Parts {
@@ -52,10 +53,15 @@ impl Parts {
         Ok(cells.status())
     }
 
-    fn forget(&self, body: Bytes) -> Result<Vec<CellStatus>, Failure> {
+    async fn forget(&self, body: Bytes) -> Result<Vec<CellStatus>, Failure> {
         let Forget { cell } = serde_json::from_slice(&body).map_err(Failure::bad_request)?;
-        let cells = self.cells()?;
-        cells.forget(&cell).map_err(|error| Failure(StatusCode::CONFLICT, error.to_string()))?;
-        Ok(cells.status())
+        // A router that no longer has --cell still has the list.
+        if self.cells.is_some()
+            || self.directory.ledger().get().members.lists_cell(&cell) != Some(true)
+        {
+            self.cells()?.forget(&cell).map_err(conflict)?;
+        }
+        self.directory.forget_cell(&cell).await.map_err(conflict)?;
+        Ok(self.cells.as_ref().map(|it| it.status()).unwrap_or_default())
     }
 }

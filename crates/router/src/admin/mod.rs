@@ -3,6 +3,7 @@
 mod cells;
 mod explain;
 mod names;
+mod nodes;
 mod shares;
 mod status;
 
@@ -25,6 +26,7 @@ use quillpath_core::{BlockKey, Namespace};
 
 pub use cells::{Forget, Steer};
 pub use names::{Leftovers, Prune, Purge, Purged, Redefine, Redefined, Remove};
+pub use nodes::{AdmitStore, ForgetNode};
 pub use shares::{Share, Shared};
 pub use status::{IndexStatus, Status};
 
@@ -111,6 +113,7 @@ pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> any
     let routes = page::routes()
         .merge(names::routes(&parts))
         .merge(cells::routes(&parts))
+        .merge(nodes::routes(&parts))
         .route("/explain", admin::explain_with(move |question| explained.explain(question)))
         .route("/status", get(status));
     let is_ready =

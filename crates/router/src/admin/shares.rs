@@ -40,6 +40,7 @@ impl Parts {
     pub(super) async fn share(&self, body: Bytes) -> Result<Shared, Failure> {
         let Share { model, percents } =
             serde_json::from_slice(&body).map_err(Failure::bad_request)?;
+        let (before, is_order) = (self.directory.informed().await, !percents.is_empty());
         let names = self.dispatcher.names();
         let models = || names.models(Standing::Away);
         let served = match &model {
@@ -92,6 +93,10 @@ impl Parts {
         let names = self.dispatcher.names();
         let versions = names.get(&model).into_iter().flat_map(|it| it.versions());
         let percents = versions.map(|(name, percent)| (name.to_owned(), percent)).collect();
-        Ok(Shared { model, percents, receipt: self.directory.receipt().await })
+        let receipt = match is_order {
+            true => self.directory.confirm(&before, Vec::new(), &[]).await.receipt,
+            false => Receipt::default(),
+        };
+        Ok(Shared { model, percents, receipt })
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::dating::Dating;
-use self::shares::Share;
+pub(super) use self::shares::Share;
 pub use self::shares::Shares;
 use super::table::{Entry, Table, merge, news};
 use super::{Ledger, Listing, after};
@@ -31,6 +31,7 @@ struct Model {
     names: Table<Listing>,
     #[serde(default)]
     dating: Option<Dating>,
+    /// A copy of the ledger's shares for this model, where release 0.2.0 reads and writes them.
     #[serde(default)]
     shares: Table<Share>,
 }
@@ -127,6 +128,7 @@ impl Ledger {
         let origin = Origin::Proposed(Reverse(unix_time.as_millis() as u64));
         let proposal = Model::new(origin, spec, Dating::new(unix_time, None));
         self.models.0.entry(spec.name.as_str().into()).or_insert(proposal);
+        self.mirror_shares();
     }
 
     /// An operator's word on what a name means, which overrules all that came before.
@@ -136,6 +138,7 @@ impl Ledger {
         let origin = Origin::Defined(after(last, unix_time));
         let defined = Model::new(origin, spec, Dating::new(unix_time, old));
         merge(&mut self.models.0, &[(spec.name.as_str().into(), defined)].into());
+        self.mirror_shares();
     }
 
     /// Engines have none, since they tokenise for themselves.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Model, Models};
-use crate::ledger::table::{Entry, Table};
+use crate::ledger::table::{self, Entry, Table};
 use crate::ledger::{Ledger, after};
 
 /// Percentages by version. They overrule those of the versions' bridges.
@@ -15,7 +15,7 @@ pub type Shares = BTreeMap<Arc<str>, u8>;
 
 /// The later one wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Share {
+pub(in crate::ledger) struct Share {
     set_at: u64,
     /// None leaves it to the bridges again.
     percent: Option<u8>,
@@ -54,7 +54,19 @@ impl Ledger {
         Self { models, ..self }
     }
 
-    /// Only a model that has been defined has shares.
+    /// Brings the shares and each model's copy of them up to date with each other.
+    pub(in crate::ledger) fn mirror_shares(&mut self) {
+        for (name, model) in &mut self.models.0 {
+            self.shares
+                .get(name)
+                .into_iter()
+                .for_each(|shares| table::merge(&mut model.shares, shares));
+            if !model.shares.is_empty() {
+                self.shares.insert(name.clone(), model.shares.clone());
+            }
+        }
+    }
+
     pub fn set_share(
         &mut self,
         model: &str,
@@ -62,17 +74,15 @@ impl Ledger {
         percent: Option<u8>,
         unix_time: Duration,
     ) {
-        if let Some(model) = self.models.0.get_mut(model) {
-            let share = model.shares.entry(version.into()).or_default();
-            *share = Share { set_at: after(share.set_at, unix_time), percent };
-        }
+        let share = self.shares.entry(model.into()).or_default().entry(version.into()).or_default();
+        *share = Share { set_at: after(share.set_at, unix_time), percent };
+        self.mirror_shares();
     }
 
     /// Of each model that has any.
     pub fn shares(&self) -> BTreeMap<Arc<str>, Arc<Shares>> {
-        let models = self.models.0.iter().filter_map(|(name, model)| {
-            let set =
-                model.shares.iter().filter_map(|(name, it)| Some((name.clone(), it.percent?)));
+        let models = self.shares.iter().filter_map(|(name, versions)| {
+            let set = versions.iter().filter_map(|(name, it)| Some((name.clone(), it.percent?)));
             let shares = Shares::from_iter(set);
             (!shares.is_empty()).then(|| (name.clone(), shares.into()))
         });

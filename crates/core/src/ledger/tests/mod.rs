@@ -94,3 +94,57 @@ fn a_name_without_a_tenants_file_is_never_refused() {
         assert!(ledger.is_removed(&before) && !ledger.is_retired(&after));
     }
 }
+
+#[test]
+fn a_former_secrets_word_counts_in_full() {
+    let (id, counted) = (TenantId::parse("acme's"), crate::Tenant::new("acme"));
+    let (mut old, mut new) = (founded(1, 1), founded(2, 2));
+    old.remove(counted.tag(), id);
+    old.remove(TenantTag::of("default"), old.keyless_id("default"));
+    new.merge(&reopened(&old, new.cluster));
+    assert!(!new.is_retired(&counted) && !new.retired().has_purge());
+    new.succeed(old.cluster);
+    assert!(new.is_retired(&counted) && new.retired().has_purge());
+    assert!(new.is_removed(&new.tenant("acme".into(), id)));
+    assert!(!new.is_removed(&new.keyless("default".into())));
+    assert!(!new.is_retired(&new.tenant("acme".into(), TenantId::parse("the next"))));
+}
+
+#[test]
+fn a_ledger_of_release_0_2_0_opens_whole_and_keeps_its_shares_under_any_secret() {
+    let open = || serde_json::from_str::<Saved>(include_str!("ledger-0.2.0.json")).unwrap();
+    let ledger = open().in_cluster(open().cluster().unwrap());
+    assert!(ledger.is_removed(&ledger.tenant("gone".into(), TenantId::parse("one"))));
+    assert!(ledger.nonce().is_some() && ledger.definition("coder").is_some());
+    assert_eq!(ledger.name_count(), 2);
+    assert_eq!(reopened(&ledger, ledger.cluster), ledger);
+    for copy in [ledger.without_models(), open().in_cluster(ClusterId(1))] {
+        assert_eq!(copy.shares()["coder"]["v2"], 30);
+    }
+}
+
+#[test]
+fn a_seal_covers_any_part_of_its_ledger_and_nothing_more() {
+    let (mut router, mut store) = (founded(1, 1), founded(1, 1));
+    router.purge("acme");
+    let old = router.clone();
+    router.purge("globex");
+    let seal = Some(Seal { digest: router.digest(), signature: [7; 32] });
+    store.merge(&Ledger { seal, ..router.news_for(&store) });
+    let store = reopened(&store, store.cluster);
+    assert_eq!(store.beyond(&old.outline()).seal_within(&store.outline()), seal);
+    let forgeries: [fn(&mut Ledger); 5] = [
+        |it| it.purge("initech"),
+        |it| it.close(TenantTag::of("acme"), &[TenantId::new(1)]),
+        |it| it.set_share("m", "v2", Some(100), Duration::ZERO),
+        |it| it.members.strike_cell("b", Duration::ZERO),
+        |it| it.succeed(ClusterId(5)),
+    ];
+    for forge in forgeries {
+        let mut forged = store.clone();
+        forge(&mut forged);
+        for outline in [store.outline(), forged.outline()] {
+            assert_eq!(forged.beyond(&old.outline()).seal_within(&outline), None);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The cells, stores and routers that must confirm an operator's command, even while they are down.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::table::{self, Entry, Table};
+use super::{Ledger, after};
+
+/// What stands for the cell of a router without `--cell`.
+pub const NO_CELL: &str = "";
+
+/// Workers are not listed. They keep nothing, and hear the ledger before a router uses them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Router,
+    Store,
+}
+
+impl Kind {
+    pub const ALL: [Self; 2] = [Self::Router, Self::Store];
+}
+
+/// The later one wins. Whatever runs is listed again as soon as it is seen to be struck off.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Enrolment {
+    edition: u64,
+    is_listed: bool,
+    /// Where a router last ran.
+    address: Option<Arc<str>>,
+}
+
+impl Entry for Enrolment {
+    fn merge(&mut self, other: &Self) {
+        if other > self {
+            self.clone_from(other);
+        }
+    }
+}
+
+impl Enrolment {
+    fn set(&mut self, is_listed: bool, unix_time: Duration) {
+        (self.edition, self.is_listed) = (after(self.edition, unix_time), is_listed);
+    }
+}
+
+fn listed(table: &Table<Enrolment>) -> impl Iterator<Item = &Arc<str>> {
+    table.iter().filter(|it| it.1.is_listed).map(|it| it.0)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    cells: Table<Enrolment>,
+    /// By cell, and then by name.
+    routers: Table<Table<Enrolment>>,
+    stores: Table<Table<Enrolment>>,
+}
+
+impl Membership {
+    pub(super) fn merge(&mut self, other: &Self) {
+        table::merge(&mut self.cells, &other.cells);
+        table::merge(&mut self.routers, &other.routers);
+        table::merge(&mut self.stores, &other.stores);
+    }
+
+    pub(super) fn news_for(&self, known: &Self) -> Self {
+        Self {
+            cells: table::news(&self.cells, &known.cells),
+            routers: table::news(&self.routers, &known.routers),
+            stores: table::news(&self.stores, &known.stores),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn of(&self, kind: Kind) -> &Table<Table<Enrolment>> {
+        match kind {
+            Kind::Router => &self.routers,
+            Kind::Store => &self.stores,
+        }
+    }
+
+    fn entry(&mut self, kind: Kind, cell: &str, name: &str) -> &mut Enrolment {
+        let cells = match kind {
+            Kind::Router => &mut self.routers,
+            Kind::Store => &mut self.stores,
+        };
+        cells.entry(cell.into()).or_default().entry(name.into()).or_default()
+    }
+
+    pub fn cells(&self) -> impl Iterator<Item = &Arc<str>> {
+        listed(&self.cells)
+    }
+
+    /// `None` if it has never been listed.
+    pub fn lists_cell(&self, cell: &str) -> Option<bool> {
+        self.cells.get(cell).map(|it| it.is_listed)
+    }
+
+    /// Each one's cell and name.
+    pub fn nodes(&self, kind: Kind) -> impl Iterator<Item = (&Arc<str>, &Arc<str>)> {
+        self.of(kind).iter().flat_map(|(cell, names)| listed(names).map(move |it| (cell, it)))
+    }
+
+    pub fn lists(&self, kind: Kind, cell: &str, name: &str) -> bool {
+        self.of(kind).get(cell).and_then(|it| it.get(name)).is_some_and(|it| it.is_listed)
+    }
+
+    /// Where routers of this name have last run, whether or not they have stopped.
+    pub fn addresses_of(&self, router: &str) -> impl Iterator<Item = &Arc<str>> {
+        self.routers.values().filter_map(move |it| it.get(router)?.address.as_ref())
+    }
+
+    pub fn list_cell(&mut self, cell: &str, unix_time: Duration) {
+        self.cells.entry(cell.into()).or_default().set(true, unix_time);
+    }
+
+    pub fn list_store(&mut self, cell: &str, name: &str, unix_time: Duration) {
+        self.entry(Kind::Store, cell, name).set(true, unix_time);
+    }
+
+    pub fn list_router(&mut self, cell: &str, name: &str, address: Arc<str>, unix_time: Duration) {
+        let entry = self.entry(Kind::Router, cell, name);
+        entry.set(true, unix_time);
+        entry.address = Some(address);
+    }
+
+    /// Says whether it was listed. It may have joined before its routers had a cell.
+    pub fn strike(&mut self, kind: Kind, cell: &str, name: &str, unix_time: Duration) -> bool {
+        let cells = [cell, NO_CELL].into_iter().filter(|cell| self.lists(kind, cell, name));
+        let cells = Vec::from_iter(cells);
+        cells.iter().for_each(|cell| self.entry(kind, cell, name).set(false, unix_time));
+        !cells.is_empty()
+    }
+
+    /// With all of its nodes.
+    pub fn strike_cell(&mut self, cell: &str, unix_time: Duration) {
+        self.cells.entry(cell.into()).or_default().set(false, unix_time);
+        for kind in Kind::ALL {
+            let names = self.of(kind).get(cell).cloned().unwrap_or_default();
+            listed(&names).for_each(|name| _ = self.strike(kind, cell, name, unix_time));
+        }
+    }
+}
+
+impl From<Membership> for Ledger {
+    fn from(members: Membership) -> Self {
+        Self { members, ..Self::default() }
+    }
+}

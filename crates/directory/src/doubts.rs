@@ -1,0 +1,160 @@
+//! What a router believes of the ledger that a store brings.
+//!
+//! Its disk may have come from another cluster, and a store's secret gives no right to command.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::{Mutex, MutexGuard};
+use quillpath_core::Time;
+use quillpath_core::ledger::{Kind, Ledger, Outline};
+use quillpath_core::wire::FromRouter;
+use tracing::warn;
+
+use super::Directory;
+use super::members::Node;
+use super::purging::Purging;
+use quillpath_node::clock;
+
+/// A store that is turned away dials twice a second. After so long it has stopped.
+const LAPSE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// The router began without a list of members, and has nothing to lose yet. A store may then
+    /// have the last copy of the ledger, and there is nothing to check that against.
+    is_blank: AtomicBool,
+    turned_away: Mutex<BTreeMap<Arc<str>, Doubted>>,
+}
+
+struct Doubted {
+    ledger: Ledger,
+    problem: String,
+    seen_at: Time,
+}
+
+impl Doubts {
+    pub fn begin_with(&self, ledger: &Ledger) {
+        self.is_blank.store(ledger.members.is_empty(), Relaxed);
+    }
+
+    fn stores(&self) -> MutexGuard<'_, BTreeMap<Arc<str>, Doubted>> {
+        let mut stores = self.turned_away.lock();
+        stores.retain(|_, it| clock::now() - it.seen_at < LAPSE);
+        stores
+    }
+
+    /// Why each store is being turned away.
+    pub fn problems(&self) -> BTreeMap<Arc<str>, String> {
+        self.stores().iter().map(|(name, it)| (name.clone(), it.problem.clone())).collect()
+    }
+
+    pub fn drop_store(&self, name: &str) -> bool {
+        self.stores().remove(name).is_some()
+    }
+}
+
+impl Directory {
+    /// Once false, it stays so.
+    pub(super) fn is_blank(&self) -> bool {
+        let has_begun = || {
+            let has_store = self.ledger.get().members.nodes(Kind::Store).next().is_some();
+            self.index.worker_blocks() > 0 || self.is_ready() && has_store
+        };
+        if self.doubts.is_blank.load(Relaxed) && has_begun() {
+            self.doubts.is_blank.store(false, Relaxed);
+        }
+        self.doubts.is_blank.load(Relaxed)
+    }
+
+    fn is_sealed(&self, ledger: &Ledger, outline: &Outline) -> bool {
+        let both = self.purging.get().zip(ledger.seal_within(outline));
+        both.is_some_and(|(it, seal)| it.network.has_signed(&seal))
+    }
+
+    /// Takes what may be believed of a store's hello, or gives the reason to turn it away.
+    pub(super) fn hear_store(
+        &self,
+        store: &Node,
+        has_whole_secret: bool,
+        (theirs, outline): (Ledger, &Outline),
+    ) -> Result<(), String> {
+        let (ours, name) = (self.ledger.get(), &store.member.name);
+        // A cluster that has lost every other ledger is still known by its routers.
+        let (knows_name, knows_address) =
+            self.purging.get().map_or((false, false), |Purging { name, network, .. }| {
+                let addresses = Vec::from_iter(theirs.members.addresses_of(name));
+                (!addresses.is_empty(), addresses.contains(&&network.advertised()))
+            });
+        let may_know_name = knows_name || theirs.members.is_empty();
+        let is_return = may_know_name && theirs.nonce().is_some_and(|it| Some(it) != ours.nonce());
+        let doubt = if self.is_blank() {
+            None
+        } else if theirs.is_kin_of(&ours) == Some(false) && !knows_address {
+            Some("of another cluster")
+        } else if !has_whole_secret && !self.is_sealed(&theirs, outline) {
+            Some("that no router has sealed")
+        } else {
+            None
+        };
+        let mut theirs = theirs.without_seal();
+        if !has_whole_secret && !self.is_blank() {
+            theirs = theirs.without_models();
+        }
+        if is_return {
+            let mut repeated = Ledger::clone(&ours);
+            repeated.repeat_purges_missed_by(&theirs);
+            theirs.merge(&repeated.news_for(&ours));
+        }
+        let news = theirs.news_for(&ours);
+        match doubt {
+            None => self.ledger.merge(&theirs),
+            Some(doubt) if news.has_commands_for(&ours) => {
+                let problem = format!(
+                    "its folder has purges, removals or shares {doubt}. Empty the folder or, to \
+                     have them hold here, run `quillpath node admit {name}`"
+                );
+                let doubted =
+                    Doubted { ledger: theirs, problem: problem.clone(), seen_at: clock::now() };
+                if self.doubts.stores().insert(name.clone(), doubted).is_none() {
+                    warn!("{name} is turned away: {problem}");
+                }
+                return Err(problem);
+            }
+            Some(_) => {
+                let harmless = news.clone().without_sealed();
+                if harmless != news {
+                    _ = store.sender.send(&FromRouter::Disbelieved);
+                }
+                self.ledger.merge(&harmless);
+            }
+        }
+        self.doubts.drop_store(name);
+        Ok(())
+    }
+
+    /// Takes what may be believed of what a linked node has heard from other routers.
+    pub(super) fn hear_news(&self, news: Ledger, has_whole_secret: bool) {
+        if has_whole_secret {
+            return self.ledger.merge(&news.without_seal());
+        }
+        let mut merged = Ledger::clone(&self.ledger.get());
+        merged.merge(&news);
+        self.ledger.merge(&match self.is_sealed(&merged, &merged.outline()) {
+            true => news.without_seal().without_models(),
+            false => news.without_sealed(),
+        });
+    }
+
+    /// An operator's word that the ledger of a store which is being turned away is this cluster's.
+    pub fn admit_store(&self, name: &str) -> Result<()> {
+        let doubted = self.doubts.stores().remove(name);
+        let doubted = doubted
+            .with_context(|| format!("this router is turning away no store named {name:.128?}"))?;
+        self.ledger.merge(&doubted.ledger.without_models());
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! Keeps the ledger's list of those who must confirm a command.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::{join, join_all};
+use quillpath_core::ledger::{Kind, NO_CELL};
+use tokio::time::timeout;
+
+use super::Directory;
+use super::members::Members;
+use super::names::CONFIRMATION_TIME;
+use super::purging::Purging;
+use quillpath_node::ledger::unix_time;
+
+/// How long a router that stops waits for others to hear of that.
+const SIGNING_OFF: Duration = Duration::from_millis(500);
+
+impl Directory {
+    pub(super) fn cell(&self) -> Arc<str> {
+        self.cells.get().map_or(NO_CELL.into(), |it| it.own())
+    }
+
+    /// Lists this router and its stores. Call it before workers are told of those.
+    pub(super) fn enrol(&self, members: &Members) {
+        let Some(Purging { name, network, .. }) = self.purging.get() else { return };
+        let (cell, ledger) = (self.cell(), self.ledger.get());
+        let is_listed = ledger.members.lists(Kind::Router, &cell, name);
+        if !(self.has_enrolled.swap(true, Relaxed) && is_listed || members.has_signed_off) {
+            let address = network.advertised();
+            self.ledger.change(|it| it.members.list_router(&cell, name, address, unix_time()));
+        }
+        for store in members.stores() {
+            if !ledger.members.lists(Kind::Store, &cell, &store.name) {
+                self.ledger.change(|it| it.members.list_store(&cell, &store.name, unix_time()));
+            }
+        }
+    }
+
+    /// Call it once the router has ended its last request. Commands then no longer wait for it.
+    pub async fn sign_off(&self) {
+        let Some(Purging { name, network, .. }) = self.purging.get() else { return };
+        self.members.lock().has_signed_off = true;
+        let cell = self.cell();
+        self.ledger.change(|it| _ = it.members.strike(Kind::Router, &cell, name, unix_time()));
+        let peers = self.other_routers(network);
+        let telling = join_all(peers.iter().map(|it| self.trade_ledgers(network, it)));
+        _ = timeout(SIGNING_OFF, join(telling, self.confirmations())).await;
+    }
+
+    /// Gives up a store or a router that is gone for good. Its cell is by default this router's.
+    pub async fn forget(&self, cell: Option<&str>, name: &str) -> Result<()> {
+        let own = self.cell();
+        let cell = cell.unwrap_or(&own);
+        let is_here = self.purging.get().is_some_and(|it| *it.name == *name)
+            || self.members.lock().named(name).is_some();
+        ensure!(*cell != *own || !is_here, "that node is still linked: stop it first");
+        let mut was_known = *cell == *own && self.doubts.drop_store(name);
+        self.ledger.change(|ledger| {
+            for kind in Kind::ALL {
+                was_known |= ledger.members.strike(kind, cell, name, unix_time());
+            }
+        });
+        ensure!(was_known, "no store or router named {name:.128?} is listed in that cell");
+        self.save_members().await
+    }
+
+    pub async fn forget_cell(&self, cell: &str) -> Result<()> {
+        self.ledger.change(|it| it.members.strike_cell(cell, unix_time()));
+        self.save_members().await
+    }
+
+    async fn save_members(&self) -> Result<()> {
+        let saving = timeout(CONFIRMATION_TIME, self.ledger.saved()).await;
+        ensure!(saving.is_ok(), "it is forgotten, but this router cannot save its ledger");
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Keeps a node's folder up to date with its ledger, whatever happens to the file meanwhile.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::TryFutureExt;
+use quillpath_core::ledger::{Ledger, Saved};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::folder::{FILE, KEPT_FILE};
+use crate::state::{Stamp, StateFile, on_own_thread};
+
+/// A file is written whole, so the next write waits for some times as long as each name takes.
+const REST_PER_NAME: Duration = Duration::from_micros(20);
+const LONGEST_REST: Duration = Duration::from_secs(1);
+const SAVE_RETRY: Duration = Duration::from_secs(1);
+const FILE_CHECK: Duration = Duration::from_secs(1);
+
+pub(super) async fn keep_saved(
+    mut current: watch::Receiver<Arc<Ledger>>,
+    folder: Arc<Path>,
+    mut stamp: Option<Stamp>,
+    saved: watch::Sender<Arc<Ledger>>,
+) {
+    let (mut is_failing, mut kept) = (false, Arc::<Ledger>::default());
+    loop {
+        let unsaved = current.wait_for(|ledger| !ledger.news_for(&saved.borrow()).is_empty());
+        let unsaved = match timeout(FILE_CHECK, unsaved.map_ok(|ledger| ledger.clone())).await {
+            Ok(Ok(ledger)) => Some(ledger),
+            Ok(Err(_)) => return,
+            Err(_) => None,
+        };
+        let (folder, new, old) = (folder.clone(), unsaved.clone(), saved.borrow().clone());
+        let last_kept = kept.clone();
+        let writing = on_own_thread(move || match new {
+            Some(ledger) => save(&folder, &ledger, &last_kept),
+            None => repair(&folder, stamp, &old),
+        });
+        match writing.await.unwrap_or_else(|error| Err(error.into())) {
+            Ok(new) => (is_failing, stamp) = (false, new),
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::error!("{error:#}; trying again every second");
+                }
+                sleep(SAVE_RETRY).await;
+                continue;
+            }
+        }
+        if let Some(ledger) = unsaved {
+            kept = ledger.clone();
+            saved.send_replace(ledger);
+            sleep(LONGEST_REST.min(REST_PER_NAME * kept.name_count() as u32)).await;
+        }
+    }
+}
+
+/// The second copy has all the commands of `kept`.
+fn save(folder: &Path, ledger: &Ledger, kept: &Ledger) -> Result<Option<Stamp>> {
+    let file = StateFile::new(folder, FILE);
+    file.save(ledger)?;
+    let stamp = file.stamp();
+    if ledger.has_commands_for(kept) || ledger.retired() != kept.retired() {
+        StateFile::new(folder, KEPT_FILE).save(ledger)?;
+    }
+    Ok(stamp)
+}
+
+/// Puts `ours` back if the file has been deleted, damaged or replaced by one that lacks some of it.
+/// What else that one knows is left for the node's next start. A folder that is away may come back,
+/// so none is made in its place.
+fn repair(folder: &Path, last: Option<Stamp>, ours: &Ledger) -> Result<Option<Stamp>> {
+    let file = StateFile::new(folder, FILE);
+    let stamp = file.stamp();
+    if stamp == last || !folder.is_dir() {
+        return Ok(last);
+    }
+    let mut found = file.peek::<Saved>().unwrap_or_default().in_cluster(ours.cluster);
+    if ours.news_for(&found).is_empty() {
+        return Ok(stamp);
+    }
+    tracing::warn!("{} was lost or replaced, and is written again", folder.join(FILE).display());
+    found.merge(ours);
+    save(folder, &found, &Ledger::default())
+}

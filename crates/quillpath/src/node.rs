@@ -1,0 +1,55 @@
+//! `quillpath node`: says which stores and routers belong to the cluster.
+
+use quillpath_node::args::node_name;
+use quillpath_router::admin::{AdmitStore, ForgetNode};
+use serde::de::IgnoredAny;
+
+use crate::client::RouterArgs;
+use crate::names::ask;
+
+pub const EXAMPLES: &str = "\
+Examples:
+  quillpath node forget store-2 --dir cluster
+  quillpath node admit store-0 --admin router:8001";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Give up a store or a router that is gone for good, so that commands do not wait for it
+    Forget {
+        /// The node's name
+        #[arg(value_parser = node_name)]
+        node: String,
+
+        /// Its cell [default: that of the router which is asked]
+        #[arg(long, value_name = "CELL", value_parser = node_name)]
+        of_cell: Option<String>,
+
+        #[command(flatten)]
+        routers: RouterArgs,
+    },
+    /// Let in a store that is being turned away, and obey the purges, removals and shares it brings
+    Admit {
+        /// The store's name
+        #[arg(value_parser = node_name)]
+        store: String,
+
+        #[command(flatten)]
+        routers: RouterArgs,
+    },
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Forget { node, of_cell, routers } => {
+            let order = ForgetNode { node: node.clone(), cell: of_cell };
+            ask::<IgnoredAny>(&routers, "/node/forget", &order).await?;
+            println!("{node} is forgotten. No purge reaches it, so wipe its disk.");
+        }
+        Command::Admit { store, routers } => {
+            ask::<IgnoredAny>(&routers, "/node/admit", &AdmitStore { store: store.clone() })
+                .await?;
+            println!("{store} is admitted. Its purges, removals and shares now hold here.");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,195 @@
+"""A command succeeds only once every cell, store and router has it, and then it lasts."""
+
+import json
+import random
+import shutil
+import zlib
+
+import pytest
+from cluster import eventually
+from fleet import known_bug, metric, promise
+from tenancy import awaits, cached, forget, list_keys, purge, takes
+from test_canaries import canary, sessions_of_v2, share, versions
+from test_purges import begin_stream
+from test_removals import PROMPT, WHOLE, filled, remove
+from test_store_damage import on_disk
+from world import cells_at, sees
+
+
+def empty(nodes, node):
+    shutil.rmtree(nodes.folder / node.name, ignore_errors=True)
+
+
+def write_checked(path, contents):
+    text = json.dumps(contents, separators=(",", ":"))
+    path.write_text(f'{{"crc32":{zlib.crc32(text.encode())},"contents":{text}}}')
+
+
+def test_a_stopped_store_is_pending_until_it_confirms_or_is_forgotten(nodes):
+    router, _, store = filled(nodes)
+    assert [forget(router, it) for it in (store.name, router.name, "a-slip")] == [1, 1, 1]
+    for _ in range(2):
+        store.stop(), router.kill(), empty(nodes, router), router.start(), nodes.ready()
+        assert awaits(purge(router, "acme"), store.name)
+        assert forget(router, store.name) == 0 and purge(router, "acme").returncode == 0
+        store.start(), nodes.ready()
+        assert purge(router, "acme").returncode == 0 and not on_disk(store, "acme", [PROMPT])
+
+
+def test_a_router_whose_address_refuses_connections_is_pending(nodes):
+    list_keys(nodes, acme=["a"])
+    near, far = nodes.router(), nodes.router()
+    there, back = nodes.proxy(far.listen), nodes.proxy(near.listen)
+    near.restart("--advertise", back.address)
+    far.restart("--advertise", there.address, "--join", back.address)
+    nodes.worker("--routers", near.listen), nodes.worker("--routers", far.listen)
+    nodes.ready()
+    assert purge(near, "acme").returncode == 0
+    there.close(), back.close()
+    assert awaits(purge(near, "acme"), far.name)
+
+
+def two_cells(world):
+    """Only b is told of the other."""
+    a, b = world.fleet("a"), world.fleet("b")
+    b.router("--cell", "b", "--cell-peers", a.router("--cell", "a").listen)
+    a.worker(), b.worker(), b.store(), world.ready()
+    assert purge(world["a"], "acme").returncode == 0
+    world.kill("b")
+    return a, world["a"]
+
+
+def test_a_router_with_an_empty_folder_waits_for_a_lost_cell_until_that_is_forgotten(world):
+    a, router = two_cells(world)
+    router.stop(), empty(a, router), router.start(), a.ready()
+    assert awaits(purge(router, "acme"), "store-0 of cell b")
+    assert forget(router, "b", "cell") == 0 and purge(router, "acme").returncode == 0
+    router.restart(), a.ready()
+    assert purge(router, "acme").returncode == 0 and "b" not in cells_at(router)
+
+
+def test_a_cell_stays_forgotten_when_a_router_returns_with_an_old_folder(world):
+    a, router = two_cells(world)
+    path = a.folder / router.name / "cells.json"
+    eventually(lambda: path.exists() and '"b"' in path.read_text(), "the cell to be saved")
+    router.stop(), shutil.copytree(path.parent, a.folder / "old"), router.start(), a.ready()
+    assert forget(router, "b", "cell") == 0 and purge(router, "acme").returncode == 0
+    router.restart("--data", a.folder / "old"), a.ready()
+    eventually(lambda: "b" not in cells_at(router), "the cell to be given up", 10)
+    assert purge(router, "acme").returncode == 0
+
+
+def test_a_lost_cell_is_pending_when_another_takes_its_address(world):
+    _, router = two_cells(world)
+    c = world.fleet("c")
+    c.router("--cell", "c", "--cell-peers", router.listen, listen=world["b"].listen)
+    c.worker(), c.store(), c.ready(), sees(router, c="live")
+    assert awaits(purge(router, "acme"), "store-0 of cell b")
+
+
+def test_a_cluster_that_becomes_a_cell_waits_for_the_same_stores(nodes):
+    router, _, store = filled(nodes)
+    store.stop(), router.restart("--cell", "a"), nodes.ready()
+    assert awaits(purge(router, "acme"), store.name)
+    store.start(), nodes.ready()
+    assert purge(router, "acme").returncode == 0
+
+
+def test_a_share_is_pending_on_a_cell_that_is_cut_off(world):
+    world.start("ab", worker=None)
+    canary(world.cells["a"]), canary(world.cells["b"]), world.ready()
+    assert share(world["a"], "v2=50").returncode == 0
+    assert "v2: 50%" in share(world["b"]).stdout
+    with world.isolated("b"):
+        assert awaits(share(world["a"], "v2=0"), "of cell b")
+
+
+@pytest.mark.parametrize("change", ["a new secret", "no --founder", "an empty router"])
+def test_a_rollback_outlasts_a_restart_of_all(nodes, change):
+    secret, listen = nodes.folder / "secret", nodes.address()
+    secret.write_text("the first secret of this cluster")
+    flags = ["--cluster-secret-file", secret]
+    router = nodes.router(*flags, "--founder", "--join", listen, listen=listen)
+    nodes.store(*flags), nodes.bridge(nodes.engine(), "--weights-version", "v1", *flags)
+    nodes.bridge(nodes.engine(), "--weights-version", "v2", "--session-percent", 50, *flags)
+    nodes.ready()
+    assert sessions_of_v2(router) and share(router, "v2=0").returncode == 0
+    [node.stop() for node in nodes.nodes]
+    match change:
+        case "a new secret":
+            secret.write_text("the second secret of this cluster")
+        case "no --founder":
+            router.argv.remove("--founder")
+        case "an empty router":
+            empty(nodes, router)
+    [node.start() for node in nodes.nodes]
+    nodes.ready()
+    assert sessions_of_v2(router) == set()
+    eventually(lambda: versions(router).get("v2", {}).get("percent") == 0, "the share to show")
+
+
+def test_a_router_that_hears_of_a_purge_late_ends_its_streams(nodes, pool):
+    list_keys(nodes, acme=["a"], other=["o"])
+    # No router reaches `far` at the address that it gives, so it hears only from the worker.
+    near, far = nodes.router(), nodes.router("--advertise", nodes.address())
+    worker = nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    stream = begin_stream(pool, far, "a", 400)
+    purge(near, "acme")
+    assert "event: error" in stream.result().body
+    eventually(lambda: metric(worker, "worker_blocks ") == 0, "its blocks to go")
+
+
+@pytest.mark.parametrize("fault", ["deleted", "damaged"])
+def test_a_running_router_writes_a_lost_ledger_again(nodes, fault):
+    list_keys(nodes, acme=["a"], other=["o"])
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready(), remove(nodes, router, "acme")
+    path = nodes.folder / router.name / "ledger.json"
+    path.unlink() if fault == "deleted" else path.write_text("damage")
+    eventually(lambda: path.exists() and "closed" in path.read_text(), "the file", 10)
+    worker.kill(), router.kill(), router.start().answers("/ready")
+    assert takes(router, "o") and not takes(router, "a")
+
+
+def test_a_removal_outlasts_an_earlier_release_that_writes_over_the_ledger(nodes):
+    list_keys(nodes, acme="keys = ['a']\nid = 'one'", other="keys = ['o']\nid = 'two'")
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready(), remove(nodes, router, "acme"), router.stop(), worker.stop()
+    path = nodes.folder / router.name / "ledger.json"
+    cluster = json.loads(path.read_text())["contents"]["cluster"]
+    write_checked(path, {"cluster": cluster, "books": {}, "models": {}})
+    router.start().answers("/ready")
+    assert takes(router, "o") and not takes(router, "a")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_history_of_stops_and_lost_folders_undoes_a_confirmed_purge(nodes, seed):
+    """Routers lose their folders at will. The stores' disks, which have the blocks, stay."""
+    draw = random.Random(seed)
+    router, worker, _ = filled(nodes)
+    stores = [*nodes.of("store"), nodes.store()]
+    nodes.ready()
+    for _ in range(3):
+        cached(router, "a", PROMPT)
+        eventually(lambda: any(it.holders("acme", PROMPT) for it in stores), "the save")
+        down = [it for it in stores if draw.random() < 0.4]
+        [it.kill() for it in down]
+        done = purge(router, "acme")
+        assert done.returncode == bool(down) and all(awaits(done, it.name) for it in down)
+        [it.kill() for it in nodes.nodes]
+        draw.random() < 0.3 or empty(nodes, router)
+        [it.start() for it in draw.sample([router, worker, *stores], 4)]
+        nodes.ready()
+        assert down or cached(router, "a", PROMPT) == 0
+
+
+@known_bug("late_purge_erases_newer_blocks")
+def test_an_old_purge_that_a_late_store_brings_leaves_newer_blocks(nodes):
+    router, worker, store = filled(nodes)
+    assert purge(router, "acme").returncode == 0
+    [it.stop() for it in nodes.nodes]
+    empty(nodes, router), router.start(), worker.start(), nodes.ready()
+    assert [cached(router, "a", PROMPT) for _ in range(2)] == [0, WHOLE]
+    store.start(), nodes.ready()
+    promise(cached(router, "a", PROMPT) == WHOLE)

@@ -1,0 +1,102 @@
+"""A store can bring back what routers have ordered, and can order nothing itself."""
+
+import json
+import shutil
+
+from clients import quillpath
+from cluster import eventually
+from fleet import known_bug, live_at, promise
+from tenancy import awaits, cached, list_keys, purge, takes
+from test_members import empty, write_checked
+from test_removals import PROMPT, WHOLE, remove
+from test_rival_ledgers import disk_of_an_earlier_cluster
+from test_secrets import secrets
+
+
+def start(nodes):
+    """The store has only a store's secret."""
+    list_keys(nodes, acme=["a"], other=["o"])
+    whole, part = (("--cluster-secret-file", it) for it in secrets(nodes))
+    started = nodes.router(*whole), nodes.worker(*whole), nodes.store(*part)
+    nodes.ready()
+    return started
+
+
+def is_turned_away(router, store):
+    def is_named():
+        return store.name in router.call("/status").json()["misconfigured"]
+
+    eventually(lambda: is_named() or store.name in live_at(router), "the store to dial")
+    return is_named()
+
+
+def forge_another_purge(nodes, router, store):
+    assert purge(router, "acme").returncode == 0
+    store.stop()
+    eventually(lambda: store.name not in live_at(router), "the store to leave")
+    path = nodes.folder / store.name / "ledger.json"
+    ledger = json.loads(path.read_text())["contents"]
+    ((shard,),) = (book["tenures"].values() for book in ledger["facts"].values())
+    (tenure,) = shard.values()
+    tenure["purges"][0][1] += 1
+    write_checked(path, ledger)
+
+
+def test_a_store_cannot_make_a_purge_up(nodes):
+    router, _, store = start(nodes)
+    forge_another_purge(nodes, router, store)
+    cached(router, "a", PROMPT)
+    assert is_turned_away(router, store.start()) and cached(router, "a", PROMPT) == WHOLE
+    assert awaits(purge(router, "other"), store.name)
+
+
+@known_bug("empty_router_believes_any_store")
+def test_a_store_cannot_make_a_purge_up_for_a_router_with_an_empty_folder(nodes):
+    router, worker, store = start(nodes)
+    forge_another_purge(nodes, router, store)
+    router.stop(), worker.stop(), empty(nodes, router), router.start().answers("/ready")
+    promise(is_turned_away(router, store.start()))
+
+
+def test_a_restored_store_brings_a_removal_back_to_a_router_with_an_old_folder(nodes):
+    router, worker, store = start(nodes)
+    folder, backup = nodes.folder / router.name, nodes.folder / "backup"
+    cached(router, "o", PROMPT)
+    eventually(lambda: store.holders("other", PROMPT), "the save")
+    router.stop(), shutil.copytree(folder, nodes.folder / "old"), router.start(), nodes.ready()
+    remove(nodes, router, "acme")
+    [it.stop() for it in nodes.nodes]
+    assert quillpath("store", "backup", "--data", store.data, "--to", backup).returncode == 0
+    empty(nodes, store), empty(nodes, router), (nodes.folder / "old").rename(folder)
+    assert quillpath("store", "restore", "--data", store.data, "--from", backup).returncode == 0
+    router.start(), worker.start(), nodes.ready()
+    assert takes(router, "a")
+    assert not is_turned_away(router, store.start()) and not takes(router, "a")
+
+
+def test_another_clusters_purges_count_only_once_its_disk_is_admitted(nodes):
+    list_keys(nodes, acme=["a"])
+    disk = disk_of_an_earlier_cluster(nodes, is_purged=True)
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready(), cached(router, "a", PROMPT)
+    store = nodes.store("--data", disk)
+    assert is_turned_away(router, store) and store.says("of another cluster")
+    assert cached(router, "a", PROMPT) == WHOLE
+    assert quillpath("node", "admit", store.name, "--admin", router.admin).returncode == 0
+    nodes.ready()
+    assert [cached(router, "a", PROMPT) for _ in range(2)] == [0, WHOLE]
+
+
+def test_no_command_waits_for_the_members_that_another_clusters_disk_lists(nodes):
+    list_keys(nodes, acme=["a"])
+    other = nodes.router("--name", "elsewhere", "--data", nodes.folder / "elsewhere")
+    store = nodes.store().answers("/ready")
+    path = nodes.folder / store.name / "ledger.json"
+    eventually(lambda: path.exists() and "elsewhere" in path.read_text(), "the list")
+    other.kill(), store.stop()
+    router = nodes.router()
+    nodes.worker("--routers", router.listen), nodes.ready(), cached(router, "a", PROMPT)
+    for _ in range(2):
+        store.start("--routers", router.listen), nodes.ready()
+        assert purge(router, "acme").returncode == 0
+        store.stop()
