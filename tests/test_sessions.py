@@ -161,6 +161,37 @@ def test_an_answer_that_escapes_its_format_is_an_error(nodes, said):
     assert ask(router, **asked, stream=True).events[-1][2]["type"] == "error"
 
 
+@pytest.mark.parametrize("arguments", ['{"pass": "true"}', '{"pass": true, "level": "\\nlow"}'])
+def test_an_answer_that_its_engines_parser_has_spoilt_is_an_error(nodes, arguments):
+    schema = {"type": "object", "properties": SCHEMA["properties"] | {"level": {"enum": ["low"]}}}
+    router = answering(nodes, calling("final_answer", arguments), finish="tool_calls")
+    asked = {"path": "/v1/responses", "input": "Go.", **formatted(schema)[1]}
+    assert ask(router, **asked).status == 502
+    assert ask(router, **asked, stream=True).events[-1][2]["type"] == "error"
+
+
+@pytest.mark.parametrize("path", ["#/$defs/Item", "#/properties/first"])
+def test_a_format_and_a_tool_that_refer_alike_keep_their_own_types(nodes, path):
+    def schema(item):
+        members = {"first": item, "second": {"$ref": path}}
+        return {"type": "object", "properties": members, "$defs": {"Item": item}}
+
+    router = answering(nodes, calling("read", "{}"), finish="tool_calls")
+    tool = FUNCTION | {"parameters": schema({"type": "string"})}
+    output(router, **formatted(schema(SCHEMA))[1] | {"tools": [tool]})
+    own, added = (it["function"]["parameters"] for it in router.engine.seen[-1]["tools"])
+    second = added["properties"]["second"]
+    assert own == tool["parameters"] and second["$ref"] != path and second["type"] == "object"
+    assert added["$defs"] == {second["$ref"].removeprefix("#/$defs/"): SCHEMA}
+
+
+def test_a_call_that_was_cut_after_some_text_is_not_called_complete(nodes):
+    whole, cut = calling("read", '{"a": 1}', "1"), calling("read", "{}", "2")
+    router = answering(nodes, whole, {"content": "Next."}, cut, finish="length")
+    items = [(it["type"], it["status"]) for it in output(router, True, tools=[FUNCTION])]
+    assert items[1:] == [("message", "completed"), ("function_call", "incomplete")]
+
+
 def test_rules_that_an_engine_cannot_keep_together_are_refused(nodes):
     router = answering(nodes, {"content": "a"})
     asked = {"path": "/v1/messages", "max_tokens": 9, "messages": [QUESTION]}

@@ -119,7 +119,8 @@ impl Wordings {
 
     pub fn held_bytes(&self) -> usize {
         let stops = |it: &Wording| it.cut_at.iter().map(String::len).sum::<usize>();
-        self.iter().map(|it| it.body.len() + it.repeated.len() + stops(it)).sum()
+        let schema = |it: &Wording| it.final_answer.as_ref().map_or(0, |it| it.parameters.len());
+        self.iter().map(|it| it.body.len() + it.repeated.len() + stops(it) + schema(it)).sum()
     }
 
     pub fn longest_bytes(&self) -> usize {

@@ -9,6 +9,7 @@ pub mod http;
 pub mod lateness;
 pub mod ledger;
 pub mod link;
+mod pem;
 pub mod release;
 pub mod secret;
 pub mod share;

@@ -4,6 +4,8 @@
 //! no call is possible. They can all force a call, though, so the final text becomes one more
 //! function's arguments, and the model must call that function or another.
 
+use std::sync::Arc;
+
 use minijinja::Value;
 
 use crate::Body;
@@ -13,6 +15,8 @@ use crate::dialect::name_of;
 use crate::error::Fault;
 use crate::formats::Translation;
 use crate::json::{self, Record, list, read, typed};
+use crate::schema_check::fits;
+use crate::schema_names::kept_apart;
 use crate::schema_types::{DEFINITIONS, with_types};
 use crate::text::utf8;
 
@@ -27,6 +31,15 @@ pub struct FinalAnswer {
     pub argument: Option<&'static str>,
     /// That argument is a string, and the client gets its text and not its JSON.
     pub is_text: bool,
+    /// The schema of its arguments, as JSON.
+    pub parameters: Arc<str>,
+}
+
+impl FinalAnswer {
+    /// An engine's parser does not always give back what its grammar allowed.
+    pub fn takes(&self, arguments: &str) -> bool {
+        fits(&self.parameters, arguments)
+    }
 }
 
 impl Body {
@@ -109,15 +122,18 @@ pub(crate) fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool
         Some(argument) => wrapped(&schema, argument)?,
         None => schema,
     };
+    let tools = chat.tools.iter().flatten().map(|it| &it.function);
+    let sent = with_types(&kept_apart(&parameters, tools, &name));
+    let parameters = Arc::from(utf8(&json::compact(&parameters.into())));
     let text = |field| given.get(field).and_then(Value::as_str);
     let title = text("name").map(|it| format!("Its format is called `{it}`."));
     let description = [Some(DESCRIPTION), title.as_deref(), text("description")];
     let function = (Record::default().with("name", &*name))
         .with("description", Vec::from_iter(description.into_iter().flatten()).join("\n\n"))
-        .with("parameters", with_types(&parameters))
+        .with("parameters", sent)
         .with("strict", true);
     let tool = Tool { function: function.into(), defer_loading: None };
-    Ok((FinalAnswer { name, argument, is_text: false }, tool))
+    Ok((FinalAnswer { name, argument, is_text: false, parameters }, tool))
 }
 
 /// An object whose one member has `schema`. Definitions stay at the top, where references lead.

@@ -34,6 +34,8 @@ mod python;
 mod refused_images;
 mod rendering;
 mod rules;
+mod schema_check;
+mod schema_names;
 mod schema_types;
 mod schemas;
 mod source;

@@ -4,6 +4,7 @@
 //! So the first call is passed on as it comes, and whatever follows it waits for the end.
 
 use std::collections::{HashMap, HashSet};
+use std::mem::take;
 
 use hyper::StatusCode;
 use quillpath_prompt::{FinalAnswer, unique_call_id};
@@ -60,7 +61,7 @@ impl Nesting {
         let is_past = |byte| {
             let had_ended = self.has_ended;
             match byte {
-                _ if std::mem::take(&mut self.is_escaped) => {}
+                _ if take(&mut self.is_escaped) => {}
                 b'\\' => self.is_escaped = true,
                 b'"' => self.is_in_string ^= true,
                 b'{' if !self.is_in_string => self.depth += 1,
@@ -86,6 +87,8 @@ pub struct Blocks {
     is_held: bool,
     late_reasoning: String,
     late_text: String,
+    /// Text or reasoning has come since the last piece of a call.
+    ends_in_text: bool,
     /// The ids of the calls that have been written.
     ids: HashSet<String>,
     final_answer: Option<FinalAnswer>,
@@ -105,6 +108,7 @@ impl Blocks {
         {
             return self.text(block, &format!("{tag}\n{text}"), writer);
         }
+        self.ends_in_text |= self.has_calls() && !text.trim().is_empty();
         match block {
             // The client expects all text to be of its format, so any other counts as reasoning.
             Block::Text if self.final_answer.is_some() => {
@@ -126,6 +130,7 @@ impl Blocks {
 
     /// `position` is the delta's place in its chunk. A whole message's indices are not believed.
     pub fn call(&mut self, delta: CallDelta, position: usize, is_chunk: bool, writer: &mut Writer) {
+        self.ends_in_text = false;
         let index = delta.index.filter(|_| is_chunk).unwrap_or(position as i64);
         let Function { name, arguments } = delta.function.unwrap_or_default();
         let call = self.call_for(index, delta.id.unwrap_or_default(), name.unwrap_or_default());
@@ -213,7 +218,12 @@ impl Blocks {
             writer.delta(&self.calls[0].arguments[self.written..]);
         }
         let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
-        for (at, call) in self.calls.drain(..).enumerate().skip(usize::from(self.written > 0)) {
+        let calls = take(&mut self.calls).into_iter().enumerate();
+        for (at, call) in calls.skip(usize::from(self.written > 0)) {
+            // Clients take every block but the last for whole.
+            if Some(at) == cut && !self.ends_in_text {
+                self.write_late(writer);
+            }
             if self.final_answer.as_ref().is_some_and(|it| it.name == call.name) {
                 if let Some((_, text)) = answer.as_ref().filter(|(place, _)| *place == at) {
                     writer.block(Block::Text);
@@ -229,27 +239,32 @@ impl Blocks {
                 }
             }
         }
-        for (block, text) in
-            [(Block::Reasoning, &self.late_reasoning), (Block::Text, &self.late_text)]
-        {
+        self.write_late(writer);
+        Ok(())
+    }
+
+    fn write_late(&mut self, writer: &mut Writer) {
+        let (reasoning, text) = (take(&mut self.late_reasoning), take(&mut self.late_text));
+        for (block, text) in [(Block::Reasoning, reasoning), (Block::Text, text)] {
             // Parsers pass on the line breaks between calls.
             if !text.trim().is_empty() {
                 writer.block(block);
-                writer.delta(text);
+                writer.delta(&text);
             }
         }
-        Ok(())
     }
 
     /// The place and text of the first call that is the final answer. Fails if a finished answer
     /// lacks the client's format.
     fn answer(&self, is_finished: bool) -> Result<Option<(usize, String)>, ApiError> {
-        let Some(FinalAnswer { name, argument, is_text }) = &self.final_answer else {
+        let Some(function @ FinalAnswer { name, argument, is_text, .. }) = &self.final_answer
+        else {
             return Ok(None);
         };
         let found = self.calls.iter().enumerate().find(|(_, it)| it.name == *name);
         let text = found.and_then(|(place, Call { arguments, .. })| {
             let arguments = if arguments.is_empty() { "{}" } else { arguments };
+            (!is_finished || function.takes(arguments)).then_some(())?;
             let members: HashMap<String, &RawValue> = serde_json::from_str(arguments).ok()?;
             let text = argument.map_or(Some(arguments), |it| Some(members.get(it)?.get()));
             Some((
@@ -271,7 +286,7 @@ impl Call {
     /// vLLM's parser for Hermes streams all that follows `"arguments":`, and so also the later
     /// members of the call's own object. Anything else belongs to the arguments.
     fn settle_rest(&mut self) {
-        let rest = std::mem::take(&mut self.rest);
+        let rest = take(&mut self.rest);
         let ends_call =
             |end| serde_json::from_str::<IgnoredAny>(&format!(r#"{{"a":{{}}{rest}{end}"#)).is_ok();
         if !["", "}"].into_iter().any(ends_call) {

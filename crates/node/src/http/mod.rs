@@ -39,8 +39,6 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
@@ -49,6 +47,7 @@ pub use self::drain::TooLate;
 pub use self::linger::Lingering;
 pub use self::origin::{is_for_another_name, is_from_another_site};
 pub use self::streams::Claimed;
+use crate::pem;
 
 use self::connections::Connections;
 use self::departure::{Probes, Probing};
@@ -120,10 +119,9 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 pub fn tls_acceptor(certificate: &Path, key: &Path) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate)
-        .and_then(Iterator::collect)
+    let chain = pem::certificates(certificate)
         .with_context(|| format!("cannot read PEM certificates from {}", certificate.display()))?;
-    let private = PrivateKeyDer::from_pem_file(key)
+    let private = pem::key(key)
         .with_context(|| format!("cannot read a PEM private key from {}", key.display()))?;
     let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()?

@@ -7,14 +7,14 @@ use tokio::net::TcpStream;
 use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tokio_rustls::rustls::pki_types::UnixTime;
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::LinkArgs;
 use super::handshake::Stream;
+use crate::pem;
 
 /// Nodes learn each other's addresses as they run, so certificates name the cluster, not a host.
 const CERTIFICATE_NAME: &str = "quillpath";
@@ -33,14 +33,14 @@ impl Tls {
             return Ok(None);
         };
         let certificates = |path: &std::path::Path, flag| {
-            let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+            let read = pem::certificates(path);
             let read: Vec<_> =
                 read.with_context(|| format!("cannot read {flag} {}", path.display()))?;
             anyhow::ensure!(!read.is_empty(), "{flag} {} holds no certificate", path.display());
             Ok(read)
         };
         let chain = certificates(cert, "--cluster-tls-cert")?;
-        let key = PrivateKeyDer::from_pem_file(key)
+        let key = pem::key(key)
             .with_context(|| format!("cannot read --cluster-tls-key {}", key.display()))?;
         let mut roots = RootCertStore::empty();
         for authority in certificates(ca, "--cluster-tls-ca")? {

@@ -39,6 +39,10 @@ impl Record {
         value.downcast_object_ref()
     }
 
+    pub fn fields_mut(&mut self) -> impl Iterator<Item = (&str, &mut Value)> {
+        self.fields.iter_mut().map(|(name, value)| (&**name, value))
+    }
+
     pub fn fields(&self) -> &[(Text, Value)] {
         &self.fields
     }
