@@ -93,6 +93,8 @@ pub struct Changes<'a> {
     pub is_converted: bool,
     /// It is neither a completion nor a chat.
     pub is_task: bool,
+    /// llama.cpp is to reuse nothing that it has cached.
+    pub is_cold: bool,
     /// The router needs a stream's counts as they rise.
     pub needs_counts: bool,
     /// The kind of the engine, if the router can move the stream.
@@ -168,6 +170,7 @@ impl Outgoing {
         for (name, value) in [("cache_salt", salt), ("model", model)] {
             value.map(|value| set(&mut fields, name, &value)).transpose()?;
         }
+        changes.is_cold.then(|| set(&mut fields, "cache_prompt", &false)).transpose()?;
         transfer_params.map(|it| set(&mut fields, "kv_transfer_params", &it)).transpose()?;
         if let Some(extras) = inner("vllm_xargs") {
             set(&mut fields, "vllm_xargs", &extras?)?;

@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::{join_all, select_ok};
 use quillpath_core::Namespace;
 use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::{Claim, Claimed, Claims};
+use quillpath_core::ledger::{Claim, Claimed, Claims, Seen};
 use quillpath_core::wire::{FromRouter, ToRouter};
 use quillpath_engine::SaltCheck;
 use quillpath_node::ledger::unix_time;
@@ -25,6 +25,8 @@ use super::{Args, Bridge};
 
 /// For an answer that may have to wait for a disk.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// For a record that is only a convenience.
+const BRIEFLY: Duration = Duration::from_secs(2);
 
 fn unrecorded(error: anyhow::Error) -> Barred {
     Barred::Unrecorded(format!("{error:#}"))
@@ -39,15 +41,18 @@ async fn patiently<T>(
 
 impl Bridge {
     /// Must be asked just before each prompt goes to the engine. It waits for any trial that is under
-    /// way, and for the record of the engine's one tenant.
-    pub(super) async fn admit(&self, namespace: &Namespace) -> Result<(), Barred> {
+    /// way, and for the record of the engine's one tenant. A prompt that `is_cold` hits nothing.
+    pub(super) async fn admit(&self, namespace: &Namespace, is_cold: bool) -> Result<(), Barred> {
         let mut has_terms = self.args.group.is_none();
         loop {
             let outcome = {
                 let isolation = &mut self.state.lock().isolation;
                 let is_tried = isolation.check() != SaltCheck::Pending;
                 is_tried.then(|| match has_terms || !isolation.ignores_salts() {
-                    true => isolation.admit(namespace).map(|()| isolation.ignores_salts()),
+                    _ if !is_cold && !isolation.may_hit() => {
+                        Err(Barred::Used(namespace.tenant.clone()))
+                    }
+                    true => isolation.admit(namespace).map(|()| isolation.may_have_news()),
                     false => Err(Barred::Group),
                 })
             };
@@ -73,9 +78,43 @@ impl Bridge {
         let note = {
             let (state, ledger) = (&mut *self.state.lock(), self.uplink.ledger().get());
             self.heed(state, &ledger);
-            state.isolation.take_note(&ledger, unix_time())
+            let history = state.isolation.take_history(&ledger, unix_time());
+            let notes = history.into_iter().chain(state.isolation.take_note(&ledger, unix_time()));
+            notes.reduce(|one, other| one.and(&other))
         };
         note.inspect(|note| self.uplink.ledger().add_claims(note));
+    }
+
+    /// Adds to the engine's history.
+    pub(super) fn note(&self, seen: Seen) {
+        self.change(|state| state.isolation.note(seen, unix_time()));
+        self.note_holder();
+    }
+
+    /// Offers the engine's history to each router and the bridge's folder. One of them must save it.
+    async fn save_history(&self) -> anyhow::Result<()> {
+        self.note_holder();
+        let (routers, nothing) = (self.find_routers().await.concat(), Claimed::default());
+        let at_routers =
+            join_all(routers.iter().map(|&it| self.ask(it, &nothing, Claim::default())));
+        let in_folder = async {
+            let Deeds::Folder(folder) = &self.deeds else { return false };
+            patiently("its disk", folder.keep(self.uplink.ledger().get().claims())).await.is_ok()
+        };
+        let (at_routers, in_folder) = tokio::join!(at_routers, in_folder);
+        let is_saved = in_folder || at_routers.iter().any(|it| matches!(it, Ok(true)));
+        ensure!(is_saved, "neither a router nor its bridge can write to a --data folder");
+        self.state.lock().isolation.note_history_saved();
+        Ok(())
+    }
+
+    /// The addresses of each entry of `--routers`.
+    async fn find_routers(&self) -> Vec<Vec<SocketAddr>> {
+        let resolve = async |seed: &String| match timeout(PATIENCE, lookup_host(seed)).await {
+            Ok(Ok(found)) => Vec::from_iter(found),
+            _ => Vec::new(),
+        };
+        join_all(self.args.holder.routers.iter().map(resolve)).await
     }
 
     /// Tells the ledger what the engine's deed says, and keeps a bridge's folder up to date.
@@ -120,9 +159,10 @@ impl Bridge {
     }
 
     async fn write_deed(&self, deed: Deed) -> anyhow::Result<()> {
-        let has_deed = self.state.lock().isolation.has_deed();
+        // A deed vouches for all that its pod holds.
+        let is_due = self.change(|state| !state.isolation.has_deed() && state.isolation.may_hit());
         match (&self.deeds, &self.engine.target.pod) {
-            (Deeds::Leases(leases), Some(pod)) if !has_deed => {
+            (Deeds::Leases(leases), Some(pod)) if is_due => {
                 self.note_deed(patiently("Kubernetes", leases.offer(pod, deed)).await?);
             }
             (Deeds::Leases(_), _) => {}
@@ -152,6 +192,11 @@ impl Bridge {
     /// Succeeds once the tenant is on record, or a record has been found that bars it.
     async fn claim(&self, namespace: &Namespace) -> anyhow::Result<()> {
         let _alone = self.claiming.lock().await;
+        if self.state.lock().isolation.check() == SaltCheck::Honoured {
+            // Its record says that it has one tenant, which is about to be untrue.
+            let is_due = self.state.lock().isolation.admit(namespace).is_err();
+            return if is_due { self.save_history().await } else { Ok(()) };
+        }
         let (ledger, weights) = (self.uplink.ledger(), self.weights());
         let is_undecided = || {
             self.change(|state| {
@@ -162,6 +207,10 @@ impl Bridge {
         };
         let (tenant, is_reserved) =
             (ledger.get().claim_by(&namespace.tenant), self.args.tenant.is_some());
+        let was_leased = self.state.lock().isolation.was_leased_to(&namespace.tenant);
+        if was_leased {
+            self.state.lock().isolation.note_deed(tenant.clone());
+        }
         self.read_deed().await?;
         if !is_undecided() {
             return Ok(());
@@ -178,8 +227,13 @@ impl Bridge {
             self.write_deed(Deed { tenant, is_reserved }).await?;
             self.change(|state| {
                 self.heed(state, &ledger.get());
-                state.isolation.note_recorded(weights);
+                state.isolation.note_lease(&namespace.tenant);
             });
+            if !was_leased && self.state.lock().isolation.was_leased_to(&namespace.tenant) {
+                // Without this, the pod's next bridge has to ask Kubernetes.
+                _ = timeout(BRIEFLY, self.save_history()).await;
+            }
+            self.change(|state| state.isolation.note_recorded(weights));
         }
         Ok(())
     }
@@ -194,12 +248,7 @@ impl Bridge {
         let known =
             || Some(self.uplink.ledger().get().claim_on(claimed)).filter(|it| !it.is_empty());
         let is_new = || known().is_none() || !self.uplink.ledger().get().has_claims(&more);
-        let resolve = async |seed: &String| match timeout(PATIENCE, lookup_host(seed)).await {
-            Ok(Ok(found)) => Vec::from_iter(found),
-            _ => Vec::new(),
-        };
-        let seeds = &self.args.holder.routers;
-        let addresses = join_all(seeds.iter().map(resolve)).await;
+        let (seeds, addresses) = (&self.args.holder.routers, self.find_routers().await);
         let mut routers = BTreeSet::from_iter(addresses.iter().flatten().copied());
         ensure!(!routers.is_empty(), "no name of --routers resolves");
         if is_new() {

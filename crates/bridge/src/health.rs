@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use hyper::Method;
+use quillpath_core::ledger::Seen;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::offer::Reasoning;
 use quillpath_engine::Gauges;
@@ -103,7 +104,12 @@ impl Bridge {
                     self.offer(listing);
                     listed_at = Some(Instant::now());
                 }
-                self.engine.check_health().await
+                self.engine.check_health().await?;
+                let kind = self.state.lock().listing.kind;
+                if was_failing && self.engine.is_unused(kind).await? {
+                    self.note(Seen::Unused);
+                }
+                anyhow::Ok(())
             };
             if let Ok(result) = timeout(CALL_TIMEOUT, check).await {
                 let follows = self.args.is_listed() && self.args.model.is_none();

@@ -77,6 +77,8 @@ pub struct RelayJob {
     pub held: u32,
     /// When its prefix was last served, if its credit rests on that.
     pub relied_on: Option<Stamp>,
+    /// The engine must be told to reuse nothing, since it may hold anyone's prompts.
+    pub is_cold: bool,
     pub permit: Option<Arc<Permit>>,
     pub relay: Box<Relay>,
 }
@@ -275,10 +277,12 @@ impl RelayJob {
             return Ok(match barred {
                 // Its router could not know these, and may have another engine.
                 _ if waits => self.hand_back(),
-                Barred::Tenant(_) | Barred::Contested | Barred::Pod => {
-                    refer(403, &barred.to_string())
-                }
-                Barred::Unrecorded(_) => refer(503, &barred.to_string()),
+                Barred::Tenant(_)
+                | Barred::Contested
+                | Barred::Pod
+                | Barred::Predecessor
+                | Barred::Mixed => refer(403, &barred.to_string()),
+                Barred::Unrecorded(_) | Barred::Used(_) => refer(503, &barred.to_string()),
                 _ => self.reject(403, &barred.to_string()),
             });
         }
@@ -297,7 +301,7 @@ impl RelayJob {
         let (is_notice, needs_counts) = (*is_notice || only_counts, self.relay.wants_counts);
         let (own_salt, transfer_params, is_converted) =
             (salt.clone(), self.transfer_params(), self.relay.is_converted);
-        let is_task = Task::at(path).is_some();
+        let (is_task, is_cold) = (Task::at(path).is_some(), self.is_cold);
         let traced_on =
             Some(kind).filter(|_| self.relay.wants_trail && self.relay.client_streams && !is_task);
         let (bulk, rest) = Bulk::take(body);
@@ -315,6 +319,7 @@ impl RelayJob {
                     is_sglang,
                     is_converted,
                     is_task,
+                    is_cold,
                     needs_counts,
                     traced_on,
                 },
@@ -386,7 +391,7 @@ impl RelayJob {
         let path = &*self.relay.path;
         match [Relay::TOKENS_PATH, Relay::COUNT_PATH, Task::Detokenize.path()].contains(&path) {
             true => Ok(()),
-            false => self.bridge.admit(&self.relay.namespace).await,
+            false => self.bridge.admit(&self.relay.namespace, self.is_cold).await,
         }
     }
 
@@ -411,6 +416,7 @@ impl RelayJob {
         loop {
             let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
             // The engine may have been replaced meanwhile. The router then finds another.
+            Box::pin(bridge.confirm_process(&self.relay.namespace)).await?;
             self.admit().await?;
             let (Turn::Slice { cached, .. } | Turn::Whole { cached }) = turn;
             let at_first_try = *earlier

@@ -9,10 +9,12 @@ use futures_util::future::{join_all, select_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use quillpath_core::ledger::{History, Seen};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_core::wire::{Member, Role};
+use quillpath_node::ledger::unix_time;
 use quillpath_node::link::Network;
 use quillpath_node::uplink::Uplink;
 use serde::{Deserialize, Serialize};
@@ -63,6 +65,7 @@ struct Found {
     task: Task,
     /// Its data-parallel ranks.
     numbers: Vec<u16>,
+    history: History,
 }
 
 pub struct Post {
@@ -161,13 +164,17 @@ impl Post {
     /// Waits while the engine loads.
     async fn await_engine(&self) -> Found {
         let (engine, given) = (&self.engine, self.args.model.as_deref());
+        let mut history = History::default();
         loop {
             let ask = async {
                 let listing = engine.listing(given).await?;
+                if !history.is_whole() && engine.is_unused(listing.kind).await? {
+                    history.note(Seen::Unused, unix_time());
+                }
                 let task = engine.main_task(listing.kind, &listing.name).await?;
                 let ranks = engine.ranks(listing.kind).await?;
                 let name = given.map_or(listing.name, str::to_owned);
-                anyhow::Ok(Found { name, kind: listing.kind, task, numbers: ranks })
+                anyhow::Ok(Found { name, kind: listing.kind, task, numbers: ranks, history })
             };
             match timeout(CALL_TIMEOUT, ask).await.context("no answer").flatten() {
                 Ok(found) => return found,
@@ -192,7 +199,7 @@ impl Post {
     /// Serves the engine until it has drained, or must join anew.
     async fn join(
         &self,
-        Found { name, kind, task, numbers }: Found,
+        Found { name, kind, task, numbers, history }: Found,
         network: &Network,
         socket: Option<Socket>,
     ) -> anyhow::Result<()> {
@@ -228,6 +235,7 @@ impl Post {
             Ok(Bridge::new(args, model.clone(), kind, engine, links, mover, self.metrics.clone()))
         };
         let ranks = (0..).zip(&numbers).map(start_rank).collect::<anyhow::Result<Vec<_>>>()?;
+        ranks.iter().for_each(|rank| rank.state.lock().isolation.recall(history));
         if let Some(past) =
             self.pasts.lock().take().and_then(|it| it.lock().get(&self.digest).copied())
         {

@@ -26,7 +26,7 @@ use super::engine::{Engine, Listing};
 use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
 use super::relay::{CountTurns, Unused};
-use super::salt_check::Planted;
+use super::salt_check::{Planted, Process};
 use super::tries::Tries;
 use quillpath_node::clock::now;
 use quillpath_node::link::Network;
@@ -51,6 +51,7 @@ pub struct Bridge {
     /// Set once its group's `--tenant` is on a router's disk.
     pub has_terms: tokio::sync::OnceCell<()>,
     pub counts: CountTurns,
+    pub process: Process,
     pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
     pub is_up: watch::Sender<bool>,
@@ -86,8 +87,8 @@ pub struct State {
     pub keeps_sessions_until: Time,
     /// Whether an earlier bridge found that the engine lets hits pass. It spares the first trial.
     pub inherited_passing: Option<bool>,
-    /// Every run of the engine has said that no cache lies behind it.
-    pub was_never_backed: bool,
+    /// It reuses nothing for a request that tells it so.
+    pub can_go_cold: bool,
     /// This run has not shown that it lacks a KV connector.
     pub may_have_connector: bool,
     /// The shortest of the trials' prompts that this run of the engine has refused for its length.
@@ -154,12 +155,13 @@ impl State {
                 args.tenant.clone(),
                 args.tenant_id.as_deref().map(TenantId::parse),
                 args.name_in_ledger(&engine.target),
+                engine.target.digest().wrapping_add(engine.rank.unwrap_or(0).into()),
             ),
             seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
             keeps_sessions_until: Time::ZERO,
             inherited_passing: None,
-            was_never_backed: true,
+            can_go_cold: false,
             may_have_connector: true,
             refused_tokens: None,
             keepsake: None,
@@ -272,6 +274,7 @@ impl Bridge {
             claiming: Default::default(),
             has_terms: Default::default(),
             counts: Default::default(),
+            process: Default::default(),
             mover,
             metrics,
         })
@@ -350,10 +353,7 @@ impl Bridge {
     }
 
     pub(super) fn heed(&self, state: &mut State, ledger: &Ledger) {
-        // Most engines serve all tenants, and this is on each request's path.
-        if state.isolation.check() != SaltCheck::Honoured {
-            state.isolation.follow(ledger, &Claimed::weights(&state.listing.weights));
-        }
+        state.isolation.follow(ledger, &Claimed::weights(&state.listing.weights));
         let shares_cache = self.args.trust_engine_cache;
         if ledger.nonce().is_some_and(|nonce| state.mirror.follow_nonce(nonce, shares_cache)) {
             self.signals.gap.notify_one();
@@ -408,7 +408,7 @@ impl Bridge {
             reasoning,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
             ignores_salts: state.isolation.ignores_salts(),
-            holder: state.isolation.holder().cloned(),
+            holder: state.isolation.holder(state.can_go_cold),
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
@@ -445,6 +445,13 @@ impl Bridge {
         // Its router has sent the ledger before it, though that may not have been acted on yet.
         self.heed(&mut state, &self.uplink.ledger().get());
         state.seeds.note(relay.namespace.tenant.owner(), relay.namespace.tenant.seed(), |_| false);
+        let is_cold = state.can_go_cold
+            && !state.isolation.may_hit()
+            && matches!(Task::at(&relay.path), None | Some(Task::Infill));
+        if is_cold {
+            relay.can_hit = false;
+            relay.short_hashes.clear();
+        }
         let reusable = if relay.can_hit { &relay.short_hashes[..] } else { &[] };
         let (held, relied_on) = state.mirror.expect(reusable);
         // The queue has jobs wait for the blocks that another is computing.
@@ -500,8 +507,19 @@ impl Bridge {
         drop(state);
         let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
         let came = now();
-        let job =
-            RelayJob { bridge, router, id, came, ticket, stamp, held, relied_on, permit, relay };
+        let job = RelayJob {
+            bridge,
+            router,
+            id,
+            came,
+            ticket,
+            stamp,
+            held,
+            relied_on,
+            is_cold,
+            permit,
+            relay,
+        };
         tokio::spawn(async move {
             tokio::select! {
                 () = job.run(Inbox { turns, tokens }) => {}
@@ -559,8 +577,7 @@ impl Holder for Bridge {
     }
 
     fn remains(&self) -> Remains {
-        let isolation = &self.state.lock().isolation;
-        isolation.unforgotten().map_or(Remains::Nothing, |name| Remains::Cached(name.into()))
+        self.state.lock().isolation.unforgotten()
     }
 
     fn router_lost(&self, router: RouterId) {

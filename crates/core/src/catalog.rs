@@ -56,9 +56,15 @@ pub enum Barred {
     Predecessor,
     #[error(
         "this model's engine has served several tenants, and is no longer known to keep them \
-         apart. Empty its caches and restart its bridge, or give its bridges a new --group"
+         apart. Empty its caches, and POST /emptied to its bridge's admin API"
     )]
     Mixed,
+    #[error(
+        "this model's engine is not known to keep tenants apart, and has not shown that it was \
+         unused when its bridge found it. Restart the engine. If that does not help, empty its \
+         caches and give its bridge --tenant {0}, or POST /emptied to the bridge's admin API"
+    )]
+    Used(Tenant),
     #[error(
         "this model's engine has a cache behind it that may hold another version's blocks. If no \
          other weights have used that cache, start its bridge with --trust-engine-cache"

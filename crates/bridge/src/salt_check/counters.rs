@@ -16,6 +16,14 @@ pub struct Counters {
     connector_queries: Option<f64>,
 }
 
+/// The sum of a page's series of one `name` that have this `label`.
+pub fn total(page: &str, name: &str, label: &str) -> Option<f64> {
+    let series = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+    let series = series.filter(|line| line.contains(label));
+    let values = series.map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+    values.reduce(|sum, value| Some(sum? + value?)).flatten()
+}
+
 impl Counters {
     pub async fn read(engine: &Engine) -> anyhow::Result<Self> {
         let page = engine.ask(Method::GET, "/metrics", Bytes::new()).await?;
@@ -27,12 +35,7 @@ impl Counters {
         let number = |rank: u16| from_metrics(page.as_bytes()).into_keys().nth(rank.into());
         let own = rank.and_then(number).map(|it| format!("engine=\"{it}\""));
         let own = own.as_deref().unwrap_or_default();
-        let total = |name: &str, label: &str| {
-            let series = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
-            let series = series.filter(|line| line.contains(label));
-            let values = series.map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
-            values.reduce(|sum, value| Some(sum? + value?)).flatten()
-        };
+        let total = |name, label| total(page, name, label);
         let connector_hits = total("vllm:external_prefix_cache_hits_total", own).unwrap_or(0.0);
         Self {
             queries: total("vllm:prefix_cache_queries_total", own),

@@ -5,8 +5,10 @@
 
 mod backing;
 mod counters;
+mod process;
 mod scorers;
 mod trial;
+mod unused;
 mod watch;
 
 use std::convert::Infallible;
@@ -14,12 +16,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quillpath_core::PROMISED_WAIT;
+use quillpath_core::ledger::Seen;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_engine::SaltCheck;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::backing::Doubt;
+pub use self::process::Process;
 use self::trial::{PROMPT_TOKENS, new_salt};
 pub use self::trial::{Planted, is_hit};
 use super::Bridge;
@@ -61,16 +65,8 @@ impl Bridge {
     }
 
     async fn try_salts(&self) -> anyhow::Result<Infallible> {
-        let was_never_backed = self.state.lock().was_never_backed;
+        self.identify_process().await?;
         let finding = self.examine().await?;
-        {
-            // Earlier prompts then lay only in the cache of a process that kept them apart.
-            let isolation = &mut self.state.lock().isolation;
-            let is_new = isolation.check() == SaltCheck::Pending;
-            if was_never_backed && is_new && finding != SaltCheck::Honoured {
-                isolation.unmix();
-            }
-        }
         // A full engine proves nothing, and that verdict would turn every tenant away for good.
         let waits = self.change(|state| state.is_retried && state.isolation.relies_on_pass());
         ensure!(
@@ -102,6 +98,11 @@ impl Bridge {
             let _both = self.count_own(2);
             self.try_passing(&new_salt()).await;
         }
+        if kind != EngineKind::LlamaCpp {
+            self.state.lock().can_go_cold = false;
+        } else if self.change(|state| !state.isolation.may_hit() && !state.can_go_cold) {
+            self.try_going_cold(planted.as_ref().map(|it| &it.0)).await?;
+        }
         // It reads no salt, and a stranger misses there whenever it is given another slot.
         if kind == EngineKind::LlamaCpp || check == SaltCheck::Ignored {
             return Ok(SaltCheck::Ignored);
@@ -128,7 +129,7 @@ impl Bridge {
         let told = timeout(PATIENCE, self.doubt_backing(kind)).await.context("no answer").flatten();
         let is_trusted = self.args.trust_engine_cache;
         let doubt = if is_trusted { told.unwrap_or(Some(Doubt::Silent)) } else { told? };
-        self.state.lock().was_never_backed &= doubt.is_none();
+        doubt.is_some().then(|| self.note(Seen::Backed));
         let had_connector =
             std::mem::replace(&mut self.state.lock().may_have_connector, doubt.is_some());
         if had_connector && self.given_role().is_some() && self.role(&self.state.lock()).is_none() {
@@ -185,7 +186,7 @@ impl Bridge {
 
     /// Returns whether the verdict has changed.
     fn record(&self, check: SaltCheck) -> bool {
-        self.change(|state| {
+        let has_changed = self.change(|state| {
             let before = state.isolation.check();
             state.isolation.record(check);
             state.is_retried = false;
@@ -209,7 +210,19 @@ impl Bridge {
             if before == SaltCheck::Pending {
                 tracing::info!(model = self.model.name, "the engine is serving");
             }
+            if before != state.isolation.check() && !state.isolation.may_hit() {
+                tracing::warn!(
+                    "the engine has not shown that it was unused, so unless routers have a record \
+                     of it nobody may hit its cache. Restart it, or empty its caches and POST \
+                     /emptied to this bridge's admin API"
+                );
+            }
             before != state.isolation.check()
-        })
+        });
+        if has_changed {
+            self.note_holder();
+            self.uplink.changed_urgently();
+        }
+        has_changed
     }
 }

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quillpath_core::BLOCK_TOKENS;
+use quillpath_core::ledger::Seen;
 use quillpath_engine::{SaltCheck, trial_salt};
 use quillpath_node::clock::now;
+use quillpath_node::ledger::unix_time;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::counters::Counters;
@@ -63,7 +65,10 @@ impl Bridge {
             self.send_trial(meter, &salt, &longer).await?;
             self.give_way(prompt.len() as u32).await;
             match self.clear_hit(meter, None, &prompt).await? {
-                Some(hit) if is_hit(hit) => return Ok(SaltCheck::Ignored),
+                Some(hit) if is_hit(hit) => {
+                    self.state.lock().isolation.note(Seen::Leaking, unix_time());
+                    return Ok(SaltCheck::Ignored);
+                }
                 Some(_) => {}
                 None => continue,
             }

@@ -21,10 +21,12 @@ impl Bridge {
         // Each connection takes one of llama.cpp's threads.
         let is_needed = || self.state.lock().isolation.check() != SaltCheck::Ignored;
         let mut renewal = RENEWALS[1];
-        while is_needed() {
+        loop {
             let began = Instant::now();
             // If it cannot be reached, the health checks say so.
-            if let Ok(mut older) = TcpStream::connect(&address).await {
+            if is_needed()
+                && let Ok(mut older) = TcpStream::connect(&address).await
+            {
                 while is_needed()
                     && let Some(newer) = self.outlast(older, &address, renewal).await
                 {

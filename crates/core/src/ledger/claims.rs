@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Ledger;
 use super::roster::Roster;
 use super::table::{self, Entry, Table};
 use super::tenure::hash;
+use super::{History, Ledger};
 use crate::{Generation, Tenant};
 
 /// What is claimed: some engines.
@@ -72,6 +72,8 @@ impl Claim {
 pub struct Claims {
     claims: Table<Claim>,
     engines: Roster,
+    #[serde(default)]
+    histories: Roster<History>,
 }
 
 impl Claims {
@@ -79,7 +81,12 @@ impl Claims {
         Self { claims: [(key, claim)].into(), ..Self::default() }
     }
 
+    pub fn of_engine(engine: u64, history: History) -> Self {
+        Self { histories: Roster::of(engine, history), ..Self::default() }
+    }
+
     pub fn and(mut self, other: &Self) -> Self {
+        self.histories.merge(&other.histories);
         table::merge(&mut self.claims, &other.claims);
         self.engines.merge(&other.engines);
         self
@@ -90,7 +97,7 @@ impl Ledger {
     pub fn claims(&self) -> Claims {
         let mut claims = Table::new();
         self.books.values().for_each(|book| table::merge(&mut claims, &book.claims));
-        Claims { claims, engines: self.engines.clone() }
+        Claims { claims, engines: self.engines.clone(), histories: self.histories.clone() }
     }
 
     pub fn has_claims(&self, wanted: &Claims) -> bool {
@@ -98,11 +105,21 @@ impl Ledger {
         own.clone().and(wanted) == own
     }
 
-    pub fn add_claims(&mut self, Claims { claims, engines }: &Claims) {
+    pub fn add_claims(&mut self, Claims { claims, engines, histories }: &Claims) {
         for (key, claim) in table::news(claims, &self.claims().claims) {
             self.add_claim(&Claimed(key), &claim);
         }
         self.engines.merge(engines);
+        self.histories.merge(histories);
+    }
+
+    pub fn history_of(&self, engine: u64) -> Option<History> {
+        self.histories.get(engine)
+    }
+
+    /// Whether only a release that kept no histories has noted this worker's one tenant.
+    pub fn has_earlier_note(&self, weights: &Claimed, worker: &str) -> bool {
+        self.engines.get(hash(&(weights, worker))).is_some_and(|it| !it.has_history)
     }
 
     /// `None` unless the worker of this name is known to have had one tenant.

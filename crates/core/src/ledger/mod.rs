@@ -8,6 +8,7 @@
 mod book;
 mod claims;
 mod earlier;
+mod history;
 mod listing;
 mod members;
 mod models;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 use self::book::Book;
 pub use self::claims::{Claim, Claimed, Claims};
+pub use self::history::{History, Seen};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::members::{Kind, Membership, NO_CELL};
 use self::models::Share;
@@ -38,6 +40,7 @@ pub use self::models::{Models, Shares, TokenizerId};
 pub use self::outline::Outline;
 pub use self::provenance::Seal;
 pub use self::retired::Retired;
+pub use self::roster::Note;
 use self::roster::Roster;
 pub use self::saved::Saved;
 use self::table::Table;
@@ -73,6 +76,8 @@ pub struct Ledger {
     /// Only stores keep one.
     #[serde(default)]
     pub seal: Option<Seal>,
+    #[serde(default)]
+    histories: Roster<History>,
     /// Stands for this process in the purges that it makes.
     #[serde(skip)]
     writer: u64,
@@ -95,6 +100,7 @@ impl Ledger {
             && self.seal.is_none()
             && self.models.is_empty()
             && self.engines.len() == 0
+            && self.histories.len() == 0
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -103,6 +109,7 @@ impl Ledger {
         }
         self.models.merge(&other.models);
         self.engines.merge(&other.engines);
+        self.histories.merge(&other.histories);
         self.members.merge(&other.members);
         table::merge(&mut self.shares, &other.shares);
         self.mirror_shares();
@@ -130,6 +137,7 @@ impl Ledger {
             members: self.members.news_for(&known.members),
             shares: table::news(&self.shares, &known.shares),
             seal: None,
+            histories: self.histories.news_for(&known.histories),
             ..*self
         };
         let may_fit = |it: &Seal| !news.is_empty() || it.digest == known.digest();

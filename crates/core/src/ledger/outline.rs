@@ -43,6 +43,7 @@ impl Ledger {
             engines: self.engines.clone(),
             members: self.members.clone(),
             shares: self.shares.clone(),
+            histories: self.histories.clone(),
             ..*self
         }
     }

@@ -1,7 +1,7 @@
-//! The latest named engines that have had one tenant, and whether each was reserved.
+//! A note on each of the latest engines.
 //!
-//! An entry only ever lets an engine go on serving its first tenant, so the oldest can be dropped
-//! without giving any engine away.
+//! An engine without one is trusted with no more than before, so the oldest can be dropped without
+//! giving any engine away.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,41 +13,67 @@ use super::after;
 
 const MOST_ENGINES: usize = 4096;
 
-/// A reservation is dated after what it ends. Once it is dropped, an old copy cannot bring that back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Entry {
-    noted_at: u64,
-    was_reserved: bool,
+pub trait Note: Copy + PartialEq {
+    fn noted_at(&self) -> u64;
+    fn and(self, other: Self) -> Self;
 }
 
-impl Entry {
+/// A named engine has had one tenant. A reservation is dated after what it ends. Once it is dropped,
+/// an old copy cannot bring that back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Entry {
+    noted_at: u64,
+    was_reserved: bool,
+    /// Its bridge keeps [histories](super::History).
+    #[serde(default)]
+    pub has_history: bool,
+}
+
+impl Note for Entry {
+    fn noted_at(&self) -> u64 {
+        self.noted_at
+    }
+
     fn and(self, other: Self) -> Self {
-        let was_reserved = self.was_reserved || other.was_reserved;
-        Self { noted_at: self.noted_at.max(other.noted_at), was_reserved }
+        Self {
+            noted_at: self.noted_at.max(other.noted_at),
+            was_reserved: self.was_reserved || other.was_reserved,
+            has_history: self.has_history || other.has_history,
+        }
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(super) struct Roster(Arc<BTreeMap<u64, Entry>>);
+pub(super) struct Roster<N = Entry>(Arc<BTreeMap<u64, N>>);
 
 impl Roster {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn was_reserved(&self, engine: u64) -> Option<bool> {
-        self.0.get(&engine).map(|it| it.was_reserved)
+        self.get(engine).map(|it| it.was_reserved)
     }
 
     /// A roster of one entry, which is later than all of these.
     pub fn next(&self, engine: u64, was_reserved: bool, unix_time: Duration) -> Self {
-        let last = self.ages().max().map_or(0, |it| it.0);
-        Self(Arc::new([(engine, Entry { noted_at: after(last, unix_time), was_reserved })].into()))
+        let noted_at = after(self.ages().max().map_or(0, |it| it.0), unix_time);
+        Self::of(engine, Entry { noted_at, was_reserved, has_history: true })
+    }
+}
+
+impl<N: Note + Default> Roster<N> {
+    pub fn of(engine: u64, note: N) -> Self {
+        Self(Arc::new([(engine, note)].into()))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get(&self, engine: u64) -> Option<N> {
+        self.0.get(&engine).copied()
     }
 
     fn ages(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.0.iter().map(|(&engine, entry)| (entry.noted_at, engine))
+        self.0.iter().map(|(&engine, entry)| (entry.noted_at(), engine))
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -58,7 +84,7 @@ impl Roster {
         if self.len() > MOST_ENGINES {
             let mut ages = Vec::from_iter(self.ages());
             let oldest_kept = *ages.select_nth_unstable(self.len() - MOST_ENGINES).1;
-            Arc::make_mut(&mut self.0).retain(|&engine, it| (it.noted_at, engine) >= oldest_kept);
+            Arc::make_mut(&mut self.0).retain(|&engine, it| (it.noted_at(), engine) >= oldest_kept);
         }
     }
 
@@ -67,9 +93,9 @@ impl Roster {
             return Self::default();
         }
         let oldest_kept = known.ages().min().filter(|_| known.len() >= MOST_ENGINES);
-        let is_news = |&(engine, entry): &(u64, Entry)| match known.0.get(&engine) {
+        let is_news = |&(engine, entry): &(u64, N)| match known.0.get(&engine) {
             Some(&old) => old.and(entry) != old,
-            None => Some((entry.noted_at, engine)) > oldest_kept,
+            None => Some((entry.noted_at(), engine)) > oldest_kept,
         };
         Self(Arc::new(self.0.iter().map(|(&engine, &it)| (engine, it)).filter(is_news).collect()))
     }
@@ -81,7 +107,7 @@ mod tests {
 
     #[test]
     fn it_stays_bounded_and_no_old_copy_undoes_a_reservation() {
-        let mut roster = Roster::default();
+        let mut roster = <Roster>::default();
         // The first clock is far ahead of the rest.
         roster.merge(&roster.next(0, false, Duration::from_secs(1 << 32)));
         let old = roster.clone();

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use super::book::Book;
 use super::earlier::{CountedTenure, HoldersBook};
 use super::roster::Roster;
-use super::{Claim, Claimed, ClusterId, Ledger, Membership, Models, Seal, Share, Table};
+use super::{Claim, Claimed, ClusterId, History, Ledger, Membership, Models, Seal, Share, Table};
 use crate::{Owner, Tenant};
 
 #[derive(Default, Deserialize)]
@@ -20,6 +20,7 @@ pub struct Saved {
     members: Membership,
     shares: Table<Table<Share>>,
     seal: Option<Seal>,
+    histories: Roster<History>,
     /// Release 92908b1b wrote this in place of `facts`.
     books: Option<BTreeMap<ClusterId, HoldersBook>>,
     /// Releases 4998ff3 and 9bb35fe wrote this, and no `cluster`.
@@ -58,10 +59,10 @@ impl Saved {
             claims.insert(Claimed::REST.into(), Claim::of(Tenant::OPEN));
         }
         books.retain(|_, book| *book != Book::default());
-        let Self { models, engines, members, shares, seal, .. } = self;
+        let Self { models, engines, members, shares, seal, histories, .. } = self;
         let seal = seal.filter(|_| is_own);
         let mut ledger =
-            Ledger { cluster, books, models, engines, members, shares, seal, writer: 0 };
+            Ledger { cluster, books, models, engines, members, shares, seal, histories, writer: 0 };
         ledger.mirror_shares();
         if is_own { ledger } else { ledger.without_models() }
     }

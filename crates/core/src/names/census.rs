@@ -499,9 +499,20 @@ impl Census {
         // Of a version's workers, the last counts.
         let holds = BTreeSet::from_iter(holds).into_iter().map(|(hold, it)| (it, hold)).collect();
 
+        let mut audiences = HashMap::<_, BTreeSet<_>>::new();
+        for worker in self.workers.values().filter(|it| !it.is_stopping()) {
+            let Some(offer) = worker.report.offer.as_deref() else { continue };
+            for name in [&worker.spec.name].into_iter().chain(&offer.aliases).chain(&offer.adapters)
+            {
+                let audience = (offer.only_tenant.clone(), offer.holder.clone());
+                audiences.entry((&*worker.spec.name, &**name)).or_default().insert(audience);
+            }
+        }
+
         let served = listings.into_iter().map(|(key @ (model, name), listing)| {
             let claimed = claims.remove(&key).unwrap_or_default();
             let mut served = self.served(name, specs[model].clone(), listing, claimed, &holds);
+            served.audiences = audiences.remove(&key).unwrap_or_default();
             (served.lots, served.promoted) = lots.get(model).cloned().unwrap_or_default();
             let place =
                 listing.filter(|it| !it.sightings.is_empty()).map_or(u32::MAX, |it| it.place);
@@ -566,6 +577,7 @@ impl Census {
             lots: Arc::default(),
             promoted: None,
             shares,
+            audiences: BTreeSet::new(),
         }
     }
 }

@@ -10,7 +10,7 @@ mod needs;
 mod tests;
 mod versions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use self::census::{Census, Relisting, Report};
@@ -40,6 +40,8 @@ pub struct Served {
     lots: Arc<lots::Lots>,
     promoted: Option<String>,
     shares: Option<Arc<Shares>>,
+    /// The `only_tenant` and `holder` of each engine that is linked, even one that is not yet up.
+    audiences: BTreeSet<(Option<String>, Option<Tenant>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,6 +75,7 @@ impl Names {
     /// Models that have no other names, and whose workers are all alike.
     pub fn of(models: impl IntoIterator<Item = ModelSpec>) -> Self {
         Self::new(models.into_iter().map(|model| Served {
+            audiences: BTreeSet::new(),
             name: model.name.as_str().into(),
             model: model.into(),
             sense: Sense::Own,
@@ -138,7 +141,18 @@ impl Served {
 
     /// Whether it has engines, and each is reserved for another tenant.
     pub fn bars(&self, tenant: &Tenant) -> bool {
-        !self.workers.is_empty() && self.workers_for(tenant).next().is_none()
+        !self.workers.is_empty()
+            && self.workers_for(tenant).next().is_none()
+            && !self.audiences.iter().any(|(only, _)| admits(only.as_deref(), tenant))
+    }
+
+    /// Whether an engine with one tenant would take this very holder of the name.
+    fn has_own_engine(&self, tenant: &Tenant) -> bool {
+        self.audiences.iter().any(|(only, holder)| {
+            only.is_some()
+                && admits(only.as_deref(), tenant)
+                && holder.as_ref().is_none_or(|it| it.has_id_of(tenant))
+        })
     }
 
     fn workers_for(&self, tenant: &Tenant) -> impl Iterator<Item = &(Traits, Reach)> + Clone {

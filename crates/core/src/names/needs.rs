@@ -173,7 +173,8 @@ impl Served {
     ) -> Needs {
         let tenant = &namespace.tenant;
         let takes_salts = self.workers_for(tenant).any(|(it, _)| !it.ignores_salts);
-        let namespace = takes_salts.then_some(namespace);
+        let has_own = namespace.salt.is_empty() && self.has_own_engine(tenant);
+        let namespace = (takes_salts || has_own).then_some(namespace);
         let named = |sense| (self.sense == sense).then(|| self.name.to_string());
         let needs = Needs {
             asked,

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::{History, Note};
+
 /// One bridge of a group, as it last described itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mate {
@@ -39,6 +41,9 @@ pub struct Past {
     /// How many answers it decodes at once. Counting them would hold up its requests.
     #[serde(default)]
     pub seats: Option<u32>,
+    /// The ledger has none of most engines that honour salts.
+    #[serde(default)]
+    pub history: History,
 }
 
 impl Past {
@@ -52,6 +57,7 @@ impl Past {
             lets_hits_pass: self.lets_hits_pass.or(other.lets_hits_pass),
             tenant: self.tenant.or(other.tenant),
             seats: self.seats.or(other.seats),
+            history: self.history.and(other.history),
         }
     }
 }

@@ -183,6 +183,8 @@ pub enum Remains {
     Unowned,
     /// The blocks of this tenant, in an engine that ignores salts.
     Cached(Arc<str>),
+    /// Any tenant's blocks, in such an engine that has had several, or whose past is unknown.
+    Anyones,
 }
 
 /// What a store holds for the name with this tag. A block counts as a stand-in's does.

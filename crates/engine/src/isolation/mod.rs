@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 pub use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::{Claim, Claimed, Claims, Ledger};
+use quillpath_core::ledger::{Claim, Claimed, Claims, History, Ledger, Note, Seen};
 use quillpath_core::offer::{FIRST_TENANT, admits};
-use quillpath_core::wire::Past;
+use quillpath_core::wire::{Past, Remains};
 use quillpath_core::{Namespace, Tenant, TenantId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -77,10 +77,20 @@ pub struct Isolation {
     was_out: bool,
     /// Only the salt would keep other weights' blocks from it.
     relies_on_salt: bool,
+    /// A digest of its address, under which the ledger has its history.
+    engine: u64,
+    history: History,
+    /// A saved record says that it holds only its one tenant's prompts.
+    is_vouched_for: bool,
 }
 
 impl Isolation {
-    pub fn new(reserved_for: Option<String>, id: Option<TenantId>, worker: Option<String>) -> Self {
+    pub fn new(
+        reserved_for: Option<String>,
+        id: Option<TenantId>,
+        worker: Option<String>,
+        engine: u64,
+    ) -> Self {
         let mut isolation = Self {
             check: SaltCheck::Pending,
             reserved_for,
@@ -98,6 +108,9 @@ impl Isolation {
             is_mixed: false,
             was_out: false,
             relies_on_salt: false,
+            engine,
+            history: History::default(),
+            is_vouched_for: false,
         };
         isolation.follow(&Ledger::default(), &Claimed::default());
         isolation
@@ -107,11 +120,14 @@ impl Isolation {
         self.check
     }
 
-    /// A leak is never forgotten, since a cache that is written late passes a quick trial. Nor does
+    /// No trial undoes a leak, since a cache that is written late passes a quick one. Nor does
     /// a trial that proves nothing undo one that passed.
     pub fn record(&mut self, check: SaltCheck) {
         match (self.check, check) {
             (SaltCheck::Ignored, _) | (SaltCheck::Honoured, SaltCheck::Unproven) => {}
+            _ if self.history.leaks() && check != SaltCheck::Pending => {
+                self.check = SaltCheck::Ignored
+            }
             _ => self.check = check,
         }
     }
@@ -121,11 +137,69 @@ impl Isolation {
         self.was_out = true;
     }
 
-    /// The engine's predecessors are known to have left no prompt within its reach.
-    pub fn unmix(&mut self) {
-        if self.was_out {
+    pub fn note(&mut self, seen: Seen, unix_time: Duration) {
+        let (leaked, is_cleared) = match seen {
+            Seen::Unused if !self.was_out => return,
+            Seen::Unused => (self.history.leaks(), !self.history.is_backed()),
+            Seen::Emptied => (self.history.leaks(), true),
+            Seen::Backed | Seen::Mixed | Seen::Leaking => (false, false),
+        };
+        self.history.note(seen, unix_time);
+        if is_cleared {
             (self.is_mixed, self.served, self.first) = (false, None, None);
+            self.check = if leaked { SaltCheck::Pending } else { self.check };
         }
+    }
+
+    /// Takes in what is known elsewhere of the engine's history.
+    pub fn recall(&mut self, history: History) {
+        self.history = self.history.and(history);
+        self.is_mixed |= self.history.is_mixed();
+        self.record(self.check);
+    }
+
+    /// Whether it may reuse what it has cached. `--tenant` is the operator's word for whose that is.
+    pub fn may_hit(&self) -> bool {
+        self.check == SaltCheck::Honoured || self.history.is_whole() || self.reserved_for.is_some()
+    }
+
+    /// Whether it has served someone who is not on record as its one tenant.
+    fn has_had_stranger(&self) -> bool {
+        match &self.served {
+            Some(served) => !self.is_holder(served),
+            None => self.first.is_some_and(|it| self.holder.as_ref().map(digest) != Some(it)),
+        }
+    }
+
+    fn is_holder(&self, tenant: &Tenant) -> bool {
+        self.holder.as_ref().is_some_and(|own| own.has_id_of(tenant))
+    }
+
+    /// Whether the request that was just admitted may have added to what the ledger must know.
+    pub fn may_have_news(&self) -> bool {
+        self.ignores_salts() || self.is_mixed && !self.history.is_mixed()
+    }
+
+    /// What the ledger lacks of the engine's history. While the engine honours salts, no record is as
+    /// good as one of mixing, unless something else would then vouch for its caches.
+    pub fn take_history(&mut self, ledger: &Ledger, unix_time: Duration) -> Option<Claims> {
+        if self.is_mixed {
+            self.history.note(Seen::Mixed, unix_time);
+        }
+        let (saved, history) = (ledger.history_of(self.engine), self.history);
+        let would_be_trusted =
+            self.is_vouched_for || self.reserved_for.is_some() || history.is_backed();
+        let is_needed =
+            saved.is_some() || self.ignores_salts() || self.is_mixed && would_be_trusted;
+        let is_unsettled = !self.is_mixed && self.has_had_stranger();
+        let history = if is_unsettled { history.without_beginning() } else { history };
+        let is_news = saved.unwrap_or_default().and(history) != saved.unwrap_or_default();
+        (is_needed && is_news).then(|| Claims::of_engine(self.engine, history))
+    }
+
+    /// Call once the ledger with the latest [history](Self::take_history) is on a disk.
+    pub fn note_history_saved(&mut self) {
+        self.is_vouched_for &= !self.history.is_mixed();
     }
 
     /// Whether it has served anyone who would lose it if its pass ended.
@@ -139,22 +213,25 @@ impl Isolation {
 
     /// What another bridge of the engine must know. The ledger has the rest.
     pub fn past(&self) -> Past {
-        let is_holder = |it: &Tenant| self.holder.as_ref().is_some_and(|own| own.has_id_of(it));
-        let is_mixed = self.is_mixed || !self.served.as_ref().is_none_or(is_holder);
+        let (is_mixed, history) = (
+            self.is_mixed || !self.served.as_ref().is_none_or(|it| self.is_holder(it)),
+            self.history,
+        );
         let leaks = self.check == SaltCheck::Ignored;
-        Past { leaks, is_mixed, tenant: self.first, ..Past::default() }
+        Past { leaks, is_mixed, tenant: self.first, history, ..Past::default() }
     }
 
     pub fn inherit(&mut self, past: Past) {
+        self.recall(past.history);
+        // The rest has no dates, so it would outlast the operator's word.
+        if self.history.was_emptied() {
+            return;
+        }
         if past.leaks {
             self.record(SaltCheck::Ignored);
         }
-        if self.first.is_none() && past.tenant.is_some() {
-            (self.first, self.was_out) = (past.tenant, false);
-        }
-        if past.is_mixed && !self.past().is_mixed {
-            (self.is_mixed, self.was_out) = (true, false);
-        }
+        self.first = self.first.or(past.tenant);
+        self.is_mixed |= past.is_mixed && !self.past().is_mixed;
     }
 
     /// Its weights have a version, and a cache behind it may be shared with others or outlast them.
@@ -168,23 +245,39 @@ impl Isolation {
         (self.ignores_salts() || self.reserved_for.is_some()).then_some(name)
     }
 
-    /// The name whose old blocks a new salt, as after a purge, may leave within reach.
-    pub fn unforgotten(&self) -> Option<&str> {
-        let tenant = self.holder.as_ref().or(self.served.as_ref());
-        tenant.filter(|_| self.check != SaltCheck::Honoured).map(Tenant::as_str)
+    /// Whose old blocks a new salt, as after a purge, may leave within reach.
+    pub fn unforgotten(&self) -> Remains {
+        let has_others = self.is_mixed || self.holder.is_some() && self.has_had_stranger();
+        match self.holder.as_ref().or(self.served.as_ref()) {
+            _ if self.ignores_salts() && (has_others || !self.may_hit()) => Remains::Anyones,
+            Some(tenant) if self.check != SaltCheck::Honoured => {
+                Remains::Cached(tenant.as_str().into())
+            }
+            _ => Remains::Nothing,
+        }
     }
 
     pub fn ignores_salts(&self) -> bool {
         !matches!(self.check, SaltCheck::Honoured | SaltCheck::Pending)
     }
 
-    /// The only tenant that it may serve while it ignores salts.
-    pub fn holder(&self) -> Option<&Tenant> {
-        self.holder.as_ref()
+    /// The only tenant that it may serve while it ignores salts. If it may serve none, this is one
+    /// that no client can be, so that routers prefer any other engine.
+    pub fn holder(&self, can_go_cold: bool) -> Option<Tenant> {
+        let is_closed = self.ignores_salts() && (self.is_mixed || !self.may_hit() && !can_go_cold);
+        if is_closed { Some(Tenant::new(FIRST_TENANT)) } else { self.holder.clone() }
     }
 
     /// The ledger has the claims, and the id of a cluster without a tenants file.
     pub fn follow(&mut self, ledger: &Ledger, weights: &Claimed) {
+        let was_noted = match &self.worker {
+            Some(name) => ledger.has_earlier_note(weights, name),
+            None => !self.deed.is_empty(),
+        };
+        let saved = ledger.history_of(self.engine).unwrap_or_default();
+        let saved = if was_noted { saved.and(History::inherited()) } else { saved };
+        self.is_vouched_for |= saved.is_whole() && !saved.is_mixed();
+        self.recall(saved);
         self.weights.clone_from(weights);
         self.claim = ledger.claim_on(weights);
         self.holder = match self.reserved_for.as_deref() {
@@ -221,6 +314,17 @@ impl Isolation {
         !self.deed.is_empty()
     }
 
+    /// Whether an earlier bridge has read this tenant in the pod's deed.
+    pub fn was_leased_to(&self, tenant: &Tenant) -> bool {
+        self.history.leased_to == Some(digest(tenant))
+    }
+
+    pub fn note_lease(&mut self, tenant: &Tenant) {
+        if self.has_deed() && !self.has_rival(tenant) {
+            self.history.leased_to = Some(digest(tenant));
+        }
+    }
+
     pub fn note_recorded(&mut self, weights: Claimed) {
         self.recorded = Some(weights);
     }
@@ -254,7 +358,8 @@ impl Isolation {
         // Until then it has heard from no router.
         ledger.nonce().filter(|_| is_own && self.ignores_salts())?;
         let is_new = self.noted.replace(self.weights.clone()).as_ref() != Some(&self.weights)
-            && ledger.was_reserved(&self.weights, name) < Some(is_reserved);
+            && (ledger.was_reserved(&self.weights, name) < Some(is_reserved)
+                || ledger.has_earlier_note(&self.weights, name));
         let note = is_new.then(|| ledger.note_on((&self.weights, name), is_reserved, unix_time))?;
         Some(match is_reserved {
             // It may have served its tenant while it still passed its trials.
@@ -272,7 +377,11 @@ impl Isolation {
         let follows_another =
             self.served.is_none() && self.first.is_some_and(|it| it != digest(tenant));
         if self.check == SaltCheck::Honoured {
-            self.is_mixed |= is_another || follows_another || !salt.is_empty();
+            let belies_record = self.is_vouched_for && !self.is_holder(tenant);
+            self.is_mixed |= is_another || follows_another || belies_record || !salt.is_empty();
+            if self.is_mixed && self.is_vouched_for {
+                return Err(Barred::Unrecorded(String::new()));
+            }
         } else if self.is_mixed || follows_another {
             return Err(Barred::Mixed);
         } else if self.relies_on_salt {
@@ -303,117 +412,4 @@ fn digest(tenant: &Tenant) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn served(isolation: &mut Isolation) -> [bool; 4] {
-        claim(isolation, &["default"]);
-        [("default", ""), ("acme", ""), ("acme", "salt"), ("globex", "")]
-            .map(|(tenant, salt)| isolation.admit(&Namespace::new(tenant, salt)).is_ok())
-    }
-
-    fn claim(isolation: &mut Isolation, names: &[&str]) {
-        let (mut ledger, weights) = (Ledger::default(), Claimed::weights("w"));
-        names.iter().for_each(|name| ledger.add_claim(&weights, &Claim::of(name)));
-        isolation.follow(&ledger, &weights);
-        isolation.note_recorded(weights);
-    }
-
-    #[test]
-    fn the_first_tenant_is_served_only_once_it_alone_is_on_record() {
-        let [first, second] = ["0123456789abcdef", "default"].map(|it| Namespace::new(it, ""));
-        let mut isolation = Isolation::new(None, None, None);
-        isolation.record(SaltCheck::Unproven);
-        assert!(matches!(isolation.admit(&first), Err(Barred::Unrecorded(_))));
-        claim(&mut isolation, &[first.tenant.as_str()]);
-        assert_eq!([&first, &second].map(|it| isolation.admit(it).is_ok()), [true, false]);
-        claim(&mut isolation, &[first.tenant.as_str(), "default"]);
-        assert_eq!([&first, &second].map(|it| isolation.admit(it).is_ok()), [false, false]);
-    }
-
-    #[test]
-    fn a_tenant_that_was_served_before_a_pass_ended_keeps_others_out() {
-        let mut isolation = Isolation::new(None, None, None);
-        isolation.record(SaltCheck::Honoured);
-        assert_eq!(isolation.admit(&Namespace::new("0123456789abcdef", "")), Ok(()));
-        isolation.record(SaltCheck::Backed);
-        assert_eq!(served(&mut isolation), [false; 4]);
-    }
-
-    #[test]
-    fn only_an_engine_that_passed_its_trial_serves_two_namespaces() {
-        for check in SaltCheck::ALL {
-            let (keyless, reserved) = match check {
-                SaltCheck::Honoured => ([true; 4], [false, true, true, false]),
-                _ => ([true, false, false, false], [false, true, false, false]),
-            };
-            for (name, expected) in [(None, keyless), (Some("acme".into()), reserved)] {
-                let mut isolation = Isolation::new(name, None, None);
-                isolation.record(check);
-                assert_eq!(served(&mut isolation), expected);
-            }
-        }
-    }
-
-    #[test]
-    fn a_trial_that_proves_nothing_leaves_a_pass_standing_only_for_the_same_engine() {
-        let mut isolation = Isolation::new(None, None, None);
-        isolation.record(SaltCheck::Honoured);
-        isolation.record(SaltCheck::Unproven);
-        assert_eq!(isolation.check(), SaltCheck::Honoured);
-        isolation.record(SaltCheck::Pending);
-        isolation.record(SaltCheck::Unproven);
-        assert_eq!(isolation.check(), SaltCheck::Unproven);
-    }
-
-    #[test]
-    fn a_cache_that_holds_several_tenants_prompts_serves_nobody_once_its_pass_has_ended() {
-        use SaltCheck::*;
-        for checks in [
-            &[Ignored][..],
-            &[Backed],
-            &[Pending, Ignored],
-            &[Pending, Backed],
-            &[Pending, Unproven],
-            &[Pending, Honoured, Ignored],
-        ] {
-            let mut isolation = Isolation::new(None, None, None);
-            isolation.record(Honoured);
-            assert_eq!(served(&mut isolation), [true; 4]);
-            checks.iter().for_each(|&check| isolation.record(check));
-            assert_eq!(served(&mut isolation), [false; 4], "{checks:?}");
-        }
-    }
-
-    #[test]
-    fn a_cache_that_holds_only_its_one_tenants_prompts_goes_on_serving_that() {
-        let mut isolation = Isolation::new(None, None, None);
-        isolation.record(SaltCheck::Honoured);
-        assert_eq!(isolation.admit(&Namespace::new("default", "")), Ok(()));
-        isolation.record(SaltCheck::Ignored);
-        assert_eq!(served(&mut isolation), [true, false, false, false]);
-    }
-
-    #[test]
-    fn only_an_outage_after_the_last_tenants_request_separates_two_processes() {
-        for (is_before, is_after) in [(false, false), (true, false), (false, true)] {
-            let mut isolation = Isolation::new(None, None, None);
-            isolation.record(SaltCheck::Honoured);
-            is_before.then(|| isolation.went_out());
-            served(&mut isolation);
-            is_after.then(|| isolation.went_out());
-            isolation.unmix();
-            isolation.record(SaltCheck::Ignored);
-            assert_eq!(served(&mut isolation), [is_after, false, false, false]);
-        }
-    }
-
-    #[test]
-    fn a_later_pass_does_not_undo_a_leak() {
-        let mut isolation = Isolation::new(None, None, None);
-        [SaltCheck::Ignored, SaltCheck::Pending, SaltCheck::Honoured]
-            .into_iter()
-            .for_each(|check| isolation.record(check));
-        assert_eq!(isolation.check(), SaltCheck::Ignored);
-    }
-}
+mod tests;
