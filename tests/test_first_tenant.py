@@ -10,7 +10,7 @@ import zlib
 
 import pytest
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask
 from tenancy import id_of
 
 UNPROVED = {
@@ -214,17 +214,6 @@ def test_an_engine_goes_to_no_other_tenant_when_every_ledger_is_lost(nodes):
     nodes.ready()
     assert [status(router, it) for it in ("globex", "acme")] == [403, 200]
     assert served(engine) == {"acme"}
-
-
-@known_bug("engine_outlives_every_record")
-def test_an_engine_goes_to_no_other_tenant_when_its_bridges_folder_is_lost_too(nodes):
-    [router], [engine], [bridge] = serve(nodes)
-    assert status(router, "ann") == 200
-    for node in (router, bridge):
-        node.kill(), shutil.rmtree(nodes.folder / node.name)
-    router.start(), bridge.start(), nodes.ready()
-    status(router, "bob")
-    promise(served(engine) == {"ann"})
 
 
 def test_a_reserved_engine_goes_to_no_other_when_every_ledger_and_the_flag_are_lost(nodes):

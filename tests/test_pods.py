@@ -216,7 +216,7 @@ def test_a_pod_keeps_its_tenant_when_every_ledger_is_lost(nodes, api, flags):
     assert [ask(router, [1], it).status for it in ("bob", "ann")] == [403, 200]
 
 
-@known_bug("engine_outlives_every_record")
+@known_bug("cache_behind_outlives_every_record")
 def test_a_cache_behind_pods_keeps_its_tenant_when_the_pods_and_every_ledger_are_lost(nodes, api):
     router, engines = nodes.router(), [engine_at(nodes, is_backed=True) for _ in range(2)]
     api.add("vllm-0", engines[0].host)
@@ -244,7 +244,6 @@ def test_a_pod_whose_tenant_cannot_be_recorded_gets_no_prompt_and_others_need_no
     assert ask(router, [1], "ann", model="coder").status == 200
 
 
-@known_bug("takeover_needs_api_server")
 def test_a_pods_one_tenant_is_served_by_its_next_bridge_while_the_api_server_is_down(nodes, api):
     router, engine = nodes.router(), engine_at(nodes, honours_salts=False)
     bridges = [bridge_of(nodes, api, "--group=gpus") for _ in range(2)]
@@ -253,7 +252,7 @@ def test_a_pods_one_tenant_is_served_by_its_next_bridge_while_the_api_server_is_
     api.stop(), next(it for it in bridges if it.call("/engines").json()).kill()
     await_pods(nodes, "one")
     assert ask(router, [1], "bob").status != 200
-    promise(ask(router, [1], "ann").status == 200)
+    assert ask(router, [1], "ann").status == 200
 
 
 def test_an_api_server_that_is_down_changes_nothing(nodes, api):

@@ -133,12 +133,16 @@ mod tests {
 
         let given = json!({"do_remote_prefill": true, "remote_block_ids": [[1]], "novel": 1,
             "remote_lease_extension": 4});
-        let (ticket, life) = prefill.ticket(&bytes(json!({"kv_transfer_params": given}))).unwrap();
+        let (ticket, life) =
+            prefill.ticket(&bytes(json!({"kv_transfer_params": given})), Duration::ZERO).unwrap();
+        let late =
+            prefill.ticket(&bytes(json!({"kv_transfer_params": given})), Duration::from_secs(5));
+        assert_eq!(late.unwrap().1, Duration::from_secs(1));
         assert_eq!(life, Duration::from_secs(3));
         let decoded = value(&with_ticket(&bytes(body), &ticket).unwrap());
         assert_eq!(decoded, json!({"prompt": "a", "stream": true, "kv_transfer_params": given}));
         assert!(with_ticket(br#"{"prompt":"b"}"#, &ticket).is_err());
-        assert!(prefill.ticket(br#"{"kv_transfer_params":null}"#).is_none());
+        assert!(prefill.ticket(br#"{"kv_transfer_params":null}"#, Duration::ZERO).is_none());
     }
 
     #[test]

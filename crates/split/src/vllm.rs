@@ -1,5 +1,6 @@
 //! vLLM's NIXL connector. The prefiller pins a prompt's blocks until a decoder has read them, or
-//! their lease ends. Before 0.36, a decoder that comes later reads whatever has replaced them.
+//! their lease ends. A read that ends later gets whatever has replaced them, and the decoder caches
+//! that. From 0.36 it begins no such read, but still finishes one.
 
 use std::time::Duration;
 
@@ -42,14 +43,37 @@ impl Prefill {
         Ok(Self { seal: body.seal(), body: body.write(&OF_THE_ANSWER, Fields::read(ASK)?)? })
     }
 
-    /// The ticket in its reply, and how long that may wait. The other half of the lease is for the
-    /// decoder to read the request and begin to renew it.
-    pub fn ticket(&self, reply: &[u8]) -> Option<(Bytes, Duration)> {
+    /// The ticket in its reply, and the time in which its copy must end. The lease may have begun at
+    /// any moment of the time that the request `took`.
+    pub fn ticket(&self, reply: &[u8], took: Duration) -> Option<(Bytes, Duration)> {
         let params: Value = from_str(Fields::read(reply).ok()?.text(PARAMS)).ok()?;
         let lease_s = params["remote_lease_extension"].as_f64().map_or(LEASE_S, |it| 1.5 * it);
-        let life = Duration::from_secs_f64(lease_s.clamp(0.0, LEASE_S) / 2.0);
+        let lease = Duration::try_from_secs_f64(lease_s).ok()?;
+        let most = Duration::from_secs_f64(lease_s.min(LEASE_S) / 2.0);
+        let life = most.min(lease.saturating_sub(took));
         (params["do_remote_prefill"] == true && params["remote_block_ids"].is_array())
             .then(|| (sealed(json!({PARAMS: params}), self.seal), life))
+    }
+}
+
+/// The decoder's two requests. Both have a salt of their own, so that no other request can hit a copy
+/// that ends too late, whatever becomes of this one or its bridge.
+pub struct Decoding {
+    /// It has the ticket, and its one token shows that the copy has ended.
+    pub copy: Bytes,
+    /// It hits what was copied.
+    pub answer: Bytes,
+}
+
+impl Decoding {
+    pub fn new(with_ticket: &[u8], salt: &str) -> Result<Self> {
+        let salt = json!({"cache_salt": salt}).to_string();
+        let body = Fields::read(with_ticket)?.write(&[], Fields::read(salt.as_bytes())?)?;
+        Ok(Self {
+            copy: Fields::read(&body)?
+                .write(&OF_THE_ANSWER, Fields::read(br#"{"max_tokens":1}"#)?)?,
+            answer: Fields::read(&body)?.write(&[PARAMS], Fields::read(b"{}")?)?,
+        })
     }
 }
 

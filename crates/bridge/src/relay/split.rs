@@ -11,7 +11,7 @@ use quillpath_core::Time;
 use quillpath_core::offer::{EngineKind, EngineRole};
 use quillpath_core::task::Task;
 use quillpath_core::wire::{KvTicket, Leg, Update};
-use quillpath_engine::Counts;
+use quillpath_engine::{Counts, trial_salt};
 use quillpath_node::clock::now;
 use quillpath_splice::has_media;
 use quillpath_split::{sglang, vllm, with_ticket, without_ticket};
@@ -109,7 +109,7 @@ impl RelayJob {
     ) -> Result<ControlFlow<Update, Bytes>> {
         // Boxed, so that no other job carries room for them.
         Ok(match self.relay.leg {
-            Leg::Decode => Box::pin(self.add_ticket(body, forecast)).await?,
+            Leg::Decode => Box::pin(self.add_ticket(headers, body, forecast)).await?,
             _ if !self.is_prefill() => Continue(body),
             _ if self.is_on_sglang() => {
                 Break(Box::pin(self.prefill_beside(headers, body, *forecast)).await?)
@@ -160,7 +160,7 @@ impl RelayJob {
             return Ok(self.aborted());
         }
         let cached = self.saving(forecast)(self.review_prefill(&reply, forecast));
-        let Some((fields, life)) = prefill.ticket(&reply) else {
+        let Some((fields, life)) = prefill.ticket(&reply, issued - sent) else {
             if (bridge.metrics.tickets_missing.inc() + 1).is_power_of_two() {
                 tracing::warn!("the prefiller gave no ticket; it needs vLLM's NixlConnector");
             }
@@ -202,6 +202,7 @@ impl RelayJob {
     /// The ticket is fetched only now, so that it cannot grow stale in this bridge's queue.
     async fn add_ticket(
         &self,
+        headers: &[(String, String)],
         body: Bytes,
         forecast: &mut Forecast,
     ) -> Result<ControlFlow<Update, Bytes>> {
@@ -216,13 +217,13 @@ impl RelayJob {
             && let Some(ticket) = unused.ticket.take_if(|it| now() - asked < it.life)
         {
             bridge.metrics.tickets_used.inc();
-            if ticket.is_ready {
-                self.time_copy(&mut bridge.state.lock(), now());
-            }
             // The engine reports the prefiller's hits, which include any slices of this prompt.
             let (cached, at_first_try) = (ticket.cached, ticket.is_ready.then_some(ticket.cached));
             *forecast = Forecast { cached, at_first_try, is_prefilled: true, ..*forecast };
-            return Ok(Continue(body));
+            return match ticket.is_ready {
+                true => self.copy(headers, body, asked + ticket.life).await,
+                false => Ok(Continue(body)),
+            };
         }
         bridge.metrics.tickets_missing.inc();
         if self.is_on_sglang() {
@@ -234,6 +235,37 @@ impl RelayJob {
         *forecast = Forecast { cached: self.held, at_first_try: None, ..*forecast };
         bridge.change(|state| state.queue.starts_from(now(), self.ticket, self.held));
         Ok(Continue(body))
+    }
+
+    /// Has vLLM copy the ticket's blocks. Gives the request that uses them only if they have come
+    /// `by` a time at which they were still this prompt's.
+    async fn copy(
+        &self,
+        headers: &[(String, String)],
+        body: Bytes,
+        by: Time,
+    ) -> Result<ControlFlow<Update, Bytes>> {
+        let Self { bridge, relay, .. } = self;
+        let salt = trial_salt(fastrand::u64(..));
+        let requests = work_on(body, move |it| vllm::Decoding::new(&it, &salt)).await??;
+        self.time_copy(&mut bridge.state.lock(), now());
+        let copying = async {
+            let response =
+                bridge.engine.send(Method::POST, &relay.path, headers, requests.copy).await?;
+            anyhow::Ok((response.status(), read_whole(response.into_body()).await?))
+        };
+        let reply = timeout(by - now(), copying).await.ok().transpose()?;
+        let has_come = reply.is_some_and(|(status, reply)| {
+            status.is_success() && Choices::default().read(&reply).is_ok()
+        });
+        if !has_come || now() >= by {
+            bridge.metrics.tickets_missing.inc();
+            return Ok(Break(Update::Unsplit));
+        }
+        if let Some(job) = bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
+            job.copy = None;
+        }
+        Ok(Continue(requests.answer))
     }
 
     fn time_copy(&self, state: &mut State, now: Time) {
@@ -265,7 +297,8 @@ impl RelayJob {
             state.pulse.stepped(now());
             let (usage, hashes) = (usage?, &self.relay.short_hashes);
             let uncounted = Counts { cached: None, ..usage.counts };
-            if state.listing.keeps_prompts() {
+            // What vLLM has copied lies under a salt that is never used again.
+            if state.listing.keeps_prompts() && state.listing.kind.is_sglang() {
                 state.mirror.answered(hashes, self.stamp, uncounted.computed(ours));
             }
             state.queue.finished(now(), self.ticket, uncounted, usage.completion_tokens);

@@ -499,7 +499,7 @@ impl Census {
         // Of a version's workers, the last counts.
         let holds = BTreeSet::from_iter(holds).into_iter().map(|(hold, it)| (it, hold)).collect();
 
-        let mut audiences = HashMap::<_, BTreeSet<_>>::new();
+        let mut audiences = HashMap::<_, BTreeSet<_>>::default();
         for worker in self.workers.values().filter(|it| !it.is_stopping()) {
             let Some(offer) = worker.report.offer.as_deref() else { continue };
             for name in [&worker.spec.name].into_iter().chain(&offer.aliases).chain(&offer.adapters)

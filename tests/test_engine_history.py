@@ -1,0 +1,174 @@
+"""Nobody hits the cache of an engine that ignores salts unless its whole history is known."""
+
+import json
+import shutil
+import signal
+import subprocess
+
+import pytest
+from cluster import binary, eventually, request
+from engine import Engine
+from fleet import ask, known_bug, promise
+from tenancy import id_of
+from test_isolation import serve, statuses, tokens, verdict
+
+LLAMA = {"owner": "llamacpp", "honours_salts": False}
+LEAKY = {"honours_salts": False, "has_events": False}
+
+
+def hits(router, prompt, tenant):
+    """None if there is no answer."""
+    answer = ask(router, prompt, tenant, max_tokens=1, cache_prompt=True)
+    if answer.status == 200:
+        return json.loads(answer.body)["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+
+def await_hits(router, tenant):
+    prompt = tokens(320)
+    eventually(lambda: hits(router, prompt, tenant), f"{tenant} to hit")
+
+
+def use_directly(engine):
+    secret = tokens(320)
+    assert request(f"http://{engine.address}/v1/completions", {"prompt": secret}).status == 200
+    return secret
+
+
+def find_out(engine, bridge):
+    engine.thawed.clear()
+    bridge.says("stopped answering")
+    engine.thawed.set()
+    eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
+
+
+def mixed(nodes, **settings):
+    """An engine passes its trial, and then ignores salts while it serves two tenants."""
+    engine, secret = nodes.engine(has_events=False, **settings), tokens(320)
+    router, bridge = serve(nodes, engine, "--let-engine-idle", "--trust-engine-cache")
+    assert hits(router, tokens(40), "acme") == hits(router, secret, "globex") == 0
+    engine.honours_salts = False
+    engine.ranks[0].prefill(secret, None)
+    return router, engine, bridge, secret
+
+
+def test_llama_cpp_reuses_nothing_of_direct_users_until_it_restarts(nodes):
+    engine = nodes.engine(**LLAMA)
+    secret = use_directly(engine)
+    router, bridge = serve(nodes, engine)
+    assert hits(router, secret, "acme") == 0
+    bridge.restart(), nodes.ready()
+    assert hits(router, secret, "acme") == 0
+    engine.stop(), bridge.says("takes no requests"), engine.start()
+    await_hits(router, "acme")
+
+
+def test_another_used_engine_serves_nobody_until_the_operator_has_emptied_it(nodes):
+    engine = nodes.engine(**LEAKY)
+    secret = use_directly(engine)
+    router, bridge = serve(nodes, engine)
+    refused = ask(router, secret, "acme")
+    assert refused.status == 503 and "/emptied" in refused.body and not engine.seen
+    assert bridge.call("/emptied", {"name": "another"}).status == 400
+    assert bridge.call("/emptied", {"name": bridge.name}).status == 200
+    await_hits(router, "acme")
+
+
+@pytest.mark.parametrize("settings", [LLAMA, LEAKY], ids=["llama.cpp", "vllm"])
+def test_an_engine_keeps_its_cache_with_either_record_and_gives_it_away_with_none(nodes, settings):
+    (router, bridge), secret = serve(nodes, nodes.engine(**settings)), tokens(320)
+    assert hits(router, secret, "acme") == 0
+    for losers, tenant in [([router], "acme"), ([bridge], "acme"), ([router, bridge], "globex")]:
+        router.kill(), bridge.kill()
+        for node in losers:
+            shutil.rmtree(nodes.folder / node.name)
+        router.start(), bridge.start(), nodes.ready()
+        assert bool(hits(router, secret, tenant)) == (tenant == "acme")
+
+
+@pytest.mark.parametrize("is_found_out", [False, True])
+def test_a_restart_of_its_bridge_frees_no_engine_that_has_mixed_tenants(nodes, is_found_out):
+    router, engine, bridge, secret = mixed(nodes)
+    is_found_out and find_out(engine, bridge)
+    bridge.restart(how=signal.SIGKILL), nodes.ready()
+    assert hits(router, secret, "acme") is None
+    bridge.kill(), engine.stop(), engine.start(), bridge.start()
+    await_hits(router, "acme")
+
+
+def test_nor_does_a_restart_of_the_engine_if_a_cache_lies_behind_it(nodes):
+    router, engine, bridge, secret = mixed(nodes, is_backed=True)
+    find_out(engine, bridge)
+    bridge.kill(), engine.stop(), engine.start(), bridge.start(), nodes.ready()
+    assert hits(router, secret, "acme") is None
+    bridge.call("/emptied", {"name": bridge.name})
+    await_hits(router, "acme")
+
+
+def test_a_record_of_one_tenant_ends_before_a_second_is_served(nodes):
+    engine = nodes.engine(is_backed=True)
+    router, bridge = serve(nodes, engine)
+    assert statuses(router) == [200, 403]
+    bridge.restart("--trust-engine-cache")
+    engine.on_request = lambda *_: (bridge.kill(), router.kill())
+    eventually(lambda: ask(router, [1], "globex").status is None, "the crash")
+    eventually(lambda: not router.is_running, "its end")
+    del engine.on_request
+    router.start(), bridge.start(), nodes.ready()
+    assert statuses(router) == [403, 403]
+
+
+def test_an_engine_that_has_mixed_tenants_confirms_no_purge(nodes):
+    router, engine, bridge, _ = mixed(nodes)
+    find_out(engine, bridge)
+    for _ in range(2):
+        argv = [binary(), "purge", "globex", "--admin", router.admin]
+        purge = subprocess.run(argv, capture_output=True, text=True)
+        assert purge.returncode == 1 and bridge.name in purge.stderr
+        bridge.restart(), nodes.ready()
+
+
+class Dated(Engine):
+    began = 1
+
+    def metrics(self):
+        return super().metrics() + f"process_start_time_seconds {self.began}\n".encode()
+
+
+@pytest.mark.parametrize(
+    "kind", [Dated, pytest.param(Engine, marks=known_bug("swap_without_start_time"))]
+)
+def test_a_pass_ends_when_a_proxy_swaps_the_engine(nodes, kind):
+    engine, secret = nodes.engine(kind, has_events=False), tokens(320)
+    router, _ = serve(nodes, engine, "--let-engine-idle")
+    assert statuses(router) == [200, 200]
+    engine.honours_salts, engine.began = False, 2
+    hits(router, secret, "globex")
+    promise(not hits(router, secret, "acme"))
+
+
+def test_a_names_later_holder_goes_only_to_its_own_engine(nodes):
+    nodes.list_tenants("acme")
+    router, ids = nodes.router(), ["former"] * 3 + [id_of(nodes, "acme")]
+    for tenant_id in ids:
+        own = nodes.bridge(nodes.engine(**LEAKY), "--tenant=acme", "--tenant-id", tenant_id)
+    nodes.ready()
+    answers = [ask(router, tokens(40), "acme", max_tokens=1) for _ in range(20)]
+    assert {(it.status, it.worker) for it in answers} == {(200, own.name)}
+
+
+def test_no_tenant_is_refused_for_good_while_an_engine_for_it_is_on_trial(nodes):
+    router, _ = serve(nodes, nodes.engine(**LEAKY))
+    assert statuses(router) == [200, 403]
+    engine = nodes.engine()
+    engine.ranks[0].awake.clear()
+    bridge = nodes.bridge(engine)
+
+    def is_down():
+        listed = router.call("/status").json()["nodes"]
+        return any((it["name"], it["state"]) == (bridge.name, "down") for it in listed)
+
+    eventually(is_down, "its first report")
+    assert ask(router, [1], "globex", timeout=2).status != 403
+    engine.ranks[0].awake.set()
+    bridge.answers("/ready")
+    assert ask(router, [1], "globex").worker == bridge.name
