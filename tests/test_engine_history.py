@@ -68,7 +68,7 @@ def test_another_used_engine_serves_nobody_until_the_operator_has_emptied_it(nod
     router, bridge = serve(nodes, engine)
     refused = ask(router, secret, "acme")
     assert refused.status == 503 and "/emptied" in refused.body and not engine.seen
-    assert bridge.call("/emptied", {"name": "another"}).status == 400
+    assert request(f"{bridge.admin}/emptied", {"name": "another"}).status == 400
     assert bridge.call("/emptied", {"name": bridge.name}).status == 200
     await_hits(router, "acme")
 

@@ -101,13 +101,14 @@ def test_usage_and_charges_are_the_prefillers_and_tenants_stay_apart(nodes, spli
 
 def test_vllm_stays_on_one_engine_when_a_split_would_not_pay_or_cannot_be_made(split):
     rig, prompt = split(decoders=2), prompt_of(1, 4000)
-    home = ask(rig.router, prompt).worker
+    # A decoder keeps only what it has computed itself.
+    home = ask(rig.router, prompt, echo=True).worker
     eventually(lambda: credit(rig.router, prompt).get(home), "the decoder's credit")
     turn = ask(rig.router, prompt + prompt_of(2, 200))
     assert (turn.worker, hits_of(turn)) == (home, 4000)
     for seed, fields in enumerate([{"n": 2}, {"echo": True}], 3):
         assert ask(rig.router, prompt_of(seed, 4000), **fields).text == ANSWER
-    assert len(rig.prefillers[0].seen) == 1
+    assert not rig.prefillers[0].seen
 
     for decoder in rig.decoders:
         decoder.is_unpaired = True
@@ -168,7 +169,7 @@ def test_a_client_that_leaves_while_it_waits_for_a_seat_frees_both_sides(split, 
         assert ask(rig.router, prompt_of(1, 1000), timeout=2).status is None
         eventually(lambda: len(rig.prefillers[0].seen) == 2, "the prefill")
         eventually(lambda: not rig.exchange.pinned, "its blocks to be free", seconds=10)
-    assert len(rig.decoders[0].seen) == 1
+    assert [it["max_tokens"] for it in rig.decoders[0].seen] == [1, 3000]
 
 
 @contextlib.contextmanager

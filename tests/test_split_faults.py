@@ -55,7 +55,7 @@ def test_an_unstreamed_answer_is_kept_beside_a_stream_whose_copy_never_ends(spli
     decoder.unreached = rig.prefillers
     assert ask(rig.router, prompt_of(2, 2000), stream=True).text == ANSWER
     assert asking.result().text == "".join(words(400))
-    assert sum(not it.get("stream") for it in decoder.seen) == 1
+    assert sum(it.get("max_tokens") == 400 for it in decoder.seen) == 1
 
 
 @pytest.mark.parametrize("stream", [False, True])

@@ -28,5 +28,7 @@ connection to its engine every 1.5 s.
 **Rejected.** A cached prompt that is sent each second as a canary leaves that second open, and costs a seat. Restarting a trial that is under way at each silence could starve an engine
 whose server blocks while it computes, so the proof comes last and needs nothing from before it.
 
-**Left.** A proxy of HTTP that switches engines with no pause and no failed request shows nothing. Without events, only the next trial finds that, up to ten minutes later.
-This leak is open. `test_an_engine_that_is_replaced_with_no_sign_leaks_nothing_before_the_next_trial` in `tests/test_open_gaps.py` is expected to fail: a stranger hits 1,088 of 1,100 tokens.
+**A proxy that swaps engines** with no pause shows none of those signs. So a pass is tied to `process_start_time_seconds`, which the bridge reads just before each prompt that follows another tenant's.
+Requests that wait share a reading. Reading it only with the gauges would leave 0.4 s open. This costs such a prompt one call of `/metrics`. `test_a_pass_ends_when_a_proxy_swaps_the_engine` shows it.
+
+**Left** (`swap_without_start_time`). If the engine gives no start time, as SGLang by default, only the next trial finds the swap, up to ten minutes later. That case of the test is expected to fail.

@@ -1,12 +1,17 @@
-# An engine outlives every record of its one tenant (open)
+# An engine outlived every record of its one tenant
 
-**How it shows.** An engine that cannot keep tenants apart has served one. The routers lose their folders, and so does the bridge. The next tenant to come gets the engine, and can hit the first one's prompts.
-A pod's record is a Lease that goes with the pod, so the same holds for a cache behind pods once the old pods have gone, or before their bridge has spoken.
+**Found by** an independent test (by a model).
 
-**Cause.** Nothing that is left knows of the first tenant. To the new nodes the engine looks like one that somebody has tried by hand, which must be served.
+**How it showed.** The README's `up --engines` ran twice before one llama.cpp, each time with a new `--dir`. The second key hit all of the first's prompt.
 
-**Why it is open.** [The first tenant](../first-tenant.md#a-record-that-outlasts-the-routers) weighs six places for the record, and two were built. Each only adds one more thing that must be lost.
-The one cure that needs no record is to empty the engine before its first claim. With default flags neither llama.cpp nor vLLM allows that, and no engine can empty a cache behind it.
-Sending llama.cpp `cache_prompt: false` until a tenant has its own prefix there does not help, since the tenant can then probe beyond that prefix.
+**Cause.** An engine with no record counted as clean. [Two more records](../first-tenant.md#a-record-that-outlasts-the-routers) had been built, and each only added one more thing that must be lost.
 
-**Tests.** Two are expected to fail, in tests/test_first_tenant.py and tests/test_pods.py.
+**Fix.** Each engine has a `History`, whose default is "may hold anything". It begins when the engine shows that it has had no prompt, which the bridge asks before its own trials, or when the operator says so. Until then llama.cpp is sent `cache_prompt: false`, once a trial has shown that it obeys, and other engines answer 503. The notes and Leases that 0.2.0 wrote count as a beginning.
+
+**Rejected.** Going cold only until a tenant has its own prefix there, since it could then probe beyond that. Emptying the engine, which neither llama.cpp nor vLLM allows with default flags.
+
+**Tests.** tests/test_engine_history.py.
+
+**Cost.** A llama.cpp that was used before has no cache until it restarts. Servers without counters need `--tenant` or `/emptied`. The ledger has up to 4,096 more entries. SGLang's counter was read from its source, and not tried live.
+
+**Left.** [A cache behind the engine](cache_behind_outlives_every_record.md).

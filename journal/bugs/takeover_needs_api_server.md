@@ -1,4 +1,4 @@
-# A pod with one tenant waits for the API server under its next bridge (open)
+# A pod with one tenant waits for the API server under its next bridge
 
 **Found by** an independent test (by a model), on a scripted API server.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A bridge reads a pod's Lease only once it has the pod, and sends no prompt before that.
 
-**Why it is open.** The group passes on whom a bridge has served, but not whether a Lease said so. A pod that then still passed its trial has none, and a bridge of another group may have given it to another tenant since. The fix is to pass the Lease on too, which changes the group's messages. It takes two faults at once, and the refusal is safe.
+**Fix.** A Lease never changes, so the bridge that reads it puts a digest of its tenant in the pod's history, and offers that to the routers before the first prompt. The next bridge finds it in the ledger.
 
-**Weighed, and not built.** A digest of the Lease would fit in `Past`, to be used only when the API server does not answer. But a bridge reports that in its own time, so one that dies just after a pod's first request, as in the test, may have told nobody. The first request would have to wait for a mate's receipt.
+**Rejected.** Passing it between the bridges of a group: one that dies just after a pod's first request may have told nobody.
 
-**Test.** `test_a_pods_one_tenant_is_served_by_its_next_bridge_while_the_api_server_is_down` is expected to fail.
+**Test.** `test_a_pods_one_tenant_is_served_by_its_next_bridge_while_the_api_server_is_down`.
+
+**Cost.** A pod's first request waits for one more write at the routers, for at most 2 s.

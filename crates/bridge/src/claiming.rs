@@ -48,11 +48,14 @@ impl Bridge {
             let outcome = {
                 let isolation = &mut self.state.lock().isolation;
                 let is_tried = isolation.check() != SaltCheck::Pending;
+                let is_unknown = !is_cold && !isolation.may_hit();
                 is_tried.then(|| match has_terms || !isolation.ignores_salts() {
-                    _ if !is_cold && !isolation.may_hit() => {
-                        Err(Barred::Used(namespace.tenant.clone()))
-                    }
-                    true => isolation.admit(namespace).map(|()| isolation.may_have_news()),
+                    true => match isolation.admit(namespace) {
+                        Ok(()) | Err(Barred::Unrecorded(_)) if is_unknown => {
+                            Err(Barred::Used(namespace.tenant.clone()))
+                        }
+                        outcome => outcome.map(|()| isolation.may_have_news()),
+                    },
                     false => Err(Barred::Group),
                 })
             };

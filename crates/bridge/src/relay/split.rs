@@ -249,15 +249,16 @@ impl RelayJob {
         let salt = trial_salt(fastrand::u64(..));
         let requests = work_on(body, move |it| vllm::Decoding::new(&it, &salt)).await??;
         self.time_copy(&mut bridge.state.lock(), now());
-        let copying = async {
-            let response =
-                bridge.engine.send(Method::POST, &relay.path, headers, requests.copy).await?;
-            anyhow::Ok((response.status(), read_whole(response.into_body()).await?))
+        let sending = bridge.engine.send(Method::POST, &relay.path, headers, requests.copy);
+        let has_come = match timeout(by - now(), sending).await.ok().transpose()? {
+            Some(response) if !response.status().is_success() => {
+                return Ok(Break(self.relay_error(response).await?));
+            }
+            Some(response) => {
+                Choices::default().read(&read_whole(response.into_body()).await?).is_ok()
+            }
+            None => false,
         };
-        let reply = timeout(by - now(), copying).await.ok().transpose()?;
-        let has_come = reply.is_some_and(|(status, reply)| {
-            status.is_success() && Choices::default().read(&reply).is_ok()
-        });
         if !has_come || now() >= by {
             bridge.metrics.tickets_missing.inc();
             return Ok(Break(Update::Unsplit));

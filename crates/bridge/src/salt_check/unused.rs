@@ -42,6 +42,13 @@ impl Engine {
             signs.extend(slots.iter().map(|slot| {
                 slot["is_processing"] == false && slot["id_task"].as_i64().is_none_or(|it| it < 0)
             }));
+        } else if kind.is_sglang() {
+            // Its own warm-up takes a few.
+            let page = self.optional_page("/v1/loads").await?;
+            let page: Value = serde_json::from_slice(&page).unwrap_or_default();
+            let ranks = page["loads"].as_array().into_iter().flatten();
+            let counts = ranks.map(|it| it["total_prefill_uncached_tokens"].as_u64());
+            signs.extend(counts.map(|it| it.is_some_and(|tokens| tokens < BLOCK_TOKENS as u64)));
         }
         Ok(!signs.is_empty() && !signs.contains(&false))
     }
