@@ -146,6 +146,9 @@ def test_the_record_of_a_tenant_goes_with_the_pod_and_not_its_address(nodes, api
     assert ask(router, [1], "bob").status == 403
     api.remove("vllm-0"), api.add("vllm-0", engine.host)
     eventually(lambda: workers(router) - {old}, "the new pod")
+    assert ask(router, [1], "bob").status == 503
+    engine.stop(), eventually(lambda: not workers(router), "its old process to end"), engine.start()
+    await_pods(nodes, "vllm-0")
     assert ask(router, [1], "bob").status == 200
 
 

@@ -169,7 +169,7 @@ def test_a_client_that_leaves_while_it_waits_for_a_seat_frees_both_sides(split, 
         assert ask(rig.router, prompt_of(1, 1000), timeout=2).status is None
         eventually(lambda: len(rig.prefillers[0].seen) == 2, "the prefill")
         eventually(lambda: not rig.exchange.pinned, "its blocks to be free", seconds=10)
-    assert [it["max_tokens"] for it in rig.decoders[0].seen] == [1, 3000]
+    assert [it["max_tokens"] for it in rig.decoders[0].seen] == [1] * (owner == "vllm") + [3000]
 
 
 @contextlib.contextmanager

@@ -217,7 +217,7 @@ impl Rig {
             call.send((body, respond)).unwrap();
             response.await.unwrap_or_default()
         });
-        let metrics_page = Arc::<Mutex<String>>::default();
+        let metrics_page = Arc::new(Mutex::new("\nvllm:prompt_tokens_total 0".to_owned()));
         let page = metrics_page.clone();
         let app = Router::new()
             .route("/health", get(health))
@@ -267,6 +267,7 @@ impl Rig {
             _folder: folder,
         };
         eventually("the bridge joins", async || rig.takes_jobs()).await;
+        rig.metrics_page.lock().clear();
         rig
     }
 
