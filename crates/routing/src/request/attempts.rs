@@ -280,6 +280,13 @@ impl Attempts {
         }
     }
 
+    /// A spare that does not race takes over with its next token, so it must never be behind the client.
+    pub fn cancel_silent_spares(&mut self) {
+        while let Some(spare) = self.spares.iter().find(|it| !it.is_rival) {
+            self.cancel_spare(spare.id);
+        }
+    }
+
     pub fn cancel_parked(&mut self) {
         self.parked.take().into_iter().for_each(|it| self.cancel(it));
     }

@@ -142,7 +142,8 @@ impl Request {
     /// Ends the lead, if a rival can take its place.
     pub(super) fn yield_to_rival(&mut self, now: Time, error: AttemptError) -> bool {
         let rivals = self.attempts.spares().iter().filter(|it| it.is_rival);
-        let rival = rivals.max_by_key(|it| it.heard).filter(|_| now < self.deadline());
+        let rival =
+            rivals.max_by_key(|it| (it.next_token, it.heard)).filter(|_| now < self.deadline());
         let Some((id, heard)) = rival.map(|it| (it.id, it.heard)) else { return false };
         self.attempts.give_up_lead(error, Fate::Ends);
         self.promote(now, id);

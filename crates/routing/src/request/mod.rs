@@ -599,6 +599,8 @@ impl Request {
         self.demands.output.start += tokens.len() as u32;
         if self.attempts.is_lead(id) {
             self.attempts.cancel_spares();
+        } else {
+            self.attempts.cancel_silent_spares();
         }
         self.set_stranded(false);
         self.refusals = 0;

@@ -259,7 +259,9 @@ impl Request {
             return None;
         }
         let (now, lead) = (router.now(), self.attempts.lead.as_mut()?);
-        let Attempt { id, slot, heard, delivered_by, own, token_time, is_doubted, .. } = *lead;
+        let Attempt {
+            id, slot, heard, delivered_by, own, token_time, next_token, is_doubted, ..
+        } = *lead;
         if now < delivered_by + SILENCE
             && router.query(|_, query| query.leases.is_responsive(slot, now))
         {
@@ -272,7 +274,8 @@ impl Request {
         // A pause cannot be told from a hang, and a worker that is decoding needs no time to go on.
         // But going back in vain adds to an unstreamed answer's one wait, or to a held stream's.
         let can_afford = self.demands.is_streamed && heard - self.waiting_since < SILENCE;
-        let fate = if token_time.is_some() && can_afford { Fate::Spare } else { Fate::Ends };
+        let is_level = token_time.is_some() && next_token == self.demands.output.start;
+        let fate = if is_level && can_afford { Fate::Spare } else { Fate::Ends };
         let rivals = self.attempts.spares().iter().filter(|it| it.is_rival);
         let rivals = Vec::from_iter(rivals.map(|it| it.slot));
         let is_better = |it: &Candidate| {

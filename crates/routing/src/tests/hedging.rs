@@ -6,7 +6,7 @@ use quillpath_core::model::Seed;
 use quillpath_core::wire::Update;
 
 use super::request::{Rig, SECOND, at_pace, began, request};
-use super::waits::streaming;
+use super::waits::streaming_among;
 use super::*;
 
 impl Rig {
@@ -36,7 +36,11 @@ fn racing_prompt() -> (Rig, [AttemptId; 2]) {
 
 /// The slow attempt has given five tokens, and the other has begun with the second.
 fn racing_stream() -> (Rig, [AttemptId; 2]) {
-    let mut rig = streaming();
+    racing_stream_among(2)
+}
+
+fn racing_stream_among(workers: u32) -> (Rig, [AttemptId; 2]) {
+    let mut rig = streaming_among(workers);
     let slot = rig.begin_answer(true);
     rig.lag(slot);
     let [slow, fast] = rig.request.open[..] else { panic!("there is no race") };
@@ -109,6 +113,31 @@ fn a_second_try_that_does_not_catch_up_is_cancelled() {
         [20, 20, 50]
     );
     assert_eq!(rig.request.open, [slow]);
+}
+
+#[test]
+fn a_racer_that_falls_silent_while_it_is_behind_never_replaces_the_try_that_is_ahead() {
+    let (mut rig, [slow, fast]) = racing_stream_among(3);
+    rig.router.now += 2 * SECOND;
+    assert_eq!(rig.give(slow, 5..10), 10);
+    rig.step(Cue::Timer);
+    if rig.request.open.contains(&fast) {
+        rig.give(fast, 2..4);
+    }
+    assert_eq!(rig.give(slow, 10..11), 11);
+}
+
+#[test]
+fn a_silent_try_that_a_rival_has_passed_never_replaces_it() {
+    let (mut rig, [slow, fast]) = racing_stream_among(3);
+    assert_eq!(rig.give(fast, 2..5), 5);
+    rig.router.now += 2 * SECOND;
+    rig.start(Cue::Timer);
+    assert_eq!(rig.give(slow, 5..10), 10);
+    if rig.request.open.contains(&fast) {
+        rig.give(fast, 5..7);
+    }
+    assert_eq!(rig.give(slow, 10..11), 11);
 }
 
 #[test]

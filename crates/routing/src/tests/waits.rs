@@ -335,7 +335,11 @@ fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
 }
 
 pub(super) fn streaming() -> Rig {
-    let (mut rig, (share, extra_wait, needs)) = (Rig::new(2), Default::default());
+    streaming_among(2)
+}
+
+pub(super) fn streaming_among(workers: u32) -> Rig {
+    let (mut rig, (share, extra_wait, needs)) = (Rig::new(workers), Default::default());
     let (rank, output) = (Rank(1), 0..1000);
     let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
     rig.request = Driver::new(rig.router.now, demands);
