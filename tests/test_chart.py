@@ -190,6 +190,9 @@ MISTAKES = [
     ({"tenants": {"list": []}}, "tenants.list is empty"),
     ({"tenants": {"list": [{"name": "a"}, {"name": "a"}]}}, 'has "a" twice'),
     ({"tenants": {"list": [{"name": "a", "max_wait_s": 5}]}}, "max_wait_s"),
+    ({"tenants": {"list": [{"name": "a", "weight": 1e-5}]}}, "weight"),
+    ({"tenants": {"list": [{"name": "a", "open_requests": 2**32}]}}, "open_requests"),
+    ({"tenants": {"list": [{"name": "a", "requests_per_minute": 2**32}]}}, "requests_per_minute"),
     ({"tenants": {"list": [{"name": "a", "keys": ["sk-1"]}]}}, "'keys' not allowed"),
     ({"tenants": {"list": [{"name": "a"}], "existingSecret": "b"}}, "not both"),
     ({"secrets": {"store": "stores"}}, "secrets.store needs secrets.cluster"),
@@ -220,6 +223,13 @@ def test_the_values_in_the_documents_are_accepted():
             render(values)
         except Refused as refusal:
             assert "Helm cannot see the cluster" in str(refusal)
+
+
+def test_the_guide_installs_and_upgrades_with_the_same_values():
+    guide = (ROOT / "docs/kubernetes.md").read_text().replace("\\\n", " ")
+    commands = re.findall(r"(?m)^helm (?:install|upgrade) .*", guide)
+    given = [re.findall(r"--(?:set|values) \S+", it) for it in commands]
+    assert given == [["--values values.yaml"]] * 2
 
 
 @pytest.fixture
@@ -291,6 +301,56 @@ def test_a_rollback_brings_back_no_key_and_hands_no_engine_over(api, tmp_path):
     api.call("PATCH", "secrets/quillpath-key-acme", {"data": {"id": None}})
     with pytest.raises(Refused, match="quillpath-key-acme needs an id"):
         api.deploy(values)
+
+
+@with_server
+def test_the_chart_writes_only_files_that_routers_accept(api, tmp_path):
+    most = {"name": "a", "weight": 1e9, "computed_tokens_per_minute": 2**32 - 1}
+    values = {"tenants": {"list": [most, {"name": "b", "weight": 1e-4}]}}
+    api.deploy(values)
+    own, good = api.secret("quillpath-key-b"), listed_tenants(api, tmp_path)
+    for field, text in api.secret("quillpath-key-a").items():
+        api.call("PATCH", "secrets/quillpath-key-b", {"data": encoded(own | {field: text})})
+        with pytest.raises(Refused, match=f"the same {field} as one in quillpath-key-a"):
+            api.deploy(values)
+    assert listed_tenants(api, tmp_path) == good
+
+
+def pod_of(api, workload):
+    return api.call("GET", f"/apis/apps/v1/namespaces/{NAMESPACE}/{workload}")["spec"]["template"]
+
+
+def routers_tenants(api):
+    """The Secrets whose file a new router would read."""
+    spec = pod_of(api, "statefulsets/quillpath-router")["spec"]
+    (router,), sources = spec["containers"], spec["volumes"][0]["projected"]["sources"]
+    path = flags(router).get("--tenants")
+    for it in router.get("envFrom", []):
+        variables = api.call("GET", f"configmaps/{it['configMapRef']['name']}")["data"]
+        path = path or variables["QUILLPATH_TENANTS"]
+    secrets = (it["secret"] for it in sources)
+    return [it["name"] for it in secrets if path == f"/secrets/{it['items'][0]['path']}"]
+
+
+@with_server
+def test_no_rollback_has_routers_read_the_keys_of_an_earlier_secret(api):
+    for name in ["", "first", "second", "second"]:
+        api.deploy({"tenants": {"existingSecret": name}})
+        assert routers_tenants(api) == [name or "quillpath-tenants-file"]
+    for revision, read in [(1, []), (2, []), (3, ["second"])]:
+        api.helm("rollback", "quillpath", revision)
+        assert routers_tenants(api) == read
+
+
+@with_server
+def test_an_upgrade_restarts_bridges_just_if_their_tenant_changes_even_after_a_rollback(api):
+    both = {"tenants": {"list": [{"name": "default"}, {"name": "acme"}]}}
+    api.deploy(both), api.deploy({}), api.helm("rollback", "quillpath")
+    for changes in (True, False):
+        pod, tenant = pod_of(api, "deployments/quillpath-bridge"), engines_tenant(api)
+        api.deploy(both)
+        assert (engines_tenant(api) != tenant) == changes
+        assert (pod_of(api, "deployments/quillpath-bridge") != pod) == changes
 
 
 CUSTOM_KINDS = {

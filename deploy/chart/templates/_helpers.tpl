@@ -139,7 +139,7 @@ projected:
   sources:
     {{- range $file, $secret := $files }}
     {{- if $secret }}
-    - secret: {name: {{ quote $secret }}, items: [{key: {{ $file }}, path: {{ $file }}}]}
+    - secret: {name: {{ quote $secret }}, items: [{key: {{ $file }}, path: {{ eq $file "tenants.toml" | ternary (include "quillpath.tenantsFile" $root) $file }}}]}
     {{- end }}
     {{- end }}
 {{- end }}
@@ -184,4 +184,22 @@ spec:
 {{- else if and (not $tenants.existingSecret) (eq (len $tenants.list) 1) (eq (first $tenants.list).name "default") -}}
 default
 {{- end -}}
+{{- end }}
+
+{{/* The tenants file has another name for each Secret, so that a router reads no earlier one. */}}
+{{- define "quillpath.tenantsFile" -}}
+tenants{{ with .Values.tenants.existingSecret }}-{{ sha256sum . | trunc 16 }}{{ end }}.toml
+{{- end }}
+
+{{/*
+Takes the root, a pool's name and the pool. It differs after each change of their tenant or group, even
+one that goes back: a rollback gives pods an earlier stamp together with the latest tenant.
+*/}}
+{{- define "quillpath.tenantStamp" -}}
+{{- $root := first . -}}
+{{- $pool := last . -}}
+{{- $hash := list (include "quillpath.tenantOf" (list $root $pool)) $pool.tenantId $pool.group | compact | join " " | sha256sum | trunc 16 -}}
+{{- $found := lookup "v1" "ConfigMap" $root.Release.Namespace (printf "%s-tenant-of-%s" (include "quillpath.name" $root) (index . 1)) -}}
+{{- $before := dig "metadata" "annotations" "quillpath/tenant" "-0" $found | splitList "-" -}}
+{{ $hash }}-{{ add (last $before | atoi) (eq (first $before) $hash | ternary 0 1) }}
 {{- end }}

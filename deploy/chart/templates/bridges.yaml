@@ -17,7 +17,6 @@
 {{- with $pool.seats }}{{ $args = append $args (print "--engine-seats=" (int .)) }}{{ end }}
 {{- with $pool.roleLabel }}{{ $args = append $args (print "--engine-role-label=" .) }}{{ end }}
 {{- if $pool.keySecret }}{{ $args = append $args "--engine-key-file=/secrets/api-key" }}{{ end }}
-{{- $tenant := list (include "quillpath.tenantOf" (list $ $pool)) $pool.tenantId $pool.group | compact | join " " }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -35,7 +34,7 @@ spec:
   template:
     {{- /* The annotation restarts the bridges when their tenant or group changes. */}}
     {{- include "quillpath.pod" (dict "root" $ "component" $component "pod" $.Values.bridges.pod "grace" (add $.Values.drainSeconds 20)
-      "account" (printf "%s-%s" $name $component) "annotations" (dict "quillpath/tenant" (sha256sum $tenant | trunc 16))) | nindent 4 }}
+      "account" (printf "%s-%s" $name $component) "annotations" (dict "quillpath/tenant" (include "quillpath.tenantStamp" (list $ $poolName $pool)))) | nindent 4 }}
       containers:
         - name: bridge
           {{- /* One with no engine is not /ready, and would hold up an upgrade. */}}

@@ -1,6 +1,6 @@
 {{- $name := include "quillpath.name" . }}
 {{- $values := .Values.routers }}
-{{- $args := list "router" "--http=0.0.0.0:8000" "--tenants=/secrets/tenants.toml" "--data=/data/router"
+{{- $args := list "router" "--http=0.0.0.0:8000" "--data=/data/router"
   (print "--join=" (include "quillpath.routers" .))
   (print "--index-memory-mib=" (int $values.indexMiB))
   (print "--drain-s=" (int .Values.drainSeconds)) }}
@@ -36,6 +36,8 @@ spec:
       containers:
         - name: router
           {{- include "quillpath.node" (dict "root" . "args" (concat $args $values.args) "resources" $values.resources "ready" "/ready") | nindent 10 }}
+          envFrom:
+            - configMapRef: {name: {{ $name }}-tenants-path}
           # It leaves the Service before it stops taking requests.
           lifecycle:
             preStop: {sleep: {seconds: 5}}

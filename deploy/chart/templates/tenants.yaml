@@ -6,6 +6,7 @@ a revoked key, or hand an engine and its cache to an earlier tenant.
 {{- $ids := dict }}
 {{- if not .Values.tenants.existingSecret }}
 {{- $lines := list }}
+{{- $owners := dict }}
 {{- range .Values.tenants.list }}
 {{- $secret := printf "%s-key-%s" $name .name }}
 {{- $found := lookup "v1" "Secret" $.Release.Namespace $secret }}
@@ -25,6 +26,12 @@ data: {{ toJson $data }}
 {{- if not (regexMatch "^[!-~]+$" (get $fields $field)) }}
 {{- fail (printf "The field %s of the Secret %s must be one word of ASCII." $field $secret) }}
 {{- end }}
+{{- $kind := eq $field "id" | ternary "id" "key" }}
+{{- $value := print $kind (get $fields $field) }}
+{{- with get $owners $value }}
+{{- fail (printf "The field %s of the Secret %s is the same %s as one in %s." $field $secret $kind .) }}
+{{- end }}
+{{- $_ := set $owners $value $secret }}
 {{- end }}
 {{- $id := $fields.id | required (printf "The Secret %s needs an id, such as `openssl rand -hex 8` prints." $secret) }}
 {{- $_ := set $ids .name $id }}
@@ -41,6 +48,13 @@ metadata:
 data:
   tenants.toml: {{ print (join "\n" $lines) "\n" | b64enc }}
 {{- end }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  {{- include "quillpath.lasting" (list $ "tenants-path") | nindent 2 }}
+data:
+  QUILLPATH_TENANTS: /secrets/{{ include "quillpath.tenantsFile" $ }}
 
 {{- range $poolName, $pool := include "quillpath.pools" . | fromJson }}
 {{- $tenant := include "quillpath.tenantOf" (list $ $pool) }}
@@ -52,6 +66,7 @@ apiVersion: v1
 kind: ConfigMap
 metadata:
   {{- include "quillpath.lasting" (list $ (print "tenant-of-" $poolName)) | nindent 2 }}
+    quillpath/tenant: {{ include "quillpath.tenantStamp" (list $ $poolName $pool) | quote }}
 data:
   QUILLPATH_GROUP: {{ list $poolName $pool.group | compact | join "." | quote }}
   QUILLPATH_TENANT: {{ quote $tenant }}
