@@ -73,8 +73,8 @@ def open_salt(router, engine):
     return engine.seen[-1]["cache_salt"]
 
 
-def purge(router, name):
-    return quillpath("purge", name, "--admin", router.admin)
+def purge(router, name, *flags):
+    return quillpath("purge", name, *flags, "--admin", router.admin)
 
 
 def awaits(done, name):

@@ -23,7 +23,7 @@ def with_purged_names(nodes, copies, closed=0):
     list_keys(nodes, acme=["a"])
     router, worker = nodes.router(), nodes.worker()
     nodes.ready()
-    assert purge(router, "gone").returncode == 0
+    assert purge(router, "gone", "--unlisted").returncode == 0
     router.kill(), worker.kill()
     path = nodes.folder / router.name / "ledger.json"
     ledger = json.loads(path.read_text())["contents"]
@@ -76,7 +76,7 @@ def test_first_requests_and_edits_leave_the_ledger_as_it_is(nodes, has_file):
 
     def others_than(purged):
         """A confirmed purge shows that all before it is on the disks."""
-        assert purge(router, purged).returncode == 0
+        assert purge(router, purged, "--unlisted").returncode == 0
         paths = [nodes.folder / it.name / "ledger.json" for it in (router, store)]
         facts = [json.loads(it.read_text())["contents"]["facts"] for it in paths]
         return [re.sub(r'"purges": [\[\]\d, ]*', "", json.dumps(it)) for it in facts]

@@ -193,7 +193,7 @@ def test_blocks_of_an_earlier_secret_are_erased(nodes, how):
         node.start()
     nodes.ready()
     # A store confirms this only once it has acted on the whole ledger.
-    assert purge(router, "a-stranger").returncode == 0
+    assert purge(router, "a-stranger", "--unlisted").returncode == 0
     assert prune(nodes, router) == ("prune" in how)
     assert not on_disk(store, "acme", [PROMPT]) and on_disk(store, "other", [PROMPT])
 

@@ -219,4 +219,4 @@ def test_a_purge_of_a_revoked_key_is_refused_since_it_would_erase_nothing(nodes)
     nodes.tenants.write_text(nodes.tenants.read_text().replace("sk-globex", "") + "[")
     eventually(lambda: statuses(router, "sk-globex") == [401], "the bad file")
     assert all(map(is_refused, ["sk-leaked", "sk-globex", first]))
-    assert purge(router, "sk-telecom").returncode == 0
+    assert purge(router, "sk-telecom", "--unlisted").returncode == 0

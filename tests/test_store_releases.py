@@ -57,4 +57,7 @@ def test_a_damaged_last_head_of_an_earlier_release_holds_up_no_purge(nodes):
     nodes.worker(*secret)
     nodes.ready()
     blocks = metric(store, "store_blocks")
-    assert purge(router, "nobody").returncode == 0 and metric(store, "store_blocks") == blocks > 0
+    assert (
+        purge(router, "nobody", "--unlisted").returncode == 0
+        and metric(store, "store_blocks") == blocks > 0
+    )

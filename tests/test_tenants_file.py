@@ -60,14 +60,14 @@ def test_a_router_that_restarts_beside_a_mistake_serves_the_other_entries(nodes)
     eventually(lambda: statuses(router, "sk-g") == [200] and not is_bad(router), "the mending")
 
 
-@pytest.mark.parametrize("edit", ["replace", "keep a backup", "replace while it is down"])
+@pytest.mark.parametrize("edit", ["replace", "backup", "replace while down", "backup while down"])
 def test_a_hard_link_that_an_editor_left_behind_is_reported_until_it_is_made_again(nodes, edit):
     list_keys(nodes, acme=["sk-old"])
     (link := nodes.folder / "link.toml").hardlink_to(nodes.tenants)
     router = serve(nodes, "--tenants", link)
     if "down" in edit:
         router.stop()
-    elif "backup" in edit:
+    if "backup" in edit:
         nodes.tenants.rename(nodes.folder / "tenants.toml~")
     list_keys(nodes, acme=["sk-new"])
     if router.is_running:

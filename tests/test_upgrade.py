@@ -75,7 +75,7 @@ def blocks(stores):
 def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release, tmp_path):
     file = migrated(release, tmp_path)
     with up(*FLAGS, *SLOW, "--tenants", file, unpack=archive(release)) as cluster:
-        purged = quillpath("purge", "a-stranger", "--dir", cluster.folder)
+        purged = quillpath("purge", "a-stranger", "--unlisted", "--dir", cluster.folder)
         # The first two releases' blocks name no tenant, which only a finished purge reports.
         assert purged.returncode == ("name no tenant" in purged.stderr) == (release in RELEASES[:2])
         for store in cluster.stores:

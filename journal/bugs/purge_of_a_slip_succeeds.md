@@ -16,3 +16,12 @@ The tenant kept its cache.
 **Left.** A misspelt name still succeeds, with the words "which is not in the tenants file". It cannot be told from a removed tenant of which this router's ledger has not heard.
 
 **Test.** The first two in `tests/test_slips.py`.
+
+## The fix
+
+- **Found by:** review.
+- **How it showed:** `purge` of a misspelt name exited with 0, and the tenant kept its cache.
+- **Cause:** unknown text was taken for a former tenant's name.
+- **Fix:** the command exits with 1 unless the router has listed that name or knows of its removal, or `--unlisted` is given. Text that is one tenant's name and another's key is refused.
+- **Test:** `test_a_purge_of_text_that_names_no_tenant_or_two_fails`.
+- **Cost, and what else was weighed:** scripts that purge former tenants need the flag. The name is purged either way, so those that lack it lose nothing. Without a tenants file every text is a key, so no slip can be seen.

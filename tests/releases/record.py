@@ -54,8 +54,8 @@ def stop_and_pack(cluster, archive):
     pack(cluster.folder, archive)
 
 
-def purge(cluster, tenant):
-    assert quillpath("purge", tenant, "--dir", cluster.folder).returncode == 0
+def purge(cluster, tenant, *flags):
+    assert quillpath("purge", tenant, *flags, "--dir", cluster.folder).returncode == 0
 
 
 def tenants(archive):

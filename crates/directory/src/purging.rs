@@ -27,8 +27,9 @@ const REPLY_TIME: Duration = Duration::from_secs(1);
 const RETRIES: [Duration; 3] =
     [Duration::from_millis(20), Duration::from_millis(100), Duration::from_millis(500)];
 
-/// Ends the requests of purged names at this router, and drops all retired memos.
-type Forget = Box<dyn Fn(&[Arc<str>]) -> BoxFuture<'static, ()> + Send + Sync>;
+/// Ends the requests of purged names at this router, and drops all retired memos. It is told
+/// whether they are being removed.
+type Forget = Box<dyn Fn(&[Arc<str>], bool) -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// What the routers of each cell have said.
 type Answers = BTreeMap<Arc<str>, Vec<Confirmations>>;
@@ -70,7 +71,7 @@ impl Directory {
         &self,
         name: &str,
         network: Network,
-        forget: impl Fn(&[Arc<str>]) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+        forget: impl Fn(&[Arc<str>], bool) -> BoxFuture<'static, ()> + Send + Sync + 'static,
     ) {
         let (forget, informed_at) = (Box::new(forget), Instant::now() + SHORTEST_START);
         self.purging.get_or_init(|| Purging { name: name.into(), network, forget, informed_at });
@@ -79,12 +80,12 @@ impl Directory {
     /// Ends the caches of these tenants on every node.
     pub async fn purge(&self, names: Vec<Arc<str>>) -> PurgeReceipt {
         let tags = Vec::from_iter(names.iter().map(|name| TenantTag::of(name)));
-        self.end_caches(names, tags, Ledger::purge_tag).await
+        self.end_caches(names, false, tags, Ledger::purge_tag).await
     }
 
     /// The same for names that no router knows any more.
     pub async fn prune(&self, tags: Vec<TenantTag>) -> PurgeReceipt {
-        self.end_caches(Vec::new(), tags, Ledger::purge_tag).await
+        self.end_caches(Vec::new(), false, tags, Ledger::purge_tag).await
     }
 
     /// Purges a name, and closes its id and the `earlier` ones.
@@ -94,18 +95,19 @@ impl Directory {
             ledger.remove(tag, id);
             ledger.close(tag, earlier);
         };
-        self.end_caches(vec![name], tags, end).await
+        self.end_caches(vec![name], true, tags, end).await
     }
 
     async fn end_caches(
         &self,
         names: Vec<Arc<str>>,
+        is_removal: bool,
         tags: Vec<TenantTag>,
         end: impl Fn(&mut Ledger, TenantTag),
     ) -> PurgeReceipt {
         let before = self.informed().await;
         self.ledger.change(|ledger| tags.iter().for_each(|&tag| end(ledger, tag)));
-        self.confirm(&before, names, &tags).await
+        self.confirm(&before, names, is_removal, &tags).await
     }
 
     /// The ledger, once the live nodes have had the time to add to it.
@@ -120,11 +122,13 @@ impl Directory {
         &self,
         before: &Ledger,
         names: Vec<Arc<str>>,
+        is_removal: bool,
         tags: &[TenantTag],
     ) -> PurgeReceipt {
         let Purging { network, .. } = self.purging.get().expect("it takes purges");
         let news = self.ledger.get().news_for(before);
-        let order = |news: Ledger| ToRouter::Purge { names: names.clone(), news: news.into() };
+        let order =
+            |news: Ledger| ToRouter::Purge { names: names.clone(), news: news.into(), is_removal };
         // Each cell defines its own models.
         let (near, far, own) = (order(news.clone()), order(news.without_models()), self.cell());
 
@@ -135,7 +139,7 @@ impl Directory {
             let order = if *cell == own { &near } else { &far };
             confirmations_of(network, router.clone(), order).map(|it| (cell.clone(), it))
         }));
-        let (ours, theirs) = tokio::join!(self.confirm_purge(&names), join_all(asking));
+        let (ours, theirs) = tokio::join!(self.confirm_purge(&names, is_removal), join_all(asking));
 
         let mut answers = Answers::new();
         for (asked, mut answer) in theirs.into_iter().chain([(own.clone(), ours)]) {
@@ -166,19 +170,20 @@ impl Directory {
     pub(super) async fn answer_purge(
         &self,
         names: &[Arc<str>],
+        is_removal: bool,
         news: &Ledger,
         asker: Sender<FromRouter>,
     ) {
         self.ledger.merge(news);
-        let _ = asker.send(&FromRouter::Purged(self.confirm_purge(names).await.into()));
+        let _ = asker.send(&FromRouter::Purged(self.confirm_purge(names, is_removal).await.into()));
     }
 
-    async fn confirm_purge(&self, names: &[Arc<str>]) -> Confirmations {
+    async fn confirm_purge(&self, names: &[Arc<str>], is_removal: bool) -> Confirmations {
         let Some(Purging { name, forget, .. }) = self.purging.get() else {
             return Confirmations::default();
         };
         self.informed().await;
-        let mut confirmations = tokio::join!(forget(names), self.confirmations()).1;
+        let mut confirmations = tokio::join!(forget(names, is_removal), self.confirmations()).1;
         confirmations.is_saved |= confirmations.has_store;
         confirmations.pending.extend(self.doubts.problems().into_keys());
         Confirmations {

@@ -10,6 +10,7 @@ use quillpath_node::args::node_name;
 use quillpath_router::admin::{Forget, Steer};
 
 use crate::client::{RouterArgs, router_status};
+use crate::output::{remark, say};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -66,7 +67,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 [CellState::Draining, CellState::Drained],
             )
             .await?;
-            println!(
+            say!(
                 "The cell {} is drained. Its routers pass requests on until they stop.",
                 order.cell.name
             );
@@ -81,12 +82,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 [CellState::Filling, CellState::Live],
             )
             .await?;
-            println!("The cell {} takes all of its conversations.", order.cell.name);
+            say!("The cell {} takes all of its conversations.", order.cell.name);
         }
         Command::Forget(Named { name, routers }) => {
             let order = Forget { cell: name.clone() };
             crate::names::ask::<Vec<CellStatus>>(&routers, "/cell/forget", &order).await?;
-            println!("The cell {name} is forgotten. No purge reaches its disks, so wipe them.");
+            say!("The cell {name} is forgotten. No purge reaches its disks, so wipe them.");
         }
     }
     Ok(())
@@ -121,7 +122,7 @@ async fn steer(
     [moving, done]: [CellState; 2],
 ) -> anyhow::Result<()> {
     client.post(admin, path, &serde_json::to_string(&Steer { seconds })?).await?;
-    eprintln!("The routers have the order, and carry it out even if you stop waiting.");
+    remark!("The routers have the order, and carry it out even if you stop waiting.");
     loop {
         let cells = router_status(client, admin).await?.cells;
         match cells.iter().find(|it| it.own).context("the router has left its cell")?.state {

@@ -10,6 +10,7 @@ use quillpath_load::workload::{Kind, Workload};
 use quillpath_load::{Fleet, Report, Request};
 use quillpath_node::shutdown;
 
+use crate::output::say;
 use crate::up::{self, Cluster};
 
 /// Small enough for two cores, with more repositories than any one worker can hold.
@@ -24,7 +25,7 @@ pub async fn run() -> anyhow::Result<()> {
     let dir = folder.path().to_str().context("the temporary folder's name is not UTF-8")?;
     let Fleet { workers, blocks_per_worker, .. } = FLEET;
 
-    println!("Starting 2 routers, {workers} stand-in workers and a store...");
+    say!("Starting 2 routers, {workers} stand-in workers and a store...");
     let flags = format!(
         "up --port 0 --routers 2 --stores 1 --workers {workers} --profile light \
          --blocks-per-worker {blocks_per_worker} --test-hooks --dir"
@@ -35,22 +36,20 @@ pub async fn run() -> anyhow::Result<()> {
         () = &mut stop => return Ok(()),
     };
     let router = &cluster.nodes()[0];
-    println!("The live page is at {}\n", router.admin);
+    say!("The live page is at {}\n", router.admin);
 
-    println!(
-        "Filling the caches, then sending {RATE} editor requests a second for {DURATION:?}..."
-    );
+    say!("Filling the caches, then sending {RATE} editor requests a second for {DURATION:?}...");
     let flags =
         format!("load --seed {SEED} --rate {RATE} --duration {} --cluster", DURATION.as_secs());
     let args = quillpath_load::Args::try_parse_from(flags.split(' ').chain([dir]))?;
     let report = quillpath_load::report(args, shutdown::requested).await?;
-    println!("\n{report}\n");
+    say!("\n{report}\n");
     ensure!(report.wrong == 0 && report.failures.is_empty(), "some requests went wrong");
     show_saving(&report)?;
 
     if std::io::stdin().is_terminal() && std::io::stdout().is_terminal() {
         let url = router.url.as_deref().context("a router has no URL")?;
-        println!(
+        say!(
             r#"
 The cluster is still serving. Send this twice, and compare x-quillpath-tokens:
 
@@ -60,7 +59,8 @@ The cluster is still serving. Send this twice, and compare x-quillpath-tokens:
 Live page:  {}
 More load:  {} load --cluster {dir} --duration 10
 Ctrl-C stops the cluster."#,
-            router.admin, router.argv[0]
+            router.admin,
+            router.argv[0]
         );
         stop.await;
     }
@@ -72,16 +72,16 @@ fn show_saving(report: &Report) -> anyhow::Result<()> {
     let summary = &report.main_step().context("no step was run")?.summary;
     let routed = summary.tokens.context("no request was answered")?.computed;
     let random = computed_under_random_placement();
-    println!("{:<40}{:>16}{:>16}", "", "tokens computed", "workers needed");
+    say!("{:<40}{:>16}{:>16}", "", "tokens computed", "workers needed");
     for (label, tokens) in [
         ("Random placement (calculated, below)", random),
         ("Quillpath (measured)", routed),
         ("The least possible (never seen before)", summary.offer.mean_never_seen),
     ] {
         let workers = tokens * summary.offer.rate / FLEET.compute_pace();
-        println!("{label:<40}{tokens:>16.0}{workers:>16.1}");
+        say!("{label:<40}{tokens:>16.0}{workers:>16.1}");
     }
-    println!(
+    say!(
         "\nRouting saved {:.0}% of the compute for a request. The random figure deals the same \
          requests at random\nto the same workers, each with an LRU cache of its own, with no \
          copying and no store.",

@@ -10,6 +10,8 @@ use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGua
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::output::remark;
+
 /// Enough for a line about each node of a large fleet at once.
 const WAITING_LINES: usize = 4096;
 const LAST_LINES: Duration = Duration::from_secs(2);
@@ -64,7 +66,7 @@ pub fn finish(guard: WorkerGuard, error: Option<anyhow::Error>) {
     thread::spawn(move || {
         drop(guard);
         if let Some(error) = error {
-            eprintln!("error: {error:#}");
+            remark!("error: {error:#}");
         }
         written.send(())
     });

@@ -1,5 +1,7 @@
 //! The commands that change what a name stands for on every node.
 
+use std::{fmt, io};
+
 use anyhow::{Context, ensure};
 use quillpath_core::wire::Stock;
 use quillpath_core::{TenantId, TenantTag};
@@ -9,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::client::RouterArgs;
+use crate::output::say;
 
 pub const PURGE_EXAMPLES: &str = "\
 Example:
@@ -29,6 +32,10 @@ pub struct PurgeArgs {
     /// The tenant's name, or one of its keys
     tenant: String,
 
+    /// Succeed even if the router knows of no such tenant
+    #[arg(long)]
+    unlisted: bool,
+
     #[command(flatten)]
     routers: RouterArgs,
 }
@@ -43,9 +50,16 @@ pub struct RedefineArgs {
     routers: RouterArgs,
 }
 
-pub async fn purge(PurgeArgs { tenant, routers }: PurgeArgs) -> anyhow::Result<()> {
-    let Purged { tenant: name, unlisted, receipt } =
+pub async fn purge(
+    PurgeArgs { tenant, unlisted: is_meant, routers }: PurgeArgs,
+) -> anyhow::Result<()> {
+    let Purged { tenant: name, unlisted, was_listed, receipt } =
         ask(&routers, "/purge", &Purge { tenant: tenant.clone() }).await?;
+    ensure!(
+        !unlisted || was_listed || is_meant,
+        "no tenant in the router's file has that name or key. If it is a former tenant's name, add \
+         --unlisted"
+    );
     let note = if unlisted { ", which is not in the tenants file" } else { "" };
     conclude(receipt, &format!("Purged {:?}{note}.", name.as_deref().unwrap_or(&tenant)))
 }
@@ -97,7 +111,7 @@ fn conclude(receipt: PurgeReceipt, done: &str) -> anyhow::Result<()> {
          --purge-unowned, which erases them whoever's they are",
         unowned.join(", ")
     );
-    println!("{done}");
+    say!("{done}");
     print_count(&receipt);
     Ok(())
 }
@@ -105,7 +119,7 @@ fn conclude(receipt: PurgeReceipt, done: &str) -> anyhow::Result<()> {
 pub async fn redefine(RedefineArgs { like, routers }: RedefineArgs) -> anyhow::Result<()> {
     let Redefined { model, definition, receipt } =
         ask(&routers, "/redefine", &Redefine { like }).await?;
-    println!("{model:?} now stands for {definition}.");
+    say!("{model:?} now stands for {definition}.");
     print_count(&receipt);
     check(&receipt)
 }
@@ -118,13 +132,24 @@ pub async fn ask<T: DeserializeOwned>(
     call(routers, path, Some(serde_json::to_string(body)?)).await
 }
 
+/// The context of an error after which nothing can have changed.
+#[derive(Debug)]
+pub struct Unsent;
+
+impl fmt::Display for Unsent {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("no router was reached")
+    }
+}
+
 /// One router is enough, since it or the nodes tell the others.
 async fn call<T: DeserializeOwned>(
     routers: &RouterArgs,
     path: &str,
     body: Option<String>,
 ) -> anyhow::Result<T> {
-    let ((client, admins), mut failures) = (routers.connect()?, Vec::new());
+    let ((client, admins), mut failures) = (routers.connect().context(Unsent)?, Vec::new());
+    let mut is_unsent = true;
     for admin in &admins {
         let reply = match &body {
             Some(body) => client.post(admin, path, body).await,
@@ -136,14 +161,19 @@ async fn call<T: DeserializeOwned>(
                     format!("{admin} took the request, but is not a router of this version of Quillpath, so its answer confirms nothing")
                 });
             }
-            Err(error) => failures.push(format!("{error:#}")),
+            Err(error) => {
+                let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
+                is_unsent &= causes.any(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+                failures.push(format!("{error:#}"));
+            }
         }
     }
-    anyhow::bail!("{}", failures.join("\n       "))
+    let error = anyhow::anyhow!("{}", failures.join("\n       "));
+    Err(if is_unsent { error.context(Unsent) } else { error })
 }
 
 fn print_count(Receipt { confirmed, .. }: &Receipt) {
-    println!(
+    say!(
         "{confirmed} workers and stores have confirmed. Workers that are down follow when they return."
     );
 }

@@ -6,6 +6,7 @@ use serde::de::IgnoredAny;
 
 use crate::client::RouterArgs;
 use crate::names::ask;
+use crate::output::say;
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -43,12 +44,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Forget { node, of_cell, routers } => {
             let order = ForgetNode { node: node.clone(), cell: of_cell };
             ask::<IgnoredAny>(&routers, "/node/forget", &order).await?;
-            println!("{node} is forgotten. No purge reaches it, so wipe its disk.");
+            say!("{node} is forgotten. No purge reaches it, so wipe its disk.");
         }
         Command::Admit { store, routers } => {
             ask::<IgnoredAny>(&routers, "/node/admit", &AdmitStore { store: store.clone() })
                 .await?;
-            println!("{store} is admitted. Its purges, removals and shares now hold here.");
+            say!("{store} is admitted. Its purges, removals and shares now hold here.");
         }
     }
     Ok(())

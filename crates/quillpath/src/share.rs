@@ -5,6 +5,7 @@ use quillpath_router::admin::{Share, Shared};
 
 use crate::client::RouterArgs;
 use crate::names::{ask, check};
+use crate::output::say;
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -40,13 +41,13 @@ fn share(text: &str) -> Result<(String, Option<u8>), &'static str> {
 pub async fn run(Args { shares, model, routers }: Args) -> anyhow::Result<()> {
     let share = Share { model, percents: shares.into_iter().collect() };
     let Shared { model, percents, receipt } = ask(&routers, "/shares", &share).await?;
-    println!("The sessions of {model:?}:");
+    say!("The sessions of {model:?}:");
     for (version, percent) in &percents {
         let share = percent.map_or("the rest".into(), |percent| format!("{percent}%"));
-        println!("  {}: {share}", printable(version));
+        say!("  {}: {share}", printable(version));
     }
     if percents.is_empty() {
-        println!("  no bridge has a --weights-version");
+        say!("  no bridge has a --weights-version");
     }
     if share.percents.is_empty() { Ok(()) } else { check(&receipt) }
 }

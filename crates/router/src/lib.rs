@@ -73,7 +73,10 @@ pub async fn run(args: Args) -> Result<()> {
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
     let (purged, known) = (api.clone(), ledger.clone());
-    directory.take_purges(&args.node.name, network.clone(), move |names| {
+    directory.take_purges(&args.node.name, network.clone(), move |names, is_removal| {
+        if is_removal {
+            names.iter().for_each(|name| purged.tenants().close_own_ids(name));
+        }
         purged.tenants().end_purged(names);
         let (memos, retired) = (purged.clone(), known.get().retired());
         tokio::task::spawn_blocking(move || memos.retire(&retired)).map(drop).boxed()

@@ -42,6 +42,21 @@ fn block_comment(line: &str) -> Option<(usize, &'static str, &'static str)> {
     })
 }
 
+/// Text that is pasted from a page may have spaces and marks that TOML does not know.
+pub fn with_plain_spaces(line: &str) -> Cow<'_, str> {
+    if line.is_ascii() {
+        return line.into();
+    }
+    let is_space = |it: char| {
+        it.is_whitespace() || matches!(it, '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}')
+    };
+    let plain = Source::new(line).lex().map(|token| {
+        let text = &line[token.span().start()..token.span().end()];
+        text.replace(|it| token.kind() == TokenKind::Atom && is_space(it), " ")
+    });
+    plain.collect()
+}
+
 #[derive(PartialEq)]
 pub enum Token<'a> {
     Word(Cow<'a, str>),

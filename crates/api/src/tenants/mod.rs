@@ -6,6 +6,7 @@ mod grant;
 mod lines;
 pub mod migration;
 mod origin;
+mod past;
 mod reading;
 mod remains;
 mod salvage;
@@ -30,6 +31,7 @@ pub(crate) use self::file::MAX_WAITS;
 use self::file::{Listing, Settings, hash};
 pub use self::grant::Grant;
 use self::origin::Origin;
+use self::past::Past;
 use self::reading::{Freshness, Loss};
 pub use self::trouble::Trouble;
 use quillpath_node::ledger::SharedLedger;
@@ -46,8 +48,7 @@ pub struct Tenants {
     file: Option<(PathBuf, Arc<RwLock<Listing>>)>,
     /// What the file held at the start, until following it begins.
     first_contents: Mutex<Vec<u8>>,
-    /// The keys that have left the file since the start. They only explain a slip in a purge.
-    departed: Mutex<HashSet<KeyHash>>,
+    past: Arc<Mutex<Past>>,
     /// The ids of the names whose open requests are within their [grace](absence).
     absent: Mutex<HashMap<Arc<str>, TenantId>>,
     freshness: Freshness,
@@ -141,8 +142,11 @@ impl Tenants {
 
     /// Has it go by the cluster's purges and removals.
     pub fn in_cluster(self, ledger: SharedLedger) -> Self {
-        if self.file.is_none() {
-            ledger.change(Ledger::serve_without_file);
+        match &self.file {
+            Some((_, listing)) => {
+                self.past.lock().note(&Listing::default(), &listing.read(), &ledger.get())
+            }
+            None => ledger.change(Ledger::serve_without_file),
         }
         Self { ledger, ..self }
     }
@@ -285,9 +289,14 @@ impl Tenants {
             "no tenant has that name or key: it is empty, or has white space or a byte order mark \
              at an end"
         );
-        let by_key = self.listed(Some(text.as_bytes())).map(|it| it.tenant.as_str().into());
+        let by_key =
+            self.listed(Some(text.as_bytes())).map(|it| Arc::<str>::from(it.tenant.as_str()));
         Ok(match (self.is_name(text), by_key) {
-            (true, Some(name)) if self.file.is_none() && text != KEYLESS => vec![text.into(), name],
+            (true, Some(name)) if self.file.is_none() => vec![text.into(), name],
+            (true, Some(name)) if *name != *text => bail!(
+                "that is one tenant's name and another's key; give a key of the first, or the name \
+                 of the second"
+            ),
             (false, Some(name)) => vec![name],
             (false, None) if self.is_revoked_key(text) => {
                 bail!("that key is no longer in the tenants file; give its tenant's name")
@@ -299,12 +308,18 @@ impl Tenants {
     /// Whether text that reaches no tenant is known to be a key, and not a name that the file lacks.
     fn is_revoked_key(&self, text: &str) -> bool {
         let (key, random) = (hash(text.as_bytes()), text.strip_prefix(KEY_PREFIX).map(hex::decode));
+        let has_left = self.past.lock().keys.contains(&key);
         matches!(random, Some(Ok(bytes)) if bytes.len() == KEY_BYTES)
-            || self.departed.lock().contains(&key)
+            || has_left
             || self
                 .file
                 .as_ref()
                 .is_some_and(|(_, listing)| listing.read().remains.revoked.contains(&key))
+    }
+
+    /// Whether a name that the file lacks is known to have been a tenant's.
+    pub fn remembers(&self, name: &str) -> bool {
+        self.ledger.get().closed_count(name) > 0 || self.past.lock().ids.contains_key(name)
     }
 
     /// False only if there is a file, and `name` is not in it.

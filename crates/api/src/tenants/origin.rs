@@ -44,7 +44,9 @@ pub(super) struct Origin {
 struct Copy {
     inode: u64,
     written: (i64, i64),
-    /// How many it had when it was first seen with this time.
+    /// When anything about it last changed.
+    changed: (i64, i64),
+    /// How many it had when it was first seen after that writing.
     names: u64,
     is_renamed: bool,
 }
@@ -73,12 +75,20 @@ impl Origin {
         };
         let (inode, names, before) = (found.ino(), found.nlink(), self.copy.clone());
         let written = (found.mtime(), found.mtime_nsec());
+        let changed = (found.ctime(), found.ctime_nsec());
         if (inode, written) != (before.inode, before.written) {
-            self.copy = Copy { inode, written, names, is_renamed: false };
+            self.copy = Copy { inode, written, changed, names, is_renamed: false };
+        } else if names > 1 && names == before.names && !matches!(self.watched, Some((_, Some(_))))
+        {
+            // Without its events, a change cannot be told from a rename.
+            self.copy.is_renamed |= changed != before.changed;
         }
+        self.copy.changed = changed;
         let is_shared = names > 1 || is_mounted(path);
         if self.watched.as_ref().is_none_or(|it| it.0 != inode || it.1.is_some() != is_shared) {
-            self.watched = Some((inode, is_shared.then(|| watch(path).ok()).flatten()));
+            let report = |error: &_| error!("cannot watch {} for renames: {error}", path.display());
+            self.watched =
+                Some((inode, is_shared.then(|| watch(path).inspect_err(report).ok()).flatten()));
         }
         if let Some((_, Some(events))) = &self.watched {
             let mut buffer = [MaybeUninit::uninit(); 1024];

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::Result;
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
-use quillpath_core::KeyHash;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
@@ -70,7 +69,6 @@ impl Freshness {
 pub(super) struct Edit {
     new: Listing,
     gone: Vec<Arc<str>>,
-    gone_keys: Vec<KeyHash>,
     /// Those with a new `requests_ended`.
     ended: HashSet<Arc<str>>,
     is_news: bool,
@@ -84,9 +82,7 @@ impl Edit {
             now.requests_ended.is_some() && now.requests_ended != before()
         });
         let ended = ended.map(|(name, _)| name.clone()).collect();
-        let gone_keys =
-            old.keys.keys().filter(|&key| !new.keys.contains_key(key)).copied().collect();
-        Self { gone: gone.cloned().collect(), gone_keys, ended, is_news: new != *old, new }
+        Self { gone: gone.cloned().collect(), ended, is_news: new != *old, new }
     }
 }
 
@@ -232,7 +228,7 @@ impl Tenants {
                         }
                     };
                     ended = std::mem::take(&mut edit.ended);
-                    self.departed.lock().extend(std::mem::take(&mut edit.gone_keys));
+                    let edit = self.note_past(listing, edit).await;
                     self.note_absent(&listing.read(), &edit);
                     let gone = replace(listing, edit);
                     self.end_revoked(listing, &ended);
@@ -259,6 +255,16 @@ impl Tenants {
                 self.absent.lock().retain(|name, _| !overdue.contains(name));
             }
         }
+    }
+
+    async fn note_past(&self, old: &Arc<RwLock<Listing>>, edit: Edit) -> Edit {
+        let (past, old, ledger) = (self.past.clone(), old.clone(), self.ledger.get());
+        let note = move || {
+            let old = old.read();
+            past.lock().note(&old, &edit.new, &ledger);
+            edit
+        };
+        spawn_blocking(note).await.expect("it does not panic")
     }
 
     fn note_absent(&self, old: &Listing, edit: &Edit) {

@@ -11,7 +11,7 @@ use quillpath_core::quota::Measure;
 use quillpath_core::wire::Bounds;
 
 use super::file::{Listing, hash};
-use super::lines::{Token, heading, spells, tokens, uncommented};
+use super::lines::{Token, heading, spells, tokens, uncommented, with_plain_spaces};
 
 #[derive(Default, PartialEq)]
 pub struct Remains {
@@ -24,7 +24,15 @@ pub struct Remains {
 pub fn of(listing: &Listing, bytes: &[u8]) -> Remains {
     let remains = Remains { revoked: listing.keys.keys().copied().collect(), ..Remains::default() };
     let mut reader = Reader { listing, remains, place: Place::default() };
-    uncommented(bytes).split(['\n', '\r']).for_each(|line| reader.read(&tokens(line)));
+    for line in uncommented(bytes).split(['\n', '\r']).map(with_plain_spaces) {
+        // Files that were joined without a line's end have a heading after a value.
+        let (tokens, opening) =
+            (tokens(&line), [Token::Mark('['), Token::Word("tenants".into()), Token::Mark('.')]);
+        let joint = tokens.windows(opening.len()).position(|it| it == opening);
+        let (first, second) = tokens.split_at(joint.unwrap_or(0));
+        reader.read(first);
+        reader.read(second);
+    }
     reader.remains
 }
 
@@ -93,7 +101,13 @@ impl Reader<'_> {
         let is_list = |words: &[String]| {
             self.place.awaits_value && !tokens.contains(&Token::Mark('.')) && words != ["tenants"]
         };
-        if let Some(path) = heading(tokens).filter(|words| !is_list(words)) {
+        if let Some(mut path) = heading(tokens).filter(|words| !is_list(words)) {
+            // A name with a dot may have lost its quotes.
+            if let Some(name) = path.get(1..).map(|words| words.join("."))
+                && self.listing.tenants.contains_key(name.as_str())
+            {
+                path.splice(1.., [name]);
+            }
             return self.place = Place { heading: path.len(), path, ..Place::default() };
         }
         let mut words = Vec::new();
@@ -180,6 +194,8 @@ mod tests {
             "[[tenants.acme.keys]]\nkye = 'a1'\n[[tenants.acme.keys]]\nnmae = 'n'\nkey = 'a.2'",
             "[[tenants.acme.kyes]]\nkey = 'a1'\n[[tenant.acme.keys]\nkey = 'a.2'",
             "[tenants.acme] # /*\nmodels = ['/*']\nkeys = ['a1', /* 'x' */ 'a.2']",
+            "[tenants.y]\nkeys = []\n\u{200b}[tenants.acme]\nkeys\u{a0}=\u{a0}['a1', 'a.2']",
+            "[tenants.y]\nkeys = [][tenants.acme]\nkeys = ['a1', 'a.2']",
             "tenants.y.keys = []\ntenants.acme.keys = ['a1', 'a.2']",
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), [""; 0], "{acme}");
@@ -234,6 +250,12 @@ mod tests {
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), ["a1", "a.2"], "{acme}");
         }
+    }
+
+    #[test]
+    fn a_name_that_has_lost_its_quotes_keeps_its_keys() {
+        let listing = parse("".as_ref(), Ok("[tenants.'b.com']\nkeys = ['b']".into())).unwrap();
+        assert!(of(&listing, b"[tenants.b.com]\nkeys = ['b']").revoked.is_empty());
     }
 
     #[test]

@@ -93,6 +93,11 @@ impl Ledger {
         self.tenures(tenant.tag()).any(|it| it.is_removed(tenant.generation()))
     }
 
+    /// How many of a name's ids are closed.
+    pub fn closed_count(&self, name: &str) -> usize {
+        self.tenure(TenantTag::of(name)).closed.len()
+    }
+
     /// Whether an entry of this name had the key when it was removed. Most names need no `key`.
     pub fn has_removed_key(&self, tenant: &Tenant, key: impl Fn() -> Option<KeyHash>) -> bool {
         self.tenures(tenant.tag()).any(|it| it.has_closed_key(tenant.as_str(), &key))

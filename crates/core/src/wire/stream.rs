@@ -239,6 +239,9 @@ pub enum ToRouter {
     Purge {
         names: Vec<Arc<str>>,
         news: Box<Ledger>,
+        /// The router is also to close the ids that its own tenants file has given them.
+        #[serde(default)]
+        is_removal: bool,
     },
     /// These addresses are live routers'. A router that joins sends only this, about itself, and
     /// gets [`FromRouter::Met`] in return.

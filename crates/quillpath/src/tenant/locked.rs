@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use quillpath_api::tenants::file::{self, Listing, Settings};
-use quillpath_core::KeyHash;
+use quillpath_core::{KeyHash, TenantId};
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 
@@ -102,6 +102,12 @@ impl LockedFile {
              changes from {original} into {shown}, and run this again"
         );
         Ok(())
+    }
+
+    /// An empty file that is there while a removal may have closed the id of an entry. Routers of
+    /// 0.2.0 would refuse a new setting in the entry itself.
+    pub fn removal_mark(&self, id: TenantId) -> PathBuf {
+        self.beside(&format!("removing-{id}"))
     }
 
     fn beside(&self, ending: &str) -> PathBuf {

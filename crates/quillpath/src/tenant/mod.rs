@@ -6,6 +6,7 @@ mod text;
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt::Display;
+use std::fs;
 use std::io::{BufWriter, ErrorKind, Write, stdout};
 use std::path::{Path, PathBuf};
 
@@ -20,6 +21,7 @@ use self::entry::Entry;
 use self::locked::LockedFile;
 use crate::client::RouterArgs;
 use crate::names;
+use crate::output::remark;
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -47,6 +49,9 @@ pub enum Command {
         tenant: Named,
         #[command(flatten)]
         routers: RouterArgs,
+        /// Leave the file as it is, if another program writes it
+        #[arg(long)]
+        keep_entry: bool,
     },
     /// List what the stores hold for names that neither this file nor the router's has
     Prune {
@@ -113,7 +118,9 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Add { tenant, key_name } => add(&tenant, key_name.as_deref()),
         Command::Rotate(rotation) => rotate(&rotation),
         Command::Keep(tenant) => keep(&tenant),
-        Command::Remove { tenant, routers } => remove(&tenant, &routers).await,
+        Command::Remove { tenant, routers, keep_entry } => {
+            remove(&tenant, &routers, keep_entry).await
+        }
         Command::Prune { file, routers, yes } => prune(&file.path, &routers, yes).await,
         Command::List(file) => list(&read(&file.path)?),
         Command::Check(file) => check(&file.path),
@@ -201,6 +208,13 @@ fn rotate(rotation: &Rotation) -> Result<()> {
         rotation;
     let file = LockedFile::open(&file.path)?;
     let (id, basis) = (id_in_force(&file, name)?, file.tenant(name)?.basis);
+    let mark = file.removal_mark(file.tenant(name)?.id);
+    ensure!(
+        !mark.exists(),
+        "a removal of {name:?} has begun, so no key works under its id. Finish that with `quillpath \
+         tenant remove`, and add the tenant again. If no router took the removal, delete {}",
+        mark.display()
+    );
     let name_of = |key: &KeyHash| file.listing.key_names.get(key).map(|name| &**name);
     let is_chosen = |key: &KeyHash| {
         only.as_deref()
@@ -226,7 +240,7 @@ fn rotate(rotation: &Rotation) -> Result<()> {
     })?;
     file.draft(text)?.commit()?;
     if let Some(old) = stale_id {
-        eprintln!(
+        remark!(
             "This entry had been edited by hand, and had left the cache of the id {old}. If it is \
              still the same customer, put that id back and run `quillpath tenant keep`."
         );
@@ -248,18 +262,34 @@ fn keep(Named { name, file }: &Named) -> Result<()> {
 }
 
 /// The new file is written first, so that nothing is erased if that cannot be done.
-async fn remove(Named { name, file }: &Named, routers: &RouterArgs) -> Result<()> {
+async fn remove(
+    Named { name, file }: &Named,
+    routers: &RouterArgs,
+    keep_entry: bool,
+) -> Result<()> {
     let file = LockedFile::open(&file.path)?;
     let (id, text) = (file.tenant(name)?.id, text::remove(&file.text, name)?);
     // A file that lags, or is rolled back, may give these keys another id than this one does.
     let mut earlier =
         Vec::from_iter(file.keys_of(name).into_iter().map(|key| TenantId::of_key(name, key)));
     text::edit_one(&file.text, name, |entry| earlier.extend(entry.written_id()))?;
-    let draft = file.draft(text)?;
+    let mark = file.removal_mark(id);
+    let draft = (!keep_entry).then(|| file.draft(text)).transpose()?;
+    let is_first_try = match fs::File::create_new(&mark) {
+        // Another program's folder may be read-only.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists || keep_entry => false,
+        made => made.map(|_| true).with_context(|| format!("cannot make {}", mark.display()))?,
+    };
     let unconfirmed =
         "the removal is not confirmed, so the entry stays; it is safe to run this again";
-    names::remove(routers, name, id, &earlier).await.context(unconfirmed)?;
+    let outcome = names::remove(routers, name, id, &earlier).await;
+    if is_first_try && outcome.as_ref().is_err_and(|error| error.is::<names::Unsent>()) {
+        _ = fs::remove_file(&mark);
+    }
+    outcome.context(unconfirmed)?;
+    let Some(draft) = draft else { return Ok(()) };
     draft.commit()?;
+    _ = fs::remove_file(&mark);
     print([format!("Deleted the entry of {name:?}.")])
 }
 
@@ -303,7 +333,7 @@ fn check(path: &Path) -> Result<()> {
     let listing = read(path)?;
     let (shown, tenants, keys) = (path.display(), listing.tenants.len(), listing.keys.len());
     ensure!(tenants > 0, "{shown} has no tenants, so no router would start with it");
-    listing.notice().inspect(|notice| eprintln!("{notice}"));
+    listing.notice().inspect(|notice| remark!("{notice}"));
     print([format!("{shown} is valid. Tenants: {tenants}. Keys: {keys}.")])
 }
 

@@ -12,6 +12,7 @@ use clap::ValueEnum;
 use quillpath_api::Outcome;
 
 use self::lines::{Line, Sources, Text};
+use crate::output::remark;
 use crate::table::write_rows;
 
 pub const EXAMPLES: &str = "\
@@ -96,7 +97,7 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
         ensure!(seen.insert((file.dev(), file.ino())), "{shown} is given twice");
         let damage = lines::read(path, &mut add).with_context(unreadable)?;
         if let Some(first) = damage.first {
-            eprintln!("Damaged lines in {shown}: {}. The first is line {first}.", damage.lines);
+            remark!("Damaged lines in {shown}: {}. The first is line {first}.", damage.lines);
         }
     }
     let row = |(key, sums): (Vec<u8>, [u64; SUMS.len()])| {

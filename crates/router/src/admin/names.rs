@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use foldhash::HashSet;
 use quillpath_core::wire::Stock;
-use quillpath_core::{TenantId, TenantTag};
+use quillpath_core::{Tenant, TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
 
 use super::Parts;
@@ -29,6 +29,9 @@ pub struct Purged {
     pub tenant: Option<Arc<str>>,
     /// The router has a tenants file, and the name is not in it. That may be a slip.
     pub unlisted: bool,
+    /// It is unlisted, but the router knows that it was a tenant's.
+    #[serde(default)]
+    pub was_listed: bool,
     #[serde(flatten)]
     pub receipt: PurgeReceipt,
 }
@@ -98,9 +101,11 @@ impl Parts {
         tenants.fresh(None).await;
         let names = tenants.to_purge(&tenant).map_err(Failure::bad_request)?;
         let unlisted = !tenants.admits(&names[0]);
-        let tenant = (!unlisted && names.len() == 1).then(|| names[0].clone());
+        let was_listed = unlisted && tenants.remembers(&names[0]);
+        let is_no_secret = names.len() == 1 || *names[0] == *Tenant::OPEN;
+        let tenant = (!unlisted && is_no_secret).then(|| names[0].clone());
         tracing::info!(tenant = tenant.as_deref(), "purging a tenant");
-        Ok(Purged { tenant, unlisted, receipt: self.directory.purge(names).await })
+        Ok(Purged { tenant, unlisted, was_listed, receipt: self.directory.purge(names).await })
     }
 
     /// It does not ask its own file, which may lag or be ahead.

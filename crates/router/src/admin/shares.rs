@@ -94,7 +94,7 @@ impl Parts {
         let versions = names.get(&model).into_iter().flat_map(|it| it.versions());
         let percents = versions.map(|(name, percent)| (name.to_owned(), percent)).collect();
         let receipt = match is_order {
-            true => self.directory.confirm(&before, Vec::new(), &[]).await.receipt,
+            true => self.directory.confirm(&before, Vec::new(), false, &[]).await.receipt,
             false => Receipt::default(),
         };
         Ok(Shared { model, percents, receipt })

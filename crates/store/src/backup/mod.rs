@@ -11,7 +11,7 @@ mod user;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -64,8 +64,9 @@ impl Command {
             }
         };
         let megabytes = copied.bytes().div_ceil(1_000_000);
-        println!("{verb} {} files ({megabytes} MB) to {}.", copied.names().len(), to.display());
-        Ok(())
+        let (files, to) = (copied.names().len(), to.display());
+        writeln!(io::stdout(), "{verb} {files} files ({megabytes} MB) to {to}.")
+            .context("it is done, but cannot write to standard output")
     }
 }
 

@@ -1,0 +1,142 @@
+"""A removal or a purge that exits with 0 has reached what its operator meant."""
+
+import random
+import shutil
+import subprocess
+
+import pytest
+from clients import prompt_of, quillpath
+from cluster import binary, eventually
+from fleet import known_bug, promise
+from tenancy import cached, change, list_keys, purge, show, takes, tenant, with_id
+
+PROMPT = prompt_of("removal", 256)
+
+
+def serve(nodes):
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    return router
+
+
+def with_a_copy(nodes):
+    """Two routers, of which the second has a file of its own."""
+    list_keys(nodes, acme=["sk-old", "sk-too"], other=["o"])
+    copy = shutil.copy(nodes.tenants, nodes.folder / "copy.toml")
+    lagging = nodes.router("--tenants", copy)
+    return serve(nodes), lagging
+
+
+@pytest.mark.parametrize("asked", [0, 1])
+def test_a_removal_bars_the_keys_that_only_a_lagging_file_still_has(nodes, asked):
+    routers = near, lagging = with_a_copy(nodes)
+    list_keys(nodes, acme=["sk-new"], other=["o"])
+    near.restart(), nodes.ready()
+    tenant(nodes, "remove", "acme", "--admin", routers[asked].admin)
+    assert [takes(lagging, it) for it in ("sk-old", "sk-too", "o")] == [False, False, True]
+    assert not takes(lagging.restart(), "sk-old")
+
+
+def test_a_removal_bars_a_key_that_was_replaced_by_hand_and_its_repetition_no_successor(nodes):
+    list_keys(nodes, acme=["sk-old"])
+    router = serve(nodes)
+    change(nodes, router, acme=["sk-new"])
+    stale = shutil.copy(nodes.tenants, nodes.folder / "stale.toml")
+    tenant(nodes, "remove", "acme", "--admin", router.admin)
+    change(nodes, router, acme=["sk-old"])
+    assert not takes(router, "sk-old")
+    change(nodes, router, acme=["sk-successor"])
+    again = quillpath("tenant", "remove", "acme", "--tenants", stale, "--admin", router.admin)
+    assert again.returncode == 0 and takes(router, "sk-successor")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_history_of_edits_and_restarts_brings_a_key_back(nodes, seed):
+    """After a removal, the routers are given one of the files that came before it."""
+    pick, key, dead, files = random.Random(seed), "sk-first", [], []
+    list_keys(nodes, acme=[key], other=["o"])
+    routers = [nodes.router(), serve(nodes)]
+
+    def check(text, working):
+        for router in routers:
+            show(router, nodes.tenants, text)
+            assert [it for it in [*dead, key, "o"] if takes(router, it)] == working
+
+    steps = pick.sample(["rotate", "edit", "restart", "remove"] * 2, 8)
+    for number, step in enumerate([*steps, "remove"]):
+        files.append(nodes.tenants.read_text())
+        if step == "restart":
+            routers[0].kill(), routers[0].start(), nodes.ready()
+        elif step == "rotate":
+            dead, key = [*dead, key], tenant(nodes, "rotate", "acme")
+        elif step == "edit":
+            dead, key = [*dead, key], f"sk-{number}-by-hand"
+            show(routers[1], nodes.tenants, files[-1].replace(dead[-1], key))
+        else:
+            tenant(nodes, "remove", "acme", "--admin", pick.choice(routers).admin)
+            check(pick.choice(files), ["o"])
+            dead, key = [*dead, key], f"sk-{number}-successor"
+            list_keys(nodes, acme=[key], other=["o"])
+        check(nodes.tenants.read_text(), [key, "o"])
+
+
+@known_bug("remove_after_hand_edit_spares_old_key")
+def test_a_removal_bars_an_earlier_key_that_no_running_router_has_read(nodes):
+    near, lagging = with_a_copy(nodes)
+    lagging.stop()
+    list_keys(nodes, acme=["sk-new"], other=["o"])
+    near.restart(), nodes.ready()
+    tenant(nodes, "remove", "acme", "--admin", near.admin)
+    lagging.start(), nodes.ready()
+    promise(not takes(lagging, "sk-old"))
+
+
+def test_a_tenant_is_removed_from_a_file_that_another_program_writes(nodes):
+    list_keys(nodes, acme=with_id("one", "a"), other=["o"])
+    router, text = serve(nodes), nodes.tenants.read_text()
+    tenant(nodes, "remove", "acme", "--keep-entry", "--admin", router.admin)
+    assert nodes.tenants.read_text() == text and not takes(router, "a") and takes(router, "o")
+
+
+def test_no_key_is_made_for_an_id_that_an_unconfirmed_removal_has_closed(nodes):
+    def run(*words):
+        return quillpath("tenant", *words, "--tenants", nodes.tenants)
+
+    list_keys(nodes, acme=["a"], other=["o"])
+    assert run("remove", "acme", "--admin", nodes.address()).returncode == 1
+    tenant(nodes, "rotate", "acme")
+    router = nodes.router().answers("/ready")
+    assert "not confirmed" in run("remove", "acme", "--admin", router.admin).stderr
+    refused = run("rotate", "acme")
+    assert (refused.returncode, refused.stdout) == (1, "") and "tenant remove" in refused.stderr
+    nodes.worker(), nodes.ready()
+    tenant(nodes, "remove", "acme", "--admin", router.admin)
+    key = tenant(nodes, "add", "acme")
+    eventually(lambda: takes(router, key), "the new key")
+    assert not list(nodes.folder.glob(".tenants*"))
+
+
+def test_a_removal_whose_output_cannot_be_written_is_finished(nodes):
+    list_keys(nodes, acme=["a"], other=["o"])
+    flags = ["--tenants", nodes.tenants, "--admin", serve(nodes).admin]
+    with open("/dev/full", "w") as full:
+        argv = [binary(), "tenant", "remove", "acme", *flags]
+        assert subprocess.run(argv, stdout=full, stderr=full).returncode == 1
+    assert "acme" not in nodes.tenants.read_text() and not list(nodes.folder.glob(".tenants*"))
+
+
+def test_without_a_file_a_purge_reaches_a_key_that_is_spelt_default(nodes):
+    router = serve(nodes)
+    assert [cached(router, "default", PROMPT) for _ in "ab"] == [0, len(PROMPT)]
+    assert purge(router, "default").returncode == 0 and cached(router, "default", PROMPT) == 0
+
+
+def test_a_purge_of_text_that_names_no_tenant_or_two_fails(nodes):
+    list_keys(nodes, acme=["a"], gone=["g"], other=["acme"])
+    router = serve(nodes)
+    for slip in ["acne", "acne", "acme"]:
+        done = purge(router, slip)
+        assert done.returncode == 1 and slip not in done.stdout + done.stderr, done
+    assert purge(router, "acne", "--unlisted").returncode == 0
+    change(nodes, router, acme=["a"])
+    assert purge(router, "gone").returncode == 0
