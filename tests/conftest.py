@@ -14,6 +14,11 @@ from world import World
 os.environ["QUILLPATH_TRUST_TEMPLATE"] = "true"
 
 
+@pytest.fixture(autouse=True, scope="module")
+def modules_own_default_folders(tmp_path_factory):
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 @pytest.fixture(autouse=True)
 def own_default_folders(tmp_path_factory, monkeypatch):
     """Nodes of one name share a default folder, and tests use the same names."""

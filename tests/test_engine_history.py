@@ -98,6 +98,7 @@ def test_a_restart_of_its_bridge_frees_no_engine_that_has_mixed_tenants(nodes, i
 def test_nor_does_a_restart_of_the_engine_if_a_cache_lies_behind_it(nodes):
     router, engine, bridge, secret = mixed(nodes, is_backed=True)
     find_out(engine, bridge)
+    eventually(lambda: any(nodes.folder.rglob("claims.json")), "its record")
     bridge.kill(), engine.stop(), engine.start(), bridge.start(), nodes.ready()
     assert hits(router, secret, "acme") is None
     bridge.call("/emptied", {"name": bridge.name})
@@ -125,6 +126,31 @@ def test_an_engine_that_has_mixed_tenants_confirms_no_purge(nodes):
         purge = subprocess.run(argv, capture_output=True, text=True)
         assert purge.returncode == 1 and bridge.name in purge.stderr
         bridge.restart(), nodes.ready()
+
+
+@pytest.mark.parametrize(
+    "how",
+    [signal.SIGKILL, pytest.param(signal.SIGTERM, marks=known_bug("purge_passes_stopped_bridge"))],
+)
+def test_a_purge_fails_while_the_bridge_of_its_tenants_engine_is_away(nodes, how):
+    router, bridge = serve(nodes, nodes.engine(**LEAKY))
+    nodes.bridge(nodes.engine(model="other")), nodes.ready()
+    assert ask(router, [1], "acme", model="coder").status == 200
+    saved = nodes.folder / router.name / "ledger.json"
+    eventually(lambda: '"only_tenant":"acme"' in saved.read_text(), "its listing")
+    bridge.stop(how)
+    argv = [binary(), "purge", "acme", "--admin", router.admin]
+    promise(subprocess.run(argv).returncode == 1)
+
+
+def test_an_operator_can_vouch_for_an_engine_with_no_record_but_not_for_one_that_is_mixed(nodes):
+    router, engine, bridge, secret = mixed(nodes)
+    find_out(engine, bridge)
+    eventually(lambda: any(nodes.folder.rglob("claims.json")), "its record")
+    bridge.restart("--trust-engine-past"), nodes.ready()
+    assert hits(router, secret, "acme") is None
+    nodes.bridge(nodes.engine(metrics=lambda: b"", **LEAKY), "--trust-engine-past")
+    await_hits(router, "acme")
 
 
 class Dated(Engine):

@@ -13,3 +13,5 @@
 **Tests.** tests/test_media_ids.py, and those of bridge/src/scrub.rs.
 
 **Cost.** Three byte searches over each field of an embedding or ranking.
+
+**Also** (`planted_vector_answers_unlabelled_image`, by another such test). A client could give the hash of an image as its `uuid`, and so plant a vector for tenants that sent none. The same fix covers it.

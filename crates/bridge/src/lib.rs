@@ -150,6 +150,11 @@ pub struct Args {
     #[arg(long)]
     pub trust_engine_cache: bool,
 
+    /// Vouch that an engine of which there is no record holds nobody's prompts. Without this, one that
+    /// cannot keep tenants apart must show that it is unused
+    #[arg(long)]
+    pub trust_engine_past: bool,
+
     /// Vouch that the engine's chat template prints system messages, tools, calls and results. This
     /// is needed only for an engine that renders no chats, if routers have no --tokenizer
     #[arg(long)]

@@ -156,7 +156,8 @@ impl State {
                 args.tenant_id.as_deref().map(TenantId::parse),
                 args.name_in_ledger(&engine.target),
                 engine.target.digest().wrapping_add(engine.rank.unwrap_or(0).into()),
-            ),
+            )
+            .trusted(args.trust_engine_past),
             seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
             keeps_sessions_until: Time::ZERO,

@@ -35,6 +35,9 @@ impl Engine {
         let page = String::from_utf8_lossy(&page);
         let is_low = |&(name, least): &(_, usize)| Some(total(&page, name, "")? < least as f64);
         let mut signs = Vec::from_iter(COUNTERS.iter().filter_map(is_low));
+        if signs.is_empty() {
+            signs.extend(is_low(&("vllm:generation_tokens_total", 1)));
+        }
         if kind == EngineKind::LlamaCpp {
             // It has counters only with `--metrics`. A slot names its last task, once it has had one.
             let page = self.optional_page("/slots").await?;

@@ -82,6 +82,8 @@ pub struct Isolation {
     history: History,
     /// A saved record says that it holds only its one tenant's prompts.
     is_vouched_for: bool,
+    /// The operator says so, unless a record says otherwise.
+    is_trusted: bool,
 }
 
 impl Isolation {
@@ -93,6 +95,7 @@ impl Isolation {
     ) -> Self {
         let mut isolation = Self {
             check: SaltCheck::Pending,
+            is_trusted: reserved_for.is_some(),
             reserved_for,
             id,
             holder: None,
@@ -114,6 +117,10 @@ impl Isolation {
         };
         isolation.follow(&Ledger::default(), &Claimed::default());
         isolation
+    }
+
+    pub fn trusted(self, is_trusted: bool) -> Self {
+        Self { is_trusted: self.is_trusted || is_trusted, ..self }
     }
 
     pub fn check(&self) -> SaltCheck {
@@ -158,9 +165,9 @@ impl Isolation {
         self.record(self.check);
     }
 
-    /// Whether it may reuse what it has cached. `--tenant` is the operator's word for whose that is.
+    /// Whether it may reuse what it has cached.
     pub fn may_hit(&self) -> bool {
-        self.check == SaltCheck::Honoured || self.history.is_whole() || self.reserved_for.is_some()
+        self.check == SaltCheck::Honoured || self.history.is_whole() || self.is_trusted
     }
 
     /// Whether it has served someone who is not on record as its one tenant.
@@ -187,8 +194,7 @@ impl Isolation {
             self.history.note(Seen::Mixed, unix_time);
         }
         let (saved, history) = (ledger.history_of(self.engine), self.history);
-        let would_be_trusted =
-            self.is_vouched_for || self.reserved_for.is_some() || history.is_backed();
+        let would_be_trusted = self.is_vouched_for || self.is_trusted || history.is_backed();
         let is_needed =
             saved.is_some() || self.ignores_salts() || self.is_mixed && would_be_trusted;
         let is_unsettled = !self.is_mixed && self.has_had_stranger();

@@ -1,0 +1,13 @@
+# A purge was confirmed while an engine's bridge was lost
+
+**Found by** an independent test (by a model).
+
+**How it showed.** The bridge of an engine that ignores salts was killed, and a purge of its tenant exited with 0. After the takeover, the purged prompt hit.
+
+**Cause.** Only a linked bridge said that its engine cannot forget.
+
+**Fix.** A purge also fails while the ledger lists such an engine of that tenant as present or lost.
+
+**Left** (`purge_passes_stopped_bridge`). A bridge that stops cleanly is not waited for, and nor is one whose listing has been withdrawn. Stopping it is how an operator says that the engine has been emptied. Waiting for every engine's history would need a command that forgets engines, since pods go for good.
+
+**Test.** `test_a_purge_fails_while_the_bridge_of_its_tenants_engine_is_away`, whose case of a clean stop is expected to fail.
