@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+import zlib
 
 import pytest
 from cluster import binary, eventually, request
@@ -83,6 +84,20 @@ def test_an_engine_keeps_its_cache_with_either_record_and_gives_it_away_with_non
             shutil.rmtree(nodes.folder / node.name)
         router.start(), bridge.start(), nodes.ready()
         assert bool(hits(router, secret, tenant)) == (tenant == "acme")
+
+
+def test_an_engine_keeps_its_cache_with_records_that_have_no_histories(nodes):
+    (router, bridge), secret = serve(nodes, nodes.engine(**LEAKY)), tokens(320)
+    assert hits(router, secret, "acme") == 0
+    [path] = nodes.folder.rglob("claims.json")
+    eventually(lambda: "was_reserved" in path.read_text(), "the note of its tenant")
+    router.kill(), bridge.kill(), shutil.rmtree(nodes.folder / router.name)
+    # As release 0.2.0 wrote it.
+    saved = json.loads(path.read_text().replace(',"has_history":true', ""))["contents"]
+    old = json.dumps({name: saved[name] for name in ("claims", "engines")}).encode()
+    path.write_bytes(b'{"crc32":%d,"contents":%s}' % (zlib.crc32(old), old))
+    router.start(), bridge.start(), nodes.ready()
+    assert hits(router, secret, "globex") is None and hits(router, secret, "acme")
 
 
 @pytest.mark.parametrize("is_found_out", [False, True])
