@@ -31,7 +31,7 @@ use super::prepare::{Received, suit_engines, window};
 use super::service::Service;
 use super::tenants::Grant;
 use super::wording::{Misfits, Wordings};
-use super::{Answer, Backend, Outcome, Piece, Request, Unread};
+use super::{Answer, Backend, Outcome, Piece, Request, Unread, Visit};
 
 pub const TOKENIZE: &str = "/tokenize";
 pub const COUNT_TOKENS: &str = "/v1/messages/count_tokens";
@@ -86,9 +86,9 @@ impl<B: Backend> Service<B> {
         let room = tally.room.as_mut().expect("the body has its room");
         let (held, account) = (bytes.len(), room.account.clone());
         room.hold(held + rendering_bytes(&bytes))?;
-        let (service, granted) = (self.clone(), grant.clone());
+        let (service, granted, visit) = (self.clone(), grant.clone(), head.visit.clone());
         // A template may take long over the shortest body.
-        let choose = move || service.choose_counter(kind, &granted, bytes);
+        let choose = move || service.choose_counter(kind, &granted, visit.as_deref(), bytes);
         let (served, session, counter, peak) =
             account.turns.on_thread(Line::Parse, patience, choose).await?;
         room.hold(held + peak)?;
@@ -154,10 +154,11 @@ impl<B: Backend> Service<B> {
         &self,
         kind: Kind,
         grant: &Grant,
+        visit: Option<&Visit>,
         bytes: Bytes,
     ) -> Result<(Arc<Served>, u64, Counter, usize), ApiError> {
         let mut body = Body::parse(kind, bytes.clone())?;
-        let served = self.resolve_for(grant, &body)?;
+        let served = self.resolve_for(grant, visit, &body)?;
         let session =
             conversation(&grant.tenant, &body).unwrap_or_else(|| session_by(&grant.tenant, &bytes));
         let (model, encoder) = (&served.model, self.api.encoder(&served.model.name));

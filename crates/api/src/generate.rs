@@ -125,7 +125,7 @@ impl<B: Backend> Service<B> {
             let earlier = self.replay(&mut plan, &request, &admitted.account);
             let started = try_join(self.start(request, output_tokens, &mut tally), earlier).await;
             let ((answer, usage), earlier) =
-                started.map_err(|error| self.bar_since(&admitted.asked).unwrap_or(error))?;
+                started.map_err(|error| self.bar_since(&admitted.asked, head).unwrap_or(error))?;
             let told = head.visit.as_ref().and_then(|it| it.cached_tokens);
             let usage = Usage { cached_tokens: told.unwrap_or(usage.cached_tokens), ..usage };
             Ok((admitted.asked, plan, answer, usage, earlier))
@@ -359,18 +359,27 @@ impl<B: Backend> Service<B> {
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         let verdict;
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
-        let limits = if head.is_accepted() { Limits::default() } else { limits };
+        let (limits, estimate) = match head.was_admitted() {
+            true => (Limits::default(), [0, estimate[1], estimate[2]]),
+            false => (limits, estimate),
+        };
         let decision = match self.api.cells.get() {
             Some(cells) => Box::pin(cells.ask(tenant, limits, estimate)).await,
             None => self.api.quotas.ask(tenant, limits, estimate).await,
         };
         (verdict, tally.permit) = decision.ok_or_else(unknown)?;
+        head.visit
+            .iter()
+            .for_each(|visit| visit.note(|it| it.spent.is_admitted = tally.permit.is_some()));
         limits::standing(limits, verdict, head.dialect)
     }
 
     /// The last engine that was open to a tenant may have gone to another while its request waited.
-    fn bar_since(&self, asked: &Asked) -> Option<ApiError> {
-        check_tenant(self.backend.names().get(&asked.served.name)?, &asked.namespace.tenant).err()
+    fn bar_since(&self, asked: &Asked, head: &Head) -> Option<ApiError> {
+        let names = self.backend.names();
+        let served = names.get(&asked.served.name)?;
+        let in_fleet = head.visit.as_ref().map(|it| it.widen(&names, served));
+        check_tenant(in_fleet.as_ref().unwrap_or(served), &asked.namespace.tenant).err()
     }
 
     /// Starts the plan's second job, if it has one. Both are accepted before the response begins.

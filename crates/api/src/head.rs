@@ -6,11 +6,11 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use quillpath_core::wire::{Forwarded, HomeKey};
 use quillpath_core::{KeyHash, Tenant};
 
 use super::Api;
 use super::error::{ApiError, Dialect};
+use crate::Visit;
 use crate::tenants::file::hash;
 use crate::tenants::{Grant, Tenants, Unserved, Watch};
 
@@ -35,7 +35,7 @@ const MAX_TRACE_HEADER_BYTES: usize = 512;
 pub struct Head {
     pub grant: Result<Arc<Grant>, Unserved>,
     key: Option<Arc<[u8]>>,
-    pub visit: Option<Box<Visit>>,
+    pub visit: Option<Arc<Visit>>,
     pub dialect: Dialect,
     pub last_event_id: Option<Box<[u8]>>,
     /// The request's id and trace context, which go on to an engine and back to the client.
@@ -47,21 +47,12 @@ pub struct Head {
     pub version: Option<String>,
 }
 
-/// What the first router has said of a request that it has sent to this cell.
-#[derive(Clone)]
-pub struct Visit {
-    key: Option<KeyHash>,
-    pub home_key: HomeKey,
-    is_accepted: bool,
-    pub cached_tokens: Option<u32>,
-}
-
 /// A request may wait for a worker, and the router may only then hear what it has missed.
 #[derive(Clone)]
 pub struct Pass {
     api: Arc<Api>,
     /// Only in a fleet of cells.
-    pub home_key: Option<HomeKey>,
+    pub visit: Option<Arc<Visit>>,
 }
 
 impl Pass {
@@ -144,10 +135,13 @@ impl Head {
         all.map(|(name, value)| (name.to_string(), Bytes::copy_from_slice(value))).collect()
     }
 
-    pub fn forwarded(self, request: &Forwarded, grant: Arc<Grant>) -> Self {
-        let &Forwarded { key, home_key, is_accepted, cached_tokens, answer_id, .. } = request;
-        let visit = Some(Box::new(Visit { key, home_key, is_accepted, cached_tokens }));
-        Self { grant: Ok(grant), visit, answer_id, ..self }
+    pub fn forwarded(self, visit: Arc<Visit>, answer_id: u64, grant: Arc<Grant>) -> Self {
+        Self { grant: Ok(grant), visit: Some(visit), answer_id, ..self }
+    }
+
+    /// Whether a router that was then lost has let it pass its tenant's limits, and counted it.
+    pub fn was_admitted(&self) -> bool {
+        self.visit.as_ref().is_some_and(|it| it.is_accepted || it.past.spent.is_admitted)
     }
 
     /// Whether its client has had the start of the answer from a cell that was then lost.
@@ -213,7 +207,7 @@ impl Head {
     }
 
     pub fn pass(&self, api: &Arc<Api>) -> Pass {
-        Pass { api: api.clone(), home_key: self.visit.as_ref().map(|it| it.home_key) }
+        Pass { api: api.clone(), visit: self.visit.clone() }
     }
 
     fn unauthorised(&self, why: Unserved) -> ApiError {

@@ -49,6 +49,7 @@ pub use alias::Alias;
 pub use answer::stop::StopScanner;
 pub use backend::{Answer, Backend, Credit, Exchange, Piece, Request};
 pub use browsers::Origin;
+pub use cells::Visit;
 pub use format::Finish;
 pub use generate::UNREAD_UPDATES;
 pub use metering::meter::{JobMeter, Meter};

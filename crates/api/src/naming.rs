@@ -14,7 +14,7 @@ use super::error::ApiError;
 use super::head::{Head, VERSION};
 use super::service::Service;
 use super::tenants::Grant;
-use super::{Api, Backend};
+use super::{Api, Backend, Visit};
 
 pub(super) const NOT_JOINED: &str = "no worker for this model has joined the router";
 /// A prompt that is not a chat is told from other sessions' by so many blocks.
@@ -73,17 +73,33 @@ pub fn needs(
     })
 }
 
+/// Fails if the request is to go to another cell, since only that has an engine for it now.
+pub fn check_cell(
+    served: &Served,
+    head: &Head,
+    needs: &Needs,
+    tenant: &Tenant,
+) -> Result<(), ApiError> {
+    match head.visit.as_ref().is_some_and(|it| it.refer(served.better_cells(needs, tenant))) {
+        true => Err(ApiError::unavailable("only another cell has an engine for this request")),
+        false => Ok(()),
+    }
+}
+
 impl Api {
     /// What a client's `name` stands for, or else the name that does not exist.
     ///
     /// A name that any cell has served never falls to a pattern, whether or not its workers are in
     /// reach. Once it is withdrawn, an alias that spells it out may take it.
     pub fn find<'a>(&'a self, names: &Names, name: &'a str) -> Result<Arc<Served>, &'a str> {
-        let alias = match names.get(name) {
+        let (own, cells) = (names.get(name), self.cells.get());
+        let alias = match own {
             Some(served) if served.standing > Standing::Withdrawn => None,
-            _ if self.cells.get().is_some_and(|cells| cells.knows(name)) => None,
-            Some(_) => self.aliases.iter().find(|alias| alias.name() == Some(name)),
-            None => self.aliases.iter().find(|alias| alias.matches(name)),
+            _ if cells.is_some_and(|it| it.knows(name)) => None,
+            _ if own.is_some() || cells.is_some_and(|it| it.has_known(name)) => {
+                self.aliases.iter().find(|alias| alias.name() == Some(name))
+            }
+            _ => self.aliases.iter().find(|alias| alias.matches(name)),
         };
         let name = alias.map_or(name, |alias| &alias.model);
         // A model's definition outlasts its workers.
@@ -147,10 +163,11 @@ impl<B: Backend> Service<B> {
         })
     }
 
-    /// The same for a request whose prompt is to be keyed.
+    /// The same for a request whose prompt is to be keyed. On a `visit`, other cells' engines count.
     pub(super) fn resolve_keyed(
         &self,
         grant: &Grant,
+        visit: Option<&Visit>,
         name: Option<&str>,
     ) -> Result<Arc<Served>, ApiError> {
         let names = self.backend.names();
@@ -158,12 +175,19 @@ impl<B: Backend> Service<B> {
         if !names.are_keyed {
             return Err(ApiError::unavailable(NOT_JOINED));
         }
-        self.resolve_in(&names, grant, name)
+        let Some(visit) = visit else { return self.resolve_in(&names, grant, name) };
+        let served = self.resolve_in(&names, grant, name.or(visit.model.as_deref()))?;
+        Ok(visit.widen(&names, &served))
     }
 
     /// The same for a body, whose text this router must also read as the others do.
-    pub(super) fn resolve_for(&self, grant: &Grant, body: &Body) -> Result<Arc<Served>, ApiError> {
-        let served = self.resolve_keyed(grant, body.model.as_deref())?;
+    pub(super) fn resolve_for(
+        &self,
+        grant: &Grant,
+        visit: Option<&Visit>,
+        body: &Body,
+    ) -> Result<Arc<Served>, ApiError> {
+        let served = self.resolve_keyed(grant, visit, body.model.as_deref())?;
         if body.needs_tokenizer() && self.backend.has_odd_tokenizer(&served.model) {
             return Err(ApiError::unavailable(
                 "this router's tokeniser is not the one that the model is defined with. Correct \

@@ -22,12 +22,12 @@ use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
 use super::metering::limits;
-use super::naming::{check_tenant, conversation, needs, opening};
+use super::naming::{check_cell, check_tenant, conversation, needs, opening};
 use super::service::Service;
 use super::tasks::check_task;
 use super::tenants::Grant;
 use super::wording::{self, Misfits, Wordings};
-use super::{Backend, RefusalKind};
+use super::{Backend, RefusalKind, Visit};
 use quillpath_node::clock;
 
 /// A body this short costs no more to parse than it did to read.
@@ -97,7 +97,7 @@ impl<B: Backend> Service<B> {
         patience: Patience,
     ) -> Result<(), ApiError> {
         let grant = head.grant()?;
-        if let Some(limits) = grant.limits()
+        if let Some(limits) = grant.limits().filter(|_| !head.was_admitted())
             && let Some(verdict) = self.api.quotas.refuses_all(&grant.tenant, limits).await
         {
             limits::standing(limits, verdict, head.dialect)?;
@@ -157,21 +157,23 @@ impl<B: Backend> Service<B> {
         let day = head.last_event_id.as_deref().and_then(day_of);
         let (kind, histories) = (shape.kind(), &self.api.histories);
         let recalled = histories.recall(kind, &grant.tenant, &bytes);
-        let begun = recalled.and_then(|it| self.begin(grant.clone(), id, day, is_codex, it).ok());
+        let begun = recalled.and_then(|it| {
+            self.begin(grant.clone(), head.visit.as_deref(), id, day, is_codex, it).ok()
+        });
         let (mut asked, mut pending) = match begun {
             Some(begun) => begun,
             None if let Some(body) = Body::parse_if_light(kind, &bytes)? => {
                 let body = histories.watch(kind, &grant.tenant, body);
-                self.begin(grant, id, day, is_codex, body)?
+                self.begin(grant, head.visit.as_deref(), id, day, is_codex, body)?
             }
             None => {
                 room.hold(bytes.len() + rendering_bytes(&bytes))?;
-                let (service, bytes) = (self.clone(), bytes.clone());
+                let (service, bytes, visit) = (self.clone(), bytes.clone(), head.visit.clone());
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
                 let work = move || {
                     let body =
                         service.api.histories.watch(kind, &grant.tenant, Body::parse(kind, bytes)?);
-                    service.begin(grant, id, day, is_codex, body)
+                    service.begin(grant, visit.as_deref(), id, day, is_codex, body)
                 };
                 account.turns.on_thread(Line::Parse, patience, work).await?
             }
@@ -207,6 +209,7 @@ impl<B: Backend> Service<B> {
             asked.needs = needs(&asked.served, head, wish, &asked.namespace)?;
             let (misfits, tenant) = (std::mem::take(&mut asked.misfits), &asked.namespace.tenant);
             asked.wordings.narrow(misfits, &asked.served, tenant, &mut asked.needs)?;
+            check_cell(&asked.served, head, &asked.needs, tenant)?;
         }
         room.keep(kept_bytes(&asked, &prompt))?;
         Ok((asked, prompt))
@@ -215,6 +218,7 @@ impl<B: Backend> Service<B> {
     fn begin(
         &self,
         grant: Arc<Grant>,
+        visit: Option<&Visit>,
         id: u64,
         day: Option<Day>,
         is_codex: bool,
@@ -223,7 +227,7 @@ impl<B: Backend> Service<B> {
         if is_codex {
             body.take_as_codex();
         }
-        let served = self.resolve_for(&grant, &body)?;
+        let served = self.resolve_for(&grant, visit, &body)?;
         check_tenant(&served, &grant.tenant)?;
         let model = served.model.clone();
         let name =

@@ -28,10 +28,10 @@ use super::error::ApiError;
 use super::generate::source_headers;
 use super::head::Head;
 use super::metering::tally::Tally;
-use super::naming::{NOT_JOINED, check_tenant, needs, session_by};
+use super::naming::{NOT_JOINED, check_cell, check_tenant, needs, session_by};
 use super::prepare::Received;
 use super::service::Service;
-use super::{Backend, Request, Unread, Wordings};
+use super::{Backend, Request, Unread, Visit, Wordings};
 use crate::tenants::Grant;
 
 /// A body this short is read where it arrived.
@@ -79,7 +79,10 @@ pub fn check_task(
     };
     let what = if task == Task::Generate { "completions or chats" } else { task.path() };
     match is_lacking {
-        true => Err(ApiError::bad_request(format!("no engine of `{}` serves {what}", model.name))),
+        true => {
+            Err(ApiError::bad_request(format!("no engine of `{}` serves {what}", model.name))
+                .unfit())
+        }
         false => Ok(()),
     }
 }
@@ -123,8 +126,8 @@ impl<B: Backend> Service<B> {
         // The body, the words that are made of it, and their keys.
         room.hold(3 * bytes.len() + STREAM_BYTES)?;
         let (service, body, account) = (self.clone(), bytes.clone(), room.account.clone());
-        let granted = grant.clone();
-        let read = move || service.read_task(task, &granted, &body);
+        let (granted, visit) = (grant.clone(), head.visit.clone());
+        let read = move || service.read_task(task, &granted, visit.as_deref(), &body);
         let Read { served, namespace, prompt, is_streamed, most_output, user, session } =
             match bytes.len() {
                 ..=LIGHT_BYTES => read()?,
@@ -148,6 +151,7 @@ impl<B: Backend> Service<B> {
             &namespace,
         )?;
         needs.task = task;
+        check_cell(&served, head, &needs, &namespace.tenant)?;
         let likely_tokens = account.usual_answer_tokens().min(most_output);
         let reserved = if is_streamed { STREAM_BYTES } else { 0 };
         let mut request = Request {
@@ -189,7 +193,13 @@ impl<B: Backend> Service<B> {
         }
     }
 
-    fn read_task(&self, task: Task, grant: &Grant, body: &Bytes) -> Result<Read, ApiError> {
+    fn read_task(
+        &self,
+        task: Task,
+        grant: &Grant,
+        visit: Option<&Visit>,
+        body: &Bytes,
+    ) -> Result<Read, ApiError> {
         if !body.trim_ascii_start().starts_with(b"{") {
             return Err(ApiError::bad_request("the body must be a JSON object"));
         }
@@ -199,7 +209,7 @@ impl<B: Backend> Service<B> {
             let message = format!("`cache_salt` must be at most {MAX_NAME_BYTES} bytes");
             return Err(ApiError::bad_request(message));
         }
-        let served = self.resolve_keyed(grant, fields.model.as_deref())?;
+        let served = self.resolve_keyed(grant, visit, fields.model.as_deref())?;
         check_tenant(&served, &grant.tenant)?;
         check_task(self.backend.catalog(&served.model).as_deref(), task, &served.model)?;
         let mut namespace =

@@ -9,6 +9,8 @@ use quillpath_core::names::{Needs, Served};
 use quillpath_core::offer::{EngineKind, Manner};
 use quillpath_prompt::{BadRequest, Body, Dialect, Encoder, FinalAnswer};
 
+use crate::error::ApiError;
+
 #[derive(Clone, Default, PartialEq)]
 pub struct Wording {
     pub body: Bytes,
@@ -139,7 +141,7 @@ impl Wordings {
         served: &Served,
         tenant: &Tenant,
         needs: &mut Needs,
-    ) -> Result<(), BadRequest> {
+    ) -> Result<(), ApiError> {
         let manners: Option<Vec<_>> = self.0.iter().map(|(it, _)| it.as_deref()).collect();
         let Some(manners) = manners.map(|it| it.concat()) else { return Ok(()) };
         let can_meet = |manner| served.can_meet(needs, tenant, manner);
@@ -148,7 +150,7 @@ impl Wordings {
             && !manners.iter().copied().any(can_meet)
             && (manners.is_empty() || can_meet(manner))
         {
-            return Err(refusal);
+            return Err(ApiError::from(refusal).unfit());
         }
         needs.manners = Some(manners);
         Ok(())

@@ -83,7 +83,12 @@ impl Cells {
                     let lost = profile.models.iter().filter(|it| it.served_as.is_empty());
                     let lost = Vec::from_iter(lost.map(|it| Some(&it.name)));
                     if pulse.workers == 0 || !lost.is_empty() {
-                        link.doubt(|model| pulse.workers == 0 || lost.contains(&model));
+                        let mut doubted = link.models();
+                        doubted.retain(|model| {
+                            (pulse.workers == 0 || lost.contains(&model.as_ref()))
+                                && !self.hands_back(&profile.models, model.as_deref())
+                        });
+                        link.doubt(|model| doubted.contains(&model.cloned()));
                     }
                     self.note(address, probed, Contact { link, profile, pulse: *pulse, heard_at });
                 }

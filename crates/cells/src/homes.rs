@@ -6,11 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use quillpath_core::Tenant;
 use quillpath_core::wire::{Conversation, Forwarded, HomeKey, ToCell};
 use quillpath_node::clock;
-use tokio_util::sync::CancellationToken;
 
 use crate::policy::opening::Opening;
 use crate::policy::places::{Placing, is_cold};
-use crate::{Call, Cells};
+use crate::{Call, Cells, TICK};
 
 /// What decides where a request goes.
 pub struct Bearing {
@@ -121,17 +120,27 @@ impl Cells {
         })
     }
 
-    /// Is cancelled once this cell has no workers for the model.
-    pub fn doubt(&self, model: Option<&str>) -> CancellationToken {
-        let view = self.view.read();
-        model.and_then(|it| view.model_doubts.get(it)).unwrap_or(&view.doubt).child_token()
+    /// Ends once this cell has no workers for the model, unless it hands such requests back.
+    pub async fn doubt(&self, model: Option<&str>) {
+        loop {
+            let doubt = {
+                let view = self.view.read();
+                model.and_then(|it| view.model_doubts.get(it)).unwrap_or(&view.doubt).child_token()
+            };
+            doubt.cancelled().await;
+            let profile = self.state.lock().profile.clone();
+            if !self.hands_back(&profile.models, model) {
+                return;
+            }
+            Box::pin(tokio::time::sleep(TICK)).await;
+        }
     }
 
-    /// Whether another cell had a model of this name when it last took requests.
-    pub fn knows(&self, name: &str) -> bool {
-        let state = self.state.lock();
-        let mut models = state.last_heard.values().flat_map(|it| &it.models);
-        models.any(|model| model.served_as.iter().chain([&model.name]).any(|it| **it == *name))
+    /// As [`home`](Self::home), among only these `cells`.
+    pub fn home_among(&self, bearing: &Bearing, cells: &[Arc<str>]) -> Option<Arc<str>> {
+        let map = &self.view.read().map;
+        let others = map.sites.iter().map(|it| it.name()).filter(|it| !cells.contains(it));
+        map.home(bearing.key, bearing.model.as_deref(), &Vec::from_iter(others.cloned())).cloned()
     }
 }
 

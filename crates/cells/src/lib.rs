@@ -3,6 +3,7 @@
 //! [`policy`] decides where a conversation lives, and what a cell may use of a tenant's limits. The
 //! rest keeps the links between routers, and carries requests and news over them.
 
+mod abroad;
 mod args;
 mod copies;
 mod dialling;
@@ -25,6 +26,7 @@ use futures_util::stream::BoxStream;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
+use quillpath_core::Time;
 use quillpath_core::wire::{CellModel, CellQueue, CellRouter, Forwarded, ReplyPart};
 use quillpath_directory::Directory;
 use quillpath_node::clock;
@@ -166,6 +168,12 @@ impl Cells {
     pub async fn stop(&self) {
         self.guests.close();
         self.guests.wait().await;
+    }
+
+    /// When this router last ceased to stand still.
+    pub fn awake_since(&self) -> Time {
+        let (state, now) = (self.state.lock(), clock::now());
+        if now - state.reviewed_at >= SILENCE { now } else { state.awake_since }
     }
 
     /// Whether this router, since it started or stood still, has had the purges and usage of every

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures_util::Stream;
 use parking_lot::Mutex;
 use quillpath_core::ledger::{Ledger, Outline};
@@ -110,6 +110,11 @@ impl Link {
         TICK * self.unanswered.load(Relaxed) >= SILENCE
     }
 
+    /// Those of its open requests.
+    pub fn models(&self) -> HashSet<Option<Arc<str>>> {
+        self.calls.lock().values().map(|it| it.model.clone()).collect()
+    }
+
     /// Warns the requests whose model `is_lost`.
     pub fn doubt(&self, is_lost: impl Fn(Option<&Arc<str>>) -> bool) {
         for call in self.calls.lock().values().filter(|it| is_lost(it.model.as_ref())) {
@@ -208,6 +213,8 @@ impl Drop for Call {
         self.in_line = None;
         self.link.calls.lock().remove(&self.id);
         if !self.is_over {
+            // A purge may be the reason, which the other router is to log.
+            self.link.send_news();
             self.link.send(ToCell::Cancel(self.id));
         }
     }

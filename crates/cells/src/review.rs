@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use quillpath_core::Time;
-use quillpath_core::wire::{CellProfile, CellRouter, Course, Pulse};
+use quillpath_core::names::Access;
+use quillpath_core::wire::{CellModel, CellProfile, CellRouter, Course, Pulse};
 use quillpath_node::{clock, cores};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::abroad::Models;
 use crate::link::Link;
 use crate::peers::{Contact, Peer, Peers, misfit};
 use crate::policy::helm::{self, Helm, Sight};
@@ -36,10 +38,12 @@ pub struct State {
     pub pulse: Pulse,
     /// What each other cell last said itself. It serves while a third passes requests on.
     pub last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
+    pub models: Models,
     /// What the log last said of each cell.
     pub logged: HashMap<Arc<str>, CellState>,
     used_at: Option<Time>,
-    reviewed_at: Time,
+    pub reviewed_at: Time,
+    pub awake_since: Time,
     /// When this router started or woke, unless it has been informed since.
     woke_at: Option<Time>,
 }
@@ -52,6 +56,8 @@ pub struct Saved {
     drained: Option<Course>,
     #[serde(default)]
     edition: u64,
+    #[serde(default)]
+    models: Models,
 }
 
 #[derive(Default)]
@@ -59,6 +65,8 @@ pub struct View {
     pub map: Map,
     pub courses: HashMap<Arc<str>, Course>,
     pub routes: HashMap<Arc<str>, Route>,
+    /// Every other cell that has had models, in order.
+    pub abroad: Vec<(Arc<str>, Access, Arc<[CellModel]>)>,
     /// The links that answer, to this cell's routers and to all others.
     pub siblings: Vec<Arc<Link>>,
     pub foreign: Vec<Arc<Link>>,
@@ -89,9 +97,14 @@ impl State {
         let mut helm = Helm::new(Duration::from_secs(args.cell_ramp_s.into()));
         helm.edition = saved.edition;
         saved.drained.into_iter().for_each(|course| helm.hear(now, course));
-        let profile =
-            CellProfile { router: me.clone(), models: vec![], reaches: vec![], stores: vec![] }
-                .into();
+        let profile = CellProfile {
+            router: me.clone(),
+            models: vec![],
+            reaches: vec![],
+            stores: vec![],
+            absent: vec![],
+        }
+        .into();
         let (dialled, pulse, last_heard, logged, used_at) = Default::default();
         let (reviewed_at, woke_at) = (now, Some(now));
         Self {
@@ -101,6 +114,8 @@ impl State {
             profile,
             pulse,
             last_heard,
+            models: saved.models.clone(),
+            awake_since: now,
             logged,
             used_at,
             reviewed_at,
@@ -134,7 +149,7 @@ impl Cells {
         let stores = self.directory.stores();
         let (state, now) = (&mut *self.state.lock(), clock::now());
         if now - std::mem::replace(&mut state.reviewed_at, now) >= SILENCE {
-            state.woke_at = Some(now);
+            (state.woke_at, state.awake_since) = (Some(now), now);
         }
         for address in siblings.into_iter().filter(|it| *it != self.me.address) {
             state.peers.learn(now, &CellRouter { address, ..self.me.clone() });
@@ -146,7 +161,10 @@ impl Cells {
 
         let (models, queues) = survey.models.into_iter().unzip();
         let reaches = state.peers.live().map(|it| it.profile.router.clone()).collect();
-        let profile = CellProfile { router: self.me.clone(), models, reaches, stores };
+        let absent =
+            state.models.iter().filter(|it| state.peers.live().all(|live| live.cell() != it.0));
+        let absent = absent.map(|(cell, models)| (cell.clone(), models.clone())).collect();
+        let profile = CellProfile { router: self.me.clone(), models, reaches, stores, absent };
         if *state.profile != profile {
             state.profile = profile.into();
         }
@@ -170,6 +188,11 @@ impl Cells {
             are_others_in_use: in_use.any(|it| *it.cell() != self.me.cell),
             is_warm,
         };
+        if let Some((date, is_drain)) =
+            self.directory.ledger().get().members.order_to(&self.me.cell)
+        {
+            state.helm.catch_up(now, date, is_drain);
+        }
         state.helm.review(now, sight, helm::latest(siblings.filter_map(|it| it.course(now))));
     }
 
@@ -204,6 +227,7 @@ impl Cells {
         }
         let mut view = self.draw(state, now);
         view.map.drop_disputed();
+        self.remember(state, &mut view);
         {
             let old = self.view.read();
             view.doubt = doubt_after(Some(&old.doubt), state.pulse.workers == 0);
@@ -284,7 +308,12 @@ impl Cells {
             let routers = peers.filter_map(|(at, it)| Some((at.clone(), it.router.clone()?)));
             let drained = state.helm.course(clock::now()).filter(helm::is_draining);
             let drained = drained.map(|it| helm::after(it, Duration::MAX));
-            Saved { routers: routers.collect(), drained, edition: state.helm.edition }
+            Saved {
+                routers: routers.collect(),
+                drained,
+                edition: state.helm.edition,
+                models: state.models.clone(),
+            }
         };
         if current != *saved {
             file.save_in_background(current.clone()).await?;

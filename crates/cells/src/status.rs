@@ -46,6 +46,9 @@ pub struct CellStatus {
     /// The part of its conversations that it takes now, from 0 to 1.
     pub fill: f32,
     pub problem: Option<String>,
+    /// What the router's own cell still answers once drained, since no other could.
+    #[serde(default)]
+    pub still_serves: Vec<String>,
 }
 
 impl CellStatus {
@@ -126,6 +129,10 @@ impl Cells {
                 weight: site.map_or(0.0, |it| it.weight),
                 fill: site.map_or((condition == CellState::Live).into(), |it| it.fill),
                 problem,
+                still_serves: match own.is_some() && condition == CellState::Drained {
+                    true => view.served_only_by(&state.profile.models),
+                    false => Vec::new(),
+                },
             }
         };
         cells.into_iter().map(describe).collect()
@@ -148,7 +155,14 @@ impl Cells {
 
     /// Has this cell drain to 0 or fill to 1, in `time` or at the pace of `--cell-ramp-s`.
     pub async fn steer(self: &Arc<Self>, fill: f32, time: Option<Duration>) -> Result<()> {
-        self.state.lock().helm.steer(clock::now(), unix_time(), fill, time);
+        let (ledger, cell) = (self.directory.ledger(), &self.me.cell);
+        {
+            let helm = &mut self.state.lock().helm;
+            let date = unix_time().max(Duration::from_millis(helm.edition + 2));
+            ledger.change(|it| it.members.order(cell, fill == 0.0, date));
+            let (date, _) = ledger.get().members.order_to(cell).unwrap_or_default();
+            helm.steer(clock::now(), Duration::from_millis(date), fill, time);
+        }
         self.renew_view();
         self.save().await
     }

@@ -59,7 +59,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             let is_open =
                 |it: &CellStatus| matches!(it.state, CellState::Live | CellState::Filling);
             ensure!(cells.iter().any(|it| !it.own && is_open(it)), "no other cell takes requests");
-            steer(
+            let drained = steer(
                 &client,
                 &admin,
                 "/cell/drain",
@@ -67,6 +67,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 [CellState::Draining, CellState::Drained],
             )
             .await?;
+            ensure!(
+                drained.still_serves.is_empty(),
+                "the cell {} has given up all that it can, but no other serves {:.2000}",
+                order.cell.name,
+                drained.still_serves.join(", ")
+            );
             say!(
                 "The cell {} is drained. Its routers pass requests on until they stop.",
                 order.cell.name
@@ -120,13 +126,14 @@ async fn steer(
     path: &str,
     seconds: Option<u32>,
     [moving, done]: [CellState; 2],
-) -> anyhow::Result<()> {
+) -> anyhow::Result<CellStatus> {
     client.post(admin, path, &serde_json::to_string(&Steer { seconds })?).await?;
     remark!("The routers have the order, and carry it out even if you stop waiting.");
     loop {
         let cells = router_status(client, admin).await?.cells;
-        match cells.iter().find(|it| it.own).context("the router has left its cell")?.state {
-            state if state == done => return Ok(()),
+        let own = cells.into_iter().find(|it| it.own).context("the router has left its cell")?;
+        match own.state {
+            state if state == done => return Ok(own),
             state if state == moving => tokio::time::sleep(POLL_INTERVAL).await,
             state => bail!("the cell is now {}", words(state)),
         }

@@ -33,8 +33,8 @@ use parking_lot::Mutex;
 pub use choice::{Obstacle, Search};
 pub use errands::Errand;
 pub use request::{
-    AttemptError, AttemptId, Command, DEADLINE, Demands, Head, Input, Output, PROMISED_WAIT,
-    Refusal, Request, Surroundings,
+    AttemptError, AttemptId, Command, DEADLINE, Demands, Head, Input, MAX_FAULTS, Output,
+    PROMISED_WAIT, Refusal, Request, Surroundings,
 };
 pub use score::Candidate;
 pub use stalls::{MOST_AGEING, Stalls};

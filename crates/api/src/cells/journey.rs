@@ -2,6 +2,7 @@
 //!
 //! No other router ever chooses where a request goes next, so none can go round in circles.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,11 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use memchr::memmem::rfind;
 use quillpath_cells::{Bearing, Cells, SILENCE, TICK, WINDOW_BYTES};
-use quillpath_core::wire::{Forwarded, ReplyPart};
+use quillpath_core::wire::{Forwarded, Itinerary, Progress, ReplyPart};
 use quillpath_core::{DEADLINE, PROMISED_WAIT, Time};
 use quillpath_node::clock;
 use quillpath_node::http::Connection;
-use quillpath_routing::MOST_AGEING;
+use quillpath_routing::{MAX_FAULTS, MOST_AGEING};
 
 use crate::Backend;
 use crate::admission::account::Reservation;
@@ -48,9 +49,11 @@ pub struct Journey<B> {
     reply: BoxStream<'static, ReplyPart>,
     /// How many of its routers have failed.
     failures: usize,
-    shunned: Vec<Arc<str>>,
-    /// How many of those have no engine that suits it.
-    unfit: usize,
+    /// What the router that is being asked has last said.
+    progress: Option<Box<Progress>>,
+    past: Itinerary,
+    /// The cells that have named better ones. They are asked again if those fail.
+    referrers: Vec<Arc<str>>,
     may_spill: bool,
     waiting_since: Time,
     /// The last piece of a stream that has gone to the client.
@@ -88,8 +91,9 @@ impl<B: Backend> Journey<B> {
             bearing,
             reply: stream::empty().boxed(),
             failures: 0,
-            shunned: Vec::new(),
-            unfit: 0,
+            progress: None,
+            past: Itinerary::default(),
+            referrers: Vec::new(),
             may_spill: true,
             waiting_since: arrived,
             sent: None,
@@ -120,8 +124,18 @@ impl<B: Backend> Journey<B> {
         if let Some(id) = self.sent.as_deref().and_then(last_id) {
             self.head.last_event_id = Some(id.into());
         }
-        if self.failures > 0 || !self.shunned.is_empty() {
+        if self.failures > 0 || !self.past.failed.is_empty() {
             self.cells.retries.inc();
+        }
+        if let Some(Progress { spent, .. }) = self.progress.take().as_deref() {
+            let all = &mut self.past.spent;
+            all.is_admitted |= spent.is_admitted;
+            all.faults = all.faults.max(spent.faults);
+            all.tries = if spent.tries.computed > 0 { spent.tries } else { all.tries };
+        }
+        if self.failures == 0 {
+            // What it has computed is in another cell.
+            self.past.spent.tries = Default::default();
         }
         let request = Forwarded {
             cell: self.cell.clone(),
@@ -137,6 +151,7 @@ impl<B: Backend> Journey<B> {
             is_accepted,
             age: clock::now() - self.waiting_since,
             body: self.body.clone(),
+            past: self.past.clone(),
             cached_tokens: self.cached_tokens.filter(|_| is_accepted),
         };
         let reply = match self.is_here() {
@@ -167,14 +182,18 @@ impl<B: Backend> Journey<B> {
         loop {
             let part = self.watch.run_until_cancelled(self.reply.next()).await;
             match part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed) {
-                ReplyPart::Head { status: 200, .. } if self.sent.is_some() => self.shunned.clear(),
-                ReplyPart::Head { .. } if self.sent.is_some() => Box::pin(self.recover()).await?,
-                // Its last worker may have gone only just now.
-                ReplyPart::Head { status: 503, .. } if self.failed_cells() == 0 && self.leave() => {
+                ReplyPart::Progress(progress) => {
+                    self.waiting_since = clock::now() - progress.waited;
+                    self.progress = Some(progress);
+                    self.can_move &= !self.is_harmful();
                 }
-                ReplyPart::Head { is_unfit: true, .. } if self.leave() => self.unfit += 1,
+                ReplyPart::Head { status: 200, .. } if self.sent.is_some() => {
+                    self.past.failed.clear()
+                }
+                ReplyPart::Head { .. } if self.sent.is_some() => Box::pin(self.recover()).await?,
+                ReplyPart::Head { status, is_unfit, .. } if self.go_past(status, is_unfit) => {}
                 // The cell that failed may be the one that suits it.
-                ReplyPart::Head { is_unfit: true, .. } if self.failed_cells() > 0 => {
+                ReplyPart::Head { is_unfit: true, .. } if !self.past.failed.is_empty() => {
                     return Err(lost());
                 }
                 ReplyPart::Head { status, headers, is_unfit } => {
@@ -183,23 +202,25 @@ impl<B: Backend> Journey<B> {
                 }
                 part @ ReplyPart::Body { .. } => return Ok(part),
                 ReplyPart::Elsewhere(cell) if std::mem::take(&mut self.may_spill) => {
-                    self.go_to(if self.shunned.contains(&cell) { self.cell.clone() } else { cell })
+                    let is_shunned =
+                        self.past.failed.contains(&cell) || self.past.unfit.contains(&cell);
+                    self.go_to(if is_shunned { self.cell.clone() } else { cell })
                 }
                 ReplyPart::InDoubt if !self.can_move => {}
                 // Only one of its routers may be lost, and the cell still has the cache.
                 ReplyPart::InDoubt if self.failures == 0 && self.cells.reaches(&self.cell) => {
                     self.failures += 1;
-                    self.excuse_compute();
+                    self.excuse_delay();
                     self.ask();
                 }
-                ReplyPart::InDoubt => _ = self.leave(),
+                ReplyPart::InDoubt if self.leave() => {}
+                ReplyPart::InDoubt if self.progress.is_some() && self.is_late() => {
+                    return Err(lost());
+                }
+                ReplyPart::InDoubt => {}
                 ReplyPart::Failed | ReplyPart::Elsewhere(_) => Box::pin(self.recover()).await?,
             }
         }
-    }
-
-    fn failed_cells(&self) -> usize {
-        self.shunned.len().saturating_sub(self.unfit)
     }
 
     fn deadline(&self) -> Time {
@@ -211,20 +232,74 @@ impl<B: Backend> Journey<B> {
         clock::now() - self.deadline()
     }
 
-    /// A cell that has kept a request past its deadline was computing it, which is no waiting.
-    fn excuse_compute(&mut self) {
-        if self.sent.is_none() && self.lateness() > SILENCE {
+    /// Whether so many engines have failed at it that it may reach no other.
+    fn is_harmful(&self) -> bool {
+        self.progress.as_ref().is_some_and(|it| usize::from(it.spent.faults) >= MAX_FAULTS)
+    }
+
+    fn is_late(&self) -> bool {
+        !self.lateness().is_zero()
+    }
+
+    /// Leaves out of its wait the time for which this router stood still. A home that says nothing of
+    /// a request's wait, and has kept it past its deadline, was computing it.
+    fn excuse_delay(&mut self) {
+        self.waiting_since = self.waiting_since.max(self.cells.awake_since());
+        if self.sent.is_none() && self.progress.is_none() && self.lateness() > SILENCE {
             self.waiting_since = clock::now() - SILENCE;
         }
     }
 
+    /// Asks another cell, if this is a refusal that another might not give.
+    fn go_past(&mut self, status: u16, is_unfit: bool) -> bool {
+        if status != 503 && !is_unfit || self.is_harmful() {
+            return false;
+        }
+        let mut better_cells = Vec::new();
+        if let Some(progress) = &mut self.progress {
+            // A refusal is not counted against any limit.
+            progress.spent.is_admitted = false;
+            better_cells = std::mem::take(&mut progress.better_cells);
+        }
+        if is_unfit {
+            let Some(next) = self.next_cell(&self.referrers) else { return false };
+            self.past.unfit.push(self.cell.clone());
+            self.go_to(next);
+        } else if better_cells.is_empty() {
+            return (self.past.failed.is_empty() || !self.is_late()) && self.leave();
+        } else {
+            self.follow(better_cells);
+        }
+        true
+    }
+
+    /// Goes to one of the `cells` that the home has named, or tells it that they are out of reach.
+    fn follow(&mut self, cells: Vec<Arc<str>>) {
+        self.may_spill = false;
+        let Some(next) = self.cells.home_among(&self.bearing, &cells) else {
+            self.past.failed.extend(cells);
+            return self.ask();
+        };
+        // Two cells may each name the other for as long as news takes between them.
+        match self.referrers.contains(&self.cell) {
+            true => self.past.failed.push(self.cell.clone()),
+            false => self.referrers.push(self.cell.clone()),
+        }
+        self.go_to(next);
+    }
+
+    /// The best cell that has not refused it, `besides` these.
+    fn next_cell(&self, besides: &[Arc<str>]) -> Option<Arc<str>> {
+        let shunned = [&self.past.failed, &self.past.unfit, besides, from_ref(&self.cell)].concat();
+        self.cells.home(&self.bearing, &shunned)
+    }
+
     /// Asks the next cell instead, if there is one.
     fn leave(&mut self) -> bool {
-        let shunned = Vec::from_iter(self.shunned.iter().chain([&self.cell]).cloned());
-        let Some(next) = self.cells.home(&self.bearing, &shunned) else { return false };
-        self.shunned = shunned;
+        self.excuse_delay();
+        let Some(next) = self.next_cell(&[]) else { return false };
+        self.past.failed.push(self.cell.clone());
         self.cells.moved_streams.inc_by(self.sent.is_some().into());
-        self.excuse_compute();
         self.go_to(next);
         true
     }
@@ -233,10 +308,8 @@ impl<B: Backend> Journey<B> {
     async fn recover(&mut self) -> Result<(), ApiError> {
         let is_accepted = self.sent.is_some();
         self.failures += 1;
-        self.excuse_compute();
-        if !self.can_move
-            || !self.lateness().is_zero()
-            || !is_accepted && self.failed_cells() >= CELLS_TRIED
+        self.excuse_delay();
+        if !self.can_move || self.is_late() || !is_accepted && self.past.failed.len() >= CELLS_TRIED
         {
             return Err(lost());
         }
@@ -247,7 +320,7 @@ impl<B: Backend> Journey<B> {
                 return Err(lost());
             }
             tokio::time::sleep(TICK).await;
-            self.shunned.clear();
+            self.past.failed.clear();
             self.go_to(self.cells.home(&self.bearing, &[]).unwrap_or(self.cell.clone()));
         }
         Ok(())

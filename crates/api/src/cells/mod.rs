@@ -3,6 +3,7 @@
 //! The first router authenticates a request, and takes it on a [`journey`] to its home. The router
 //! that it [`visit`]s there, which may be the same one, does all the rest as for a client of its own.
 
+mod guest;
 mod journey;
 mod visit;
 
@@ -17,6 +18,7 @@ use quillpath_cells::{Bearing, Cells};
 use quillpath_core::wire::ReplyPart;
 use quillpath_node::http::Connection;
 
+pub use self::guest::Visit;
 use self::journey::Journey;
 use crate::Backend;
 use crate::admission::intake::Upload;

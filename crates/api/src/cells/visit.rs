@@ -4,9 +4,11 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use async_stream::stream;
 use bytes::Bytes;
+use futures_util::future::{Either, select};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt};
 use http_body_util::BodyExt;
@@ -16,9 +18,9 @@ use quillpath_cells::{Cells, TICK};
 use quillpath_core::wire::{Forwarded, ReplyPart};
 use quillpath_node::clock;
 use quillpath_node::http::{BUFFER_BYTES, Connection};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{header_map, is_stream};
+use super::{Visit, header_map, is_stream};
 use crate::Backend;
 use crate::admission::intake::Upload;
 use crate::body::Reply;
@@ -31,6 +33,8 @@ use crate::service::{Endpoint, Service};
 use crate::tenants::Grant;
 
 const CELL: &str = "x-quillpath-cell";
+/// How often the first router hears how long a request has waited.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 impl<B: Backend> Service<B> {
     /// Has this router answer other cells' requests.
@@ -50,8 +54,21 @@ impl<B: Backend> Service<B> {
         let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
         let (model, is_own) = (request.model.clone(), grant.is_some());
         let reply = stream! {
-            // Boxed, so that an open stream carries no room for it.
-            match Box::pin(service.welcome(&own, request, &connection, grant)).await {
+            let visit = Visit::new(&own, &request);
+            // Boxed, so that an open stream carries no room for them.
+            let mut welcome = Box::pin(service.welcome(&own, request, visit.clone(), &connection, grant));
+            let outcome = loop {
+                let news = Box::pin(timeout(PROGRESS_INTERVAL, visit.news.notified()));
+                if let Either::Left((outcome, _)) = select(&mut welcome, news).await {
+                    break outcome;
+                }
+                yield ReplyPart::Progress(visit.progress().into());
+            };
+            drop(welcome);
+            if outcome.as_ref().is_ok_and(|it| !it.status().is_success()) {
+                yield ReplyPart::Progress(visit.progress().into());
+            }
+            match outcome {
                 Ok(response) => for await part in parts(response, own.name()) { yield part; },
                 Err(part) => yield part,
             }
@@ -63,7 +80,7 @@ impl<B: Backend> Service<B> {
         let cells = cells.clone();
         let doubts = stream! {
             loop {
-                cells.doubt(model.as_deref()).cancelled_owned().await;
+                cells.doubt(model.as_deref()).await;
                 yield ReplyPart::InDoubt;
                 Box::pin(sleep(TICK)).await;
             }
@@ -75,6 +92,7 @@ impl<B: Backend> Service<B> {
         &self,
         cells: &Cells,
         mut request: Forwarded,
+        visit: Arc<Visit>,
         connection: &Arc<Connection>,
         grant: Option<Arc<Grant>>,
     ) -> Result<Response<Reply>, ReplyPart> {
@@ -91,7 +109,7 @@ impl<B: Backend> Service<B> {
                 self.api.tenants.recognise(&request).ok_or(ReplyPart::Failed)?.into()
             }
         };
-        let head = Head::read(&parts).forwarded(&request, grant);
+        let head = Head::read(&parts).forwarded(visit, request.answer_id, grant);
         let patience = self.patience(&head, request.body.len()).or(Err(ReplyPart::Failed))?;
         if !is_own {
             hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;

@@ -38,7 +38,7 @@ impl DoubtfulBatch {
     pub fn at(kind: EngineKind, max_tokens: Option<u32>) -> Result<Option<Self>, ApiError> {
         match kind {
             EngineKind::Vllm | EngineKind::Sglang | EngineKind::OldSglang => Ok(None),
-            EngineKind::LlamaCpp => Err(refusal()),
+            EngineKind::LlamaCpp => Err(refusal().unfit()),
             EngineKind::Other => Ok(max_tokens.map(|max_tokens| Self { max_tokens })),
         }
     }

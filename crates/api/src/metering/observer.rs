@@ -29,6 +29,9 @@ pub trait Observer: Send + Sync + 'static {
     /// The router itself turned the request away. It is `ended` next.
     fn refused(&self, _kind: RefusalKind) {}
 
+    /// Another cell is to answer it, and count it. This takes the place of `ended`.
+    fn referred(&self, _job: Option<&Dispatched>) {}
+
     /// `tenant` is `None` if the key was wrong, and `job` if it was never sent.
     fn ended(
         &self,

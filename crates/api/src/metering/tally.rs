@@ -24,7 +24,7 @@ use super::streamed::{StreamedText, has_token};
 use crate::admission::account::Reservation;
 use crate::body::long_json;
 use crate::error::{ApiError, Dialect};
-use crate::head::Head;
+use crate::head::{Head, Pass};
 use crate::service::Service;
 use crate::tenants::Watch;
 use crate::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
@@ -42,6 +42,9 @@ pub struct Tally {
     metering: Arc<Metering>,
     dialect: Dialect,
     tenant: Option<Tenant>,
+    pass: Pass,
+    /// Another router has counted it as a request.
+    was_admitted: bool,
     job: Option<Dispatched>,
     began: Option<Time>,
     /// Kept until an engine has given its own counts.
@@ -85,6 +88,8 @@ impl Tally {
             metering,
             dialect: head.dialect,
             tenant: head.tenant().ok().cloned(),
+            pass: head.pass(&service.api),
+            was_admitted: head.was_admitted(),
             job: None,
             began: None,
             unserved: None,
@@ -264,7 +269,7 @@ impl Tally {
         let was_refused = self.forget_if_refused();
         let (Some(permit), Some((meter, _))) = (&mut self.permit, &self.meter) else { return };
         permit.close();
-        permit.charge(Measure::Requests, (!was_refused).into());
+        permit.charge(Measure::Requests, (!was_refused && !self.was_admitted).into());
         // Nobody knows how far an engine had got with a whole answer, so its estimate stands.
         let is_unseen =
             self.job.as_ref().is_some_and(|job| job.model.is_engine() && !job.shows_first_token);
@@ -318,9 +323,17 @@ impl Tally {
         was_refused
     }
 
+    /// Whether another cell is to answer it, so that its client sees no refusal.
+    fn is_referred(&self) -> bool {
+        self.outcome == Outcome::NoWorker
+            && self.pass.visit.as_ref().is_some_and(|it| it.is_referred())
+    }
+
     pub async fn refuse(mut self, error: ApiError) -> Response<Reply> {
         self.outcome = error.outcome();
-        error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
+        if !self.is_referred() {
+            error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
+        }
         self.note_cause(error.cause());
         // A refusal must not be late, and tells its client to wait anyway.
         if error.refusal.is_none() {
@@ -352,6 +365,14 @@ impl Drop for Tally {
             self.outcome = Outcome::Failed;
             self.note_cause("router_stopped");
         }
+        // The first router of a fleet may hear of it first, and let go of the request.
+        if self.outcome == Outcome::Cancelled
+            && (self.watch.as_ref().is_some_and(|it| it.is_cancelled())
+                || self.tenant.as_ref().is_some_and(|it| !self.pass.admits_to(it)))
+        {
+            self.outcome = Outcome::Failed;
+            self.note_cause(ApiError::removed().cause());
+        }
         self.count_last_text();
         let was_refused = self.forget_if_refused();
         if !was_refused {
@@ -364,7 +385,12 @@ impl Drop for Tally {
                 self.began.filter(|_| job.shows_first_token).map(|at| clock::now() - at);
         }
         let (tenant, job) = (self.tenant.as_ref(), self.job.as_ref());
-        self.observer.ended(tenant, job, self.outcome, self.output_tokens);
+        if self.is_referred() {
+            self.observer.referred(job);
+            self.entry = None;
+        } else {
+            self.observer.ended(tenant, job, self.outcome, self.output_tokens);
+        }
 
         self.close_permit();
         let Some((meter, _unsettled)) = self.meter.take() else { return };

@@ -116,6 +116,18 @@ impl Helm {
         (self.course, self.edition) = (Some((now, course)), self.edition.max(course.edition));
     }
 
+    /// Carries out an order of this `date`, unless the course agrees with it. The router that took
+    /// the order knows its pace, so that one's course is the later.
+    pub fn catch_up(&mut self, now: Time, date: u64, is_drain: bool) {
+        let old = self.course(now);
+        if old.is_some_and(|it| is_draining(&it)) != is_drain
+            && old.map_or(self.edition, |it| it.edition) < date
+        {
+            let earlier = Duration::from_millis(date.saturating_sub(1));
+            self.steer(now, earlier, (!is_drain).into(), None);
+        }
+    }
+
     /// An operator's order to fill to `target`. The date makes it overrule courses not yet heard of.
     pub fn steer(&mut self, now: Time, unix_time: Duration, target: f32, time: Option<Duration>) {
         let unset = Course { edition: 0, weight: steady(1.0), fill: steady(0.0) };

@@ -104,8 +104,15 @@ fn map(cells: &[(&str, f32)]) -> Map {
         let region = name.contains(char::is_uppercase).then(|| "far".into());
         let router = CellRouter { cell: name.into(), region, address: name.into() };
         let (definition, served_as) = (ModelSpec::light("m").definition(), vec!["m".into()]);
-        let models = vec![CellModel { name: "m".into(), definition, tokenizer: None, served_as }];
-        let profile = CellProfile { router, models, reaches: vec![], stores: vec![] }.into();
+        let models = vec![CellModel {
+            name: "m".into(),
+            definition,
+            tokenizer: None,
+            served_as,
+            lineups: vec![],
+        }];
+        let profile =
+            CellProfile { router, models, reaches: vec![], stores: vec![], absent: vec![] }.into();
         Site { profile, queues: vec![CellQueue { seconds: 0.0, pace: 1e5 }], weight, fill: 1.0 }
     };
     Map { region: None, sites: cells.iter().map(site).collect() }

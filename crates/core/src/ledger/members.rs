@@ -55,6 +55,9 @@ pub struct Membership {
     /// By cell, and then by name.
     routers: Table<Table<Enrolment>>,
     stores: Table<Table<Enrolment>>,
+    /// The cells that an operator has drained. One that was filled again is struck off.
+    #[serde(default)]
+    drained: Table<Enrolment>,
 }
 
 impl Membership {
@@ -62,6 +65,7 @@ impl Membership {
         table::merge(&mut self.cells, &other.cells);
         table::merge(&mut self.routers, &other.routers);
         table::merge(&mut self.stores, &other.stores);
+        table::merge(&mut self.drained, &other.drained);
     }
 
     pub(super) fn news_for(&self, known: &Self) -> Self {
@@ -69,6 +73,7 @@ impl Membership {
             cells: table::news(&self.cells, &known.cells),
             routers: table::news(&self.routers, &known.routers),
             stores: table::news(&self.stores, &known.stores),
+            drained: table::news(&self.drained, &known.drained),
         }
     }
 
@@ -98,6 +103,15 @@ impl Membership {
     /// `None` if it has never been listed.
     pub fn lists_cell(&self, cell: &str) -> Option<bool> {
         self.cells.get(cell).map(|it| it.is_listed)
+    }
+
+    /// The date of the last order to drain or fill a cell, and whether it was to drain.
+    pub fn order_to(&self, cell: &str) -> Option<(u64, bool)> {
+        self.drained.get(cell).map(|it| (it.edition, it.is_listed))
+    }
+
+    pub fn order(&mut self, cell: &str, is_drain: bool, unix_time: Duration) {
+        self.drained.entry(cell.into()).or_default().set(is_drain, unix_time);
     }
 
     /// Each one's cell and name.
@@ -139,6 +153,7 @@ impl Membership {
     /// With all of its nodes.
     pub fn strike_cell(&mut self, cell: &str, unix_time: Duration) {
         self.cells.entry(cell.into()).or_default().set(false, unix_time);
+        self.drained.get_mut(cell).into_iter().for_each(|it| it.set(false, unix_time));
         for kind in Kind::ALL {
             let names = self.of(kind).get(cell).cloned().unwrap_or_default();
             listed(&names).for_each(|name| _ = self.strike(kind, cell, name, unix_time));

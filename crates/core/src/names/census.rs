@@ -574,6 +574,7 @@ impl Census {
             sense,
             standing,
             workers,
+            abroad: Vec::new(),
             lots: Arc::default(),
             promoted: None,
             shares,

@@ -4,6 +4,7 @@
 //! from both. A request is resolved against one of those, once.
 
 mod census;
+mod fleet;
 mod lots;
 mod needs;
 #[cfg(test)]
@@ -11,9 +12,13 @@ mod tests;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 pub use self::census::{Census, Relisting, Report};
+pub use self::fleet::{Abroad, Access, Lineup};
 pub use self::needs::{Needs, Wish};
 use crate::Tenant;
 use crate::ledger::{Sense, Shares, Traits};
@@ -30,13 +35,15 @@ pub struct Names {
     pub are_keyed: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Served {
     pub name: Arc<str>,
     pub model: Arc<ModelSpec>,
     pub sense: Sense,
     pub standing: Standing,
     workers: Vec<(Traits, Reach)>,
+    /// Those of them that are in other cells. They come last.
+    abroad: Vec<(Arc<str>, Range<usize>)>,
     lots: Arc<lots::Lots>,
     promoted: Option<String>,
     shares: Option<Arc<Shares>>,
@@ -56,7 +63,7 @@ pub enum Standing {
 }
 
 /// How the best of some workers can be reached from this router.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum Reach {
     Closed,
     /// It has only just fallen silent or failed, and may be in a pause. Its sessions' requests wait
@@ -81,6 +88,7 @@ impl Names {
             sense: Sense::Own,
             standing: Standing::Present,
             workers: vec![(Traits::of(Sense::Own, None, None), Reach::Open)],
+            abroad: Vec::new(),
             lots: Arc::default(),
             promoted: None,
             shares: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{Names, Reach, Served, lots};
 use crate::ledger::{Sense, Shares, Traits};
-use crate::offer::{Manner, Offer};
+use crate::offer::{Manner, Offer, admits};
 use crate::task::Task;
 use crate::{Namespace, Tenant};
 
@@ -17,7 +17,7 @@ const IMAGE_TOKENS: u32 = 16_384;
 const LAST_MOMENT: Duration = Duration::from_millis(2500);
 /// Where no engine has the room that is wanted, those count as the largest that lack no more than
 /// one part in so many of its room. Windows that follow free memory all differ a little.
-const ALIKE: u32 = 16;
+pub(super) const ALIKE: u32 = 16;
 
 /// What a request brings to the choice.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -60,6 +60,8 @@ struct Fit {
     shares: Option<Arc<Shares>>,
     /// Another version could answer, should that one be silent for too long.
     has_fallback: bool,
+    /// The window that it needs in any cell, and the one that it waits for in this one.
+    window: u32,
     least_window: u32,
 }
 
@@ -78,6 +80,23 @@ impl Needs {
                 offer.continues_streams
                     && (&offer.version, offer.manner()) == (&first.version, first.manner())
             })
+    }
+
+    /// Those of one cell's `workers` that have its version and may serve it, and the least window
+    /// that it takes among them.
+    fn among<'a>(
+        &'a self,
+        fit: &'a Fit,
+        workers: &'a [(Traits, Reach)],
+        tenant: &'a Tenant,
+    ) -> (impl Iterator<Item = &'a (Traits, Reach)> + Clone, u32) {
+        let ours = workers.iter().filter(move |(it, _)| {
+            admits(it.only_tenant.as_deref(), tenant)
+                && it.may_serve(self)
+                && fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == it.version())
+        });
+        let largest = ours.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
+        (ours, fit.window.max(self.wish.window(self.wish.room(), largest)))
     }
 
     /// Its answer has begun on this engine, so only one with the same weights may finish it.
@@ -127,7 +146,7 @@ impl Traits {
             && (asked.is_none() || *asked == self.weights)
     }
 
-    fn has_window(&self, tokens: u32) -> bool {
+    pub(super) fn has_window(&self, tokens: u32) -> bool {
         self.window.is_none_or(|window| window >= tokens)
     }
 
@@ -137,23 +156,42 @@ impl Traits {
 }
 
 impl Names {
-    /// Chooses again for a request that looks for an engine, since its version may have come or gone.
-    pub fn renew(&self, needs: &mut Needs, model: &str, tenant: &Tenant, time_left: Duration) {
+    /// What a request for `model` has asked for, unless its answer has begun or the name has moved.
+    pub fn asked_for(&self, needs: &Needs, model: &str) -> Option<&Arc<Served>> {
         let (name, sense) = match (&needs.adapter, &needs.alias) {
             (Some(name), _) => (&**name, Sense::Adapter),
             (_, Some(name)) => (&**name, Sense::Alias),
             _ => (model, Sense::Own),
         };
-        if let Some(served) = self.get(name).filter(|_| needs.begun_on.is_none())
-            && (served.sense, &*served.model.name) == (sense, model)
-        {
-            needs.is_pressed |= time_left <= LAST_MOMENT;
-            needs.fit = served.choose(needs, tenant);
-        }
+        let served = self.get(name).filter(|_| needs.begun_on.is_none());
+        served.filter(|it| (it.sense, &*it.model.name) == (sense, model))
     }
 }
 
 impl Served {
+    /// Chooses again for a request that looks for an engine, since its version may have come or gone.
+    pub fn renew(&self, needs: &mut Needs, tenant: &Tenant, time_left: Duration) {
+        needs.is_pressed |= time_left <= LAST_MOMENT;
+        needs.fit = self.choose(needs, tenant);
+    }
+
+    /// The other cells that could begin on the request now, if this one cannot.
+    pub fn better_cells(&self, needs: &Needs, tenant: &Tenant) -> Vec<Arc<str>> {
+        let can_begin = |workers| {
+            let (mut ours, least_window) = needs.among(&needs.fit, workers, tenant);
+            ours.any(|(it, reach)| {
+                *reach > Reach::Awaited
+                    && it.has_window(least_window)
+                    && needs.manners.as_ref().is_none_or(|all| all.contains(&it.manner()))
+            })
+        };
+        if self.abroad.is_empty() || can_begin(self.own_workers()) {
+            return Vec::new();
+        }
+        let able = self.abroad.iter().filter(|(_, at)| can_begin(&self.workers[at.clone()]));
+        able.map(|(cell, _)| cell.clone()).collect()
+    }
+
     /// An adapter's blocks differ from its model's, so it gets a namespace of its own.
     pub fn divide(&self, namespace: &mut Namespace) {
         if self.sense == Sense::Adapter {
@@ -239,15 +277,13 @@ impl Served {
         // A lease lapses a moment before its worker is called quiet.
         let has_fallback = other.is_some() && stays && !is_pressed;
 
-        let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
-        let ours = workers.filter(|(it, _)| is_ours(it));
+        let (version, shares) = (version.map(|it| it.map(str::to_owned)), self.shares.clone());
+        let fit = Fit { version, shares, has_fallback, window, ..Fit::default() };
+        let (ours, least_window) = needs.among(&fit, self.own_workers(), tenant);
         let is_any_up = ours.clone().any(|(_, reach)| *reach > Reach::Closed);
-        let likely = ours.clone().filter(|(_, reach)| *reach > Reach::Closed || !is_any_up);
-        let mut named = likely.map(|(it, _)| &it.weights);
-        let weights = named.next().filter(|&first| named.all(|it| it == first)).cloned().flatten();
-        let ours = ours.filter_map(|(it, _)| it.window);
-        let least_window = window.max(wish.window(wish.room(), ours.max().unwrap_or(0)));
-        let version = version.map(|version| version.map(str::to_owned));
-        Fit { version, weights, shares: self.shares.clone(), has_fallback, least_window }
+        let likely = ours.filter(|(_, reach)| *reach > Reach::Closed || !is_any_up);
+        let named = likely.map(|(it, _)| it.weights.as_ref());
+        let weights = named.reduce(|all, it| all.filter(|_| all == it)).flatten().cloned();
+        Fit { weights, least_window, ..fit }
     }
 }

@@ -76,7 +76,7 @@ impl Router {
     fn takers(&mut self, name: &str, wish: Wish, offers: &[Offer]) -> Vec<usize> {
         let mut needs = self.get(name).needs(wish, &crate::Namespace::new("acme", ""));
         let time_left = self.time_left;
-        self.names().renew(&mut needs, "m", &Tenant::new("acme"), time_left);
+        self.get(name).renew(&mut needs, &Tenant::new("acme"), time_left);
         (0..offers.len()).filter(|&at| needs.are_met_by(&offers[at])).collect()
     }
 

@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Incarnation, Member};
+use super::{EarlierTries, Incarnation, Member};
 use crate::ledger::{Ledger, Outline, TokenizerId};
 use crate::model::Definition;
+use crate::names::Lineup;
 use crate::quota::{Limits, Used};
 use crate::{KeyHash, Tenant, Time};
 
@@ -32,6 +33,9 @@ pub struct CellProfile {
     /// Where other cells may put copies of blocks.
     #[serde(default)]
     pub stores: Vec<Member>,
+    /// The models of the cells that it has lost, for routers that never heard from those.
+    #[serde(default)]
+    pub absent: Vec<(Arc<str>, Arc<[CellModel]>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +45,15 @@ pub struct CellModel {
     pub tokenizer: Option<TokenizerId>,
     /// The names under which some worker serves it now, in order.
     pub served_as: Vec<Arc<str>>,
+    /// Every name that it has had. None if the router does not describe its engines.
+    #[serde(default)]
+    pub lineups: Vec<Lineup>,
+}
+
+impl CellModel {
+    pub fn lineup(&self, name: &str) -> Option<&Lineup> {
+        self.lineups.iter().find(|it| it.has(name))
+    }
 }
 
 /// What changes all the time.
@@ -136,6 +149,38 @@ pub struct Forwarded {
     /// Those of the entry at the first router. They hold beside those of the answering router's.
     #[serde(default)]
     pub bounds: Bounds,
+    #[serde(default)]
+    pub past: Itinerary,
+}
+
+/// What has become of a request at the routers that were asked before.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Itinerary {
+    /// The cells that could not serve it just now. Their engines count as down.
+    pub failed: Vec<Arc<str>>,
+    /// Those that have no engine which suits it. Their engines do not count.
+    pub unfit: Vec<Arc<str>>,
+    pub spent: Spent,
+}
+
+/// What a request must not have or do a second time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spent {
+    /// It has passed its tenant's limits, and been counted as a request.
+    pub is_admitted: bool,
+    /// How many engines it may have broken.
+    pub faults: u8,
+    pub tries: EarlierTries,
+}
+
+/// What a home says of a request that it has yet to answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// How much of its time has gone. Its own computing takes none.
+    pub waited: Duration,
+    pub spent: Spent,
+    /// The cells that have an engine for it, if the home refuses it for want of one.
+    pub better_cells: Vec<Arc<str>>,
 }
 
 /// What a tenant is kept to.
@@ -179,7 +224,11 @@ pub enum ReplyPart {
         is_unfit: bool,
     },
     /// A stand-in's stream can be resumed after any of these but the last.
-    Body { bytes: Bytes, is_last: bool },
+    Body {
+        bytes: Bytes,
+        is_last: bool,
+    },
+    Progress(Box<Progress>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

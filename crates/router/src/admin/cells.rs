@@ -46,10 +46,13 @@ impl Parts {
             false => serde_json::from_slice(&body).map_err(Failure::bad_request)?,
         };
         let (cells, time) = (self.cells()?, seconds.map(|it| Duration::from_secs(it.into())));
+        let before = self.directory.informed().await;
         cells.steer(fill, time).await.map_err(|error| {
             let message = format!("the order holds, but may not outlast a restart: {error:#}");
             Failure(StatusCode::INTERNAL_SERVER_ERROR, message)
         })?;
+        // Those that are out of reach hear of it from the ledger before they serve again.
+        self.directory.confirm(&before, Vec::new(), false, &[]).await;
         Ok(cells.status())
     }
 

@@ -1,9 +1,10 @@
 //! `POST /shares`: how a model's sessions are divided among the versions of its weights.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use quillpath_core::names::Standing;
+use quillpath_core::names::{Names, Served, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::Parts;
@@ -37,6 +38,12 @@ fn choose_from<'a>(problem: &str, names: impl Iterator<Item = &'a str>) -> Failu
 }
 
 impl Parts {
+    fn in_fleet(&self, names: &Names, served: &Arc<Served>) -> Arc<Served> {
+        self.cells
+            .as_ref()
+            .map_or(served.clone(), |it| it.widen(names, served, &Default::default()))
+    }
+
     pub(super) async fn share(&self, body: Bytes) -> Result<Shared, Failure> {
         let Share { model, percents } =
             serde_json::from_slice(&body).map_err(Failure::bad_request)?;
@@ -49,6 +56,7 @@ impl Parts {
         };
         let served =
             served.ok_or_else(|| choose_from("name a model", models().map(|it| &*it.name)))?;
+        let served = self.in_fleet(&names, served);
         let (model, mut versions) = (served.name.to_string(), served.shares_asked());
         let earlier = self.directory.ledger().get().shares().remove(&*model).unwrap_or_default();
         for (version, &percent) in &percents {
@@ -91,7 +99,8 @@ impl Parts {
         });
         // This deals the sessions out, so that the receipt covers that too.
         let names = self.dispatcher.names();
-        let versions = names.get(&model).into_iter().flat_map(|it| it.versions());
+        let served = names.get(&model).map(|it| self.in_fleet(&names, it));
+        let versions = served.iter().flat_map(|it| it.versions());
         let percents = versions.map(|(name, percent)| (name.to_owned(), percent)).collect();
         let receipt = match is_order {
             true => self.directory.confirm(&before, Vec::new(), false, &[]).await.receipt,

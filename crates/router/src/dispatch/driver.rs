@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::{
-    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, MAX_SENT_WEIGHT, Order, Rank, Relay,
-    Slot, TokenSources,
+    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, MAX_SENT_WEIGHT, Order, Progress, Rank,
+    Relay, Slot, TokenSources, Update,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 use quillpath_prompt::{Folded, Prompt};
@@ -136,7 +136,8 @@ impl Driver {
             is_streamed: request.is_streamed,
             needs: Some(request.needs.clone()),
         };
-        let state = routing::Request::new(arrived, demands);
+        let spent = request.pass.visit.as_ref().map(|it| it.past.spent).unwrap_or_default();
+        let state = routing::Request::new(arrived, demands).after_faults(spent.faults.into());
         let (worker, credit, first, was_delivered) = Default::default();
         let stalled = shared.stalls.total();
         let context = Context {
@@ -145,7 +146,7 @@ impl Driver {
             request,
             stalled,
             jobs: SmallVec::new(),
-            ended: EarlierTries::default(),
+            ended: spent.tries,
             offer: None,
             before_prefill: None,
             has_tokens: true,
@@ -180,13 +181,17 @@ impl Driver {
             if self.state.may_route(&input) {
                 looked_at = self.context.request.trace().map(|_| clock::now());
                 // Boxed, as the next is, so that an open stream carries no room for it.
-                Box::pin(self.look_around()).await;
+                let better_cells = Box::pin(self.look_around()).await;
+                if self.refer(&input, better_cells) {
+                    return Err(RefusalKind::NoWorker.into());
+                }
             }
             let output = self.state.step(input, &mut self.context);
             self.context.stalled = self.context.shared.stalls.total();
             while let Some(command) = self.state.next_command() {
                 unsent = Box::pin(self.obey(command, looked_at)).await.err().or(unsent);
             }
+            self.note_progress();
             let piece = match output {
                 None => continue,
                 Some(Output::Refuse(cause)) => return Err(refusal(cause)),
@@ -229,8 +234,41 @@ impl Driver {
         self.alarm.poll_at(due, task).map(|()| Input::Timer)
     }
 
-    /// Brings up to date what a search for a worker reads.
-    async fn look_around(&mut self) {
+    /// Keeps the first router of a fleet able to go on with the request, should this one be lost.
+    fn note_progress(&self) {
+        let Context { request, jobs, ended, .. } = &self.context;
+        let Some(visit) = &request.pass.visit else { return };
+        visit.note_wait(self.state.waiting_since());
+        if self.worker.is_none() {
+            visit.note(|Progress { spent, .. }| {
+                spent.faults = self.state.fault_count() as u8;
+                if !jobs.is_empty() {
+                    let computed =
+                        (request.prompt.token_count() as u32).saturating_sub(ended.cached);
+                    spent.tries = EarlierTries { computed, ..*ended };
+                }
+            });
+        }
+    }
+
+    /// Says whether the request leaves for one of those `cells`. It stays with an engine that works.
+    fn refer(&self, input: &Input, cells: Vec<Arc<str>>) -> bool {
+        let is_stuck = match input {
+            Input::Timer => self.state.wake_at() <= clock::now(),
+            Input::Overdue(_) | Input::Update(_, Update::Stalled { .. }) => true,
+            _ => false,
+        };
+        let visit =
+            self.context.request.pass.visit.as_ref().filter(|_| is_stuck && !cells.is_empty());
+        visit.zip(self.state.faults_on_leaving(&self.context)).is_some_and(|(visit, faults)| {
+            visit.note(|it| it.spent.faults = faults as u8);
+            visit.refer(cells)
+        })
+    }
+
+    /// Brings up to date what a search for a worker reads. Gives the other cells that have an engine
+    /// for the request, if this one has none.
+    async fn look_around(&mut self) -> Vec<Arc<str>> {
         if let Some(folded) = self.context.folded.take() {
             let Request { prompt, wordings, .. } = &mut self.context.request;
             (*prompt, *wordings) = (folded.0.unfold().into(), folded.1.restore());
@@ -247,9 +285,15 @@ impl Driver {
         if model.spec.is_engine()
             && let Some(needs) = self.state.needs_mut()
         {
-            let names = shared.workers.naming.names();
-            names.renew(needs, &model.spec.name, &request.namespace.tenant, time_left);
+            let (names, tenant) = (shared.workers.naming.names(), &request.namespace.tenant);
+            if let Some(served) = names.asked_for(needs, &model.spec.name) {
+                let in_fleet = request.pass.visit.as_ref().map(|it| it.widen(&names, served));
+                let served = in_fleet.as_ref().unwrap_or(served);
+                served.renew(needs, tenant, time_left);
+                return served.better_cells(needs, tenant);
+            }
         }
+        Vec::new()
     }
 
     /// The error names an attempt whose worker left before it could start.

@@ -192,7 +192,7 @@ impl Backend for Dispatcher {
             None => self.0.await_model(&request).await.ok_or(RefusalKind::NoWorker)?,
         };
         let copying = self.0.cells.as_ref().and_then(|cells| {
-            let (key, prompt) = (request.pass.home_key?, request.prompt.keys());
+            let (key, prompt) = (request.pass.visit.as_ref()?.home_key, request.prompt.keys());
             Some((cells, cells.copying(key, &request.model.name, prompt)?))
         });
         let driver = Driver::start(self.0.clone(), model, request).await?;

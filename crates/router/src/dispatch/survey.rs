@@ -35,7 +35,9 @@ impl Dispatcher {
                 queue.seconds /= workers as f32;
             }
             let (definition, tokenizer) = (spec.definition(), ledger.tokenizer(&spec.name));
-            let model = CellModel { name: spec.name.into(), definition, tokenizer, served_as };
+            let lineups = names.lineups(&spec.name);
+            let model =
+                CellModel { name: spec.name.into(), definition, tokenizer, served_as, lineups };
             survey.workers += workers;
             survey.models.push((model, queue));
         }

@@ -210,6 +210,18 @@ fn has_timed_out(job: &Dispatched, fleets: &HashMap<String, Capacity>) -> bool {
     waited.saturating_sub(allowed).as_secs_f32() >= own_s + LONG_WAIT_S
 }
 
+impl Live {
+    /// The request is no longer open at this router.
+    fn close(&mut self, job: Option<&Dispatched>) {
+        self.in_flight -= 1;
+        if let Some(job) = job {
+            let used = self.tenants.of(job.tenant.as_str()).of(&job.model);
+            used.open_requests -= 1;
+            used.open_tokens -= job.prompt.tokens as u64;
+        }
+    }
+}
+
 impl Observer for Metrics {
     fn received(&self) {
         self.live.lock().in_flight += 1;
@@ -252,6 +264,10 @@ impl Observer for Metrics {
         *slot(&mut self.live.lock().counts.refusals, kind.name()) += 1;
     }
 
+    fn referred(&self, job: Option<&Dispatched>) {
+        self.live.lock().close(job);
+    }
+
     fn ended(
         &self,
         tenant: Option<&Tenant>,
@@ -259,8 +275,9 @@ impl Observer for Metrics {
         outcome: Outcome,
         output: u32,
     ) {
-        let Live { in_flight, counts, tenants, fleets, .. } = &mut *self.live.lock();
-        *in_flight -= 1;
+        let live = &mut *self.live.lock();
+        live.close(job);
+        let Live { counts, tenants, fleets, .. } = live;
         counts.requests.count(outcome);
         counts.output_tokens += u64::from(output);
         let Some(tenant) = job.map(|job| &job.tenant).or(tenant) else { return };
@@ -278,9 +295,6 @@ impl Observer for Metrics {
             model.requests.count(outcome);
             model.timed_out += u64::from(has_timed_out(job, fleets));
             model.abandoned += u64::from(job.left_after.and(job.unseen_tokens).is_some());
-            let used = tenant.of(&job.model);
-            used.open_requests -= 1;
-            used.open_tokens -= job.prompt.tokens as u64;
         }
     }
 }

@@ -91,7 +91,7 @@ impl Request {
     /// The lead's worker has lost the job, or its link for good.
     pub(super) fn lost(&mut self, router: &mut impl Surroundings) -> Option<Output> {
         if self.may_have_killed_lead(router) {
-            if self.faults.len() + 1 >= MAX_FAULTS && self.can_fall_back() {
+            if self.fault_count() + 1 >= MAX_FAULTS && self.can_fall_back() {
                 self.fall_back(router.now());
                 return None;
             }
@@ -103,7 +103,7 @@ impl Request {
     /// A request that may reach no other engine waits for its bridge to come back.
     pub(super) fn leave_overdue(&mut self, router: &mut impl Surroundings) {
         let blamed = self.attempts.lead_slot().filter(|_| self.may_have_killed_lead(router));
-        if blamed.is_none() || self.faults.len() + 1 < MAX_FAULTS {
+        if blamed.is_none() || self.fault_count() + 1 < MAX_FAULTS {
             self.displace();
             if self.leave(AttemptError::LinkLost, Fate::Ends, router, |it| !it.is_suspect) {
                 self.faults.extend(blamed);
@@ -116,7 +116,7 @@ impl Request {
         let Some(attempt) = &mut self.attempts.lead else { return };
         attempt.heard = router.now();
         let (slot, own) = (attempt.slot, attempt.own);
-        let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
+        let is_spent = self.fault_count() + usize::from(may_be_cause) >= MAX_FAULTS;
         if self.head.is_some() || is_spent || self.attempts.spares().len() == MOST_SPARES {
             return;
         }
@@ -164,7 +164,7 @@ impl Request {
     ) -> Option<Output> {
         self.faults.extend(self.attempts.lead_slot());
         let faults = self.faults.clone();
-        if faults.len() < MAX_FAULTS
+        if self.fault_count() < MAX_FAULTS
             && let Some(booking) = self.route_past(&faults, router)
         {
             self.attempts.give_up_lead(AttemptError::Failed, Fate::Ends);

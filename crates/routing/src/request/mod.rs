@@ -45,7 +45,7 @@ use quillpath_core::{BLOCK_TOKENS, Time};
 /// long to any.
 const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
 /// A request that so many workers have failed at may be what breaks them, and reaches no other.
-const MAX_FAULTS: usize = 2;
+pub const MAX_FAULTS: usize = 2;
 
 /// What the router knows at the moment of a step.
 pub trait Surroundings {
@@ -196,6 +196,8 @@ pub struct Request {
     refusals: u32,
     failed: Vec<Slot>,
     faults: Vec<Slot>,
+    /// How many engines failed at it in other cells.
+    faults_elsewhere: usize,
     /// The worker that has just handed it back on the widest terms. It is passed over once, and so
     /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
@@ -227,12 +229,34 @@ impl Request {
             refusals,
             failed,
             faults,
+            faults_elsewhere: 0,
             full,
             journey: Journey::default(),
             split: Split::default(),
             is_stranded,
             usage,
         }
+    }
+
+    /// For a request at which so many engines have failed in other cells. It gets at least one more.
+    pub fn after_faults(self, count: usize) -> Self {
+        Self { faults_elsewhere: count.min(MAX_FAULTS - 1), ..self }
+    }
+
+    /// How many engines have failed at it.
+    pub fn fault_count(&self) -> usize {
+        self.faults.len() + self.faults_elsewhere
+    }
+
+    /// What that count would be if it left for another cell now. `None` if it must stay.
+    pub fn faults_on_leaving(&self, router: &impl Surroundings) -> Option<usize> {
+        let count = self.fault_count() + usize::from(self.may_have_killed_lead(router));
+        (self.head.is_none() && count < MAX_FAULTS).then_some(count)
+    }
+
+    /// Its arrival or its latest token, moved on by the time that was its own.
+    pub fn waiting_since(&self) -> Time {
+        self.waiting_since
     }
 
     pub fn output(&self) -> Range<u32> {

@@ -193,7 +193,7 @@ impl Request {
     /// Leaves an attempt that is still open, if another engine takes the stream.
     fn move_on(&mut self, reason: Reason, may_be_cause: bool, router: &mut impl Surroundings) {
         let (now, Some(slot)) = (router.now(), self.attempts.lead_slot()) else { return };
-        let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS
+        let is_spent = self.fault_count() + usize::from(may_be_cause) >= MAX_FAULTS
             || reason == Reason::Silence && self.journey.setbacks + 1 >= MAX_SETBACKS;
         if is_spent || now < self.journey.stays_until {
             self.retry_at = now + REST;

@@ -71,7 +71,7 @@ impl Request {
             Refusal::Unread
         } else if self.is_bound_to_engine() {
             Refusal::Broken
-        } else if self.faults.len() >= MAX_FAULTS {
+        } else if self.fault_count() >= MAX_FAULTS {
             Refusal::Harmful
         } else {
             self.forget_unsent_head();

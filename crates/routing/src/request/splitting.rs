@@ -238,7 +238,7 @@ impl Request {
         router: &mut impl Surroundings,
     ) {
         let is_taken = self.split.handover.as_ref().is_some_and(|it| it.taker.is_some());
-        let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
+        let is_spent = self.fault_count() + usize::from(may_be_cause) >= MAX_FAULTS;
         let may_leave = is_taken && !is_spent && has_stalled(slot, router);
         if may_leave && self.leave_source(router, |it| !it.is_suspect) {
             self.faults.extend(may_be_cause.then_some(slot));

@@ -1,0 +1,160 @@
+//! A name's engines in every cell, so that each cell chooses for a request as one cluster would.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::lots::{self, Lots};
+use super::needs::ALIKE;
+use super::{Names, Reach, Served, Standing};
+use crate::ledger::{Presence, Sighting, Traits};
+
+/// Some of a model's names in one cell, and the engines that each of them has there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lineup {
+    /// In order.
+    names: Vec<Arc<str>>,
+    /// None if the names are withdrawn.
+    workers: Vec<(Traits, Reach)>,
+    lots: Lots,
+    promoted: Option<String>,
+}
+
+/// How a request can get to another cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Lost,
+    /// Its routers answer, but take no requests just now.
+    Shut,
+    Open,
+}
+
+/// A name's engines in another cell.
+pub struct Abroad<'a> {
+    pub cell: &'a Arc<str>,
+    pub access: Access,
+    pub lineup: &'a Lineup,
+}
+
+impl Lineup {
+    pub fn names(&self) -> &[Arc<str>] {
+        &self.names
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.names.binary_search_by(|it| (**it).cmp(name)).is_ok()
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.workers.is_empty()
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Traits> + Clone {
+        self.workers.iter().filter(|(_, reach)| *reach > Reach::Closed).map(|(it, _)| it)
+    }
+
+    /// Words for what these engines of `name` serve, and none of the `others` could.
+    pub fn beyond(&self, name: &str, others: &[&Self]) -> Option<String> {
+        self.running().find_map(|own| {
+            let mut able = Vec::from_iter(others.iter().flat_map(|it| it.running()));
+            let mut lacks = |suits: &dyn Fn(&Traits) -> bool| {
+                able.retain(|it| suits(it));
+                able.is_empty()
+            };
+            let version = own.share.as_ref().filter(|it| it.1 > 0).map(|it| &*it.0);
+            let window = own.window.unwrap_or(0);
+            if lacks(&|_| true) {
+                Some(format!("`{name}`"))
+            } else if lacks(&|it| it.only_tenant.is_none() || it.only_tenant == own.only_tenant) {
+                Some(format!("`{name}` for some tenants"))
+            } else if lacks(&|it| version.is_none() || it.weights.as_deref() == version) {
+                Some(format!("version {} of `{name}`", version?))
+            } else {
+                lacks(&|it| it.has_window(window - window / ALIKE))
+                    .then(|| format!("`{name}` with a window of {window} tokens"))
+            }
+        })
+    }
+}
+
+impl Names {
+    /// What other cells are told of a model.
+    pub fn lineups(&self, model: &str) -> Vec<Lineup> {
+        let mut alike = BTreeMap::new();
+        for it in self.served.values().filter(|it| it.model.name == model) {
+            let workers = if it.standing > Standing::Withdrawn { &it.workers[..] } else { &[] };
+            let new = || Lineup {
+                names: Vec::new(),
+                workers: workers.to_vec(),
+                lots: Lots::clone(&it.lots),
+                promoted: it.promoted.clone(),
+            };
+            alike.entry(workers).or_insert_with(new).names.push(it.name.clone());
+        }
+        alike.into_values().collect()
+    }
+
+    /// Adds the engines that `abroad` gives for a name, in order of cell, to those of the cell `own`.
+    pub fn in_fleet<'a>(
+        &self,
+        served: &Served,
+        own: &str,
+        abroad: impl Fn(&str) -> Vec<Abroad<'a>>,
+    ) -> Served {
+        let mut whole = served.beside(&abroad(&served.name));
+        if !whole.abroad.is_empty()
+            && whole.workers.iter().any(|(it, _)| it.share.is_some())
+            && let Some(model) = self.get(&served.model.name)
+        {
+            (whole.lots, whole.promoted) = model.deal_beside(own, &abroad(&model.name));
+        }
+        whole
+    }
+}
+
+impl Served {
+    fn beside(&self, others: &[Abroad]) -> Self {
+        let mut whole = self.clone();
+        for &Abroad { cell, access, lineup } in others {
+            let start = whole.workers.len();
+            for (mut traits, reach) in lineup.workers.iter().cloned() {
+                // That cell may have been heard from before the operator's last order.
+                let set = |it: &String| Some((it.clone(), *self.shares.as_ref()?.get(&**it)?));
+                traits.share = traits.weights.as_ref().and_then(set).or(traits.share);
+                let reach = match access {
+                    Access::Lost => Reach::Closed,
+                    Access::Shut if reach > Reach::Awaited => Reach::Quiet,
+                    _ => reach,
+                };
+                whole.workers.push((traits, reach));
+            }
+            whole.abroad.push((cell.clone(), start..whole.workers.len()));
+        }
+        whole
+    }
+
+    /// Every cell comes to the same lots, since each begins with all cells' own, in one order.
+    fn deal_beside(&self, own: &str, others: &[Abroad]) -> (Arc<Lots>, Option<String>) {
+        let mut cells =
+            Vec::from_iter(others.iter().map(|it| (&it.lineup.lots, &it.lineup.promoted)));
+        cells.insert(others.partition_point(|it| **it.cell < *own), (&self.lots, &self.promoted));
+        let mut held = Lots::new();
+        for (version, lots) in cells.iter().flat_map(|it| it.0) {
+            let taken = held.values().fold(0, |all, it| all | it);
+            held.entry(version.clone()).or_insert(lots & !taken);
+        }
+        let sightings = self.beside(others).workers.into_iter().map(|(traits, reach)| {
+            let presence = if reach > Reach::Closed { Presence::Here } else { Presence::Lost };
+            Sighting { traits, presence, witnesses: BTreeSet::new() }
+        });
+        let dealt = lots::deal(&held, &sightings.collect());
+        let promoted =
+            lots::holder_of_all(&dealt).or(cells.iter().find_map(|it| it.1.as_ref())).cloned();
+        (dealt.into(), promoted)
+    }
+
+    pub(super) fn own_workers(&self) -> &[(Traits, Reach)] {
+        &self.workers[..self.abroad.first().map_or(self.workers.len(), |(_, it)| it.start)]
+    }
+}

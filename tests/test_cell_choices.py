@@ -1,0 +1,161 @@
+"""A request gets the name, the version and the engine that it would get if the cells were one."""
+
+import shutil
+
+from clients import prompt_of, quillpath
+from cluster import eventually
+from fleet import ask
+from test_cell_differences import outcomes, start
+from world import cell_of, sees
+
+APART = {"a": "east", "b": "west"}
+
+
+def versions(router):
+    """Those that answer sixty sessions."""
+    sessions = ({"session-id": f"s{it}"} for it in range(60))
+    answers = [ask(router, [1], "acme", max_tokens=1, headers=it) for it in sessions]
+    assert {it.status for it in answers} == {200}
+    return [it.headers["x-quillpath-version"] for it in answers]
+
+
+def share(router, *shares):
+    done = quillpath("share", *shares, "--admin", router.admin)
+    assert done.returncode == 0, done.stderr
+
+
+def replace(world, cell):
+    """Its router returns with an empty folder."""
+    world[cell].stop()
+    shutil.rmtree(world.folder / cell / "router-0")
+    world[cell].start()
+    world.cells[cell].ready()
+
+
+def test_versions_in_different_cells_take_their_shares_and_the_same_sessions_at_any_router(world):
+    world.start("ab", worker=None, regions=APART)
+    a, b = world.cells.values()
+    a.bridge(a.engine(token_time=0), "--weights-version=v1")
+    b.bridge(b.engine(token_time=0), "--weights-version=v2", "--session-percent=0")
+    world.ready()
+    assert set(versions(world["b"])) == {"v1"}
+    share(world["a"], "v1=70", "v2=30")
+    drawn = versions(world["a"])
+    assert 8 <= drawn.count("v2") <= 28 and versions(world["b"]) == drawn
+    share(world["a"], "v1=0", "v2=100")
+    assert set(versions(world["a"])) == {"v2"}
+    lines = [it["outcome"] for cell in world.logged().values() for it in cell]
+    assert lines == ["answered"] * 240
+    world.kill("b")
+    assert set(versions(world["a"])) == {"v1"}
+
+
+def test_a_canary_does_not_stand_in_while_another_cell_has_the_sessions_version(world):
+    world.start("ab", worker=None, regions=APART)
+    a, b = world.cells.values()
+    a.bridge(a.engine(token_time=0), "--weights-version=v1")
+    stable = b.bridge(b.engine(token_time=0), "--weights-version=v1")
+    b.bridge(b.engine(token_time=0), "--weights-version=v2", "--session-percent=0")
+    world.ready()
+    stable.stop()
+    assert set(versions(world["b"])) == {"v1"}
+
+
+def test_a_lost_cells_model_keeps_its_name_at_routers_that_restart(world, monkeypatch):
+    monkeypatch.setenv("QUILLPATH_MODEL_ALIAS", "*=small")
+    start(world, a=["--model=small"], b=["--model=large"], c=["--model=small"])
+    world.ready()
+    world.kill("b")
+    sees(world["c"], b="lost")
+    replace(world, "a")
+    sees(world["a"], c="live")
+    assert outcomes(world["a"], model="large") == {(503, "a")}
+    saved = world.folder / "a/router-0/cells.json"
+    eventually(lambda: "large" in saved.read_text(), "a to save the name")
+    world.kill("c")
+    world["a"].restart()
+    world.cells["a"].ready()
+    assert outcomes(world["a"], model="other") == {(200, "a")}
+    assert outcomes(world["a"], model="large") == {(503, "a")}
+
+
+def test_an_adapter_whose_bridge_has_died_in_another_cell_is_worth_a_retry(world):
+    def send():
+        return ask(world["a"], [1], "acme", model="sql", max_tokens=1)
+
+    world.start("ab", worker=None)
+    a, b = world.cells.values()
+    a.bridge(a.engine())
+    b.bridge(b.engine())
+    bridge = b.bridge(b.engine(adapters=["sql"]))
+    world.ready()
+    eventually(lambda: send().status == 200, "an answer")
+    bridge.kill()
+    eventually(lambda: cell_of(send()) == "a", "a to hear of it")
+    assert send().status == 503
+
+
+def start_with_two_windows(world, names, **settings):
+    """Gives each cell's engine with the larger."""
+    world.start(names, worker=None, **settings)
+    large = {name: fleet.engine() for name, fleet in world.cells.items()}
+    for name, fleet in world.cells.items():
+        fleet.bridge(large[name])
+        fleet.bridge(fleet.engine(window=1000))
+    world.ready()
+    return large
+
+
+def long_prompts_get(router, pool):
+    def send(seed):
+        return ask(router, prompt_of(seed, 2000), "acme", max_tokens=2, stream=True)
+
+    return {(it.status, cell_of(it)) for it in pool.map(send, range(20))}
+
+
+def test_a_request_finds_the_third_cell_when_two_have_lost_the_engine_that_it_needs(world, pool):
+    large = start_with_two_windows(world, "abc", regions={"a": "east", "b": "east", "c": "west"})
+    large["a"].stop()
+    large["b"].stop()
+    eventually(lambda: long_prompts_get(world["a"], pool) == {(200, "c")}, "answers from c")
+
+
+def test_a_request_leaves_a_hung_engine_for_another_cells(world, pool):
+    large = start_with_two_windows(world, "ab", regions=APART)
+    awake = large["a"].ranks[0].awake
+    world.callback(awake.set)
+    awake.clear()
+    assert long_prompts_get(world["a"], pool) == {(200, "b")}
+
+
+def drain(world, cell):
+    return quillpath("cell", "drain", cell, "--seconds=0", "--admin", world[cell].admin)
+
+
+def test_a_drain_outlasts_its_routers_folder_and_a_fill_outlasts_an_old_folder(world):
+    world.start("ab")
+    assert drain(world, "b").returncode == 0
+    replace(world, "b")
+    sees(world["b"], a="live", b="drained")
+    assert outcomes(world["b"]) == {(200, "a")}
+    folder, old = world.folder / "b/router-0", world.folder / "old"
+    world["b"].stop()
+    shutil.copytree(folder, old)
+    world["b"].start()
+    world.cells["b"].ready()
+    world["b"].call("/cell/fill", {"seconds": 0})
+    world["b"].stop()
+    shutil.copytree(old, folder, dirs_exist_ok=True)
+    world["b"].start()
+    world.cells["b"].ready()
+    sees(world["b"], b="filling")
+
+
+def test_a_drain_fails_while_only_that_cell_serves_a_model(world):
+    start(world, a=["--model=small"], b=["--model=small", "--model=large"])
+    world.ready()
+    eventually(lambda: outcomes(world["a"], model="large") == {(200, "b")}, "answers")
+    done = drain(world, "b")
+    assert done.returncode == 1 and "`large`" in done.stderr and "small" not in done.stderr
+    world.cells["a"].worker("--model=large")
+    eventually(lambda: drain(world, "b").returncode == 0, "the drain")
