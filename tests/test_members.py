@@ -6,6 +6,7 @@ import shutil
 import zlib
 
 import pytest
+from clients import quillpath
 from cluster import eventually
 from fleet import known_bug, metric, promise
 from tenancy import awaits, cached, forget, list_keys, purge, takes
@@ -13,7 +14,7 @@ from test_canaries import canary, sessions_of_v2, share, versions
 from test_purges import begin_stream
 from test_removals import PROMPT, WHOLE, filled, remove
 from test_store_damage import on_disk
-from world import cells_at, sees
+from world import answered, cell_of, cells_at, sees
 
 
 def empty(nodes, node):
@@ -93,6 +94,27 @@ def test_a_cluster_that_becomes_a_cell_waits_for_the_same_stores(nodes):
     assert awaits(purge(router, "acme"), store.name)
     store.start(), nodes.ready()
     assert purge(router, "acme").returncode == 0
+
+
+def test_a_prune_reaches_every_cell_and_spares_what_that_cell_lists(world):
+    def prune():
+        flags = ["--tenants", world.cells["a"].tenants, "--admin", world["a"].admin]
+        return quillpath("tenant", "prune", "--yes", *flags)
+
+    world.start("ab", regions={"a": "east", "b": "west"}, limits={"local": ""})
+    store = world.cells["b"].store()
+    world.ready()
+    for name in ["globex", "local"]:
+        assert cell_of(answered(world["b"], PROMPT, name)) == "b"
+        eventually(lambda it=name: on_disk(store, it, [PROMPT]), "the save")
+    world.cells["a"].list_tenants("acme"), world.cells["b"].list_tenants("acme", "local")
+    eventually(lambda: not any(takes(it, "sk-globex-1") for it in world.routers()), "the edits")
+    store.stop()
+    failed = prune()
+    assert failed.returncode == 1 and "store-0 of cell b" in failed.stderr, failed
+    store.start(), world.ready()
+    assert prune().returncode == 0
+    assert not on_disk(store, "globex", [PROMPT]) and on_disk(store, "local", [PROMPT])
 
 
 def test_a_share_is_pending_on_a_cell_that_is_cut_off(world):

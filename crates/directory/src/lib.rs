@@ -10,6 +10,7 @@ mod doubts;
 mod groups;
 mod indexer;
 mod joining;
+mod leftovers;
 mod members;
 mod membership;
 mod metrics;
@@ -226,6 +227,7 @@ pub struct Directory {
     /// Other routers reach it on the same port as nodes do.
     pub quotas: Arc<Quotas>,
     tokenizers: OnceLock<Tokenizers>,
+    listed: OnceLock<leftovers::Listed>,
     purging: OnceLock<Purging>,
     cells: OnceLock<Arc<dyn OtherCells>>,
     members: Mutex<Members>,
@@ -268,6 +270,7 @@ impl Directory {
             members: Mutex::new(members),
             has_enrolled: AtomicBool::new(false),
             doubts: Doubts::default(),
+            listed: OnceLock::new(),
             purging: OnceLock::new(),
             cells: OnceLock::new(),
             summaries: Mutex::default(),

@@ -20,7 +20,7 @@ use super::{Directory, Receipt, SHORTEST_START};
 use quillpath_node::link::{Network, Sender};
 
 /// What another router is given beyond its own wait.
-const REPLY_TIME: Duration = Duration::from_secs(1);
+pub(super) const REPLY_TIME: Duration = Duration::from_secs(1);
 
 /// A router that drains may stop while it is asked, perhaps because the purge ends its last request.
 /// It is asked again, to tell that from a broken link.

@@ -104,6 +104,7 @@ impl Reception {
             Ok(Some(ToRouter::Cell(hello))) if let Some(cells) = self.directory.cells.get() => {
                 cells.clone().answer(hello, link).await
             }
+            Ok(Some(ToRouter::Leftovers)) => self.directory.answer_leftovers(link.0).await,
             Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
             Ok(Some(ToRouter::Summary(mut summary))) => loop {
                 self.directory.keep_summary(summary);

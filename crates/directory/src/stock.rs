@@ -5,6 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use futures_util::future::join_all;
 use quillpath_core::TenantTag;
+use quillpath_core::ledger::{Kind, NO_CELL};
 use quillpath_core::wire::{FromRouter, Member, Role, Stock};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -36,8 +37,8 @@ impl Directory {
         self.members.lock().store(store).inspect(|store| _ = store.sender.send(message));
     }
 
-    /// The sums over the linked stores, largest first, and the stores that did not answer.
-    pub async fn stock(&self) -> (Vec<Stock>, Vec<Arc<str>>) {
+    /// The sums over the linked stores, largest first, and the stores that are down or silent.
+    pub(super) async fn stock(&self) -> (Vec<Stock>, Vec<Arc<str>>) {
         let ask = |store: &mut Node| {
             let (taker, mut parts) = mpsc::unbounded_channel();
             store.stock_takers.push_back(taker);
@@ -54,19 +55,36 @@ impl Directory {
             let name = store.member.name.clone();
             async move { timeout(CONFIRMATION_TIME, gather).await.ok().flatten().ok_or(name) }
         };
-        let asked = {
-            let mut members = self.members.lock();
-            Vec::from_iter(members.nodes_mut().filter(|it| it.role == Role::Store).map(ask))
+        let (asked, mut silent) = {
+            let (mut members, own) = (self.members.lock(), self.cell());
+            let list = &self.ledger.get().members;
+            // One that joined without a cell may be any cell's, until it is listed under one.
+            let is_placed =
+                |name| list.nodes(Kind::Store).any(|it| **it.0 != *NO_CELL && it.1 == name);
+            let ours = list
+                .nodes(Kind::Store)
+                .filter(|&(cell, name)| *cell == own || **cell == *NO_CELL && !is_placed(name));
+            let down = Vec::from_iter(
+                ours.map(|it| it.1.clone()).filter(|it| members.named(it).is_none()),
+            );
+            (Vec::from_iter(members.nodes_mut().filter(|it| it.role == Role::Store).map(ask)), down)
         };
-        let (mut sums, mut silent) = (HashMap::<TenantTag, Stock>::default(), Vec::new());
-        for answer in join_all(asked).await {
-            for stock in answer.map_err(|name| silent.push(name)).unwrap_or_default() {
-                let sum = sums.entry(stock.tag).or_insert(Stock { blocks: 0, bytes: 0, ..stock });
-                (sum.blocks, sum.bytes) = (sum.blocks + stock.blocks, sum.bytes + stock.bytes);
-            }
-        }
-        let mut sums = Vec::from_iter(sums.into_values());
-        sums.sort_unstable_by_key(|it| (std::cmp::Reverse(it.bytes), it.tag));
-        (sums, silent)
+        let answers = join_all(asked).await.into_iter();
+        (
+            summed(answers.filter_map(|it| it.map_err(|name| silent.push(name)).ok()).flatten()),
+            silent,
+        )
     }
+}
+
+/// One for each name, the largest first.
+pub(super) fn summed(all: impl IntoIterator<Item = Stock>) -> Vec<Stock> {
+    let mut sums = HashMap::<TenantTag, Stock>::default();
+    for stock in all {
+        let sum = sums.entry(stock.tag).or_insert(Stock { blocks: 0, bytes: 0, ..stock });
+        (sum.blocks, sum.bytes) = (sum.blocks + stock.blocks, sum.bytes + stock.bytes);
+    }
+    let mut sums = Vec::from_iter(sums.into_values());
+    sums.sort_unstable_by_key(|it| (std::cmp::Reverse(it.bytes), it.tag));
+    sums
 }

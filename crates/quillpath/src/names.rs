@@ -77,9 +77,9 @@ pub async fn remove(
     conclude(receipt, &format!("Purged {name:?}, and closed its id {id}."))
 }
 
-/// What the stores hold for names that a router's tenants file lacks, the largest first.
+/// What every cell's stores hold for names that its tenants file lacks, the largest first.
 pub async fn stored(routers: &RouterArgs) -> anyhow::Result<Vec<Stock>> {
-    let Leftovers { names, pending } = call(routers, "/leftovers", None).await?;
+    let Leftovers { names, pending } = call(routers, "/leftovers?cells=all", None).await?;
     ensure!(pending.is_empty(), "no answer from {}", pending.join(", "));
     Ok(names)
 }

@@ -72,6 +72,14 @@ pub async fn run(args: Args) -> Result<()> {
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
+    let listing = api.clone();
+    directory.set_listed(Box::new(move || {
+        let api = listing.clone();
+        Box::pin(async move {
+            api.tenants().fresh(None).await;
+            tokio::task::spawn_blocking(move || api.tenants().tags()).await.ok()?
+        })
+    }));
     let (purged, known) = (api.clone(), ledger.clone());
     directory.take_purges(&args.node.name, network.clone(), move |names, is_removal| {
         if is_removal {

@@ -11,10 +11,12 @@ use serde::{Deserialize, Serialize};
 pub enum Feature {
     /// All that release 0.2.0 says.
     Base,
+    /// [`ToRouter::Leftovers`](super::ToRouter::Leftovers).
+    Leftovers,
 }
 
 impl Feature {
-    pub const NEWEST: Self = Self::Base;
+    pub const NEWEST: Self = Self::Leftovers;
     /// Nodes that lack this are refused. Moving it up lets the code for such nodes be deleted. It
     /// must never pass what the previous release knows.
     pub const REQUIRED: Self = Self::Base;

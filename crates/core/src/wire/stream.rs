@@ -195,6 +195,15 @@ pub struct Stock {
     pub bytes: u64,
 }
 
+/// What stores hold for names that their routers' tenants file lacks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leftovers {
+    /// The largest first.
+    pub names: Vec<Stock>,
+    /// The stores that did not answer.
+    pub pending: Vec<Arc<str>>,
+}
+
 /// How far one router has got with a change to the ledger.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Confirmations {
@@ -282,6 +291,8 @@ pub enum ToRouter {
     },
     /// From a router with a cell, on a link that carries nothing else.
     Cell(super::ToCell),
+    /// From another cell's router, which waits for [`FromRouter::Leftovers`].
+    Leftovers,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -344,4 +355,9 @@ pub enum FromRouter {
     },
     /// To a store, before any of the ledger: its nonce and members are not the cluster's.
     Disbelieved,
+    /// Part of what the stores of `cell` hold for unlisted names. One without names ends it.
+    Leftovers {
+        cell: Arc<str>,
+        part: Leftovers,
+    },
 }

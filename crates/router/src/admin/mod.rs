@@ -25,8 +25,9 @@ use quillpath_core::wire::{Load, TokenSources};
 use quillpath_core::{BlockKey, Namespace};
 
 pub use cells::{Forget, Steer};
-pub use names::{Leftovers, Prune, Purge, Purged, Redefine, Redefined, Remove};
+pub use names::{Prune, Purge, Purged, Redefine, Redefined, Remove};
 pub use nodes::{AdmitStore, ForgetNode};
+pub use quillpath_core::wire::Leftovers;
 pub use shares::{Share, Shared};
 pub use status::{IndexStatus, Status};
 

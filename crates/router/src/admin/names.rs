@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use axum::extract::RawQuery;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use foldhash::HashSet;
-use quillpath_core::wire::Stock;
+use quillpath_core::wire::Leftovers;
 use quillpath_core::{Tenant, TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
 
@@ -46,15 +46,6 @@ pub struct Remove {
     pub earlier_ids: Vec<String>,
 }
 
-/// What the stores hold for names that the router's tenants file lacks.
-#[derive(Serialize, Deserialize)]
-pub struct Leftovers {
-    /// The largest first.
-    pub names: Vec<Stock>,
-    /// The stores that did not answer.
-    pub pending: Vec<Arc<str>>,
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct Prune {
     pub tags: Vec<TenantTag>,
@@ -85,7 +76,7 @@ pub(super) fn routes(parts: &Arc<Parts>) -> Router {
     Router::new()
         .route("/purge", post(async move |body| purging.purge(body).await.map(Json)))
         .route("/remove", post(async move |body| removing.remove(body).await.map(Json)))
-        .route("/leftovers", get(async move || Json(listing.leftovers().await)))
+        .route("/leftovers", get(async move |query| listing.leftovers(query).await.map(Json)))
         .route("/prune", post(async move |body| pruning.prune(body).await.map(Json)))
         .route("/redefine", post(async move |body| redefining.redefine(body).await.map(Json)))
         .route("/shares", post(async move |body| sharing.share(body).await.map(Json)))
@@ -121,20 +112,12 @@ impl Parts {
         Ok(self.directory.remove(tenant.into(), id, &earlier).await)
     }
 
-    /// `None` without a tenants file, where every name is in use.
-    async fn listed_tags(&self) -> Option<HashSet<TenantTag>> {
-        self.api.tenants().fresh(None).await;
-        let api = self.api.clone();
-        tokio::task::spawn_blocking(move || api.tenants().tags()).await.ok()?
-    }
-
-    async fn leftovers(&self) -> Leftovers {
-        let Some(listed) = self.listed_tags().await else {
-            return Leftovers { names: Vec::new(), pending: Vec::new() };
-        };
-        let (mut names, pending) = self.directory.stock().await;
-        names.retain(|it| !listed.contains(&it.tag));
-        Leftovers { names, pending }
+    async fn leftovers(&self, RawQuery(query): RawQuery) -> Result<Leftovers, Failure> {
+        match query.as_deref() {
+            None => Ok(self.directory.leftovers().await),
+            Some("cells=all") => Ok(self.directory.leftovers_of_all_cells().await),
+            Some(_) => Err(Failure::bad_request("the only query is cells=all")),
+        }
     }
 
     async fn prune(&self, body: Bytes) -> Result<PurgeReceipt, Failure> {
@@ -143,7 +126,7 @@ impl Parts {
             return Err(Failure::bad_request(format!("give at most {} tags", Prune::MOST_TAGS)));
         }
         let conflict = |problem: &str| Failure(StatusCode::CONFLICT, problem.into());
-        let listed = self.listed_tags().await;
+        let listed = self.directory.listed_tags().await;
         let listed = listed
             .ok_or_else(|| conflict("this router has no tenants file that it can read whole"))?;
         if tags.iter().any(|tag| listed.contains(tag)) {

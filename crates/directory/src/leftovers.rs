@@ -1,0 +1,89 @@
+//! What the stores of a cell, or of all cells, hold for names that are no tenant's any more.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use futures_util::future::{BoxFuture, join, join_all};
+use quillpath_core::TenantTag;
+use quillpath_core::wire::{Feature, FromRouter, Leftovers, Stock, ToRouter};
+use tokio::time::timeout;
+
+use super::Directory;
+use super::names::CONFIRMATION_TIME;
+use super::purging::REPLY_TIME;
+use super::stock::summed;
+use quillpath_node::link::Sender;
+
+const PART_NAMES: usize = 8192;
+
+/// Gives the names in the router's tenants file. Without a file, every name is in use.
+pub type Listed = Box<dyn Fn() -> BoxFuture<'static, Option<HashSet<TenantTag>>> + Send + Sync>;
+
+impl Directory {
+    /// Call it before [`start`](Self::start).
+    pub fn set_listed(&self, listed: Listed) {
+        self.listed.get_or_init(|| listed);
+    }
+
+    pub async fn listed_tags(&self) -> Option<HashSet<TenantTag>> {
+        self.listed.get()?().await
+    }
+
+    /// Those of this cell.
+    pub async fn leftovers(&self) -> Leftovers {
+        let Some(listed) = self.listed_tags().await else { return Leftovers::default() };
+        let (mut names, pending) = self.stock().await;
+        names.retain(|it| !listed.contains(&it.tag));
+        Leftovers { names, pending }
+    }
+
+    /// Each cell goes by its own tenants file, which may have names that this one lacks.
+    pub async fn leftovers_of_all_cells(&self) -> Leftovers {
+        self.informed().await;
+        let cells = self.cells.get().map(|it| it.routers()).unwrap_or_default();
+        let asking = cells.into_iter().map(|(cell, routers)| self.leftovers_of(cell, routers));
+        let (mut all, others) = join(self.leftovers(), join_all(asking)).await;
+        for Leftovers { names, pending } in others {
+            all.names.extend(names);
+            all.pending.extend(pending);
+        }
+        Leftovers { names: summed(all.names), ..all }
+    }
+
+    async fn leftovers_of(&self, cell: Arc<str>, routers: Vec<Arc<str>>) -> Leftovers {
+        let patience = CONFIRMATION_TIME + REPLY_TIME;
+        let asking = routers.into_iter().map(|it| timeout(patience, self.ask_leftovers(&cell, it)));
+        let answers = join_all(asking).await.into_iter().flatten().flatten();
+        let unreached = || Leftovers { names: Vec::new(), pending: vec!["any router".into()] };
+        let best = answers.min_by_key(|it| it.pending.len()).unwrap_or_else(unreached);
+        let pending = best.pending.iter().map(|it| format!("{it} of cell {cell}").into());
+        Leftovers { pending: pending.collect(), ..best }
+    }
+
+    async fn ask_leftovers(&self, asked: &str, router: Arc<str>) -> Option<Leftovers> {
+        let (sender, mut receiver) = self.purging.get()?.network.dial(&router).await.ok()?;
+        if !sender.knows(Feature::Leftovers) {
+            return None;
+        }
+        sender.send(&ToRouter::Leftovers).ok()?;
+        let mut names = Vec::new();
+        while let FromRouter::Leftovers { cell, part } = receiver.recv().await?
+            && *cell == *asked
+        {
+            if part.names.is_empty() {
+                return Some(Leftovers { names, ..part });
+            }
+            names.extend(part.names);
+        }
+        None
+    }
+
+    pub(super) async fn answer_leftovers(&self, asker: Sender<FromRouter>) {
+        self.informed().await;
+        let Leftovers { names, pending } = self.leftovers().await;
+        let part = |names: &[Stock]| Leftovers { names: names.to_vec(), pending: Vec::new() };
+        let last = Leftovers { names: Vec::new(), pending };
+        let parts = names.chunks(PART_NAMES).map(part).chain([last]);
+        asker.send_parts(parts.map(|part| FromRouter::Leftovers { cell: self.cell(), part }));
+    }
+}
