@@ -118,6 +118,7 @@ async def replace_tenant(faults: Faults) -> None:
     computed = computed_of((await ask_everywhere(faults, first))[0], first)
     faults.audit("storage", "an edit erases nothing", computed < first[1] / 2, computed)
 
+    await forget_spare_stores(faults)
     segment, worker = await in_every_tier(faults)
     away = [worker, *fleet.of("store")[:1]]
     doomed = {"key": fleet.keys[LEAVER], "max_tokens": 3 * LONG_ANSWER, "is_doomed": True}
@@ -151,7 +152,15 @@ async def takes(router: Node, key: object) -> bool:
     return True
 
 
+async def forget_spare_stores(faults: Faults) -> None:
+    """Commands wait for a store that has joined and left. This fails for one that never joined."""
+    for node in faults.fleet.nodes.values():
+        if node.role == "store" and node.is_spare:
+            await command(faults, "node", "forget", node.name, *at_router(faults))
+
+
 async def purge(faults: Faults) -> None:
+    await forget_spare_stores(faults)
     is_done, said = await command(faults, "purge", LEAVER, *at_router(faults))
     faults.audit("service", "a purge succeeds", is_done, said)
 
@@ -159,6 +168,7 @@ async def purge(faults: Faults) -> None:
 async def purge_tenant(faults: Faults) -> None:
     """A store is down during the purge, and a worker that holds the blocks is cut off."""
     fleet = faults.fleet
+    await forget_spare_stores(faults)
     segment, worker = await in_every_tier(faults)
     async with contextlib.AsyncExitStack() as stack:
         if stores := fleet.of("store")[:1]:
