@@ -353,7 +353,7 @@ pub enum FromRouter {
         #[serde(with = "packed")]
         chunks: Vec<ShortHash>,
     },
-    /// To a store, before any of the ledger: its nonce and members are not the cluster's.
+    /// To a store, before any of the ledger: its nonce, members and engines are not the cluster's.
     Disbelieved,
     /// Part of what the stores of `cell` hold for unlisted names. One without names ends it.
     Leftovers {

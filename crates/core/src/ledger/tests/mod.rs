@@ -133,11 +133,12 @@ fn a_seal_covers_any_part_of_its_ledger_and_nothing_more() {
     store.merge(&Ledger { seal, ..router.news_for(&store) });
     let store = reopened(&store, store.cluster);
     assert_eq!(store.beyond(&old.outline()).seal_within(&store.outline()), seal);
-    let forgeries: [fn(&mut Ledger); 5] = [
+    let forgeries: [fn(&mut Ledger); 6] = [
         |it| it.purge("initech"),
         |it| it.close(TenantTag::of("acme"), &[TenantId::new(1)]),
         |it| it.set_share("m", "v2", Some(100), Duration::ZERO),
         |it| it.members.strike_cell("b", Duration::ZERO),
+        |it| it.add_claim(&serde_json::from_str(r#""weights w""#).unwrap(), &Claim::of("acme")),
         |it| it.succeed(ClusterId(5)),
     ];
     for forge in forgeries {
