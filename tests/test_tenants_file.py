@@ -1,5 +1,6 @@
 """However the tenants file is written, linked or mounted, it decides which keys work."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -7,7 +8,7 @@ import subprocess
 import pytest
 from clients import prompt_of, quillpath
 from cluster import binary, eventually, request
-from fleet import metric
+from fleet import known_bug, metric, promise
 from tenancy import cached, list_keys, send, takes, tenant
 
 PROMPT = prompt_of("file", 256)
@@ -88,9 +89,24 @@ def test_a_rotation_reaches_a_mount_that_is_newer_than_a_killed_command(nodes):
     assert key in nodes.tenants.read_text()
 
 
+@known_bug("killed_command_hides_stale_link")
+def test_a_link_that_a_killed_command_left_behind_is_reported(nodes):
+    list_keys(nodes, acme=["sk-old"])
+    (link := nodes.folder / "link.toml").hardlink_to(nodes.tenants)
+    router = serve(nodes, "--tenants", link)
+    with router.paused():
+        (nodes.folder / ".tenants.toml.original").hardlink_to(nodes.tenants)
+        list_keys(nodes, acme=["sk-new"])
+    with contextlib.suppress(AssertionError, TimeoutError):
+        eventually(lambda: is_bad(router), "the report", 5)
+    promise(is_bad(router) or not takes(router, "sk-old"))
+
+
 @pytest.mark.parametrize("lacking", ["names", "bytes"])
 def test_a_rotation_on_a_nearly_full_disk_fails_and_changes_nothing(tmp_path, lacking):
     """The disk has room for the draft, and no more."""
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("needs user namespaces")
     entries = '[tenants.acme]\nkeys = ["sk-a"]\n[tenants.other]\nkeys = ["sk-o"]\n'
     page = os.sysconf("SC_PAGESIZE")
     text = "#" * (page - 16 - len(entries)) + "\n" + entries
