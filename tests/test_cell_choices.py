@@ -1,5 +1,6 @@
 """A request gets the name, the version and the engine that it would get if the cells were one."""
 
+import random
 import shutil
 
 from clients import prompt_of, quillpath
@@ -77,6 +78,53 @@ def test_a_lost_cells_model_keeps_its_name_at_routers_that_restart(world, monkey
     world.cells["a"].ready()
     assert outcomes(world["a"], model="other") == {(200, "a")}
     assert outcomes(world["a"], model="large") == {(503, "a")}
+    replace(world, "a")
+    assert outcomes(world["a"], model="large") == {(503, "a")}
+    for cell in "bc":
+        world["a"].call("/cell/forget", {"cell": cell})
+    eventually(lambda: outcomes(world["a"], model="other") == {(200, "a")}, "the alias")
+
+
+def test_an_alias_takes_a_model_that_every_cell_has_replaced(world, monkeypatch):
+    monkeypatch.setenv("QUILLPATH_MODEL_ALIAS", "old=new")
+    world.start("ab", worker=["--model=old"])
+    for fleet in world.cells.values():
+        fleet["worker-0"].restart("--model=new")
+    eventually(lambda: {it for it, _ in outcomes(world["a"], model="old")} == {200}, "the alias")
+
+
+def test_engines_in_three_cells_give_the_statuses_and_answers_that_they_give_in_one(world):
+    def refuse_long_prompts(handler, body):
+        if len(body["prompt"]) > handler.engine.window:
+            return handler.reply({"error": {"message": "over the maximum context length"}}, 400)
+
+    def send(router, seed):
+        pick = random.Random(seed).choice
+        headers = pick([{}, {}, {"x-quillpath-version": pick(["v1", "v2", "v3"])}])
+        fields = {"model": pick(["coder", "coder", "sql", "none"]), "max_tokens": 2}
+        prompt = prompt_of(seed, pick([20, 20, 1500, 3500]))
+        it = ask(router, prompt, "acme", headers=headers | {"session-id": f"s{seed}"}, **fields)
+        return it.status, it.status == 200 and (it.headers["x-quillpath-version"], it.text)
+
+    world.start("abc", worker=None)
+    engines = [
+        ({"window": 1000, "adapters": ["sql"]}, ["--weights-version=v1"]),
+        ({"window": 3000}, ["--weights-version=v1"]),
+        ({"window": 2000}, ["--weights-version=v2", "--session-percent=30"]),
+    ]
+    one = world.fleet("one")
+    del world.cells["one"]
+    whole = one.router()
+    for cell, (settings, flags) in zip(world.cells.values(), engines, strict=True):
+        for it in (cell, one):
+            it.bridge(
+                it.engine(token_time=0, pace=1e7, on_request=refuse_long_prompts, **settings),
+                *flags,
+            )
+    one.ready()
+    world.ready()
+    for seed in range(150):
+        assert send(world["abc"[seed % 3]], seed) == send(whole, seed), seed
 
 
 def test_an_adapter_whose_bridge_has_died_in_another_cell_is_worth_a_retry(world):

@@ -6,7 +6,7 @@
 
 **Cause.** Aliases were tried on any name that the router's own cell did not have.
 
-**Fix.** No alias takes a name that another cell serves, and no pattern one that it has served. Routers save those names, and pass on those of lost cells.
+**Fix.** No alias takes a name that another cell serves, and no pattern one that it has served. Routers save those names, and pass on those of lost cells. A router that can learn them from nobody lets no pattern match until that cell returns or is forgotten.
 
 **Test.** `test_an_alias_does_not_answer_for_another_cells_model` and `test_a_lost_cells_model_keeps_its_name_at_routers_that_restart`.
 

@@ -146,7 +146,13 @@ impl<B: Backend> Service<B> {
         let models = names.models(Standing::Lost).map(|it| &*it.name);
         let models = Vec::from_iter(models.filter(|it| allows(it)));
         // Its workers may be yet to connect, and a 404 would tell the client not to retry.
-        let is_elsewhere = || self.api.cells.get().zip(missing).is_some_and(|it| it.0.knows(it.1));
+        let is_elsewhere = || {
+            self.api
+                .cells
+                .get()
+                .zip(missing)
+                .is_some_and(|it| it.0.knows(it.1) || it.0.lacks_names())
+        };
         if models.is_empty() || !self.backend.is_ready() || is_elsewhere() {
             return Err(ApiError::unavailable(NOT_JOINED));
         }

@@ -17,7 +17,7 @@ pub type Models = BTreeMap<Arc<str>, Arc<[CellModel]>>;
 impl Cells {
     /// Notes what other routers now say, and gives the `view` all that is remembered.
     pub(crate) fn remember(&self, state: &mut State, view: &mut View) {
-        let State { peers, models, profile, .. } = state;
+        let State { peers, models, profile, pulse, first_cells, .. } = state;
         // The last of a cell's routers counts. One that has just begun may know of no model.
         let mut live = Vec::from_iter(peers.live().filter(|it| !it.profile.models.is_empty()));
         live.sort_by_key(|it| (it.pulse.takes_requests, it.pulse.workers));
@@ -30,9 +30,20 @@ impl Cells {
         for (cell, theirs) in peers.live().flat_map(|it| &it.profile.absent) {
             models.entry(cell.clone()).or_insert_with(|| theirs.clone());
         }
+        for contact in peers.live() {
+            models.entry(contact.cell().clone()).or_default();
+        }
         let ledger = self.directory.ledger().get();
         models.retain(|cell, _| {
             *cell != self.me.cell && ledger.members.lists_cell(cell) != Some(false)
+        });
+        let listed = || ledger.members.cells().filter(|it| **it != self.me.cell);
+        if pulse.takes_requests {
+            first_cells.get_or_insert_with(|| listed().cloned().collect());
+        }
+        // A cell that joins later is listed a moment before it is heard from.
+        view.lacks_names = listed().any(|cell| {
+            !models.contains_key(cell) && first_cells.as_ref().is_none_or(|it| it.contains(cell))
         });
         for (cell, theirs) in &*models {
             let is_heard = said.contains_key(cell) && misfit(&profile.models, theirs).is_none();
@@ -51,15 +62,20 @@ impl Cells {
 
     /// Whether another cell serves this name, or awaits workers that do.
     pub fn knows(&self, name: &str) -> bool {
-        self.any_abroad(|model| {
-            model.lineup(name).is_some_and(|it| !it.is_withdrawn())
-                || model.served_as.iter().chain([&model.name]).any(|it| **it == *name)
+        self.any_abroad(|model| match model.lineup(name) {
+            Some(lineup) => !lineup.is_withdrawn(),
+            None => model.served_as.iter().chain([&model.name]).any(|it| **it == *name),
         })
     }
 
-    /// Whether another cell has ever served it.
+    /// Whether any name may be that of a lost cell.
+    pub fn lacks_names(&self) -> bool {
+        self.view.read().lacks_names
+    }
+
+    /// Whether another cell may ever have served this name.
     pub fn has_known(&self, name: &str) -> bool {
-        self.any_abroad(|model| model.lineup(name).is_some())
+        self.lacks_names() || self.any_abroad(|model| model.lineup(name).is_some())
     }
 
     /// Whether a home with no workers for this model itself says when a request is to leave. Only it

@@ -47,6 +47,7 @@ impl Cells {
         };
         let link = Link::new(sender, ledger, &outline);
         link.send(ToCell::Hot(self.heat.lock().all(clock::now())));
+        link.sender.send_parts(self.minutes().map(|it| ToRouter::Cell(ToCell::Minute(it))));
         link.probe(clock::now());
         self.state.lock().dialled.insert(address.clone(), Some(link.clone()));
         self.read(address, &link, receiver).await;
@@ -66,6 +67,9 @@ impl Cells {
                 (FromCell::Usage(answered, usage), _) => {
                     self.hear_usage(&usage);
                     link.acknowledged.send_modify(|it| *it = answered.unwrap_or(0).max(*it));
+                }
+                (FromCell::Minute(replica), _) => {
+                    self.directory.quotas.with_usage(|it, _| it.take_in(clock::now(), replica))
                 }
                 (FromCell::Profile(new), old) => {
                     // It may have restarted.

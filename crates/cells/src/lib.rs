@@ -83,6 +83,8 @@ pub struct Cells {
     /// In the clock's nanoseconds. It lapses by itself if the router stands still.
     informed_until: AtomicU64,
     was_used: AtomicBool,
+    /// This cell's health, for the others to show.
+    pub has_outage: AtomicBool,
     /// Other routers' requests. It is closed when this one stops.
     guests: TaskTracker,
     forwarded: Counter,
@@ -121,6 +123,7 @@ impl Cells {
             to_copy: args.cell_copies.then(Mutex::default),
             informed_until: AtomicU64::new(0),
             was_used: AtomicBool::new(false),
+            has_outage: AtomicBool::new(false),
             guests: TaskTracker::new(),
             forwarded,
             spilled,
@@ -149,6 +152,7 @@ impl Cells {
         tokio::spawn(self.clone().keep_view());
         tokio::spawn(self.clone().keep_copying());
         tokio::spawn(self.clone().keep_saved());
+        tokio::spawn(self.clone().keep_telling_minutes());
     }
 
     /// This router's cell.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quillpath_core::quota::{Amounts, Limits, Measure, Used, Verdict};
+use quillpath_core::quota::{Amounts, Arbiter, Limits, Measure, Replica, Used, Verdict};
 use quillpath_core::wire::{CellUsage, Incarnation, ToCell, ToRouter};
 use quillpath_core::{Tenant, Time};
 use quillpath_directory::quota::Decision;
@@ -21,6 +21,8 @@ const MOST_TENANTS: usize = 16_384;
 /// Cells that reach for the same room all step back. Each tries so often, for at most so long.
 const TRIES: u32 = 4;
 const TRYING_TIME: Duration = Duration::from_secs(1);
+/// How often other cells are told when the usage was.
+const MINUTE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Accounts {
     router: Incarnation,
@@ -60,13 +62,22 @@ impl Cells {
                     self.exchange_now(&account).await;
                     continue;
                 }
-                _ => return Some((verdict, None)),
+                _ => {
+                    return Some((
+                        self.with_fleets_wait(verdict, &account, limits, estimate),
+                        None,
+                    ));
+                }
             };
             let room: Used =
                 std::array::from_fn(|at| verdict.remaining[at].saturating_add(before[at]));
             let own = std::array::from_fn(|at| limits.0[at].unwrap_or(0).saturating_sub(room[at]));
-            let cells = self.view.read().other_cells + 1;
-            if !shares.lock().covers(clock::now(), &account, limits, own, cells) {
+            let (cells, hears_all) = {
+                let view = self.view.read();
+                (view.other_cells + 1, view.unlinked().next().is_none())
+            };
+            // A cell that has no link to this one is heard of only in answers.
+            if !hears_all || !shares.lock().covers(clock::now(), &account, limits, own, cells) {
                 self.exchange_now(&account).await;
             }
             let after = elsewhere();
@@ -88,6 +99,34 @@ impl Cells {
         }
     }
 
+    /// Has a refusal say when there will be room, counting what expires in other cells.
+    fn with_fleets_wait(
+        &self,
+        mut verdict: Verdict,
+        account: &Arc<str>,
+        limits: Limits,
+        estimate: Amounts,
+    ) -> Verdict {
+        let (mut fleet, now) = (Arbiter::default(), clock::now());
+        let (others, elsewhere) = {
+            let mut shares = self.accounts.shares.lock();
+            (shares.minute_of(now, account), shares.elsewhere(now, account))
+        };
+        others.into_iter().for_each(|it| fleet.take_in(now, it));
+        let dated = fleet.used(now, account);
+        let undated =
+            std::array::from_fn(|at| (i64::from(elsewhere[at]) - dated[at]).max(0) as u32);
+        let own = self.directory.quotas.with_usage(|it, _| it.replicas_of(now, account));
+        own.into_iter().for_each(|it| fleet.take_in(now, it));
+        let refusal = fleet.judge(now, account, limits, estimate, undated).refusal;
+        // Otherwise the room is just coming.
+        let soon = verdict.refusal.map(|(measure, _)| (measure, MINUTE_INTERVAL));
+        if dated != [0; 4] {
+            verdict.refusal = refusal.or(soon);
+        }
+        verdict
+    }
+
     /// Returns once the other cells have answered a count of the tenant's that is made after now.
     async fn exchange_now(self: &Arc<Self>, tenant: &Arc<str>) {
         let wanted = clock::now();
@@ -107,12 +146,14 @@ impl Cells {
 
     async fn exchange(self: Arc<Self>, tenants: Vec<Arc<str>>) {
         let links = self.view.read().foreign.clone();
+        let unlinked = self.view.read().unlinked().cloned().collect();
         let serial = {
             // Held until it is sent, so that counts leave in the order of their numbers.
             let mut shares = self.accounts.shares.lock();
             let counts = self.directory.quotas.used_by(&tenants);
             let serial = shares.tell(clock::now(), &counts);
-            let message = ToRouter::Cell(ToCell::Usage(self.usage(serial, counts).into()));
+            let usage = CellUsage { unlinked, ..self.usage(serial, counts) };
+            let message = ToRouter::Cell(ToCell::Usage(usage.into()));
             if let Ok(frame) = Frame::new(&message) {
                 links.iter().for_each(|link| _ = link.sender.send_frame(&frame));
             }
@@ -128,7 +169,52 @@ impl Cells {
     }
 
     fn usage(&self, serial: u64, tenants: Vec<(Arc<str>, Used)>) -> CellUsage {
-        CellUsage { cell: self.me.cell.clone(), router: self.accounts.router, serial, tenants }
+        let (cell, router) = (self.me.cell.clone(), self.accounts.router);
+        CellUsage { cell, router, serial, tenants, unlinked: Vec::new() }
+    }
+
+    pub(crate) async fn keep_telling_minutes(self: Arc<Self>) {
+        let mut told = None;
+        loop {
+            sleep(MINUTE_INTERVAL).await;
+            let own = self.directory.quotas.with_usage(|it, me| it.replica(clock::now(), me));
+            // Even those that are silent, since nothing is told twice.
+            let links = Vec::from_iter(self.state.lock().dialled.values().flatten().cloned());
+            for part in own.iter().flat_map(|it| it.news_for(told.as_ref()).parts()) {
+                if let Ok(frame) = Frame::new(&ToRouter::Cell(ToCell::Minute(part))) {
+                    links.iter().for_each(|link| _ = link.sender.send_frame(&frame));
+                }
+            }
+            told = own;
+        }
+    }
+
+    /// This whole cell's, for a router that has just been linked to.
+    pub(crate) fn minutes(&self) -> impl DoubleEndedIterator<Item = Replica> + use<> {
+        let replicas = self.directory.quotas.with_usage(|it, _| it.replicas(clock::now()));
+        replicas.into_iter().flat_map(Replica::parts)
+    }
+
+    pub(crate) fn minutes_from(
+        &self,
+        cell: &str,
+    ) -> impl DoubleEndedIterator<Item = Replica> + use<> {
+        self.accounts
+            .shares
+            .lock()
+            .minute_in(clock::now(), cell)
+            .into_iter()
+            .flat_map(Replica::parts)
+    }
+
+    pub(crate) fn hear_minute(&self, cell: &Arc<str>, replica: Replica) {
+        if *cell != self.me.cell {
+            self.accounts.shares.lock().hear_minute(clock::now(), cell, replica);
+        }
+    }
+
+    pub(crate) fn usage_to_pass_on(&self, question: &CellUsage) -> Vec<CellUsage> {
+        self.accounts.shares.lock().pass_on(clock::now(), question)
     }
 
     /// Tells the other cells what has changed, in the background.

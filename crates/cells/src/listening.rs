@@ -133,6 +133,9 @@ impl Cells {
         caller.send(FromCell::Welcome(ledger.get().outline().into()));
         caller.send_ledger(lacking);
         caller.send(FromCell::Usage(None, self.all_usage().into()));
+        caller.sender.send_parts(
+            self.minutes_from(&router.cell).map(|it| FromRouter::Cell(FromCell::Minute(it))),
+        );
         let mut their_clock = FarClock::default();
         while let Ok(Some(ToRouter::Cell(message))) = timeout(STALL_LIMIT, receiver.recv()).await {
             match message {
@@ -163,8 +166,15 @@ impl Cells {
                     }
                     ledger.merge(&part.applied_to(&ledger.get()));
                 }
-                ToCell::Usage(usage) => caller
-                    .send(FromCell::Usage(Some(usage.serial), self.trade_usage(&usage).into())),
+                ToCell::Usage(usage) => {
+                    // First, so that of two cells that ask at once, at least one hears of the other.
+                    let own = self.trade_usage(&usage);
+                    for theirs in self.usage_to_pass_on(&usage) {
+                        caller.send(FromCell::Usage(None, theirs.into()));
+                    }
+                    caller.send(FromCell::Usage(Some(usage.serial), own.into()));
+                }
+                ToCell::Minute(replica) => self.hear_minute(&router.cell, replica),
                 ToCell::Hot(keys) => {
                     let (mut heat, now) = (self.heat.lock(), clock::now());
                     keys.into_iter().for_each(|(key, life)| _ = heat.hear(now, key, life));

@@ -39,6 +39,8 @@ pub struct State {
     /// What each other cell last said itself. It serves while a third passes requests on.
     pub last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
     pub models: Models,
+    /// The cells that were listed when this router began to serve.
+    pub first_cells: Option<Vec<Arc<str>>>,
     /// What the log last said of each cell.
     pub logged: HashMap<Arc<str>, CellState>,
     used_at: Option<Time>,
@@ -67,6 +69,8 @@ pub struct View {
     pub routes: HashMap<Arc<str>, Route>,
     /// Every other cell that has had models, in order.
     pub abroad: Vec<(Arc<str>, Access, Arc<[CellModel]>)>,
+    /// A cell was lost before this router came, and nobody has told it of that one's names.
+    pub lacks_names: bool,
     /// The links that answer, to this cell's routers and to all others.
     pub siblings: Vec<Arc<Link>>,
     pub foreign: Vec<Arc<Link>>,
@@ -76,6 +80,13 @@ pub struct View {
     pub doubt: CancellationToken,
     /// The same for each of its models, by the model's own name.
     pub model_doubts: HashMap<Arc<str>, CancellationToken>,
+}
+
+impl View {
+    /// The cells that are reached only through others.
+    pub fn unlinked(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.routes.iter().filter(|(_, route)| !route.is_direct).map(|(cell, _)| cell)
+    }
 }
 
 /// The routers that take a cell's requests. There is at least one.
@@ -115,6 +126,7 @@ impl State {
             pulse,
             last_heard,
             models: saved.models.clone(),
+            first_cells: None,
             awake_since: now,
             logged,
             used_at,
@@ -174,7 +186,16 @@ impl Cells {
         let view = self.view.read();
         let direct = view.routes.iter().filter(|(_, route)| route.is_direct);
         let passes_to = direct.map(|(cell, _)| (cell.clone(), view.courses[cell])).collect();
-        state.pulse = Pulse { takes_requests, workers, is_in_use, course: None, queues, passes_to };
+        let has_outage = self.has_outage.load(Relaxed);
+        state.pulse = Pulse {
+            takes_requests,
+            workers,
+            is_in_use,
+            course: None,
+            queues,
+            passes_to,
+            has_outage,
+        };
 
         // Of two cells, neither can tell which is the one that is cut off.
         let is_cut_off = view.other_cells == 0 && state.last_heard.len() > 1;

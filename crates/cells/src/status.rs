@@ -46,6 +46,9 @@ pub struct CellStatus {
     /// The part of its conversations that it takes now, from 0 to 1.
     pub fill: f32,
     pub problem: Option<String>,
+    /// It is another cell, which takes requests although its own health is an outage.
+    #[serde(default)]
+    pub has_outage: bool,
     /// What the router's own cell still answers once drained, since no other could.
     #[serde(default)]
     pub still_serves: Vec<String>,
@@ -59,6 +62,7 @@ impl CellStatus {
             CellState::Indirect => "is reached only through another",
             CellState::Lost => "is out of reach",
             CellState::TurnedAway => "is turned away",
+            _ if self.has_outage => "has an outage, and its own status says why",
             _ => return None,
         };
         let cause = self.problem.as_ref().map_or(String::new(), |it| format!(": {it}"));
@@ -118,6 +122,9 @@ impl Cells {
             let router = own.or_else(|| peers.iter().find_map(|it| it.1.router.as_ref()));
             let addresses =
                 own.map(|it| &it.address).into_iter().chain(peers.iter().map(|it| it.0));
+            let has_outage = own.is_none()
+                && site.is_some_and(|it| it.fill > 0.0)
+                && live.clone().any(|it| it.pulse.takes_requests && it.pulse.has_outage);
             let pulses = live.map(|it| &it.pulse).chain(own.and(Some(&state.pulse)));
             CellStatus {
                 name: name.clone(),
@@ -129,6 +136,7 @@ impl Cells {
                 weight: site.map_or(0.0, |it| it.weight),
                 fill: site.map_or((condition == CellState::Live).into(), |it| it.fill),
                 problem,
+                has_outage,
                 still_serves: match own.is_some() && condition == CellState::Drained {
                     true => view.served_only_by(&state.profile.models),
                     false => Vec::new(),

@@ -110,8 +110,15 @@ impl Replica {
         Self { tenants: tenants.collect(), ..self }
     }
 
+    /// Only the tenants whose usage has changed since an `older` one of the same router's.
+    pub fn news_for(&self, older: Option<&Self>) -> Self {
+        let version = |name| Some(older?.tenants.get(name)?.version);
+        let changed = self.tenants.iter().filter(|&(name, it)| version(name) != Some(it.version));
+        Self { tenants: changed.map(|(name, it)| (name.clone(), it.clone())).collect(), ..*self }
+    }
+
     /// One for each tenant, since those of all tenants may be too long for one message.
-    pub fn parts(self) -> impl Iterator<Item = Self> {
+    pub fn parts(self) -> impl DoubleEndedIterator<Item = Self> {
         let Self { router, clock, tenants } = self;
         tenants.into_iter().map(move |usage| Self { router, clock, tenants: [usage].into() })
     }
@@ -286,6 +293,15 @@ impl Arbiter {
     pub fn replica(&self, now: Time, router: Incarnation) -> Option<Replica> {
         let known = self.routers.get(&router).filter(|known| !known.tenants.is_empty())?;
         Some(Replica { router, clock: known.clock(now), tenants: known.tenants.clone() })
+    }
+
+    /// As [`replicas`](Self::replicas), of one tenant's usage.
+    pub fn replicas_of(&self, now: Time, tenant: &Arc<str>) -> Vec<Replica> {
+        let replicas = self.routers.iter().filter_map(|(&router, known)| {
+            let tenants = [(tenant.clone(), known.tenants.get(tenant)?.clone())].into();
+            Some(Replica { router, clock: known.clock(now), tenants })
+        });
+        replicas.collect()
     }
 
     /// Usage is kept by the router that served it, so it counts once by whatever ways it comes.

@@ -122,6 +122,7 @@ pub async fn run(args: Args) -> Result<()> {
         metrics.clone(),
         dispatcher.clone(),
         api.clone(),
+        cells.clone(),
     );
     let parts = admin::Parts {
         api: api.clone(),

@@ -4,6 +4,8 @@
 //! return. What is left of a limit is leased out equally: a cell may run ahead of the count that all
 //! others have acknowledged by its part of the rest. So no two cells spend the same room, and each
 //! exchange renews the lease.
+//!
+//! Less often they tell when it was used, so that a count expires even if its cell is lost.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quillpath_core::Time;
-use quillpath_core::quota::{Limits, Measure, Used};
+use quillpath_core::quota::{Arbiter, Limits, Measure, Replica, Used};
 use quillpath_core::wire::{CellUsage, Incarnation};
 
 /// A count that has not changed is told again this often.
@@ -24,6 +26,8 @@ const WINDOW: Duration = Duration::from_secs(61);
 pub struct Shares {
     serial: u64,
     tenants: HashMap<Arc<str>, Account>,
+    /// By cell.
+    minutes: HashMap<Arc<str>, Arbiter>,
 }
 
 #[derive(Default)]
@@ -42,6 +46,13 @@ struct Heard {
     serial: u64,
     at: Time,
     used: Used,
+    /// The part of that whose seconds were known then.
+    dated: Used,
+}
+
+fn dated(minutes: &mut HashMap<Arc<str>, Arbiter>, now: Time, cell: &str, tenant: &str) -> Used {
+    let used = minutes.get_mut(cell).map(|it| it.used(now, tenant)).unwrap_or_default();
+    used.map(|it| it.clamp(0, u32::MAX.into()) as u32)
 }
 
 fn each(a: Used, b: Used, join: fn(u32, u32) -> u32) -> Used {
@@ -55,34 +66,72 @@ impl Account {
 }
 
 impl Shares {
-    pub fn hear(&mut self, now: Time, CellUsage { cell, router, serial, tenants }: &CellUsage) {
+    pub fn hear(&mut self, now: Time, CellUsage { cell, router, serial, tenants, .. }: &CellUsage) {
         for (tenant, used) in tenants {
             let heard = &mut self.tenants.entry(tenant.clone()).or_default().heard;
             if heard.iter().all(|it| it.router != *router || it.serial < *serial) {
                 heard
                     .retain(|it| it.router != *router && (it.cell != *cell || now - it.at < STALE));
                 let (cell, router, serial, used) = (cell.clone(), *router, *serial, *used);
+                let dated = dated(&mut self.minutes, now, &cell, tenant);
                 let place = heard.partition_point(|it| it.cell < cell);
-                heard.insert(place, Heard { cell, router, serial, at: now, used });
+                heard.insert(place, Heard { cell, router, serial, at: now, used, dated });
             }
         }
     }
 
+    pub fn hear_minute(&mut self, now: Time, cell: &Arc<str>, replica: Replica) {
+        self.minutes.entry(cell.clone()).or_default().take_in(now, replica);
+    }
+
+    /// All that a `cell` has told of its last minute.
+    pub fn minute_in(&self, now: Time, cell: &str) -> Vec<Replica> {
+        self.minutes.get(cell).map(|it| it.replicas(now)).unwrap_or_default()
+    }
+
+    /// All that cells have told of a tenant's last minute.
+    pub fn minute_of(&self, now: Time, tenant: &Arc<str>) -> Vec<Replica> {
+        self.minutes.values().flat_map(|it| it.replicas_of(now, tenant)).collect()
+    }
+
+    /// What the routers of the cells that the sender of a `question` has no link to have lately said.
+    pub fn pass_on(&self, now: Time, question: &CellUsage) -> Vec<CellUsage> {
+        let mut told = Vec::new();
+        for (tenant, _) in question.tenants.iter().filter(|_| !question.unlinked.is_empty()) {
+            let heard = self.tenants.get(tenant).into_iter().flat_map(|it| &it.heard);
+            let wanted =
+                heard.filter(|it| question.unlinked.contains(&it.cell) && now - it.at < STALE);
+            told.extend(wanted.map(|&Heard { ref cell, router, serial, used, .. }| {
+                let tenants = vec![(tenant.clone(), used)];
+                CellUsage { cell: cell.clone(), router, serial, tenants, unlinked: Vec::new() }
+            }));
+        }
+        told
+    }
+
     /// What the other cells have used. Of one cell's routers, the one that says most is believed.
-    pub fn elsewhere(&self, now: Time, tenant: &str) -> Used {
+    pub fn elsewhere(&mut self, now: Time, tenant: &str) -> Used {
         let heard = self.tenants.get(tenant).map_or(&[][..], |it| &it.heard);
-        let current = |&Heard { at, mut used, .. }: &Heard| {
-            used[Measure::OpenRequests as usize] *= u32::from(now - at < STALE);
-            used
-        };
-        let cells = heard.chunk_by(|a, b| a.cell == b.cell);
-        let cells =
-            cells.filter_map(|it| it.iter().map(current).reduce(|a, b| each(a, b, u32::max)));
+        let cells = heard.chunk_by(|a, b| a.cell == b.cell).map(|routers| {
+            let left = dated(&mut self.minutes, now, &routers[0].cell, tenant);
+            let current = |&Heard { at, mut used, dated, .. }: &Heard| {
+                used[Measure::OpenRequests as usize] *= u32::from(now - at < STALE);
+                each(used, each(dated, left, u32::saturating_sub), u32::saturating_sub)
+            };
+            routers.iter().map(current).fold(Used::default(), |a, b| each(a, b, u32::max))
+        });
         cells.fold(Used::default(), |a, b| each(a, b, u32::saturating_add))
     }
 
     /// Whether this cell, one of so many `cells`, may bring its count to `own` without asking.
-    pub fn covers(&self, now: Time, tenant: &str, limits: Limits, own: Used, cells: u32) -> bool {
+    pub fn covers(
+        &mut self,
+        now: Time,
+        tenant: &str,
+        limits: Limits,
+        own: Used,
+        cells: u32,
+    ) -> bool {
         let known = self.tenants.get(tenant).map_or(Used::default(), |account| {
             let under_way = account.under_way.iter();
             under_way.fold(account.acknowledged, |least, it| each(least, it.1, u32::min))
@@ -97,6 +146,7 @@ impl Shares {
     /// The tenants that the others should hear of now, given all that this cell has used.
     pub fn due(&mut self, now: Time, mut own: HashMap<Arc<str>, Used>) -> Vec<Arc<str>> {
         let mut due = Vec::new();
+        self.minutes.values_mut().for_each(|it| it.sweep(now));
         self.tenants.retain(|tenant, account| {
             let (used, told) = (own.remove(tenant).unwrap_or_default(), account.last_told());
             if used != told || used != Used::default() && now - account.told_at >= REFRESH {

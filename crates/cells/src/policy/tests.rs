@@ -262,6 +262,7 @@ fn leases_never_add_up_to_more_than_a_limit_and_leave_little_unused() {
             router: Incarnation(cell as u64),
             serial,
             tenants: counts(used),
+            unlinked: Vec::new(),
         };
         for _ in 0..20_000 {
             let (own, other) = (rng.usize(..count), rng.usize(..count));

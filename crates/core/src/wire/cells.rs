@@ -12,7 +12,7 @@ use super::{EarlierTries, Incarnation, Member};
 use crate::ledger::{Ledger, Outline, TokenizerId};
 use crate::model::Definition;
 use crate::names::Lineup;
-use crate::quota::{Limits, Used};
+use crate::quota::{Limits, Replica, Used};
 use crate::{KeyHash, Tenant, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +69,9 @@ pub struct Pulse {
     pub queues: Vec<CellQueue>,
     /// The other cells to which it would pass a request on.
     pub passes_to: Vec<(Arc<str>, Course)>,
+    /// Its cell's health is an outage.
+    #[serde(default)]
+    pub has_outage: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -105,6 +108,9 @@ pub struct CellUsage {
     /// A later count of that router's has a higher one.
     pub serial: u64,
     pub tenants: Vec<(Arc<str>, Used)>,
+    /// The cells that the sender reaches only through others.
+    #[serde(default)]
+    pub unlinked: Vec<Arc<str>>,
 }
 
 /// A hash that a conversation's requests have in common.
@@ -252,6 +258,8 @@ pub enum ToCell {
     /// The client has taken so many more bytes of a stream.
     Taken(CallId, u32),
     Cancel(CallId),
+    /// What a tenant has used in the dialler's cell, second by second.
+    Minute(Replica),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -265,4 +273,6 @@ pub enum FromCell {
     /// With the serial number of the count that it answers, if it does.
     Usage(Option<u64>, Box<CellUsage>),
     Reply(CallId, ReplyPart),
+    /// What the dialler's own cell has told of its usage, and may have lost with its routers.
+    Minute(Replica),
 }

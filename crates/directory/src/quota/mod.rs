@@ -163,6 +163,12 @@ impl Quotas {
         accounts.iter().map(|it| (it.clone(), used(it).map(count))).collect()
     }
 
+    /// Lends out all the usage that is known here, with the name of this router's part of it.
+    pub fn with_usage<T>(&self, work: impl FnOnce(&mut Arbiter, Incarnation) -> T) -> T {
+        let State { arbiter, me, .. } = &mut *self.state.lock();
+        work(arbiter, *me)
+    }
+
     /// As [`ask`](Self::ask), for a tenant that has used so much in other cells.
     pub async fn ask_beside(
         self: &Arc<Self>,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Parts;
 use crate::metrics::Traffic;
-use crate::monitor::{Cluster, Health, LISTED_TENANTS, Level, NodeStatus, View};
+use crate::monitor::{Cluster, Health, LISTED_TENANTS, NodeStatus, View};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -47,15 +47,11 @@ pub struct IndexStatus {
 
 impl Parts {
     pub(super) fn status(&self, name: String) -> Status {
-        let View { time, mut health, cluster, nodes, misconfigured } = self.monitor.view();
+        let View { time, health, cluster, nodes, misconfigured } = self.monitor.view();
         let (gone, nodes) = nodes.into_iter().partition(|node| node.state.is_gone());
         let has_tokenizer = |model: &str| !self.api.encoder(model).tokenizer().is_embedded();
         let index = self.directory.index();
         let cells = self.cells.as_ref().map(|it| it.status()).unwrap_or_default();
-        for trouble in cells.iter().filter_map(CellStatus::trouble) {
-            health.level = health.level.max(Level::Degraded);
-            health.problems.push(trouble);
-        }
         Status {
             name,
             address: self.monitor.address(),

@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_cells::{CellStatus, Cells};
 use quillpath_core::names::Standing;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Load, Role};
@@ -102,6 +103,7 @@ pub struct Monitor {
     metrics: Arc<Metrics>,
     dispatcher: Arc<dyn Inspect>,
     api: Arc<Api>,
+    cells: Option<Arc<Cells>>,
     is_leaving: AtomicBool,
     known: Mutex<Known>,
 }
@@ -121,6 +123,7 @@ impl Monitor {
         metrics: Arc<Metrics>,
         dispatcher: Arc<dyn Inspect>,
         api: Arc<Api>,
+        cells: Option<Arc<Cells>>,
     ) -> Arc<Self> {
         let (name, (is_leaving, known)) = (name.to_owned(), Default::default());
         let run = fastrand::u32(..);
@@ -132,6 +135,7 @@ impl Monitor {
             metrics,
             dispatcher,
             api,
+            cells,
             is_leaving,
             known,
         })
@@ -158,7 +162,17 @@ impl Monitor {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut share = async |has_left| {
             let monitor = self.clone();
-            if let Ok(summary) = tokio::task::spawn_blocking(move || monitor.sample()).await {
+            let sample = move || {
+                let summary = monitor.sample();
+                if let Some(cells) = &monitor.cells {
+                    // The others see for themselves whether it has workers.
+                    let has_outage =
+                        summary.workers > 0 && monitor.view().health.level == Level::Outage;
+                    cells.has_outage.store(has_outage, Ordering::Relaxed);
+                }
+                summary
+            };
+            if let Ok(summary) = tokio::task::spawn_blocking(sample).await {
                 outbox.send(&Summary { has_left, ..summary }, self.directory.routers());
             }
         };
@@ -304,6 +318,11 @@ impl Monitor {
             "out of some workers' reach",
         );
         health.note_stores(&nodes, &self.directory.stores_holding_up_purges(), "holding up purges");
+        let cells = self.cells.as_ref().map(|it| it.status()).unwrap_or_default();
+        for trouble in cells.iter().filter_map(CellStatus::trouble) {
+            health.level = health.level.max(Level::Degraded);
+            health.problems.push(trouble);
+        }
         View { time: now.unix, health, cluster, nodes, misconfigured }
     }
 }

@@ -8,7 +8,9 @@ export function showCells({ cells }) {
   const row = (cell) => [
     cell.own ? `${cell.name} (this one)` : cell.name,
     cell.region ?? "–",
-    element("span", SOUND.includes(cell.state) ? "" : "bad", words(cell.state)),
+    cell.has_outage
+      ? element("span", "bad", "outage")
+      : element("span", SOUND.includes(cell.state) ? "" : "bad", words(cell.state)),
     whole(cell.routers.length),
     whole(cell.workers),
     percent(cell.fill, 1),

@@ -1,0 +1,94 @@
+"""Limits and health mean the same in several cells as in one."""
+
+import time
+
+import pytest
+from clients import expected, prompt_of
+from cluster import eventually
+from fleet import ask, known_bug, metric, promise
+from test_cell_choices import replace
+from test_cell_differences import start
+from world import answered, cell_of, prompt_at, sees
+
+APART = {"a": "east", "b": "west"}
+
+
+def use_up_a_minute_in_b(world):
+    world.start("ab", regions=APART, limits={"acme": "requests_per_minute = 10"})
+    assert {cell_of(answered(world["b"], [1])) for _ in range(10)} == {"b"}
+
+
+@pytest.mark.long
+def test_what_was_used_in_a_lost_cell_counts_for_one_minute(world):
+    use_up_a_minute_in_b(world)
+    time.sleep(45)
+    world.kill("b")
+    time.sleep(20)
+    assert (answer := ask(world["a"], [1], "acme")).status == 200, answer.body
+
+
+@pytest.mark.long
+def test_retry_after_says_when_usage_in_another_cell_ends(world):
+    """Room comes within 31 s, and a refusal adds up to half at random."""
+    use_up_a_minute_in_b(world)
+    time.sleep(30)
+    refusal = ask(world["a"], [1], "acme")
+    assert refusal.status == 429, refusal
+    assert int(refusal.headers["retry-after"]) < 50, refusal.headers
+
+
+def test_a_cell_whose_only_router_loses_its_folder_gives_no_fresh_minute(world):
+    use_up_a_minute_in_b(world)
+    # Cells tell each other of every second once it is over.
+    time.sleep(3)
+    replace(world, "b")
+    sees(world["b"], a="live")
+    assert [ask(world[it], [1], "acme").status for it in "ba"] == [429, 429]
+
+
+def test_cells_that_reach_each_other_only_through_a_third_share_one_limit(world, pool):
+    def send(seed):
+        return ask(world["ab"[seed % 2]], prompt_of(seed, 20), "acme", max_tokens=1).status
+
+    regions = {"a": "east", "b": "east", "c": "west"}
+    world.start("abc", regions=regions, limits={"acme": "requests_per_minute = 20"})
+    with world.cut("ab", "ba"):
+        sees(world["a"], b="indirect")
+        sees(world["b"], a="indirect")
+        statuses = [*pool.map(send, range(40)), *map(send, range(40))]
+    assert statuses.count(200) == 20
+
+
+def test_a_cell_that_is_lost_or_has_an_outage_shows_in_the_health_of_the_others(world):
+    def health_is(level):
+        eventually(lambda: metric(world["a"], "health") == level, f"a health of {level}")
+
+    start(world, a=[""], b=["", "--model=other"])
+    world.ready()
+    health_is(0)
+    (worker := world.cells["b"]["worker-1"]).kill()
+    health_is(1)
+    worker.start()
+    health_is(0)
+    world.kill("b")
+    health_is(1)
+
+
+@known_bug("moved_request_is_billed_twice")
+def test_a_request_that_two_cells_have_finished_is_billed_once(world, pool):
+    def lines():
+        return [it for cell in world.logged().values() for it in cell if it["user"]]
+
+    world.start("ab", worker=None)
+    world.cells["a"].worker()
+    slow = world.cells["b"].worker("--decode-tokens-per-s=10")
+    world.ready()
+    prompt = prompt_at(world["a"], "b")
+    eventually(lambda: metric(slow, "worker_open_jobs") == 0, "an idle worker")
+    answer = pool.submit(ask, world["a"], prompt, "acme", max_tokens=30, user="ann")
+    eventually(lambda: metric(slow, "worker_open_jobs") == 1, "the job")
+    with world.cut("ab", "ba"):
+        assert answer.result().text == expected(prompt, 30)
+        eventually(lambda: metric(slow, "worker_open_jobs") == 0, "b to finish")
+    eventually(lambda: len(lines()) == 2, "both cells' lines")
+    promise(sum(it["output_tokens"] for it in lines()) == 30, lines())

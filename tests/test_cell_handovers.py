@@ -1,0 +1,142 @@
+"""A request that its home cannot finish is answered by another cell, or is worth a retry."""
+
+import itertools
+import signal
+import time
+
+import pytest
+from clients import expected, prompt_of
+from cluster import eventually
+from fleet import ask, metric
+from test_cell_differences import start
+from test_stalls import has_answered
+from world import answered, cell_of, prompt_at, sees
+
+APART = {"a": "east", "b": "west"}
+
+
+def prompts_at(router, cell, count):
+    prompts = (prompt_of(seed, 100) for seed in range(1000))
+    homed = (it for it in prompts if cell_of(answered(router, it)) == cell)
+    return list(itertools.islice(homed, count))
+
+
+@pytest.mark.parametrize("victim", ["engine", "bridge"])
+def test_a_request_that_kills_hosts_reaches_two_in_all_cells(world, victim):
+    def kill(handler, _):
+        killed.append(engine := handler.engine)
+        engine.stop() if victim == "engine" else bridges[engine].kill()
+        return True
+
+    world.start("abcde", worker=None)
+    bridges, killed = {}, []
+    for fleet in world.cells.values():
+        engine = fleet.engine(on_request=kill)
+        bridges[engine] = fleet.bridge(engine)
+    world.ready()
+    assert ask(world["a"], [1], "acme").status and killed
+    assert len(killed) <= 2, f"{len(killed)} were killed"
+
+
+def test_a_cells_last_bridge_finishes_answers_that_no_other_cell_could_give(world, pool):
+    world.start("ab", worker=None, regions=APART, limits={"globex": "id = 'g'"})
+    a, b = world.cells.values()
+    a.bridge(a.engine(), "--tenant", "globex", "--tenant-id", "g")
+    bridge = b.bridge(engine := b.engine())
+    world.ready()
+    answers = [pool.submit(ask, world["b"], [it], "acme", max_tokens=300) for it in range(4)]
+    eventually(lambda: len(engine.seen) == 4, "the requests")
+    bridge.process.send_signal(signal.SIGTERM)
+    for it in answers:
+        assert has_answered(it.result(), 300), it.result().body
+
+
+def test_a_request_without_a_model_is_allowed_in_a_cell_that_has_a_forbidden_one_too(world):
+    world.start("ab", limits={"acme": "models = ['stand-in']"})
+    world.cells["b"].worker("--model=other")
+    world.ready()
+    for seed in range(64):
+        answer = ask(world["a"], prompt_of(seed, 20), "acme", max_tokens=1)
+        assert answer.status == 200, answer.body
+
+
+def test_a_stream_without_a_model_goes_on_in_a_cell_that_has_two(world):
+    def kill(answer):
+        if len(answer.events) == 1:
+            world.cells["a"]["worker-0"].kill()
+
+    start(world, a=["--decode-tokens-per-s=5"], b=["", "--model=other"])
+    world.ready()
+    prompt = prompt_at(world["a"], "a")
+    answer = ask(world["a"], prompt, "acme", max_tokens=100, stream=True, on_event=kill)
+    assert cell_of(answer) == "a"
+    assert answer.is_whole, answer.events[-1]
+    assert answer.text == expected(prompt, 100)
+
+
+@pytest.mark.parametrize(
+    ("tenant", "tokens", "headers"),
+    [("acme", 1, {}), ("globex", 1, {"x-quillpath-version": "new"}), ("globex", 4500, {})],
+    ids=["tenant", "version", "window"],
+)
+def test_a_request_that_only_a_lost_cell_suits_is_worth_a_retry(world, tenant, tokens, headers):
+    def refuse_long_prompts(handler, body):
+        if len(body["prompt"]) > handler.engine.window:
+            return handler.reply({"error": {"message": "over the maximum context length"}}, 400)
+
+    def send():
+        return ask(world["a"], prompt_of(1, tokens), tenant, max_tokens=1, headers=headers)
+
+    world.start("ab", worker=None, limits={"globex": "id = 'g'"})
+    a, b = world.cells.values()
+    small = a.engine(window=4000, on_request=refuse_long_prompts)
+    a.bridge(small, "--weights-version=old", "--tenant=globex", "--tenant-id=g")
+    b.bridge(b.engine(window=5000), "--weights-version=new")
+    world.ready()
+    eventually(lambda: send().status == 200, "an answer from b")
+    world["b"].kill()
+    sees(world["a"], b="lost")
+    assert (answer := send()).status in (429, 503), answer.body
+
+
+def test_a_request_finds_the_cell_whose_kind_of_engine_has_its_field(world):
+    world.start("ab", worker=None, regions=APART)
+    for fleet, owner in zip(world.cells.values(), ("sglang", "vllm"), strict=True):
+        fleet.bridge(fleet.engine(owner=owner))
+    world.ready()
+    body = {"messages": [{"role": "user", "content": "Hi"}], "include_stop_str_in_output": True}
+    a, b = (ask(world[it], None, "acme", path="/v1/messages", max_tokens=4, **body) for it in "ab")
+    assert b.status == 200, b
+    assert a.status == 200, a.body
+
+
+def test_a_request_that_begins_again_in_another_cell_is_open_only_once(world, pool):
+    world.start("ab", worker=None, limits={"acme": "open_requests = 4"})
+    world.cells["a"].worker()
+    slow = world.cells["b"].worker("--decode-tokens-per-s", 10)
+    world.ready()
+    router = world["a"]
+    prompts, local = prompts_at(router, "b", 4), prompt_at(router, "a")
+    answers = [pool.submit(ask, router, it, "acme", max_tokens=300) for it in prompts]
+    eventually(lambda: metric(slow, "worker_open_jobs") == 4, "the jobs")
+    eventually(lambda: ask(router, local, "acme").status == 429, "a to count them")
+    # Cells tell each other their counts several times a second.
+    time.sleep(1)
+    world.kill("b")
+    for answer, prompt in zip(answers, prompts, strict=True):
+        assert answer.result().status == 200, answer.result().body
+        assert answer.result().text == expected(prompt, 300)
+
+
+def test_unstreamed_answers_of_every_age_begin_again_when_their_cell_dies(world, pool):
+    """They have been decoded for up to 12 s, which is no waiting."""
+    start(world, a=[""], b=["--decode-tokens-per-s=10"])
+    world.ready()
+    prompts, answers = prompts_at(world["a"], "b", 30), []
+    for prompt in prompts:
+        answers.append(pool.submit(ask, world["a"], prompt, "acme", max_tokens=300))
+        time.sleep(0.4)
+    world.kill("b")
+    for answer, prompt in zip(answers, prompts, strict=True):
+        assert answer.result().status == 200, answer.result().body
+        assert answer.result().text == expected(prompt, 300)
