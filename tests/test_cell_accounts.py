@@ -42,7 +42,8 @@ def test_a_cell_whose_only_router_loses_its_folder_gives_no_fresh_minute(world):
     # Cells tell each other of every second once it is over.
     time.sleep(3)
     replace(world, "b")
-    sees(world["b"], a="live")
+    world["b"].call("/cell/fill", {"seconds": 0})
+    world.ready()
     assert [ask(world[it], [1], "acme").status for it in "ba"] == [429, 429]
 
 

@@ -5,7 +5,7 @@ import shutil
 
 from clients import prompt_of, quillpath
 from cluster import eventually
-from fleet import ask
+from fleet import ask, known_bug, promise
 from test_cell_differences import outcomes, start
 from world import cell_of, sees
 
@@ -49,6 +49,19 @@ def test_versions_in_different_cells_take_their_shares_and_the_same_sessions_at_
     assert lines == ["answered"] * 240
     world.kill("b")
     assert set(versions(world["a"])) == {"v1"}
+
+
+@known_bug("canaries_in_different_cells_trade_sessions")
+def test_raising_one_cells_canary_leaves_another_cells_its_sessions(world):
+    world.start("abc", worker=None)
+    for fleet, version in zip(world.cells.values(), ("v1", "v2", "v3"), strict=True):
+        fleet.bridge(fleet.engine(token_time=0), "--weights-version", version)
+    world.ready()
+    share(world["a"], "v2=20", "v3=20")
+    before = versions(world["a"])
+    share(world["a"], "v2=40")
+    after = versions(world["a"])
+    promise(all(old in ("v1", new) for old, new in zip(before, after, strict=True)))
 
 
 def test_a_canary_does_not_stand_in_while_another_cell_has_the_sessions_version(world):

@@ -7,7 +7,7 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import ask, metric
+from fleet import ask, known_bug, metric, promise
 from test_cell_differences import start
 from test_stalls import has_answered
 from world import answered, cell_of, prompt_at, sees
@@ -36,6 +36,23 @@ def test_a_request_that_kills_hosts_reaches_two_in_all_cells(world, victim):
     world.ready()
     assert ask(world["a"], [1], "acme").status and killed
     assert len(killed) <= 2, f"{len(killed)} were killed"
+
+
+@known_bug("cells_count_afresh")
+def test_a_request_that_kills_whole_cells_reaches_two(world):
+    def kill(handler, _):
+        killed.append(name := cells[handler.engine])
+        world.kill(name)
+        return True
+
+    world.start("abcd", worker=None)
+    world.cells["a"].worker()
+    cells, killed = {world.cells[it].engine(on_request=kill): it for it in "bcd"}, []
+    for engine, name in cells.items():
+        world.cells[name].bridge(engine)
+    world.ready()
+    assert ask(world["a"], [1], "acme", model="coder").status in (502, 503) and killed
+    promise(len(killed) <= 2, killed)
 
 
 def test_a_cells_last_bridge_finishes_answers_that_no_other_cell_could_give(world, pool):

@@ -13,3 +13,7 @@
 **Cost.** A request that is passed on is read and tokenised twice. Routers' profiles are larger.
 
 **Rejected.** Drawing at the first router would have it parse every body. Dealing the fleet's lots into each cell's ledger would have routers with different views overwrite each other.
+
+**Tried.** Joining every cell's own lots gave two routers different sessions for a moment after `share`, until each had heard the other's new lots.
+
+**Open.** Where no cell runs every version that has a share, lots have no history, and follow the versions' names. The lots would have to be kept with the shares.

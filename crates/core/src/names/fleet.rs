@@ -134,23 +134,25 @@ impl Served {
         whole
     }
 
-    /// Every cell comes to the same lots, since each begins with all cells' own, in one order.
+    /// Every cell comes to the same lots, even before it has heard how the others have taken a new
+    /// share. Each deals on from those of the first cell that runs every version with a share.
     fn deal_beside(&self, own: &str, others: &[Abroad]) -> (Arc<Lots>, Option<String>) {
-        let mut cells =
-            Vec::from_iter(others.iter().map(|it| (&it.lineup.lots, &it.lineup.promoted)));
-        cells.insert(others.partition_point(|it| **it.cell < *own), (&self.lots, &self.promoted));
-        let mut held = Lots::new();
-        for (version, lots) in cells.iter().flat_map(|it| it.0) {
-            let taken = held.values().fold(0, |all, it| all | it);
-            held.entry(version.clone()).or_insert(lots & !taken);
-        }
-        let sightings = self.beside(others).workers.into_iter().map(|(traits, reach)| {
+        let lineups = others.iter().map(|it| it.lineup);
+        let mut cells = Vec::from_iter(lineups.map(|it| (&it.workers, &it.lots, &it.promoted)));
+        let place = others.partition_point(|it| **it.cell < *own);
+        cells.insert(place, (&self.workers, &self.lots, &self.promoted));
+        let all = self.beside(others).workers;
+        let sharing = all.iter().filter(|(it, _)| it.share.as_ref().is_some_and(|it| it.1 > 0));
+        let first = cells.iter().find(|(workers, ..)| {
+            sharing.clone().all(|(one, _)| workers.iter().any(|(it, _)| it.weights == one.weights))
+        });
+        let sightings = all.into_iter().map(|(traits, reach)| {
             let presence = if reach > Reach::Closed { Presence::Here } else { Presence::Lost };
             Sighting { traits, presence, witnesses: BTreeSet::new() }
         });
-        let dealt = lots::deal(&held, &sightings.collect());
-        let promoted =
-            lots::holder_of_all(&dealt).or(cells.iter().find_map(|it| it.1.as_ref())).cloned();
+        let dealt = lots::deal(first.map_or(&Lots::new(), |it| it.1), &sightings.collect());
+        let promoted = cells.iter().find_map(|(.., promoted)| promoted.as_ref());
+        let promoted = lots::holder_of_all(&dealt).or(promoted).cloned();
         (dealt.into(), promoted)
     }
 
