@@ -23,6 +23,7 @@ from collections import OrderedDict, defaultdict
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace as Fields
+from typing import ClassVar
 
 BLOCK_TOKENS, BLOCK_BYTES, TOKENS_PER_S = 128, 128 << 10, 10_000
 # Stored blocks are named by this, and a recorded folder must fit any machine.
@@ -363,6 +364,8 @@ class Engine:
 class Handler(BaseHTTPRequestHandler):
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
 
+    prompt_lengths: ClassVar[list[int]] = []
+
     def do_GET(self):
         if self.path == "/exports":
             return self.reply(json.dumps(dict(ranks[0].exports_before)))
@@ -377,6 +380,7 @@ class Handler(BaseHTTPRequestHandler):
         metrics = f"vllm:cache_config_info{{{sizes}}} 1\n"
         queries = sum(it.queries for it in ranks)
         metrics += f"vllm:external_prefix_cache_queries_total {queries}\n"
+        metrics += f"vllm:prompt_tokens_total {sum(self.prompt_lengths)}\n"
         metrics += f"used_blocks {sum(len(it.shards[0]) - len(it.pool.free) for it in ranks)}\n"
         for index, kind in itertools.product(range(len(ranks)), ["running", "waiting"]):
             metrics += f'vllm:num_requests_{kind}{{engine="{index}"}} 0\n' if ranks[1:] else ""
@@ -385,6 +389,7 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         body = json.loads(self.rfile.read(int(self.headers["content-length"])))
         request, *others = (Request(body, weights, adapters) for _ in range(body.get("n", 1)))
+        self.prompt_lengths.append(request.num_tokens)
         ranks[int(self.headers.get("x-data-parallel-rank", 0))].inbox.put([request, *others])
         (text,) = {it.replies.get() for it in [request, *others]}
         choice = {
