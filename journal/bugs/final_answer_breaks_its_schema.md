@@ -6,7 +6,7 @@
 
 **Cause.** The router turns such a format into a forced call. The engine's grammar allows white space around an argument, which its parser keeps. The parser also makes a string of an argument with no `type`, and the router spelt that out only for references to definitions. Nothing checked the result.
 
-**Fix.** Whatever a format refers to [becomes a definition](final_answer_takes_tools_definition.md), so it gets its type. A finished answer is checked for what a parser can spoil: shape, types, fixed values, and white space that breaks a length or a pattern. If it fails, it is a 502 or the stream's error.
+**Fix.** Whatever a format refers to [becomes a definition](final_answer_takes_tools_definition.md), so it gets its type. A finished answer has [its own arguments](right_final_answer_gets_502.md) checked for what a parser can spoil: names, types, fixed values, and white space that breaks a length or a pattern. If it fails, it is a 502 or the stream's error.
 
 **Test.** `test_an_answer_that_its_engines_parser_has_spoilt_is_an_error`, and those in `prompt/src/schema_check.rs`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Three rules dealt with sessions that no share covered: scale the shares up, lend them evenly to versions above 0%, or let any engine answer. None knew which version was the stable one.
 
-**Fix.** One order of precedence replaces all three: a version with no share, the one that last had 100%, and the largest share, with those that the operator set to 0 last. The ledger's listing remembers which last had 100%. `share` and `status` print `the rest` beside the version that really takes it.
+**Fix.** One order of precedence replaces all three: a version with no share, the one that last had 100%, and the largest share, with those that the operator set to 0 last. The ledger [remembers which had 100%](retried_canary_takes_every_session.md). `share` and `status` print `the rest` beside the version that really takes it.
 
 **Test.** `canaries_that_follow_each_other_get_their_printed_shares`, which plays 40 seeded histories of four canaries.
 

@@ -4,9 +4,11 @@
 //! no call is possible. They can all force a call, though, so the final text becomes one more
 //! function's arguments, and the model must call that function or another.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use minijinja::Value;
+use serde_json::value::RawValue;
 
 use crate::Body;
 use crate::body::Input;
@@ -37,7 +39,7 @@ pub struct FinalAnswer {
 
 impl FinalAnswer {
     /// An engine's parser does not always give back what its grammar allowed.
-    pub fn takes(&self, arguments: &str) -> bool {
+    pub fn takes(&self, arguments: &HashMap<String, &RawValue>) -> bool {
         fits(&self.parameters, arguments)
     }
 }

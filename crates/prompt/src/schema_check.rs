@@ -1,92 +1,91 @@
 //! Whether a final answer fits its schema, in all that an engine's parser can spoil.
 //!
-//! That is its shape, its types, its fixed values and the white space around its strings. A client
-//! writes the schema, and references can make a short one take for ever, so the work is bounded.
+//! A parser of tags takes the arguments apart, and passes on the JSON within each as it is. So only
+//! the arguments themselves are checked: their names, types, fixed values and surrounding white space.
+//! A client writes the schema, and references can make a short one endless, so the work is bounded.
+
+use std::collections::HashMap;
 
 use regex_lite::RegexBuilder;
-use serde_json::Value;
+use serde_json::value::RawValue;
+use serde_json::{Value, from_str, json};
 
-const MOST_STEPS: usize = 2_000_000;
-const MOST_DEPTH: usize = 400;
-/// A pattern is tried only if it and the text are so small, and then counts as so many steps.
-const PATTERN_BYTES: usize = 64 << 10;
+const MOST_STEPS: usize = 100_000;
+/// Reading so many bytes, or so many items of a list, is one step.
+const STEP_BYTES: usize = 64;
+const STEP_ITEMS: usize = 32;
+const MOST_DEPTH: usize = 200;
+/// So many patterns are tried, if they and their texts are so small.
+const MOST_PATTERNS: usize = 32;
+const PATTERN_BYTES: usize = 16 << 10;
 const PATTERNED_BYTES: usize = 256;
-const PATTERN_STEPS: usize = 20_000;
 
-/// False also if that cannot be told within the bounds.
-pub(crate) fn fits(schema: &str, json: &str) -> bool {
-    let (Ok(root), Ok(value)) = (serde_json::from_str(schema), serde_json::from_str(json)) else {
-        return false;
+/// False also if the schema's references take too long to follow.
+pub(crate) fn fits(schema: &str, arguments: &HashMap<String, &RawValue>) -> bool {
+    // JSON allows numbers and halves of characters that a `Value` cannot hold. Those go unchecked.
+    let root: Value = from_str(schema).unwrap_or_default();
+    let others = match root.get("patternProperties") {
+        Some(_) => &Value::Null,
+        None => &root["additionalProperties"],
     };
-    Check { root: &root, steps: 0 }.fits(&root, &value, 0)
+    let mut check = Check { root: &root, steps: 0, patterns: 0 };
+    let required = root["required"].as_array().into_iter().flatten();
+    required.filter_map(Value::as_str).all(|name| arguments.contains_key(name))
+        && arguments.iter().all(|(name, json)| {
+            let outline = match json.get().as_bytes()[0] {
+                b'[' => Some(json!([])),
+                b'{' => Some(json!({})),
+                _ => from_str(json.get()).ok(),
+            };
+            outline
+                .is_none_or(|it| check.fits(root["properties"].get(name).unwrap_or(others), &it, 0))
+        })
 }
 
 struct Check<'a> {
     root: &'a Value,
     steps: usize,
+    patterns: usize,
 }
 
 impl Check<'_> {
-    fn spend(&mut self, steps: usize) -> bool {
-        self.steps += steps;
-        self.steps <= MOST_STEPS
-    }
-
     fn fits(&mut self, schema: &Value, value: &Value, depth: usize) -> bool {
-        let lists = ["type", "enum", "required", "allOf", "anyOf", "oneOf"];
-        let items = lists.iter().filter_map(|it| schema[it].as_array()).map(Vec::len);
-        depth < MOST_DEPTH
-            && self.spend(1 + items.sum::<usize>() / 4)
-            && *schema != false
-            && is_allowed(schema, value)
-            && value.as_str().is_none_or(|text| self.has_no_added_space(schema, text))
-            && self.fits_others(schema, value, depth + 1)
-            && self.parts_fit(schema, value, depth + 1)
-    }
-
-    /// Engines take `oneOf` for `anyOf`.
-    fn fits_others(&mut self, schema: &Value, value: &Value, depth: usize) -> bool {
-        let root = self.root;
-        let target = schema["$ref"].as_str().and_then(|it| root.pointer(it.strip_prefix('#')?));
-        let mut fits = |other| self.fits(other, value, depth);
-        let mut choices = ["anyOf", "oneOf"].iter().filter_map(|it| schema[it].as_array());
-        schema["allOf"].as_array().into_iter().flatten().chain(target).all(&mut fits)
-            && choices.all(|it| it.iter().any(&mut fits))
-    }
-
-    fn parts_fit(&mut self, schema: &Value, value: &Value, depth: usize) -> bool {
-        match value {
-            Value::Array(items) => items.iter().enumerate().all(|(at, item)| {
-                self.fits(schema["prefixItems"].get(at).unwrap_or(&schema["items"]), item, depth)
-            }),
-            Value::Object(members) => {
-                let others = match schema.get("patternProperties") {
-                    Some(_) => &Value::Null,
-                    None => &schema["additionalProperties"],
-                };
-                let required = schema["required"].as_array().into_iter().flatten();
-                required.filter_map(Value::as_str).all(|name| members.contains_key(name))
-                    && members.iter().all(|(name, member)| {
-                        self.fits(schema["properties"].get(name).unwrap_or(others), member, depth)
-                    })
-            }
-            _ => true,
+        let list = |name| schema[name].as_array().map_or(&[][..], Vec::as_slice);
+        let (root, path) = (self.root, schema["$ref"].as_str().unwrap_or_default());
+        let items: usize =
+            ["type", "enum", "allOf", "anyOf", "oneOf"].map(|it| list(it).len()).iter().sum();
+        let text_steps = value.as_str().map_or(0, str::len) / (STEP_BYTES * STEP_ITEMS);
+        self.steps += (1 + items / STEP_ITEMS) * (1 + text_steps) + path.len() / STEP_BYTES;
+        if self.steps > MOST_STEPS
+            || depth > MOST_DEPTH
+            || *schema == false
+            || !is_allowed(schema, value)
+            || value.as_str().is_some_and(|text| self.has_added_space(schema, text))
+        {
+            return false;
         }
+        let target = path.strip_prefix('#').and_then(|it| root.pointer(it));
+        let mut fits = |other| self.steps <= MOST_STEPS && self.fits(other, value, depth + 1);
+        // Engines take `oneOf` for `anyOf`.
+        list("allOf").iter().chain(target).all(&mut fits)
+            && [list("anyOf"), list("oneOf")]
+                .iter()
+                .all(|it| it.is_empty() || it.iter().any(&mut fits))
     }
 
     /// A grammar allows white space between an argument and its tags, which a parser may keep.
-    fn has_no_added_space(&mut self, schema: &Value, text: &str) -> bool {
+    fn has_added_space(&mut self, schema: &Value, text: &str) -> bool {
         if !text.starts_with(char::is_whitespace) && !text.ends_with(char::is_whitespace) {
-            return true;
+            return false;
         }
-        let pattern = schema["pattern"].as_str().filter(|_| text.len() <= PATTERNED_BYTES);
-        let matches = |pattern| {
-            let compiled = RegexBuilder::new(pattern).size_limit(PATTERN_BYTES).build().ok();
-            compiled.is_none_or(|it| it.is_match(text) || !it.is_match(text.trim()))
-        };
-        (schema["maxLength"].as_u64())
-            .is_none_or(|most| self.spend(text.len() / 256) && text.chars().count() as u64 <= most)
-            && pattern.is_none_or(|it| self.spend(PATTERN_STEPS + it.len()) && matches(it))
+        let is_small = |it: &&str| it.len().max(text.len()) <= PATTERNED_BYTES;
+        let pattern =
+            schema["pattern"].as_str().filter(is_small).filter(|_| self.patterns < MOST_PATTERNS);
+        self.patterns += usize::from(pattern.is_some());
+        let pattern =
+            pattern.and_then(|it| RegexBuilder::new(it).size_limit(PATTERN_BYTES).build().ok());
+        pattern.is_some_and(|it| !it.is_match(text) && it.is_match(text.trim()))
+            || schema["maxLength"].as_u64().is_some_and(|most| text.chars().count() as u64 > most)
     }
 }
 
@@ -101,7 +100,12 @@ fn is_allowed(schema: &Value, value: &Value) -> bool {
         "null" => value.is_null(),
         _ => true,
     };
-    let is_value = |it: &Value| it == value || it.is_number() && it.as_f64() == value.as_f64();
+    let is_value = |it: &Value| match it {
+        Value::Array(_) => value.is_array(),
+        Value::Object(_) => value.is_object(),
+        Value::Number(_) => it.as_f64() == value.as_f64(),
+        _ => it == value,
+    };
     let types = &schema["type"];
     value.is_null() && schema["nullable"] == true
         || types.as_array().map_or_else(|| has_type(types), |all| all.iter().any(has_type))
@@ -111,33 +115,48 @@ fn is_allowed(schema: &Value, value: &Value) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::{Map, json};
+    use serde_json::Map;
 
     use super::*;
 
+    fn takes(schema: Value, definitions: Value, json: &str) -> bool {
+        let root = json!({"properties": {"a": schema}, "required": ["a"], "$defs": definitions});
+        fits(&root.to_string(), &[("a".into(), from_str(json).unwrap())].into())
+    }
+
     #[test]
     fn what_a_parser_can_spoil_is_found() {
-        let member =
-            json!({"properties": {"a": {"type": "object"}, "b": {"$ref": "#/properties/a"}}});
         for (schema, good, bad) in [
-            (json!({"enum": ["x", 1]}), json!(1.0), json!("\nx")),
-            (json!({"pattern": "^[a-z]+$"}), json!("x"), json!("\nx")),
-            (json!({"maxLength": 2}), json!(" é"), json!(" é ")),
-            (member, json!({"b": {}}), json!({"b": "{}"})),
-            (json!({"items": {"type": ["integer", "null"]}}), json!([1, null]), json!(["1"])),
-            (json!({"anyOf": [{"const": 1}, {"required": ["a"]}]}), json!({"a": 1}), json!({})),
-            (json!({"additionalProperties": false}), json!({}), json!({"a": 1})),
+            (json!({"enum": ["x", 1]}), "1.0", r#""\nx""#),
+            (json!({"pattern": "^[a-z]+$"}), r#""x""#, r#""\nx""#),
+            (json!({"maxLength": 2}), r#"" é""#, r#"" é ""#),
+            (json!({"$ref": "#/$defs/x"}), "{}", r#""{}""#),
+            (json!({"type": ["number", "null"]}), "1e999", r#""1""#),
+            (json!({"anyOf": [{"const": [1]}, {"type": "null"}]}), "[1]", "1"),
         ] {
-            let verdicts = [good, bad].map(|it| fits(&schema.to_string(), &it.to_string()));
-            assert_eq!(verdicts, [true, false], "{schema}");
+            let takes = |it| takes(schema.clone(), json!({"x": {"type": "object"}}), it);
+            assert_eq!([good, bad].map(takes), [true, false], "{schema}");
         }
+        assert!(!fits(r#"{"required": ["a"]}"#, &HashMap::new()));
+    }
+
+    #[test]
+    fn a_long_answer_takes_no_more_steps() {
+        let schema = json!({"items": {"pattern": "^[ +-]", "enum": vec![" x"; 5000]}});
+        assert!(takes(schema, Value::Null, &json!(vec![" x"; 5000]).to_string()));
     }
 
     #[test]
     fn no_schema_takes_for_ever() {
-        let twice = |to: usize| json!({"allOf": vec![json!({"$ref": format!("#/$defs/{to}")}); 2]});
-        let definitions = Map::from_iter((0..90).map(|it| (it.to_string(), twice(it + 1))));
-        let doubling = json!({"$ref": "#/$defs/0", "$defs": definitions});
-        assert!(!fits(&doubling.to_string(), "1") && !fits(r##"{"$ref": "#"}"##, "1"));
+        let to = |name: usize| json!({"$ref": format!("#/$defs/{name}")});
+        let twice = |at: usize| (at.to_string(), json!({"allOf": [to(at + 1), to(at + 1)]}));
+        let long = ("10".into(), json!({"$ref": format!("#/{}", "x".repeat(200_000))}));
+        for definitions in [
+            Map::from_iter((0..90).map(twice)),
+            Map::from_iter((0..10).map(twice).chain([long])),
+            Map::from_iter([("0".into(), to(0))]),
+        ] {
+            assert!(!takes(to(0), definitions.into(), "1"));
+        }
     }
 }

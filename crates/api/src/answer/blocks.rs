@@ -264,8 +264,8 @@ impl Blocks {
         let found = self.calls.iter().enumerate().find(|(_, it)| it.name == *name);
         let text = found.and_then(|(place, Call { arguments, .. })| {
             let arguments = if arguments.is_empty() { "{}" } else { arguments };
-            (!is_finished || function.takes(arguments)).then_some(())?;
             let members: HashMap<String, &RawValue> = serde_json::from_str(arguments).ok()?;
+            (!is_finished || function.takes(&members)).then_some(())?;
             let text = argument.map_or(Some(arguments), |it| Some(members.get(it)?.get()));
             Some((
                 place,

@@ -72,9 +72,6 @@ pub struct Listing {
     /// Under a model's own name, the hundredths of its sessions that each version takes, as bits.
     #[serde(default)]
     pub lots: BTreeMap<String, u128>,
-    /// The version that last had a share of 100%.
-    #[serde(default)]
-    pub promoted: Option<String>,
 }
 
 impl Entry for Listing {

@@ -468,9 +468,7 @@ impl Census {
                 let place = if keeps_place { old.place } else { next_place() };
                 let lots =
                     if name == model { lots::deal(&old.lots, &sightings) } else { Lots::new() };
-                let promoted = lots::holder_of_all(&lots).or(old.promoted.as_ref()).cloned();
-                let listing =
-                    Listing { edition: old.edition + 1, place, sightings, lots, promoted };
+                let listing = Listing { edition: old.edition + 1, place, sightings, lots };
                 changes.push(Relisting { model: model.into(), name: name.into(), listing });
             }
         }
@@ -490,9 +488,8 @@ impl Census {
         listings.extend(ledger.listings().map(|(key, listing)| (key, Some(listing))));
 
         let own_listings = ledger.listings().filter(|((model, name), _)| model == name);
-        let lots: HashMap<_, _> = own_listings
-            .map(|((model, _), it)| (model, (Arc::new(it.lots.clone()), it.promoted.clone())))
-            .collect();
+        let lots: HashMap<_, _> =
+            own_listings.map(|((model, _), it)| (model, Arc::new(it.lots.clone()))).collect();
 
         let holding = |it: &&Worker| it.hold() > Reach::Closed && ledger.serves(&it.spec);
         let holds = self.workers.values().filter(holding).map(|it| (it.hold(), it.version()));
@@ -513,7 +510,8 @@ impl Census {
             let claimed = claims.remove(&key).unwrap_or_default();
             let mut served = self.served(name, specs[model].clone(), listing, claimed, &holds);
             served.audiences = audiences.remove(&key).unwrap_or_default();
-            (served.lots, served.promoted) = lots.get(model).cloned().unwrap_or_default();
+            served.lots = lots.get(model).cloned().unwrap_or_default();
+            served.promoted = ledger.promoted(model);
             let place =
                 listing.filter(|it| !it.sightings.is_empty()).map_or(u32::MAX, |it| it.place);
             let right = (served.standing == Standing::Withdrawn, place, model != name, model);
@@ -576,7 +574,7 @@ impl Census {
             workers,
             abroad: Vec::new(),
             lots: Arc::default(),
-            promoted: None,
+            promoted: Vec::new(),
             shares,
             audiences: BTreeSet::new(),
         }

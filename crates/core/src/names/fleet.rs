@@ -18,7 +18,6 @@ pub struct Lineup {
     /// None if the names are withdrawn.
     workers: Vec<(Traits, Reach)>,
     lots: Lots,
-    promoted: Option<String>,
 }
 
 /// How a request can get to another cell.
@@ -88,7 +87,6 @@ impl Names {
                 names: Vec::new(),
                 workers: workers.to_vec(),
                 lots: Lots::clone(&it.lots),
-                promoted: it.promoted.clone(),
             };
             alike.entry(workers).or_insert_with(new).names.push(it.name.clone());
         }
@@ -107,7 +105,7 @@ impl Names {
             && whole.workers.iter().any(|(it, _)| it.share.is_some())
             && let Some(model) = self.get(&served.model.name)
         {
-            (whole.lots, whole.promoted) = model.deal_beside(own, &abroad(&model.name));
+            whole.lots = model.deal_beside(own, &abroad(&model.name));
         }
         whole
     }
@@ -136,24 +134,21 @@ impl Served {
 
     /// Every cell comes to the same lots, even before it has heard how the others have taken a new
     /// share. Each deals on from those of the first cell that runs every version with a share.
-    fn deal_beside(&self, own: &str, others: &[Abroad]) -> (Arc<Lots>, Option<String>) {
+    fn deal_beside(&self, own: &str, others: &[Abroad]) -> Arc<Lots> {
         let lineups = others.iter().map(|it| it.lineup);
-        let mut cells = Vec::from_iter(lineups.map(|it| (&it.workers, &it.lots, &it.promoted)));
+        let mut cells = Vec::from_iter(lineups.map(|it| (&it.workers, &it.lots)));
         let place = others.partition_point(|it| **it.cell < *own);
-        cells.insert(place, (&self.workers, &self.lots, &self.promoted));
+        cells.insert(place, (&self.workers, &self.lots));
         let all = self.beside(others).workers;
         let sharing = all.iter().filter(|(it, _)| it.share.as_ref().is_some_and(|it| it.1 > 0));
-        let first = cells.iter().find(|(workers, ..)| {
+        let first = cells.iter().find(|(workers, _)| {
             sharing.clone().all(|(one, _)| workers.iter().any(|(it, _)| it.weights == one.weights))
         });
         let sightings = all.into_iter().map(|(traits, reach)| {
             let presence = if reach > Reach::Closed { Presence::Here } else { Presence::Lost };
             Sighting { traits, presence, witnesses: BTreeSet::new() }
         });
-        let dealt = lots::deal(first.map_or(&Lots::new(), |it| it.1), &sightings.collect());
-        let promoted = cells.iter().find_map(|(.., promoted)| promoted.as_ref());
-        let promoted = lots::holder_of_all(&dealt).or(promoted).cloned();
-        (dealt.into(), promoted)
+        lots::deal(first.map_or(&Lots::new(), |it| it.1), &sightings.collect()).into()
     }
 
     pub(super) fn own_workers(&self) -> &[(Traits, Reach)] {

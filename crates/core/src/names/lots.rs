@@ -51,10 +51,6 @@ pub(super) fn deal(old: &Lots, sightings: &BTreeSet<Sighting>) -> Lots {
     dealt.collect()
 }
 
-pub(super) fn holder_of_all(lots: &Lots) -> Option<&String> {
-    lots.iter().find(|(_, held)| u64::from(held.count_ones()) == LOTS).map(|(name, _)| name)
-}
-
 /// A session's own version, if versions take shares. `Some(None)` is whichever takes the rest.
 pub(super) fn draw<'a>(
     shares: BTreeMap<&'a str, u64>,

@@ -45,7 +45,8 @@ pub struct Served {
     /// Those of them that are in other cells. They come last.
     abroad: Vec<(Arc<str>, Range<usize>)>,
     lots: Arc<lots::Lots>,
-    promoted: Option<String>,
+    /// The versions that have had every session, oldest first.
+    promoted: Vec<Arc<str>>,
     shares: Option<Arc<Shares>>,
     /// The `only_tenant` and `holder` of each engine that is linked, even one that is not yet up.
     audiences: BTreeSet<(Option<String>, Option<Tenant>)>,
@@ -90,7 +91,7 @@ impl Names {
             workers: vec![(Traits::of(Sense::Own, None, None), Reach::Open)],
             abroad: Vec::new(),
             lots: Arc::default(),
-            promoted: None,
+            promoted: Vec::new(),
             shares: None,
         }))
     }

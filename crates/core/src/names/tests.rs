@@ -407,7 +407,7 @@ fn canaries_that_follow_each_other_get_their_printed_shares() {
             offers.push(version(&format!("v{}", rng.u64(..)), Some(0)));
             let name = |at: usize| offers[at].version.as_deref().unwrap();
             let set = |router: &mut Router, at: usize, percent: Option<u8>| {
-                router.ledger.set_share("m", name(at), percent, Duration::ZERO);
+                router.ledger.set_share("m", name(at), percent, canary as u32 * HOUR);
             };
             let check = |router: &mut Router, percent: u8| {
                 router.tick(census::LINKING_TICKS);
@@ -426,7 +426,9 @@ fn canaries_that_follow_each_other_get_their_printed_shares() {
             set(&mut router, stable, None);
             check(&mut router, 0);
             let is_promoted = rng.bool();
-            for percent in [rng.u8(..100), rng.u8(..100), if is_promoted { 100 } else { 0 }] {
+            for percent in
+                [rng.u8(..100), 100, rng.u8(..2), rng.u8(..100), 100 * u8::from(is_promoted)]
+            {
                 set(&mut router, canary, Some(percent));
                 check(&mut router, percent);
             }
@@ -436,4 +438,16 @@ fn canaries_that_follow_each_other_get_their_printed_shares() {
             }
         }
     }
+}
+
+#[test]
+fn a_cell_that_missed_a_promotion_gives_the_rest_to_that_version() {
+    let offers = [version("v2", Some(0)), version("v3", Some(0))];
+    let (mut first, mut late) = (Router::with(&offers), Router::with(&offers));
+    for (version, percent) in [("v2", Some(100)), ("v2", None), ("v3", Some(10))] {
+        first.ledger.set_share("m", version, percent, Duration::ZERO);
+        first.review();
+    }
+    late.ledger.merge(&first.ledger.only_shares());
+    assert_eq!(late.sessions(&offers).iter().filter(|it| **it == [1]).count(), 10);
 }

@@ -13,7 +13,10 @@ impl Served {
         traits.share.as_ref().map(|(version, percent)| {
             let set = self.shares.as_ref().and_then(|it| it.get(&**version));
             let is_rolled_back = set == Some(&0);
-            (is_rolled_back, self.promoted.as_ref() != Some(version), Reverse(*percent), version)
+            let promoted = self.promoted.iter().position(|it| **it == **version);
+            // One that the operator has given a number should get no more than that.
+            let latest_unset = Reverse(promoted.filter(|_| set.is_none()));
+            (is_rolled_back, promoted.is_none(), latest_unset, Reverse(*percent), version)
         })
     }
 

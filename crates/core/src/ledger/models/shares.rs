@@ -1,6 +1,6 @@
 //! The shares of sessions that an operator has given to the versions of a model's weights.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,15 @@ pub(in crate::ledger) struct Share {
     set_at: u64,
     /// None leaves it to the bridges again.
     percent: Option<u8>,
+    /// When it was given 100%, if it has had that and no rollback since.
+    #[serde(default)]
+    promoted_at: Option<u64>,
+}
+
+impl Share {
+    fn promotion(&self) -> Option<u64> {
+        if self.percent == Some(100) { Some(self.set_at) } else { self.promoted_at }
+    }
 }
 
 impl Entry for Share {
@@ -75,8 +84,16 @@ impl Ledger {
         unix_time: Duration,
     ) {
         let share = self.shares.entry(model.into()).or_default().entry(version.into()).or_default();
-        *share = Share { set_at: after(share.set_at, unix_time), percent };
+        let promoted_at = share.promotion().filter(|_| percent != Some(0));
+        *share = Share { set_at: after(share.set_at, unix_time), percent, promoted_at };
         self.mirror_shares();
+    }
+
+    /// The versions of a model that have had 100% and no rollback since, oldest first.
+    pub fn promoted(&self, model: &str) -> Vec<Arc<str>> {
+        let versions = self.shares.get(model).into_iter().flatten();
+        let dated = versions.filter_map(|(name, it)| Some((it.promotion()?, name)));
+        BTreeSet::from_iter(dated).into_iter().map(|(_, name)| name.clone()).collect()
     }
 
     /// Of each model that has any.
