@@ -183,7 +183,8 @@ impl<B: Backend> Journey<B> {
             let part = self.watch.run_until_cancelled(self.reply.next()).await;
             match part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed) {
                 ReplyPart::Progress(progress) => {
-                    self.waiting_since = clock::now() - progress.waited;
+                    // The home counts the way there and back, which a next try would add again.
+                    self.waiting_since = self.waiting_since.max(clock::now() - progress.waited);
                     self.progress = Some(progress);
                     self.can_move &= !self.is_harmful();
                 }
