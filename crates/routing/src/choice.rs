@@ -102,10 +102,12 @@ impl Search<'_> {
     }
 
     /// Work that has a worker, or has lost one, has been let in before.
+    fn is_new(&self) -> bool {
+        !self.is_placed && self.standing.priority >= Priority::Interactive
+    }
+
     fn is_paced(&self) -> bool {
-        self.standing.is_overloaded
-            && !self.is_placed
-            && self.standing.priority >= Priority::Interactive
+        self.standing.is_overloaded && self.is_new()
     }
 
     /// The longest wait at a worker that keeps the deadline.
@@ -323,9 +325,12 @@ impl Choice<'_> {
     }
 
     /// In a full fleet, a cold prompt waits until the compute that short jobs leave would soon finish
-    /// the fleet's backlog. Some workers then stay free for the short ones.
+    /// the fleet's backlog. Some workers then stay free for the short ones. In a starved one, all new work waits.
     fn check_pace(&mut self, best: &Candidate) -> Result<(), Obstacle> {
         let (search, estimate) = (self.search, &best.estimate);
+        if search.is_new() && self.pool.is_saturated() {
+            return Err(Obstacle::Workers { excess_s: 0.0 });
+        }
         if !search.is_paced()
             || search.standing.is_turn
             || !estimate.compute.is_long
@@ -508,6 +513,7 @@ impl Choice<'_> {
             plan,
             terms,
             compute_from,
+            service_s: estimate.service(),
             ping: None,
             leg: Leg::Whole,
         })

@@ -11,7 +11,7 @@ use quillpath_index::stream::Leases;
 
 /// So many workers are pinged at once, since some may have frozen.
 const PINGS: usize = 4;
-/// The backlog of so many workers stands for that of all.
+/// The backlog and the pace of so many workers stand for those of all.
 const WATCHED: usize = 96;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +28,7 @@ impl Pool {
         let mut errands = Vec::from_iter(claim.map(|(slot, claim)| (slot, Errand::Claim(claim))));
         let slots = Arc::clone(&self.common.lock().slots);
         self.door.observe_backlog(self.backlog(&slots));
+        self.observe_pace(now, leases, &slots[..slots.len().min(WATCHED)], slots.len());
         if self.door.wants_news(now) {
             let fresh = slots.iter().filter(|&&slot| leases.is_fresh(slot, now));
             errands.extend(fresh.take(PINGS).map(|&slot| (slot, Errand::Ping)));

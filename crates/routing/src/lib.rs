@@ -12,6 +12,7 @@ mod offers;
 mod popularity;
 mod request;
 mod restore;
+mod retries;
 mod score;
 mod sides;
 mod stalls;
@@ -46,6 +47,7 @@ use self::in_flight::InFlight;
 use self::memory::MemoryShortage;
 use self::offers::Offers;
 use self::popularity::Popularity;
+use self::retries::Retries;
 use self::starvation::Starvation;
 use self::survey::Survey;
 use crate::admission::{Door, MOST_DISTANCE};
@@ -113,6 +115,8 @@ pub struct Route {
     pub terms: Terms,
     /// The block at which computing is expected to begin.
     pub compute_from: u32,
+    /// The seconds of copying and computing that it is expected to need.
+    pub service_s: f32,
     /// Send this ping after the order, and tell [`Pool::pong`] of the answer.
     pub ping: Option<Time>,
     pub leg: Leg,
@@ -139,7 +143,6 @@ pub struct Pool {
     popularity: Mutex<Popularity>,
     history: Mutex<History>,
     pub door: Door,
-    hedges: request::Budget,
     /// Every decision takes this lock, so no endpoint or index is searched under it.
     common: Mutex<Common>,
 }
@@ -152,6 +155,7 @@ struct Common {
     search_at: Time,
     memory: MemoryShortage,
     starvation: Starvation,
+    retries: Retries,
     claim: OwnClaim,
 }
 
@@ -164,6 +168,7 @@ impl Pool {
             search_at: Time::ZERO,
             memory: MemoryShortage::default(),
             starvation: Starvation::default(),
+            retries: Retries::default(),
             claim: OwnClaim::default(),
         });
         Self {
@@ -173,7 +178,6 @@ impl Pool {
             popularity: Mutex::default(),
             history: Mutex::default(),
             door: Door::default(),
-            hedges: request::Budget::default(),
             common,
         }
     }

@@ -9,7 +9,7 @@ use super::Candidate;
 use super::score::MOVING;
 
 /// In a smaller fleet, a few slow workers could pass for all.
-const FEWEST_WORKERS: usize = 100;
+pub(super) const FEWEST_WORKERS: usize = 100;
 /// The mean is taken over about this many requests.
 const REQUESTS: f32 = 256.0;
 /// A holder counts once in so many requests, or that of a hot prefix could pass for the fleet.

@@ -79,6 +79,8 @@ pub(super) struct Attempt {
     pub leg: Leg,
     pub started: Time,
     pub heard: Time,
+    /// See [`Route::service_s`].
+    pub service_s: f32,
     /// The block from which the worker wants the prompt, while that waits for the window.
     pub owed_from: Option<usize>,
     /// A move from its worker must do without the blocks that are there.
@@ -209,6 +211,7 @@ impl Attempts {
             leg: route.leg,
             started: at,
             heard: at,
+            service_s: route.service_s,
             owed_from: None,
             is_doubted: false,
             is_done: false,

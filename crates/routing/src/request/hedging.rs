@@ -2,47 +2,24 @@
 //!
 //! An idle worker cannot tell that it is short too, so the slow attempt is not given up. It goes on as
 //! a *rival* of the new lead, and the client gets each token from whichever has it first. The race ends
-//! once the lead is ahead, or is seen not to gain. A budget keeps a fleet that is slow all over from
-//! multiplying its own work.
+//! once the lead is ahead, or is seen not to gain. A [budget](crate::retries) keeps a fleet that is slow
+//! all over from multiplying its own work.
 
-use std::cell::Cell;
 use std::time::Duration;
-
-use parking_lot::Mutex;
 
 use super::attempts::MOST_SPARES;
 use super::{AttemptError, AttemptId, Fate, Head, Input, Output, Request, Surroundings};
-use crate::Pool;
+use crate::retries::PRESSING;
+use quillpath_core::Time;
 use quillpath_core::scheduler::Priority;
 use quillpath_core::wire::{Shortage, Update};
-use quillpath_core::{DEADLINE, Time};
 
 /// A job tries only a worker that is this much faster than its own.
 const FASTER: f32 = 1.25;
 /// An answer that has lost half of its deadline bit by bit would lose the rest too, so it needs less.
 const SLIGHTLY_FASTER: f32 = 1.01;
-/// One router's hedges may take this share of the fleet's time, and so many seconds of one worker's at once.
-const SHARE: f32 = 0.05;
-const BURST_S: f32 = 60.0;
-/// So much more is kept for requests that have lost half of their deadline. A stream is only slowed.
-const RESERVE_S: f32 = 60.0;
 /// A stream's hedge goes before all new requests, and must not take their whole deadline.
 const LONGEST_FOR_STREAM: Duration = Duration::from_millis(7_400);
-
-/// The seconds of service that hedges had had beyond their share, and when.
-#[derive(Default)]
-pub(crate) struct Budget(Mutex<(f32, Time)>);
-
-impl Pool {
-    /// Returns how much of the budget is spent.
-    fn spend_on_hedge(&self, now: Time, service_s: f32) -> f32 {
-        let workers = self.common.lock().slots.len() as f32;
-        let (spent_s, at) = &mut *self.hedges.0.lock();
-        let earned_s = SHARE * workers * (now - std::mem::replace(at, now)).as_secs_f32();
-        *spent_s = (*spent_s - earned_s).max(0.0) + service_s;
-        *spent_s
-    }
-}
 
 impl Request {
     /// `left` is the delay that the lead's worker expects. Before the attempt's first token that
@@ -67,10 +44,9 @@ impl Request {
 
     fn hedge(&mut self, mut left_s: f32, pace: f32, router: &mut impl Surroundings) {
         let (now, asked) = (router.now(), Vec::from_iter(self.attempts.iter().map(|it| it.slot)));
-        let is_pressed = self.deadline() - now < DEADLINE / 2;
-        let spent_s = router.query(|pool, _| pool.spend_on_hedge(now, 0.0));
-        let budget_s = BURST_S + if is_pressed { RESERVE_S } else { 0.0 };
-        if asked.len() > MOST_SPARES || spent_s >= budget_s {
+        let time_left = self.deadline() - now;
+        let is_pressed = time_left < PRESSING;
+        if asked.len() > MOST_SPARES || !router.query(|pool, _| pool.may_retry(now, time_left)) {
             return;
         }
         let faster =
@@ -84,16 +60,17 @@ impl Request {
         if self.demands.share.priority == Priority::Accepted {
             left_s = left_s.min(LONGEST_FOR_STREAM.as_secs_f32());
         }
-        let service_s = Cell::new(f32::MAX);
         if self.leave(AttemptError::Slow, Fate::Rival, router, |it| {
-            let is_better = !asked.contains(&it.slot)
-                && it.pace >= faster
-                && it.estimate.first_token() < left_s;
-            service_s
-                .update(|least| if is_better { least.min(it.estimate.service()) } else { least });
-            is_better
+            !asked.contains(&it.slot) && it.pace >= faster && it.estimate.first_token() < left_s
         }) {
-            router.query(|pool, _| pool.spend_on_hedge(now, service_s.get()));
+            self.pay_for_lead(router);
+        }
+    }
+
+    /// The lead has just begun, as a second try.
+    pub(super) fn pay_for_lead(&self, router: &mut impl Surroundings) {
+        if let Some(lead) = &self.attempts.lead {
+            router.query(|pool, _| pool.spend_on_retry(lead.service_s));
         }
     }
 

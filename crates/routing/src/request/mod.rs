@@ -27,7 +27,6 @@ use bytes::Bytes;
 
 use self::attempts::{Attempt, Attempts, Fate};
 pub use self::attempts::{AttemptError, AttemptId, Command};
-pub(crate) use self::hedging::Budget;
 use self::moving::Journey;
 use self::splitting::Split;
 use super::{Obstacle, Pool, Query};

@@ -7,6 +7,7 @@ use super::{
     Attempt, AttemptError, Demands, Fate, MAX_FAULTS, Output, Refusal, Request, SILENCE,
     Surroundings,
 };
+use crate::retries::PRESSING;
 use crate::sides::Pairing;
 use crate::{Candidate, Obstacle, Search};
 use quillpath_core::Time;
@@ -258,7 +259,12 @@ impl Request {
             self.leave_overdue(router);
             return None;
         }
-        let (now, lead) = (router.now(), self.attempts.lead.as_mut()?);
+        let (now, is_starved) = (router.now(), router.query(|pool, _| pool.is_starved()));
+        if is_starved && !self.may_leave_starved(router) {
+            self.stay(now);
+            return None;
+        }
+        let lead = self.attempts.lead.as_mut()?;
         let Attempt {
             id, slot, heard, delivered_by, own, token_time, next_token, is_doubted, ..
         } = *lead;
@@ -283,6 +289,9 @@ impl Request {
         };
         let outcome = self.try_leaving(AttemptError::Silent, fate, router, is_better);
         self.attempts.get_mut(id).into_iter().for_each(|it| it.is_doubted = is_doubted);
+        if is_starved && outcome.is_ok() {
+            self.pay_for_lead(router);
+        }
         let obstacle = outcome.err()?;
         // An engine's unstreamed answer has begun long before it has a head.
         let is_answering = !own.is_zero() && router.query(|pool, _| pool.catalog().is_some());
@@ -291,6 +300,16 @@ impl Request {
         }
         self.stay(now);
         None
+    }
+
+    /// In a starved fleet, moves share the races' budget. But a worker may freeze there too, so a
+    /// request that is running out of time always leaves one that misses its probes.
+    fn may_leave_starved(&self, router: &mut impl Surroundings) -> bool {
+        let left = self.deadline() - router.now();
+        router.query(|pool, query| {
+            let lives = |it: &Attempt| query.leases.is_responsive(it.slot, query.now);
+            pool.may_retry(query.now, left) || left < PRESSING && !self.attempts.iter().any(lives)
+        })
     }
 
     /// A worker whose link moves is not silent, but another may take the request sooner. An answer

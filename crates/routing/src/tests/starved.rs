@@ -1,8 +1,10 @@
 //! A large fleet in which some workers are short of CPU.
 
-use quillpath_core::wire::{Event, ExtentId};
+use quillpath_core::scheduler::Occupancy;
+use quillpath_core::wire::{Event, ExtentId, Update};
 
-use super::request::at_pace;
+use super::request::{Rig, SECOND, at_pace, request};
+use super::waits::streaming_among;
 use super::*;
 
 const FLEET: u32 = 400;
@@ -49,4 +51,71 @@ fn turns_leave_the_few_starved_holders_of_hot_prefixes() {
 #[test]
 fn turns_stay_when_most_of_the_fleet_is_starved() {
     assert_eq!(turns_that_leave(300), 0);
+}
+
+impl Rig {
+    /// A fifth of the workers are idle, and so look sound. The others have this share of their pace.
+    fn run_at(&mut self, share: f32) {
+        let (now, pool) = (self.router.now, &self.router.pool);
+        for slot in self.router.workers.clone().map(Slot) {
+            let busy = Load { seats: Occupancy::new(4, 1000), ..at_pace(share) };
+            self.router.leases.answered(slot, now);
+            pool.pong(now, slot, now);
+            pool.report(now, slot, if slot.0 % 5 == 0 { at_pace(1.0) } else { busy });
+        }
+        pool.errands(now, &self.router.leases);
+    }
+
+    fn run_for(&mut self, seconds: u32, share: f32) {
+        for _ in 0..seconds {
+            self.router.now += SECOND;
+            self.run_at(share);
+        }
+    }
+}
+
+/// How many of 200 streams start a second try at this cue, after two seconds without a token.
+fn second_tries(share: f32, cue: impl Fn() -> Cue) -> usize {
+    let mut rig = streaming_among(FLEET).with_prompt(3000);
+    let streams = Vec::from_iter((0..200).map(|_| {
+        rig.begin_answer(true);
+        rig.run_at(1.0);
+        std::mem::replace(&mut rig.request, streaming_among(0).request)
+    }));
+    rig.run_for(2, share);
+    let step = |mut stream: Driver| stream.step(cue(), &mut rig.router);
+    streams.into_iter().map(step).filter(|it| matches!(it, Action::Start(_))).count()
+}
+
+#[test]
+fn all_silent_streams_move_in_a_sound_fleet_and_few_in_a_starved_one() {
+    assert_eq!(second_tries(0.9, || Cue::Timer), 200);
+    assert!(second_tries(0.1, || Cue::Timer) < 10);
+}
+
+#[test]
+fn few_streams_race_at_the_idle_workers_of_a_starved_fleet() {
+    assert!(second_tries(0.1, || Cue::Update(Update::Lagging(40 * SECOND))) < 10);
+}
+
+#[test]
+fn a_stream_leaves_a_frozen_worker_in_time_though_a_starved_fleets_budget_is_spent() {
+    let mut rig = streaming_among(FLEET);
+    rig.router.workers = 0..1;
+    rig.begin_answer(true);
+    rig.router.workers = 1..FLEET;
+    rig.run_for(5, 0.1);
+    (0..100).for_each(|_| rig.router.pool.spend_on_retry(60.0));
+    rig.start(Cue::Timer);
+}
+
+#[test]
+fn new_requests_wait_while_most_workers_are_starved_and_no_longer() {
+    let mut rig = Rig::new(FLEET);
+    for (share, is_placed) in [(0.8, true), (0.1, false), (1.0, true)] {
+        rig.run_for(1, share);
+        rig.request = request(rig.router.now, Duration::ZERO);
+        assert_eq!(matches!(rig.step(Cue::Timer), Action::Start(_)), is_placed, "{share}");
+        rig.run_at(share);
+    }
 }
