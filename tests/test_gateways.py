@@ -8,6 +8,7 @@ import socket
 import hpack
 import pytest
 from clients import expected
+from cluster import eventually
 from fleet import in_background, key, pair, promise
 
 DATA, HEADERS, RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE = 0, 1, 3, 4, 6, 7, 8
@@ -161,3 +162,23 @@ def test_a_gateway_is_told_not_to_send_a_long_body_that_is_refused(gateway):
     assert json.loads(gateway.data[among_many])["error"]["code"] == "rate_limit_exceeded"
     assert gateway.resets == {among_many: 0} and alone not in gateway.ended
     assert gateway.text_of(answer) == expected(PROMPT, TOKENS)
+
+
+def test_few_refusals_wait_for_their_bodies_however_many_connections_bring_them(gateway):
+    def refusals(at):
+        long = head(key("spent") | {"content-length": "100000"})
+        at.deliver(b"".join(frame(HEADERS, END_HEADERS, it, long) for it in at.take_numbers(90)))
+
+    def refused():
+        for it in (gateway, other):
+            it.deliver(b"")
+        bodies = [*gateway.data.values(), *other.data.values()]
+        return sum(b"rate_limit_exceeded" in it for it in bodies)
+
+    gateway.begin_answer("spent")
+    link = socket.create_connection(gateway.link.getpeername(), 60)
+    with link, link.makefile("rb") as reader:
+        other = Gateway(link, reader)
+        refusals(gateway)
+        refusals(other)
+        eventually(lambda: refused() == 80, "the refusals beyond the first hundred")

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::admission::account::Reservation;
 use super::admission::intake::Upload;
-use super::admission::offload::{Line, Patience};
+use super::admission::offload::{FLOOD_INTAKE, Line, Patience};
 use super::answer::resume::day_of;
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
@@ -125,12 +125,17 @@ impl<B: Backend> Service<B> {
             return Ok(*received);
         }
         let patience = self.patience(head, body.declared_bytes())?;
+        let unread = room.claim.unread().unwrap_or(FLOOD_INTAKE).min(PROMISED_WAIT);
         if let Err(refusal) = self.enter(head, room, patience).await {
-            body.discard(room, self.api.body_time).await;
+            body.discard(room, patience, self.api.body_time).await;
             return Err(refusal);
         }
         let (entered, in_line) = (Instant::now(), patience.since.elapsed());
-        let bytes = body.read(room, self.api.body_time).await?;
+        let bytes = body.read_in_time(room, patience, self.api.body_time).await?;
+        let unseen = match room.account.turns.is_in_flood(patience) {
+            true => unread + entered.elapsed().min(FLOOD_INTAKE),
+            false => Duration::ZERO,
+        };
         // The client may have sent its last byte before the wait in line.
         let (arrived, since) = (clock::now() - in_line, Instant::now() - in_line);
         if bytes.len() > TINY_BYTES && entered.elapsed() > ENTRY_TURN {
@@ -139,6 +144,7 @@ impl<B: Backend> Service<B> {
         // With part of the workers, it would misjudge names, windows and versions. With part of the
         // index, it would have workers compute again what others hold.
         hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
+        let (arrived, since) = (arrived - unseen, since - unseen);
         Ok(Received { bytes, arrived, patience: Patience { since, ..patience } })
     }
 

@@ -5,6 +5,7 @@
 //! pieces at a time go on to compete with other tenants'.
 
 use std::cell::Cell;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,12 @@ use tokio::time::Instant;
 
 use crate::RefusalKind;
 use crate::error::ApiError;
+
+/// In an overload, a flood's request gets this long for its turn and its body. Its head may have
+/// lain unseen behind other bodies for as long again.
+pub const FLOOD_INTAKE: Duration = Duration::from_secs(3);
+/// So many of a tenant's refusals may wait for their long bodies over HTTP/2.
+const DISCARDS: usize = 100;
 
 /// Work that waits for its turn. Each kind has a line of its own, so that new text never delays a hit.
 #[derive(Clone, Copy)]
@@ -67,6 +74,9 @@ pub struct Turns {
     own: [Arc<Semaphore>; 4],
     pub reading: Throttle,
     pub writing: Throttle,
+    pub discards: Semaphore,
+    /// When the line for entry last refused one of its requests.
+    refused_at: Mutex<Option<Instant>>,
 }
 
 struct Place<'a>(&'a Mutex<admission::Line>, usize);
@@ -118,6 +128,8 @@ impl Lines {
             own: one_tenants_turns(self.cores).map(|turns| Semaphore::new(turns).into()),
             reading: Throttle(Semaphore::new(2 * self.cores)),
             writing: Throttle(Semaphore::new(2 * self.cores)),
+            discards: Semaphore::new(DISCARDS),
+            refused_at: Mutex::default(),
         }
     }
 }
@@ -128,7 +140,7 @@ impl Turns {
         line: Line,
         patience: Patience,
     ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
-        let mut turn = std::pin::pin!(async {
+        let mut turn = pin!(async {
             let own = self.own[line as usize].clone().acquire_owned().await;
             let any = self.lines.all[line as usize].clone().acquire_owned().await;
             [own, any].map(|turn| turn.expect("no line is ever closed"))
@@ -141,7 +153,7 @@ impl Turns {
             return Ok(turn);
         }
         if waiting.lock().sheds_at_once(self.lines.now(), &ask) {
-            return Err(RefusalKind::Tokenising.into());
+            return Err(self.refuse(line));
         }
         // It waits on the same terms as at the router's door.
         let place = Place(waiting, waiting.lock().join(self.lines.now(), ask));
@@ -153,7 +165,7 @@ impl Turns {
             let Patience { since, extra, .. } = patience;
             let is_late = since.elapsed() + admission::Line::PATIENCE >= DEADLINE + extra;
             if is_late || extra.is_zero() && waiting.lock().is_shed(self.lines.now(), place.1) {
-                return Err(RefusalKind::Tokenising.into());
+                return Err(self.refuse(line));
             }
         }
     }
@@ -162,7 +174,7 @@ impl Turns {
     /// CPU then has its backlog in a line, unread and ready to be refused, and not in front of every
     /// answer.
     pub async fn enter(&self, patience: Patience) -> Result<(), ApiError> {
-        let _turn = self.take(Line::Entry, patience).await?;
+        let _turn = self.in_time(patience, pin!(self.take(Line::Entry, patience))).await??;
         if !has_been_idle() {
             self.reading.give_way().await;
             // Its stream will cost far more than its start, so a late router lets in fewer still.
@@ -172,6 +184,36 @@ impl Turns {
             }
         }
         Ok(())
+    }
+
+    /// Whether the tenant is sending more than the router can let in, and this request is not spared.
+    pub fn is_in_flood(&self, Patience { extra, ask, .. }: Patience) -> bool {
+        let is_shed = self.refused_at.lock().is_some_and(|at| at.elapsed() < FLOOD_INTAKE);
+        is_shed && extra.is_zero() && !ask.is_turn
+    }
+
+    fn refuse(&self, line: Line) -> ApiError {
+        if let Line::Entry = line {
+            *self.refused_at.lock() = Some(Instant::now());
+        }
+        RefusalKind::Tokenising.into()
+    }
+
+    /// Gives up the `intake` of a flood's request that takes too long. Its body may be stuck behind
+    /// the others on its connection, and no deadline runs until that has come.
+    pub async fn in_time<T>(
+        &self,
+        patience: Patience,
+        mut intake: Pin<&mut impl Future<Output = T>>,
+    ) -> Result<T, ApiError> {
+        let mut due = patience.since + FLOOD_INTAKE;
+        loop {
+            match tokio::time::timeout_at(due, &mut intake).await {
+                Ok(done) => return Ok(done),
+                Err(_) if self.is_in_flood(patience) => return Err(RefusalKind::Tokenising.into()),
+                Err(_) => due = Instant::now() + admission::Line::PATIENCE,
+            }
+        }
     }
 
     /// Runs `work` on another thread.
@@ -250,6 +292,26 @@ mod tests {
         let settled = Vec::from_iter(outcomes[8000..].iter().flatten());
         let at_once = settled.iter().filter(|(_, wait)| wait.is_zero()).count();
         assert!(settled.len() < 2500 && at_once > 2000, "{at_once} of {}", settled.len());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_body_is_given_up_only_if_its_tenant_overloads_the_router() {
+        let lines = Lines::new(1);
+        let (noisy, quiet) = (&lines.turns(TenantTag(1)), &lines.turns(TenantTag(2)));
+        let upload = async |turns: &Turns, after_s| {
+            tokio::time::sleep(Duration::from_secs(after_s)).await;
+            let (patience, body) = (Patience::usual(), pin!(tokio::time::sleep(2 * DEADLINE)));
+            turns.in_time(patience, body).await.map_err(|_| patience.since.elapsed())
+        };
+        assert_eq!(upload(noisy, 0).await, Ok(()));
+        let request = |number| async move {
+            tokio::time::sleep(Duration::from_millis(number)).await;
+            let _turn = noisy.take(Line::Entry, Patience::usual()).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        };
+        let flood = futures_util::future::join_all((0..12_000).map(request));
+        let (_, own, others) = tokio::join!(flood, upload(noisy, 8), upload(quiet, 8));
+        assert_eq!((own, others), (Err(FLOOD_INTAKE), Ok(())));
     }
 
     #[tokio::test]

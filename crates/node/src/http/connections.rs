@@ -250,6 +250,11 @@ impl Connection {
 }
 
 impl Claim {
+    /// How long its request has lain in the socket. That is unknown over HTTP/2.
+    pub fn unread(&self) -> Option<Duration> {
+        self.0.state.lock().unread
+    }
+
     /// Whether its connection has more requests in flight than curl or Python's clients put on one.
     pub fn is_a_gateways(&self) -> bool {
         self.0.state.lock().claims > 100

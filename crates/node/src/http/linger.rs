@@ -31,6 +31,10 @@ impl Lingering {
         Self { body: Some(body), is_http2: version == Version::HTTP_2 }
     }
 
+    pub fn is_http2(&self) -> bool {
+        self.is_http2
+    }
+
     /// Has the stream reset after its response, so that the client sends no more (RFC 9113, section 8.1).
     pub fn decline(&mut self) {
         self.body = None;

@@ -78,6 +78,9 @@ impl Rig {
 fn second_tries(share: f32, cue: impl Fn() -> Cue) -> usize {
     let mut rig = streaming_among(FLEET).with_prompt(3000);
     let streams = Vec::from_iter((0..200).map(|_| {
+        for slot in (0..FLEET).step_by(5) {
+            rig.router.pool.report(Time::ZERO, Slot(slot), Load { draining: true, ..at_pace(1.0) });
+        }
         rig.begin_answer(true);
         rig.run_at(1.0);
         std::mem::replace(&mut rig.request, streaming_among(0).request)
@@ -95,7 +98,8 @@ fn all_silent_streams_move_in_a_sound_fleet_and_few_in_a_starved_one() {
 
 #[test]
 fn few_streams_race_at_the_idle_workers_of_a_starved_fleet() {
-    assert!(second_tries(0.1, || Cue::Update(Update::Lagging(40 * SECOND))) < 10);
+    let races = second_tries(0.1, || Cue::Update(Update::Lagging(40 * SECOND)));
+    assert!((1..10).contains(&races), "{races}");
 }
 
 #[test]

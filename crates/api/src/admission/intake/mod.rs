@@ -2,6 +2,7 @@
 
 mod decoder;
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,9 +15,11 @@ use tokio::time::Instant;
 
 use self::decoder::{Decoder, Encoding};
 use super::account::Reservation;
+use super::offload::Patience;
 use crate::error::ApiError;
 use crate::prepare::Received;
 use quillpath_node::http::{BUFFER_BYTES, Lingering, MAX_BODY_BYTES};
+use quillpath_node::lateness;
 
 /// Other tenants get a turn after this much copying,
 const TURN_BYTES: usize = 256 * 1024;
@@ -72,11 +75,17 @@ impl Upload {
     }
 
     /// Reads a refused body and keeps none of it, which costs less than a new connection. Over HTTP/2
-    /// that takes a third of what an answer does, so a gateway is told not to send a long one.
-    pub async fn discard(&mut self, room: &Reservation, limit: Duration) {
-        if room.claim.is_a_gateways() && self.declared_bytes() > BUFFER_BYTES {
+    /// that takes a third of what an answer does, so a gateway is told not to send a long one. So is a
+    /// tenant with many on other connections, if the router is busy. If not, its refusal goes first.
+    pub async fn discard(&mut self, room: &Reservation, patience: Patience, limit: Duration) {
+        let is_dear = self.body.is_http2() && self.declared_bytes() > BUFFER_BYTES;
+        let place = is_dear.then(|| room.account.turns.discards.try_acquire()).transpose();
+        if is_dear && room.claim.is_a_gateways()
+            || place.is_err() && lateness::current() > lateness::BUSY
+        {
             return self.body.decline();
         }
+        let Ok(_place) = place else { return };
         let discard = async {
             let mut length = 0;
             while let Some(frame) = self.body.frame().await {
@@ -89,7 +98,28 @@ impl Upload {
             }
             self.is_read = true;
         };
-        _ = tokio::time::timeout(limit, discard).await;
+        let discard = tokio::time::timeout(limit, discard);
+        if !is_dear {
+            _ = discard.await;
+        } else if room.account.turns.in_time(patience, pin!(discard)).await.is_err() {
+            self.body.decline();
+        }
+    }
+
+    /// Like [`Self::read`], but gives up a flood's body that is stuck behind others on its connection.
+    /// Over HTTP/1 none is, and giving up would cost a new connection.
+    pub async fn read_in_time(
+        &mut self,
+        room: &mut Reservation,
+        patience: Patience,
+        limit: Duration,
+    ) -> Result<Bytes, ApiError> {
+        if !self.body.is_http2() {
+            return self.read(room, limit).await;
+        }
+        let account = room.account.clone();
+        let read = account.turns.in_time(patience, pin!(self.read(room, limit))).await;
+        read.inspect_err(|_| self.body.decline())?
     }
 
     pub async fn read(
