@@ -89,6 +89,31 @@ def test_a_rotation_reaches_a_mount_that_is_newer_than_a_killed_command(nodes):
     assert key in nodes.tenants.read_text()
 
 
+def test_a_removal_that_lacked_the_admin_token_does_not_prevent_a_rotation(nodes):
+    list_keys(nodes, acme=["sk-a"])
+    (token := nodes.folder / "token").write_text("an-admin-token-for-tests")
+    router = nodes.router("--admin-token-file", token).answers("/live")
+    done = quillpath(
+        "tenant", "remove", "acme", "--tenants", nodes.tenants, "--admin", router.admin
+    )
+    assert done.returncode == 1 and "401" in done.stderr
+    assert tenant(nodes, "rotate", "acme")
+
+
+@known_bug("chmod_while_down_stops_router")
+def test_a_linked_file_whose_mode_was_set_while_the_router_was_down_is_sound(nodes):
+    list_keys(nodes, acme=["sk-a"])
+    (nodes.folder / "link.toml").hardlink_to(nodes.tenants)
+    router = serve(nodes)
+    eventually((nodes.folder / router.name / "tenants-link.json").exists, "its record")
+    router.stop()
+    nodes.tenants.chmod(nodes.tenants.stat().st_mode)
+    router.start().answers("/live")
+    with contextlib.suppress(TimeoutError):
+        eventually(lambda: is_bad(router), "the report", 10)
+    promise(not is_bad(router))
+
+
 @known_bug("killed_command_hides_stale_link")
 def test_a_link_that_a_killed_command_left_behind_is_reported(nodes):
     list_keys(nodes, acme=["sk-old"])

@@ -9,13 +9,18 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request};
+use hyper::{Method, Request, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use quillpath_core::address::check_port;
 
 use crate::client::{Http, bearer, error_message};
 use crate::target::Target;
+
+/// An admin API's status and message, if it has answered with an error.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}: {1}")]
+pub struct Declined(pub StatusCode, String);
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const LARGEST_REPLY: usize = 64 << 20;
@@ -76,7 +81,7 @@ impl AdminClient {
             let (head, body) = response.into_parts();
             let body = Limited::new(body, LARGEST_REPLY).collect().await;
             let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
-            ensure!(head.status.is_success(), "{}: {}", head.status, error_message(&body));
+            ensure!(head.status.is_success(), Declined(head.status, error_message(&body)));
             Ok(body)
         };
         let reply = tokio::time::timeout(TIMEOUT, exchange).await;

@@ -31,7 +31,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
 
-pub use crate::admin::AdminClient;
+pub use crate::admin::{AdminClient, Declined};
 pub use crate::args::{Args, EXAMPLES, positive};
 pub use crate::notice::with_notice;
 use crate::report::Run;

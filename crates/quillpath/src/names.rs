@@ -138,7 +138,7 @@ pub struct Unsent;
 
 impl fmt::Display for Unsent {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str("no router was reached")
+        out.write_str("no router took the request")
     }
 }
 
@@ -163,7 +163,10 @@ async fn call<T: DeserializeOwned>(
             }
             Err(error) => {
                 let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
-                is_unsent &= causes.any(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+                let status =
+                    error.downcast_ref::<quillpath_load::Declined>().map(|it| it.0.as_u16());
+                is_unsent &= matches!(status, Some(401 | 403 | 404))
+                    || causes.any(|it| it.kind() == io::ErrorKind::ConnectionRefused);
                 failures.push(format!("{error:#}"));
             }
         }

@@ -3,6 +3,7 @@
 //! Each line is read by itself, so that a stray quote cannot take the rest of the file with it.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use toml_parser::lexer::TokenKind;
 use toml_parser::{ParseError, Source};
@@ -19,12 +20,30 @@ pub fn uncommented(bytes: &[u8]) -> String {
     let text = String::from_utf8_lossy(&ascii);
     let mut rest = text.trim_start_matches(['\u{feff}', char::REPLACEMENT_CHARACTER]);
     let mut kept = String::with_capacity(rest.len());
+    // Marks that the rest of the file is known to lack.
+    let mut unclosed = BTreeSet::new();
     while let Some(line) = rest.split_inclusive(['\n', '\r']).next() {
         let (start, opening, closing) = block_comment(line).unwrap_or((line.len(), "", ""));
         kept += &line[..start];
-        rest = rest[start + opening.len()..].split_once(closing).map_or("", |it| it.1);
+        rest = &rest[start + opening.len()..];
+        rest = match (!unclosed.contains(&closing)).then(|| rest.split_once(closing)).flatten() {
+            Some((_, after)) => after,
+            None => {
+                unclosed.insert(closing);
+                kept.push('\n');
+                from_next_heading(rest)
+            }
+        };
     }
     kept
+}
+
+/// A mark with no end may be a slip, which must not shut the later tenants out.
+fn from_next_heading(text: &str) -> &str {
+    let is_heading = |line: &str| line.trim_start().starts_with('[') && line.contains("tenants");
+    let lines = text.split_inclusive(['\n', '\r']).enumerate();
+    let skipped = lines.take_while(|(at, line)| *at == 0 || !is_heading(line));
+    &text[skipped.map(|(_, line)| line.len()).sum()..]
 }
 
 /// Where one begins, and its two marks.
@@ -34,12 +53,18 @@ fn block_comment(line: &str) -> Option<(usize, &'static str, &'static str)> {
         return Some((line.len() - bare.len(), mark, mark));
     }
     let atoms = Source::new(line).lex().filter(|it| it.kind() == TokenKind::Atom);
-    atoms.map(|it| it.span()).find_map(|span| {
+    for span in atoms.map(|it| it.span()) {
         let atom = &line[span.start()..span.end()];
-        let find =
-            |(opening, closing)| Some((span.start() + atom.find(opening)?, opening, closing));
-        BLOCK_COMMENTS.into_iter().find_map(find)
-    })
+        // After a name or a dot, the mark is part of a pattern such as `org/*`.
+        let mark = atom.trim_start_matches(|it: char| it.is_ascii_digit() || !it.is_ascii());
+        let found = BLOCK_COMMENTS.into_iter().find(|(opening, _)| mark.starts_with(opening));
+        match found.filter(|_| mark != atom || !line[..span.start()].ends_with('.')) {
+            Some((opening, closing)) => return Some((span.end() - mark.len(), opening, closing)),
+            None if is_comment(atom) => break,
+            None => {}
+        }
+    }
+    None
 }
 
 /// Text that is pasted from a page may have spaces and marks that TOML does not know.

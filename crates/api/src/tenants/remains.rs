@@ -196,6 +196,10 @@ mod tests {
             "[tenants.acme] # /*\nmodels = ['/*']\nkeys = ['a1', /* 'x' */ 'a.2']",
             "[tenants.y]\nkeys = []\n\u{200b}[tenants.acme]\nkeys\u{a0}=\u{a0}['a1', 'a.2']",
             "[tenants.y]\nkeys = [][tenants.acme]\nkeys = ['a1', 'a.2']",
+            "[tenants.acme]\nmodels = [org/*]\nkeys = ['a1', 'a.2'] # */",
+            "[tenants.acme]\n// see /*.md\nkeys = ['a1', 'a.2']",
+            "[tenants.acme]\nkeys = ['a1', 'a.2']\n\"\"\"",
+            "[tenants.acme]\nkeys = ['a1', 'a.2'] /* a note",
             "tenants.y.keys = []\ntenants.acme.keys = ['a1', 'a.2']",
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), [""; 0], "{acme}");
