@@ -82,5 +82,11 @@ def awaits(done, name):
     return done.returncode == 1 and name in done.stderr.partition("not yet confirmed by")[2]
 
 
+def pending(done):
+    """All whose confirmation a failed command lacks."""
+    assert done.returncode == 1, done
+    return done.stderr.partition("not yet confirmed by ")[2].partition(". Run this")[0].split(", ")
+
+
 def forget(router, name, kind="node"):
     return quillpath(kind, "forget", name, "--admin", router.admin).returncode

@@ -9,7 +9,7 @@ import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import known_bug, metric, promise
-from tenancy import awaits, cached, forget, list_keys, purge, takes
+from tenancy import awaits, cached, forget, list_keys, pending, purge, takes
 from test_canaries import canary, sessions_of_v2, share, versions
 from test_purges import begin_stream
 from test_removals import PROMPT, WHOLE, filled, remove
@@ -94,6 +94,39 @@ def test_a_cluster_that_becomes_a_cell_waits_for_the_same_stores(nodes):
     assert awaits(purge(router, "acme"), store.name)
     store.start(), nodes.ready()
     assert purge(router, "acme").returncode == 0
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_another_cells_store_does_not_confirm_for_a_namesake_from_before_cells(world, is_emptied):
+    a, b = world.fleet("a"), world.fleet("b")
+    router, _, store = a.router(), a.worker(), a.store()
+    a.ready()
+    assert purge(router, "acme").returncode == 0
+    store.kill(), router.stop()
+    if is_emptied:
+        empty(a, router)
+    router.start("--cell", "a")
+    b.router("--cell", "b", "--cell-peers", router.listen), b.worker(), b.store(), world.ready()
+    assert pending(purge(router, "acme")) == [store.name]
+    store.start(), world.ready()
+    assert purge(router, "acme").returncode == 0
+
+
+@known_bug("namesake_confirms_for_lost_store")
+def test_a_store_on_another_folder_does_not_confirm_for_its_own(nodes):
+    router, _, store = filled(nodes)
+    store.restart("--data", nodes.folder / "another"), nodes.ready()
+    promise(awaits(purge(router, "acme"), store.name))
+
+
+def test_a_cells_last_router_tells_other_cells_that_it_has_stopped(world):
+    world.start("ab")
+    assert purge(world["a"], "acme").returncode == 0
+    world["b"].stop()
+    awaited = pending(purge(world["a"], "acme"))
+    assert (
+        f"{world['b'].name} of cell b" not in awaited and "any worker or store of cell b" in awaited
+    )
 
 
 def test_a_prune_reaches_every_cell_and_spares_what_that_cell_lists(world):

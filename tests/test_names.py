@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import KEYS, complete, expected, prompt_of, quillpath, sources, text_of
 from cluster import eventually, request, up
-from tenancy import awaits, forget
+from fleet import live_at
+from tenancy import forget, pending
 
 FLEET = ["--routers", 2, "--workers", 2, "--store-blocks", 20_000, "--profile", "light"]
 PROMPT = prompt_of(1, 2048)
@@ -209,12 +210,13 @@ def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cac
             endless = pool.submit(ask, awake, rotated, max_tokens=100_000, stream=True)
             eventually(lambda: tokens_served(awake) == 3 * len(PROMPT), "the stream to begin")
             removed = quillpath("tenant", "remove", "acme", *file, "--dir", cluster.folder)
-            assert awaits(removed, absent.name) and forget(awake, absent.name) == 0, removed
-            removed = quillpath("tenant", "remove", "acme", *file, "--dir", cluster.folder)
-            assert removed.returncode == 0, removed
+            assert pending(removed) == [absent.name]
             assert "event: error" in endless.result().text
         holders = cluster.workers + cluster.stores
         assert not any(map(blocks, holders))
+        assert forget(awake, absent.name) == 0
+        removed = quillpath("tenant", "remove", "acme", *file, "--dir", cluster.folder)
+        assert removed.returncode == 0, removed
 
         # This router saw no removal, and it has lost its folder too.
         list_tenants(cluster, **KEYS | {"acme": "sk-newcomer"})
@@ -264,8 +266,9 @@ def test_a_purge_reaches_every_tier_and_memo_and_nodes_that_were_down(tmp_path):
         os.kill(store.pid, signal.SIGTERM)
         eventually(lambda: status_of(f"{store.admin}/live") is None, "the store to stop")
 
-        purged = quillpath("purge", "acme", "--dir", cluster.folder)
-        assert awaits(purged, store.name) and forget(cluster.routers[0], store.name) == 0, purged
+        # A router that still has a link to it would list it again.
+        eventually(lambda: all(store.name not in live_at(it) for it in cluster.routers), "its exit")
+        assert forget(cluster.routers[0], store.name) == 0
         purged = quillpath("purge", "acme", "--dir", cluster.folder)
         assert purged.returncode == 0 and "2 workers and stores" in purged.stdout, purged
         assert sum(map(blocks, cluster.workers)) == len(PROMPT) / 16

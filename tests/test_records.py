@@ -1,6 +1,9 @@
 """A node's saved records outlast a change of its address, and damage never reads as nothing."""
 
+import hashlib
 import json
+import os
+from pathlib import Path
 
 import pytest
 from cluster import eventually
@@ -61,3 +64,10 @@ def test_two_routers_do_not_share_a_default_folder(nodes):
     first = router_without_data(nodes).answers("/live")
     second = router_without_data(nodes, "--name", first.name)
     assert second.process.wait(30) == 1 and second.says("--data")
+
+
+def test_a_new_default_folder_is_also_where_release_0_2_0_would_look(nodes):
+    router = router_without_data(nodes).answers("/live")
+    [folder] = Path(os.environ["XDG_STATE_HOME"]).rglob(f"{router.name}.router")
+    digest = hashlib.sha256(router.listen.encode()).hexdigest()[:16]
+    assert (folder.parent / f"{router.name}-{digest}").resolve() == folder.resolve()

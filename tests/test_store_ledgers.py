@@ -3,10 +3,11 @@
 import json
 import shutil
 
+import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import known_bug, live_at, promise
-from tenancy import awaits, cached, list_keys, purge, takes
+from tenancy import awaits, cached, list_keys, pending, purge, takes
 from test_members import empty, write_checked
 from test_removals import PROMPT, WHOLE, remove
 from test_rival_ledgers import disk_of_an_earlier_cluster
@@ -100,3 +101,45 @@ def test_no_command_waits_for_the_members_that_another_clusters_disk_lists(nodes
         store.start("--routers", router.listen), nodes.ready()
         assert purge(router, "acme").returncode == 0
         store.stop()
+
+
+def move_an_empty_router(nodes, router, worker):
+    """It answers a request before any store dials. Returns the flags that lead a store to it."""
+    [it.stop() for it in nodes.nodes]
+    empty(nodes, router)
+    listen = nodes.address()
+    router.start("--listen", listen), worker.start("--routers", listen), nodes.ready()
+    cached(router, "o", PROMPT)
+    eventually(lambda: router.call("/status").json()["index"]["worker_blocks"], "its blocks")
+    return "--routers", listen
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_late_store_brings_a_removal_to_a_router_that_has_moved(nodes, restarts):
+    router, worker, store = start(nodes)
+    remove(nodes, router, "acme")
+    flags = move_an_empty_router(nodes, router, worker)
+    if restarts:
+        router.restart("--listen", flags[1]), nodes.ready()
+    assert not is_turned_away(router, store.start(*flags)) and not takes(router, "a")
+
+
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_a_late_store_brings_the_members_to_a_router_that_has_moved(nodes, is_purged):
+    router, worker, down = start(nodes)
+    late = nodes.store(
+        "--cluster-secret-file", down.argv[down.argv.index("--cluster-secret-file") + 1]
+    )
+    nodes.ready()
+    path = nodes.folder / late.name / "ledger.json"
+    eventually(lambda: path.exists() and down.name in path.read_text(), "the list")
+    assert not is_purged or purge(router, "acme").returncode == 0
+    is_turned_away(router, late.start(*move_an_empty_router(nodes, router, worker)))
+    assert down.name in pending(purge(router, "acme"))
+
+
+@known_bug("moved_router_turns_own_store_away")
+def test_a_router_that_has_moved_lets_its_own_store_in_after_a_purge(nodes):
+    router, worker, store = start(nodes)
+    assert purge(router, "acme").returncode == 0
+    promise(not is_turned_away(router, store.start(*move_an_empty_router(nodes, router, worker))))

@@ -177,13 +177,17 @@ async def purge_tenant(faults: Faults) -> None:
         # By then its links have closed, so the purge does not wait for it.
         await asyncio.sleep(12)
         is_done, said = await command(faults, "purge", LEAVER, *at_router(faults))
-        is_right = is_done != bool(stores) and all(it.name in said for it in stores)
+        pending = said.partition("not yet confirmed by ")[2].partition(". Run this again")[0]
+        is_right = is_done != bool(stores) and pending == ", ".join(it.name for it in stores)
         faults.audit(
             "service", "a purge waits for a store that is down, and no worker", is_right, said
         )
         await cut
     # The worker that was cut off has to dial again before it hears of the purge.
     await asyncio.sleep(6)
+    await expect_gone(faults, segment)
+    # Only now, so that it cannot make up for what the first one missed.
+    await purge(faults)
     await expect_gone(faults, segment)
 
 

@@ -1,6 +1,6 @@
 # A store with another cluster's disk turned every cache cold
 
-**Fixed** in two steps. With [declared identity](../identity.md), a foreign disk brings no rival cache. And a store that brings purges is turned away if its ledger shares no nonce with the router's and does not list that router's name and address (`crates/directory/src/doubts.rs`). A late store of a cluster that has lost every other ledger and changed its addresses looks the same, and needs `quillpath node admit`. The test is `test_another_clusters_purges_count_only_once_its_disk_is_admitted`. What follows is from before both steps.
+**Fixed** in two steps. With [declared identity](../identity.md), a foreign disk brings no rival cache. And a store that brings purges is turned away if its ledger shares no nonce with the router's and does not list that router's name and address (`crates/directory/src/doubts.rs`). A late store of a cluster that has lost every other ledger and changed its addresses looks the same, and needs `quillpath node admit` unless it [brings a removal or a share](moved_router_turns_own_store_away.md). The test is `test_another_clusters_purges_count_only_once_its_disk_is_admitted`. What follows is from before both steps.
 
 **Found by** the fault check (`foreign-disk`), and in two other forms by an independent test of tenants (by a model).
 

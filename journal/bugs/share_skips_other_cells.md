@@ -10,4 +10,4 @@
 
 **Test.** `test_a_share_is_pending_on_a_cell_that_is_cut_off` in `tests/test_members.py`.
 
-**Cost.** `share` exits with 1 while a member is down, though it takes effect on the rest. Another cell's router of 0.2.0 may confirm just before its own link brings it the share.
+**Cost.** `share` exits with 1 while a member is down, though it takes effect on the rest. Another cell's router of 0.2.0 [counts as pending](share_confirmed_before_old_cell_has_it.md).

@@ -32,7 +32,7 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Nothing is made until there is a claim, so most bridges need no disk.
+    /// No file is written until there is a claim, so most bridges need no disk.
     pub fn open(args: &Args) -> anyhow::Result<Self> {
         let mut routers = args.holder.routers.clone();
         routers.sort();

@@ -91,11 +91,16 @@ impl Directory {
             });
         let may_know_name = knows_name || theirs.members.is_empty();
         let is_return = may_know_name && theirs.nonce().is_some_and(|it| Some(it) != ours.nonce());
-        let doubt = if self.is_blank() {
+        let is_proved = has_whole_secret || self.is_sealed(&theirs, outline);
+        // A router that has lost its folder and moved cannot tell its own store from a namesake's.
+        // Then it takes all that would be unsafe to lose. Purged blocks are gone either way.
+        let may_be_ours = is_return && is_proved;
+        let is_needed = may_be_ours && theirs.has_removals_or_shares_for(&ours);
+        let doubt = if self.is_blank() || is_needed {
             None
         } else if theirs.is_kin_of(&ours) == Some(false) && !knows_address {
             Some("of another cluster")
-        } else if !has_whole_secret && !self.is_sealed(&theirs, outline) {
+        } else if !is_proved {
             Some("that no router has sealed")
         } else {
             None
@@ -103,6 +108,10 @@ impl Directory {
         let mut theirs = theirs.without_seal();
         if !has_whole_secret && !self.is_blank() {
             theirs = theirs.without_models();
+        }
+        theirs.members.bring_stores_into(&self.cell());
+        if may_be_ours {
+            self.ledger.merge(&theirs.members.clone().into());
         }
         if is_return {
             let mut repeated = Ledger::clone(&ours);
@@ -114,8 +123,9 @@ impl Directory {
             None => self.ledger.merge(&theirs),
             Some(doubt) if news.has_commands_for(&ours) => {
                 let problem = format!(
-                    "its folder has purges, removals or shares {doubt}. Empty the folder or, to \
-                     have them hold here, run `quillpath node admit {name}`"
+                    "its folder has purges, removals or shares {doubt}. To have them hold here, \
+                     run `quillpath node admit {name}`. Empty the folder only if it is not this \
+                     cluster's"
                 );
                 let doubted =
                     Doubted { ledger: theirs, problem: problem.clone(), seen_at: clock::now() };

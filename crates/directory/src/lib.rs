@@ -289,6 +289,8 @@ impl Directory {
         watcher: Arc<dyn Watcher>,
     ) -> Result<()> {
         self.doubts.begin_with(&self.ledger.get());
+        let cell = self.cell();
+        self.ledger.change(|it| it.members.bring_stores_into(&cell));
         self.members.lock().sealer = Some(network.clone());
         let mut listener = network.listen().await?;
         self.enrol(&self.members.lock());

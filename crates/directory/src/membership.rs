@@ -5,14 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{join, join_all};
-use quillpath_core::ledger::{Kind, NO_CELL};
+use futures_util::future::{join_all, join3};
+use quillpath_core::ledger::{Kind, Ledger, NO_CELL};
+use quillpath_core::wire::ToRouter;
 use tokio::time::timeout;
 
 use super::Directory;
 use super::members::Members;
 use super::names::CONFIRMATION_TIME;
-use super::purging::Purging;
+use super::purging::{Purging, confirmations_of};
 use quillpath_node::ledger::unix_time;
 
 /// How long a router that stops waits for others to hear of that.
@@ -47,7 +48,12 @@ impl Directory {
         self.ledger.change(|it| _ = it.members.strike(Kind::Router, &cell, name, unix_time()));
         let peers = self.other_routers(network);
         let telling = join_all(peers.iter().map(|it| self.trade_ledgers(network, it)));
-        _ = timeout(SIGNING_OFF, join(telling, self.confirmations())).await;
+        // A trade would give other cells this one's models.
+        let news = Ledger::from(self.ledger.get().members.clone()).into();
+        let order = ToRouter::Purge { names: Vec::new(), news, is_removal: false };
+        let abroad = self.cells.get().into_iter().flat_map(|it| it.routers()).flat_map(|it| it.1);
+        let ordering = join_all(abroad.map(|it| confirmations_of(network, it, &order)));
+        _ = timeout(SIGNING_OFF, join3(telling, ordering, self.confirmations())).await;
     }
 
     /// Gives up a store or a router that is gone for good. Its cell is by default this router's.

@@ -151,6 +151,9 @@ impl Directory {
             named.for_each(|cell| _ = answers.entry(cell.clone()).or_default());
             // Another cell's router may have taken the address.
             let cell = answer.by.as_ref().map_or(asked, |it| it.0.clone());
+            if tags.is_empty() && cell != own {
+                doubt_share(&mut answer);
+            }
             answers.entry(cell).or_default().push(answer);
         }
         add_absent(&mut answers, &self.ledger.get().members, &own);
@@ -203,6 +206,14 @@ impl Directory {
     }
 }
 
+/// Release 0.2.0 reads shares from models, which other cells are not sent. So it confirms a share
+/// that it does not have. Its answer names its cells, but not itself.
+fn doubt_share(answer: &mut Confirmations) {
+    if answer.by.is_none() && !answer.cells.is_empty() {
+        answer.pending.push("a 0.2.0 router".into());
+    }
+}
+
 /// Adds as pending each member that no answer speaks for.
 fn add_absent(answers: &mut Answers, members: &Membership, own: &Arc<str>) {
     members.cells().for_each(|cell| _ = answers.entry(cell.clone()).or_default());
@@ -223,7 +234,11 @@ fn add_absent(answers: &mut Answers, members: &Membership, own: &Arc<str>) {
     }
 }
 
-async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -> Confirmations {
+pub(super) async fn confirmations_of(
+    network: &Network,
+    peer: Arc<str>,
+    order: &ToRouter,
+) -> Confirmations {
     let ask = async || {
         let (sender, mut receiver) = network.dial(&peer).await?;
         let _ = sender.send(order);
@@ -294,4 +309,27 @@ fn sum_up(tags: &[TenantTag], all: Vec<Confirmations>) -> PurgeReceipt {
     let receipt = Receipt { confirmed: confirmed.len(), pending: Vec::from_iter(pending), durable };
     let unowned = confirmed.into_iter().filter(|it| it.1 == Remains::Unowned).map(|it| it.0);
     PurgeReceipt { receipt, cannot_forget, unowned: unowned.collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_share_is_pending_while_any_router_of_another_cell_cannot_read_it() {
+        let confirmed = vec![("store-0".into(), Remains::default())];
+        let old = || Confirmations {
+            cells: vec!["b".into()],
+            confirmed: confirmed.clone(),
+            ..<_>::default()
+        };
+        let new = || Confirmations { by: Some(("b".into(), "router-0".into())), ..old() };
+        let is_pending = |mut all: Vec<_>| {
+            all.iter_mut().for_each(doubt_share);
+            !sum_up(&[], all).receipt.pending.is_empty()
+        };
+        assert!(is_pending(vec![old()]) && is_pending(vec![new(), old()]));
+        let stopped = Confirmations::default();
+        assert!(!is_pending(vec![new(), stopped]));
+    }
 }

@@ -204,6 +204,8 @@ impl Reception {
             );
         }
         if role != Role::Store {
+            let mut theirs = theirs;
+            theirs.members.bring_stores_into(&directory.cell());
             directory.hear_news(theirs, true);
         } else if let Err(reason) =
             directory.hear_store(&node, !receiver.peer().is_store, (theirs, &outline))

@@ -123,11 +123,25 @@ impl DefaultFolders {
         Some(Self(state.join("quillpath")))
     }
 
-    /// A node's folder, which depends on its role and name alone. It may not be there yet.
+    /// A node's folder, which depends on its role and name alone.
     ///
     /// Earlier releases named it after one of the node's `places` too. Such a folder with the
-    /// node's `record` in it is linked to, and so stays where they would look.
+    /// node's `record` in it is linked to, and so stays where they would look. Release 0.2.0
+    /// goes by the first place, and finds a link there if the node is rolled back.
     pub fn of(&self, role: &str, name: &str, record: &str, places: &[&[u8]]) -> Result<PathBuf> {
+        let folder = self.find(role, name, record, places)?;
+        if let Some(place) = places.first() {
+            // The name may be taken already, and a node may have nowhere to write.
+            _ = create_folder(&folder)
+                .and_then(|()| {
+                    symlink(format!("{name}.{role}"), self.0.join(earlier_name(name, place)))
+                })
+                .and_then(|()| File::open(&self.0)?.sync_all());
+        }
+        Ok(folder)
+    }
+
+    fn find(&self, role: &str, name: &str, record: &str, places: &[&[u8]]) -> Result<PathBuf> {
         let folder = self.0.join(format!("{name}.{role}"));
         if folder.is_symlink() || folder.exists() {
             return Ok(folder);
@@ -143,7 +157,7 @@ impl DefaultFolders {
             digest.is_some_and(|it| it.len() == 16 && hex::decode(it).is_ok())
                 && self.0.join(it).join(record).try_exists().unwrap_or(true)
         });
-        let at = |place| format!("{name}-{}", hex::encode(&Sha256::digest(place)[..8]));
+        let at = |place: &&[u8]| earlier_name(name, place);
         let own = places.iter().map(at).find_map(|own| names.iter().find(|it| **it == *own));
         match (own, &names[..]) {
             (None, []) => {}
@@ -158,6 +172,10 @@ impl DefaultFolders {
         }
         Ok(folder)
     }
+}
+
+fn earlier_name(name: &str, place: &[u8]) -> String {
+    format!("{name}-{}", hex::encode(&Sha256::digest(place)[..8]))
 }
 
 /// Makes a folder and the missing ones above it, so that their names outlast a power cut.

@@ -142,6 +142,16 @@ impl Membership {
         entry.address = Some(address);
     }
 
+    /// If this list is from before its cluster became `cell`, lists its stores under that too.
+    /// Otherwise another cell's store of the same name could confirm for one of them.
+    pub fn bring_stores_into(&mut self, cell: &str) {
+        if !self.routers.contains_key(cell)
+            && let Some(stores) = self.stores.get(NO_CELL).cloned()
+        {
+            table::merge(self.stores.entry(cell.into()).or_default(), &stores);
+        }
+    }
+
     /// Says whether it was listed. It may have joined before its routers had a cell.
     pub fn strike(&mut self, kind: Kind, cell: &str, name: &str, unix_time: Duration) -> bool {
         let cells = [cell, NO_CELL].into_iter().filter(|cell| self.lists(kind, cell, name));

@@ -63,6 +63,12 @@ impl Ledger {
             || !news.shares.is_empty()
     }
 
+    /// Whether it has a share, or an id closed under this secret, that `known` lacks.
+    pub fn has_removals_or_shares_for(&self, known: &Self) -> bool {
+        let news = self.news_for(known);
+        !news.shares.is_empty() || news.book().tenures.iter().any(|it| it.1.has_closed_ids())
+    }
+
     /// What is left without the models, and all that a seal covers.
     pub fn without_sealed(self) -> Self {
         let Self { cluster, mut books, writer, .. } = self;

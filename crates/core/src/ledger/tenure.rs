@@ -73,6 +73,10 @@ pub(super) struct Tenure {
 }
 
 impl Tenure {
+    pub(super) fn has_closed_ids(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.purges.extend(&other.purges);
         self.purges.sort_by_key(|&(writer, count)| (writer, std::cmp::Reverse(count)));

@@ -86,7 +86,8 @@ impl Cluster {
             if cluster.stores > args.stores {
                 tracing::warn!(
                     "starting {} stores, since no purge would reach the blocks of one that is left \
-                     out. To have fewer, delete the last folders in {}",
+                     out. To have fewer, delete the last folders in {}, start again, and run \
+                     `quillpath node forget NAME` for each",
                     cluster.stores,
                     folder.stores().display()
                 );
