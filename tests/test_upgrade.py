@@ -302,6 +302,7 @@ def test_blocks_that_name_no_owner_outlast_every_removal_until_stores_are_told_t
     assert not credit(router, TRUNK, "acme") and blocks(nodes.of("store")) > 0
     nodes["store-0"].restart("--purge-unowned")
     eventually(lambda: blocks(nodes.of("store")) == 0, "the earlier removals to erase them")
+    nodes.ready()
     tenant("remove", "acme", "--tenants", file, "--admin", router.admin)
 
 
