@@ -3,6 +3,7 @@
 import random
 import shutil
 
+import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually
 from fleet import ask, known_bug, promise
@@ -220,3 +221,62 @@ def test_a_drain_fails_while_only_that_cell_serves_a_model(world):
     assert done.returncode == 1 and "`large`" in done.stderr and "small" not in done.stderr
     world.cells["a"].worker("--model=large")
     eventually(lambda: drain(world, "b").returncode == 0, "the drain")
+
+
+@pytest.mark.parametrize(
+    ("flags", "words"), [(["--weights-version=v1"], "version v1"), ([], "the unnamed version")]
+)
+def test_a_drain_fails_while_only_that_cell_has_the_version_that_takes_the_rest(
+    world, flags, words
+):
+    world.start("ab", worker=None)
+    a, b = world.cells.values()
+    a.bridge(a.engine(), *flags)
+    b.bridge(b.engine(), "--weights-version=v2", "--session-percent=10")
+    world.ready()
+    done = drain(world, "a")
+    assert done.returncode == 1 and words in done.stderr
+    share(world["b"], "v2=100")
+    eventually(lambda: drain(world, "a").returncode == 0, "the drain")
+
+
+def test_a_forgotten_cell_stays_drained_but_a_new_one_of_its_name_does_not(world):
+    def forget():
+        world["b"].stop()
+        sees(world["a"], b="lost")
+        world["a"].call("/cell/forget", {"cell": "b"})
+
+    world.start("ab")
+    assert drain(world, "b").returncode == 0
+    sees(world["a"], b="drained")
+    forget()
+    world["b"].start()
+    world.cells["b"].ready()
+    assert outcomes(world["b"]) == {(200, "a")}
+    for router in world.routers():
+        sees(router, a="live", b="drained")
+    forget()
+    shutil.rmtree(world.folder / "b/router-0")
+    world["b"].start("--cell-ramp-s=1")
+    world.ready()
+
+
+@known_bug("canary_in_second_cell_swaps_sessions")
+def test_a_canary_that_starts_in_a_second_cell_keeps_its_sessions(world):
+    def start_canary(name):
+        fleet, pinned = world.cells[name], {"x-quillpath-version": "v2"}
+        flags = ["--weights-version=v2", "--session-percent=30"]
+        fleet.bridge(fleet.engine(token_time=0, adapters=[name]), *flags)
+        # Only this engine has the adapter, so an answer shows that b has heard of it.
+        fields = {"model": name, "max_tokens": 1, "headers": pinned}
+        eventually(lambda: ask(world["b"], [1], "acme", **fields).status == 200, "the canary")
+
+    world.start("ab", worker=None, regions=APART)
+    for fleet in world.cells.values():
+        fleet.bridge(fleet.engine(token_time=0), "--weights-version=v1")
+    world.ready()
+    start_canary("b")
+    share(world["b"], "v1=70", "v2=30")
+    before = versions(world["b"])
+    start_canary("a")
+    promise(versions(world["b"]) == before)

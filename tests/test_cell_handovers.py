@@ -143,6 +143,8 @@ def test_a_request_that_begins_again_in_another_cell_is_open_only_once(world, po
     for answer, prompt in zip(answers, prompts, strict=True):
         assert answer.result().status == 200, answer.result().body
         assert answer.result().text == expected(prompt, 300)
+        assert answer.result().headers["x-ratelimit-limit-open-requests"] == "4"
+        assert int(answer.result().headers["x-ratelimit-remaining-open-requests"]) < 4
 
 
 def test_unstreamed_answers_of_every_age_begin_again_when_their_cell_dies(world, pool):
@@ -157,3 +159,48 @@ def test_unstreamed_answers_of_every_age_begin_again_when_their_cell_dies(world,
     for answer, prompt in zip(answers, prompts, strict=True):
         assert answer.result().status == 200, answer.result().body
         assert answer.result().text == expected(prompt, 300)
+
+
+@known_bug("dying_cell_blames_its_requests")
+def test_requests_outlive_a_cell_whose_bridges_die_one_after_another(world, pool):
+    world.start("ab", worker=None, regions=APART)
+    a, b = world.cells.values()
+    engines = [a.engine() for _ in range(2)]
+    first, second = (a.bridge(it) for it in engines)
+    b.bridge(b.engine(token_time=0))
+    world.ready()
+    answers = [pool.submit(ask, world["a"], [it], "acme", max_tokens=1000) for it in range(8)]
+
+    def are_all_at(*engines):
+        return sum(len(it.seen) for it in engines) + sum(it.done() for it in answers) >= 8
+
+    eventually(lambda: are_all_at(*engines), "the requests")
+    if len(engines[0].seen) < len(engines[1].seen):
+        first, second, engines = second, first, engines[::-1]
+    first.kill()
+    eventually(lambda: are_all_at(engines[1]), "the requests to move")
+    second.kill()
+    statuses = [it.result().status for it in answers]
+    promise(set(statuses) == {200}, statuses)
+
+
+@pytest.mark.long
+@known_bug("hung_cell_keeps_its_requests")
+def test_requests_get_past_two_cells_whose_engines_hang(world, pool):
+    def hang(handler, _):
+        handler.engine.ranks[0].awake.clear()
+
+    def send(seed):
+        # They are of one session, and so all try the cells in the same order.
+        fields = {"max_tokens": 1, "stream": True, "headers": {"session-id": "s"}}
+        return ask(world["a"], prompt_of(seed, 20), "acme", **fields).status
+
+    world.start("abc", worker=None, regions={"a": "east", "b": "east", "c": "west"})
+    a, b, c = world.cells.values()
+    for fleet in (a, b):
+        fleet.bridge(engine := fleet.engine(token_time=0, on_request=hang))
+        world.callback(engine.ranks[0].awake.set)
+    c.bridge(c.engine(token_time=0))
+    world.ready()
+    statuses = list(pool.map(send, range(8)))
+    promise(set(statuses) == {200}, statuses)

@@ -359,19 +359,19 @@ impl<B: Backend> Service<B> {
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         let verdict;
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
-        let (limits, estimate) = match head.was_admitted() {
+        let (enforced, estimate) = match head.was_admitted() {
             true => (Limits::default(), [0, estimate[1], estimate[2]]),
             false => (limits, estimate),
         };
         let decision = match self.api.cells.get() {
-            Some(cells) => Box::pin(cells.ask(tenant, limits, estimate)).await,
-            None => self.api.quotas.ask(tenant, limits, estimate).await,
+            Some(cells) => Box::pin(cells.ask(tenant, enforced, estimate)).await,
+            None => self.api.quotas.ask(tenant, enforced, estimate).await,
         };
         (verdict, tally.permit) = decision.ok_or_else(unknown)?;
         head.visit
             .iter()
             .for_each(|visit| visit.note(|it| it.spent.is_admitted = tally.permit.is_some()));
-        limits::standing(limits, verdict, head.dialect)
+        limits::standing(limits, verdict.restated(enforced, limits), head.dialect)
     }
 
     /// The last engine that was open to a tenant may have gone to another while its request waited.

@@ -89,35 +89,47 @@ impl Cells {
 
     /// A name with its engines in all cells, as a request with this `past` can use them.
     pub fn widen(&self, names: &Names, served: &Arc<Served>, past: &Itinerary) -> Arc<Served> {
+        self.view.read().widen(&self.me.cell, names, served, past)
+    }
+}
+
+impl View {
+    fn widen(
+        &self,
+        own: &str,
+        names: &Names,
+        served: &Arc<Served>,
+        past: &Itinerary,
+    ) -> Arc<Served> {
         if !served.model.is_engine() {
             return served.clone();
         }
-        let (view, spec) = (self.view.read(), &served.model);
+        let spec = &served.model;
         let is_same = |it: &&CellModel| *it.name == spec.name && it.definition == spec.definition();
         let abroad = |name: &str| {
-            let cells = view.abroad.iter().filter(|it| !past.unfit.contains(&it.0));
+            let cells = self.abroad.iter().filter(|it| !past.unfit.contains(&it.0));
             Vec::from_iter(cells.filter_map(|(cell, access, models)| {
                 let access = if past.failed.contains(cell) { Access::Lost } else { *access };
                 Some(Abroad { cell, access, lineup: models.iter().find(is_same)?.lineup(name)? })
             }))
         };
-        names.in_fleet(served, &self.me.cell, abroad).into()
+        names.in_fleet(served, own, abroad).into()
     }
-}
 
-impl View {
-    /// Words for what a cell with `models` would go on answering if it were drained.
-    pub fn served_only_by(&self, models: &[CellModel]) -> Vec<String> {
+    /// Words for what this router's `cell` would go on answering if it were drained.
+    pub fn served_only_by(&self, cell: &str, names: &Names, models: &[CellModel]) -> Vec<String> {
         let stays = |cell| self.courses.get(cell).is_some_and(|it| !helm::is_draining(it));
         let others =
             Vec::from_iter(self.abroad.iter().filter(|it| stays(&it.0)).flat_map(|it| &*it.2));
         let mut words = Vec::new();
         for own in models.iter().flat_map(|it| &it.lineups) {
             for name in own.names() {
+                let Some(served) = names.get(name) else { continue };
+                let whole = self.widen(cell, names, served, &Itinerary::default());
                 let able = others.iter().filter(|it| it.served_as.binary_search(name).is_ok());
                 // A cell that does not describe its engines is judged by its names.
                 let able = Vec::from_iter(able.map(|it| it.lineup(name).unwrap_or(own)));
-                words.extend(own.beyond(name, &able));
+                words.extend(own.beyond(&whole, &able));
             }
         }
         words

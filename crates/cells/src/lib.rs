@@ -27,6 +27,7 @@ use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use quillpath_core::Time;
+use quillpath_core::names::Names;
 use quillpath_core::wire::{CellModel, CellQueue, CellRouter, Forwarded, ReplyPart};
 use quillpath_directory::Directory;
 use quillpath_node::clock;
@@ -52,6 +53,7 @@ pub const SILENCE: Duration = Duration::from_secs(2);
 /// What a router sees of its own cell.
 #[derive(Default)]
 pub struct Survey {
+    pub names: Arc<Names>,
     /// It has caught up with its workers.
     pub is_ready: bool,
     pub workers: u32,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use quillpath_core::Time;
-use quillpath_core::names::Access;
+use quillpath_core::names::{Access, Names};
 use quillpath_core::wire::{CellModel, CellProfile, CellRouter, Course, Pulse};
 use quillpath_node::{clock, cores};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ pub struct State {
     pub dialled: HashMap<Arc<str>, Option<Arc<Link>>>,
     pub helm: Helm,
     pub profile: Arc<CellProfile>,
+    /// Those that the profile describes.
+    pub names: Arc<Names>,
     pub pulse: Pulse,
     /// What each other cell last said itself. It serves while a third passes requests on.
     pub last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
@@ -123,6 +125,7 @@ impl State {
             dialled,
             helm,
             profile,
+            names: Arc::default(),
             pulse,
             last_heard,
             models: saved.models.clone(),
@@ -180,6 +183,7 @@ impl Cells {
         if *state.profile != profile {
             state.profile = profile.into();
         }
+        state.names = survey.names;
         let Survey { is_ready, workers, is_warm, .. } = survey;
         let takes_requests = is_ready && workers > 0 && state.woke_at.is_none();
         let is_in_use = state.used_at.is_some_and(|at| now - at < IDLE);

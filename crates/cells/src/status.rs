@@ -138,7 +138,7 @@ impl Cells {
                 problem,
                 has_outage,
                 still_serves: match own.is_some() && condition == CellState::Drained {
-                    true => view.served_only_by(&state.profile.models),
+                    true => view.served_only_by(name, &state.names, &state.profile.models),
                     false => Vec::new(),
                 },
             }

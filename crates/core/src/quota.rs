@@ -225,6 +225,17 @@ pub struct Verdict {
     pub refusal: Option<(Measure, Duration)>,
 }
 
+impl Verdict {
+    /// With what remains of the `lower` limits, in place of those by which it was `judged`.
+    pub fn restated(self, judged: Limits, lower: Limits) -> Self {
+        let remaining = std::array::from_fn(|at| {
+            let [judged, lower] = [judged, lower].map(|it| it.0[at].unwrap_or(u32::MAX));
+            self.remaining[at].saturating_sub(judged.saturating_sub(lower))
+        });
+        Self { remaining, ..self }
+    }
+}
+
 /// The router of the highest rank is a tenant's arbiter, so few change when one joins or leaves.
 pub fn rank(tenant: &str, router: Incarnation) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(tenant.as_bytes(), router.0)

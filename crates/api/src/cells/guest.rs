@@ -19,6 +19,7 @@ pub struct Visit {
     pub(crate) is_accepted: bool,
     pub(crate) cached_tokens: Option<u32>,
     pub past: Itinerary,
+    follows_referrals: bool,
     progress: Mutex<Noted>,
     /// There is more to tell than that time has passed.
     pub(super) news: Notify,
@@ -41,14 +42,18 @@ impl Visit {
             is_accepted,
             cached_tokens,
             past: request.past.clone(),
+            follows_referrals: request.follows_referrals,
             progress: noted.into(),
             news: Notify::new(),
         })
     }
 
-    /// The name with its engines in every cell.
+    /// The name with its engines in every cell to which the request can be referred.
     pub fn widen(&self, names: &Names, served: &Arc<Served>) -> Arc<Served> {
-        self.cells.widen(names, served, &self.past)
+        match self.follows_referrals {
+            true => self.cells.widen(names, served, &self.past),
+            false => served.clone(),
+        }
     }
 
     pub fn note(&self, change: impl FnOnce(&mut Progress)) {

@@ -45,6 +45,28 @@ impl Enrolment {
     }
 }
 
+/// An operator's last word on a cell. The later one wins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Order {
+    edition: u64,
+    /// `None` once a drained cell is forgotten. That neither drains a namesake nor fills the cell.
+    is_drain: Option<bool>,
+}
+
+impl Entry for Order {
+    fn merge(&mut self, other: &Self) {
+        if other > self {
+            self.clone_from(other);
+        }
+    }
+}
+
+impl Order {
+    fn set(&mut self, is_drain: Option<bool>, unix_time: Duration) {
+        *self = Self { edition: after(self.edition, unix_time), is_drain };
+    }
+}
+
 fn listed(table: &Table<Enrolment>) -> impl Iterator<Item = &Arc<str>> {
     table.iter().filter(|it| it.1.is_listed).map(|it| it.0)
 }
@@ -55,9 +77,9 @@ pub struct Membership {
     /// By cell, and then by name.
     routers: Table<Table<Enrolment>>,
     stores: Table<Table<Enrolment>>,
-    /// The cells that an operator has drained. One that was filled again is struck off.
+    /// The cells that an operator has drained or filled.
     #[serde(default)]
-    drained: Table<Enrolment>,
+    drained: Table<Order>,
 }
 
 impl Membership {
@@ -107,11 +129,11 @@ impl Membership {
 
     /// The date of the last order to drain or fill a cell, and whether it was to drain.
     pub fn order_to(&self, cell: &str) -> Option<(u64, bool)> {
-        self.drained.get(cell).map(|it| (it.edition, it.is_listed))
+        self.drained.get(cell).and_then(|it| Some((it.edition, it.is_drain?)))
     }
 
     pub fn order(&mut self, cell: &str, is_drain: bool, unix_time: Duration) {
-        self.drained.entry(cell.into()).or_default().set(is_drain, unix_time);
+        self.drained.entry(cell.into()).or_default().set(Some(is_drain), unix_time);
     }
 
     /// Each one's cell and name.
@@ -163,7 +185,9 @@ impl Membership {
     /// With all of its nodes.
     pub fn strike_cell(&mut self, cell: &str, unix_time: Duration) {
         self.cells.entry(cell.into()).or_default().set(false, unix_time);
-        self.drained.get_mut(cell).into_iter().for_each(|it| it.set(false, unix_time));
+        if let Some(order) = self.drained.get_mut(cell).filter(|it| it.is_drain == Some(true)) {
+            order.set(None, unix_time);
+        }
         for kind in Kind::ALL {
             let names = self.of(kind).get(cell).cloned().unwrap_or_default();
             listed(&names).for_each(|name| _ = self.strike(kind, cell, name, unix_time));

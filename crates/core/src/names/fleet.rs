@@ -53,22 +53,29 @@ impl Lineup {
         self.workers.iter().filter(|(_, reach)| *reach > Reach::Closed).map(|(it, _)| it)
     }
 
-    /// Words for what these engines of `name` serve, and none of the `others` could.
-    pub fn beyond(&self, name: &str, others: &[&Self]) -> Option<String> {
+    /// Words for what these engines of the `whole` fleet's serve, and none of the `others` could.
+    pub fn beyond(&self, whole: &Served, others: &[&Self]) -> Option<String> {
+        let name = &whole.name;
         self.running().find_map(|own| {
             let mut able = Vec::from_iter(others.iter().flat_map(|it| it.running()));
             let mut lacks = |suits: &dyn Fn(&Traits) -> bool| {
                 able.retain(|it| suits(it));
                 able.is_empty()
             };
-            let version = own.share.as_ref().filter(|it| it.1 > 0).map(|it| &*it.0);
+            let is_alike = |it: &Traits| match own.share {
+                Some(_) => it.weights == own.weights,
+                None => it.share.is_none(),
+            };
             let window = own.window.unwrap_or(0);
             if lacks(&|_| true) {
                 Some(format!("`{name}`"))
             } else if lacks(&|it| it.only_tenant.is_none() || it.only_tenant == own.only_tenant) {
                 Some(format!("`{name}` for some tenants"))
-            } else if lacks(&|it| version.is_none() || it.weights.as_deref() == version) {
-                Some(format!("version {} of `{name}`", version?))
+            } else if whole.gives_sessions_to(own) && lacks(&is_alike) {
+                Some(match &own.weights {
+                    Some(version) => format!("version {version} of `{name}`"),
+                    None => format!("the unnamed version of `{name}`"),
+                })
             } else {
                 lacks(&|it| it.has_window(window - window / ALIKE))
                     .then(|| format!("`{name}` with a window of {window} tokens"))
@@ -112,6 +119,18 @@ impl Names {
 }
 
 impl Served {
+    /// Whether versions take shares, and this engine's has one or takes the rest.
+    fn gives_sessions_to(&self, engine: &Traits) -> bool {
+        let rivals = (self.workers.iter())
+            .filter(|(it, _)| it.only_tenant.is_none() || it.only_tenant == engine.only_tenant);
+        let shares = (rivals.clone())
+            .filter_map(|(it, reach)| Some((it.share.as_ref()?, *reach > Reach::Closed)));
+        let (shares, taker) = (lots::percentages(shares), self.taker_of_rest(rivals));
+        (0..lots::LOTS)
+            .filter_map(|lot| lots::draw(shares.clone(), &self.lots, lot))
+            .any(|drawn| drawn.or(taker) == engine.version())
+    }
+
     fn beside(&self, others: &[Abroad]) -> Self {
         let mut whole = self.clone();
         for &Abroad { cell, access, lineup } in others {

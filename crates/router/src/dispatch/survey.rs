@@ -15,7 +15,7 @@ impl Dispatcher {
         let (directory, names) = (&self.0.directory, self.0.workers.naming.names());
         let (ledger, listed) = (directory.ledger().get(), names.listed());
         let (is_ready, is_warm) = (directory.is_ready(), directory.index().worker_blocks() > 0);
-        let mut survey = Survey { is_ready, is_warm, ..Survey::default() };
+        let mut survey = Survey { names: names.clone(), is_ready, is_warm, ..Survey::default() };
         for spec in ledger.specs() {
             let served = listed.iter().filter(|it| it.model.name == spec.name && it.has_workers());
             let mut served_as = Vec::from_iter(served.clone().map(|it| it.name.clone()));
