@@ -83,12 +83,14 @@ def test_far_routers_hold_no_request_for_long_and_still_share_one_limit(nodes, s
     assert served_at_once(routers[1:] + routers[:1]) == {0}
 
 
-def test_a_sudden_delay_of_seconds_gives_a_tenant_no_more_than_its_limit_at_each_router(nodes):
+@known_bug("sudden_delay_splits_limit")
+def test_a_sudden_delay_of_seconds_gives_no_tenant_more_than_its_limit(nodes):
     routers, proxies = proxied(nodes, 3)
     # An arbiter's own grants must not reach the others before they pass it over.
     delay(proxies, 5)
-    assert served_at_once(routers) <= {1, 2, 3}
+    assert (served := served_at_once(routers)) <= {1, 2, 3}
     assert served_at_once(routers) == {0}
+    promise(served == {1}, served)
 
 
 def test_a_router_that_hears_no_other_serves_tenants_that_have_used_nothing(nodes):

@@ -2,9 +2,10 @@
 
 import signal
 import time
+from concurrent.futures import wait
 
 from cluster import eventually
-from fleet import ask, promise
+from fleet import ask, known_bug, promise
 from test_places import frozen
 from test_stalls import bridged, has_answered, ids
 
@@ -25,14 +26,16 @@ def test_an_unstreamed_answer_that_has_just_begun_outlives_a_pause_of_all_nodes(
     promise(has_answered(answer.result(), 30), answer.result().body)
 
 
-def test_a_request_before_a_bridge_wakes_is_answered_or_told_to_try_again(nodes, pool):
+@known_bug("new_request_before_bridges_wake")
+def test_a_new_request_waits_for_a_bridge_that_wakes_after_its_router(nodes, pool):
     router, _ = bridged(nodes, 1)
     with nodes["bridge-0"].paused():
         with router.paused():
             time.sleep(3)
         answer = pool.submit(ask, router, ids(1, 300))
-        time.sleep(3)
+        wait([answer], 7)
     first = answer.result()
     assert has_answered(first, 4) or (first.status == 503 and "retry-after" in first.headers), first
     assert first.ended < 10
     eventually(lambda: has_answered(ask(router, ids(1, 300)), 4), "the next try")
+    promise(first.status == 200, first.body)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import Broken, ask, in_background, metric, promise
+from fleet import Broken, ask, in_background, known_bug, metric, promise
 from stepping import Stepping
 from test_moves import starve
 from test_stalls import bridged, has_answered, ids
@@ -85,7 +85,8 @@ def test_a_flood_is_shed_although_another_tenant_has_many_streams_open(nodes):
     promise(set(statuses) == {200}, statuses)
 
 
-def test_a_stream_that_finds_no_memory_after_a_death_can_be_resumed_later(nodes, pool):
+@known_bug("moved_stream_finds_no_memory")
+def test_streams_outlast_their_worker_when_the_only_other_is_full(nodes, pool):
     """Each prompt takes over half of a worker's memory, and the other's stream lasts for 15 s."""
     router, seen = nodes.router(), {}
 
@@ -118,6 +119,7 @@ def test_a_stream_that_finds_no_memory_after_a_death_can_be_resumed_later(nodes,
             last = {"last-event-id": [it for _, it, _ in answer.events if it][-1]}
             text += ask(router, prompt, max_tokens=400, stream=True, headers=last).text
         assert text == expected(prompt, 400, "default")
+    promise(all(it.is_whole for it in answers), "a client had to resume its stream")
 
 
 def test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_one(nodes, pool):

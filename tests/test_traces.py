@@ -18,10 +18,10 @@ CALLER = "00f067aa0ba902b7"
 
 
 class Receiver(service.TraceServiceServicer):
-    def __init__(self, nodes, protocol="http/protobuf", status=200):
+    def __init__(self, nodes, protocol="http/protobuf", status=200, tls=None):
         self.batches, address, export = [], nodes.address(), self.Export
         self.environment = {
-            "OTEL_EXPORTER_OTLP_ENDPOINT": f"http://{address}",
+            "OTEL_EXPORTER_OTLP_ENDPOINT": f"{'https' if tls else 'http'}://{address}",
             "OTEL_EXPORTER_OTLP_PROTOCOL": protocol,
             "OTEL_BSP_SCHEDULE_DELAY": "50",
             "NO_PROXY": nodes.host,
@@ -40,6 +40,8 @@ class Receiver(service.TraceServiceServicer):
                 self.send_response(status), self.end_headers()
 
         server = ThreadingHTTPServer((nodes.host, int(address.split(":")[1])), Handler)
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         nodes.callback(server.server_close), nodes.callback(server.shutdown)
 

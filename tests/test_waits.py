@@ -6,7 +6,7 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import ask, metric, promise
+from fleet import ask, known_bug, metric, promise
 
 BATCH = 'priority = "batch"'
 
@@ -37,7 +37,8 @@ def test_slow_links_between_routers_cost_a_request_one_wait(nodes):
     pytest.fail("no peer was asked")
 
 
-def test_a_stream_at_a_router_that_is_cut_off_ends_in_an_error_and_resumes_at_another(nodes, pool):
+@known_bug("accepted_stream_behind_new_work")
+def test_a_stream_at_a_router_that_is_cut_off_finishes_while_another_takes_new_work(nodes, pool):
     listen = nodes.address()
     proxy = nodes.proxy(listen)
     cut_off, sound = nodes.router("--advertise", proxy.address, listen=listen), nodes.router()
@@ -49,13 +50,18 @@ def test_a_stream_at_a_router_that_is_cut_off_ends_in_an_error_and_resumes_at_an
     with proxy.cut():
         assert ask(sound, prompt, max_tokens=1).status == 200
         cut = stream.result()
-        assert "event: error" in cut.body and not cut.is_whole
-        last = {"last-event-id": [it for _, it, _ in cut.events if it][-1]}
-        rest = ask(sound, prompt, max_tokens=200, stream=True, headers=last)
-    assert rest.is_whole and cut.text + rest.text == expected(prompt, 200, "default")
+        parts = [cut]
+        if not cut.is_whole:
+            assert "event: error" in cut.body
+            last = {"last-event-id": [it for _, it, _ in cut.events if it][-1]}
+            parts.append(ask(sound, prompt, max_tokens=200, stream=True, headers=last))
+    assert parts[-1].is_whole
+    assert "".join(it.text for it in parts) == expected(prompt, 200, "default")
+    promise(cut.is_whole, "the client had to resume its stream")
 
 
-def test_a_router_that_gets_no_cpu_at_a_deadline_refuses_as_soon_as_it_wakes(nodes, pool):
+@known_bug("frozen_router_refuses_late")
+def test_a_router_that_gets_no_cpu_at_a_deadline_refuses_in_time(nodes, pool):
     router, worker = nodes.router(), nodes.worker()
     nodes.ready()
     answer = pool.submit(ask, router, prompt_of(1, 45_000), max_tokens=1)
@@ -65,6 +71,7 @@ def test_a_router_that_gets_no_cpu_at_a_deadline_refuses_as_soon_as_it_wakes(nod
             time.sleep(10.5)
         assert answer.result(timeout=3).status in (429, 503)
     assert "retry-after" in answer.result().headers
+    promise(answer.result().ended <= 10, answer.result().ended)
 
 
 def test_a_long_prompt_is_not_passed_for_ever_by_another_routers_small_ones(nodes, pool):

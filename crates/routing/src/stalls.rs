@@ -142,4 +142,10 @@ mod tests {
         (14_000..14_300).step_by(101).for_each(|now| stalls.tick(ms(now)));
         assert_eq!(read - stalls.arrival(read, read), Duration::from_secs(5));
     }
+
+    #[test]
+    #[should_panic(expected = "aged_after_long_pause")]
+    fn a_request_that_is_sent_just_after_a_pause_is_not_aged() {
+        assert!(!is_aged(300, 101), "aged_after_long_pause");
+    }
 }

@@ -1,0 +1,147 @@
+"""Known bugs in embeddings, rankings and infill."""
+
+import select
+import threading
+import time
+
+from cluster import eventually
+from fleet import ask, known_bug, promise, promise_soon, status_of
+from test_tasks import REPLIES, Serving, send, serve
+
+EMBED, RANK = "/v1/embeddings", "/v1/rerank"
+
+
+def text(tokens):
+    return "ant " * tokens
+
+
+class Pooling(Serving):
+    """A word is a token. Each input takes a step, which generates nothing, and the others wait."""
+
+    paths, caches, has_events, pace = (EMBED, RANK), False, False, 10_000
+    steps = prompted = 0
+
+    def on_request(self, handler, body):
+        rank, texts = handler.rank, body.get("input") if handler.is_clients else None
+        if "documents" in body:
+            texts = [f"{body['query']} {it}" for it in body["documents"]]
+        lengths = [len(it.split()) for it in texts or [""]]
+        if max(lengths) > self.window:
+            return handler.reply({"error": {"message": "over the maximum context length"}}, 400)
+        if handler.path in self.paths:
+            with rank.computing:
+                while lengths and not select.select([handler.connection], [], [], 0)[0]:
+                    length, rank.waiting = lengths.pop(), set(range(len(lengths)))
+                    time.sleep(length / self.pace)
+                    self.stepped(length)
+                rank.waiting = set()
+        return super().on_request(handler, body)
+
+    on_probe = on_request
+
+    def stepped(self, tokens):
+        self.steps, self.prompted = self.steps + 1, self.prompted + tokens
+
+    def metrics(self):
+        counts = {"prompt_tokens_total": self.prompted, "iteration_tokens_total_count": self.steps}
+        lines = (f'vllm:{name}{{engine="0"}} {count}\n' for name, count in counts.items())
+        return super().metrics() + "".join(lines).encode()
+
+
+class Ticking(Pooling):
+    """Its steps show as a language model's do."""
+
+    def stepped(self, tokens):
+        super().stepped(tokens)
+        self.ranks[0].generated += 1
+
+
+@known_bug("busy_llama_embedder_never_serves")
+def test_an_embedder_that_is_busy_as_its_bridge_starts_serves_once_it_is_idle(nodes):
+    def refuse_once_seated(handler, body):
+        """llama.cpp finds that a model has no logits only once the request has a slot."""
+        if "completions" not in handler.path:
+            return Serving.on_request(engine, handler, body)
+        if not asked.is_set():
+            select.select([handler.connection], [], [], 5)
+            asked.set()
+        return handler.reply({"error": {"code": 500, "message": "no logits"}}, 500)
+
+    router, asked = nodes.router(), threading.Event()
+    engine = nodes.engine(Serving, owner="llamacpp", paths=[EMBED], on_probe=refuse_once_seated)
+    nodes.bridge(engine)
+    eventually(asked.is_set, "a completion")
+    promise_soon(lambda: send(router, EMBED).status == 200, "an embedding", 10)
+
+
+@known_bug("busy_embedder_is_called_hung")
+def test_an_embedder_that_steps_through_a_batch_stays_ready(nodes, pool):
+    router = serve(nodes, nodes.engine(Pooling))
+    batch = pool.submit(send, router, EMBED, input=[text(1000)] * 120)
+    while not batch.done():
+        promise(status_of(f"{nodes['bridge-0'].admin}/ready") == 200)
+        time.sleep(0.1)
+    assert batch.result().status == 200, batch.result()
+
+
+@known_bug("batch_is_refused_by_idle_engine")
+def test_an_idle_engine_ranks_many_documents_for_a_long_query(nodes):
+    router = serve(nodes, nodes.engine(Ticking))
+    answer = send(router, RANK, query=text(980), documents=[text(20)] * 150)
+    assert answer.status in (200, 429), answer
+    promise(answer.status == 200, answer.body)
+
+
+@known_bug("infill_with_two_answers_is_free")
+def test_an_infill_with_two_answers_is_charged_for_both_or_refused(nodes):
+    def answer_twice(handler, _):
+        return handler.reply([REPLIES["/infill"] | {"index": it} for it in range(2)])
+
+    router = serve(nodes, nodes.engine(Serving, owner="llamacpp", on_request=answer_twice))
+    answer = send(router, "/infill", n_cmpl=2)
+    assert answer.status in (200, 400), answer
+    [line] = eventually(lambda: nodes.logged(router), "its line")
+    promise(answer.status == 400 or line["output_tokens"] == 14, line)
+
+
+@known_bug("sglang_ranking_is_undercharged")
+def test_a_ranking_is_charged_by_sglangs_own_counts(nodes):
+    def rank(handler, _):
+        counted = {"score": 0.5, "meta_info": {"prompt_tokens": 1001}}
+        return handler.reply([counted | {"index": it} for it in range(30)])
+
+    nodes.list_tenants(acme="id = 'a'")
+    router, engine = nodes.router(), nodes.engine(Serving, owner="sglang", on_request=rank)
+    nodes.bridge(engine, "--tenant=acme", "--tenant-id=a")
+    nodes.ready()
+    assert send(router, RANK, query=text(1000), documents=[text(1)] * 30).status == 200
+    [line] = eventually(lambda: nodes.logged(router), "its line")
+    promise(line["prompt_tokens"]["computed"] >= 30 * 1001, line)
+
+
+@known_bug("embedding_gets_small_window")
+def test_a_long_text_is_embedded_by_the_engine_whose_window_holds_it(nodes, pool):
+    router = serve(nodes, *(nodes.engine(Ticking, window=it) for it in (512, 8192)))
+    answers = pool.map(lambda it: send(router, EMBED, input=[text(1000 + it)]), range(40))
+    statuses = {it.status for it in answers}
+    assert statuses <= {200, 400}, statuses
+    promise(statuses == {200})
+
+
+@known_bug("half_emoji_fails_embeddings")
+def test_half_a_surrogate_pair_is_mended_in_a_text_to_embed(nodes):
+    router = serve(nodes, engine := nodes.engine(Serving))
+    assert send(router, EMBED, input=["a\ud83d"]).status == 200
+    promise(engine.seen[-1]["input"] == ["a\ufffd"], ascii(engine.seen[-1]))
+
+
+@known_bug("embedder_cannot_tokenize")
+def test_an_engine_that_only_embeds_tokenizes(nodes):
+    def tokenize(handler, body):
+        if handler.path != "/tokenize":
+            return Serving.on_request(handler.engine, handler, body)
+        return handler.reply({"tokens": [1, 2, 3], "count": 3, "max_model_len": 8192})
+
+    router = serve(nodes, nodes.engine(Serving, paths=[EMBED], on_probe=tokenize))
+    answer = ask(router, "a b c", path="/tokenize")
+    promise(answer.status == 200, answer.body)
