@@ -153,6 +153,8 @@ These are in order of time. The last three describe today's design.
 | [full-size-streams](full-size-streams.md) | Do editors' streamed chats hold at full size? Not run, since the targets for one machine come first |
 | [three-regions](three-regions.md) | Do cells hold at full size? Not at 8,000 a second on machines that were short of CPU |
 | [crates](crates.md) | How is the code divided? By role, with the decisions in crates that do no I/O |
+| [tests-after-0.2.0](tests-after-0.2.0.md) | What did independent tests of 0.2.0 and its fixes find? Every group of fixes had regressions |
+| [set-aside](set-aside.md) | Which work after 0.2.0 was taken out again, and where is it? |
 | [tests](tests.md) | How do the tests stay quick? They run in parallel lanes |
 
 ## Results

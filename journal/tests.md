@@ -34,4 +34,4 @@ a leak, but no longer covers the allocator as a store runs it by default.
 
 Sixteen on 16 cores took 484 and 498 s for about 1,470 tests. In the second run two tests that depend on timing failed, so it is twelve again.
 
-**The long lane now helps.** It ended five minutes before the other, so it then takes the short tests that have not begun (`tests/sharing.py`). Both lanes collect every short test, and each claims one by making a file, so none is run twice or missed. No lane runs more at once than before.
+**The long lane helped,** in [work that was set aside](set-aside.md). It ended five minutes before the other, so it then takes the short tests that have not begun (`tests/sharing.py`). Both lanes collect every short test, and each claims one by making a file, so none is run twice or missed. No lane runs more at once than before.

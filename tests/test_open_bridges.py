@@ -44,12 +44,13 @@ def test_a_bridge_that_can_open_no_file_does_not_take_its_engine_for_dead(nodes,
     limits = resource.prlimit(bridge.pid, resource.RLIMIT_NOFILE)
     resource.prlimit(bridge.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     answers = []
+    # Each lasts for 8 s, so the bridge's idle connections are soon used up.
     for seed in range(12):
-        answers.append(pool.submit(ask, router, ids(seed, 300), stream=True))
+        answers.append(pool.submit(ask, router, ids(seed, 300), stream=True, max_tokens=400))
         time.sleep(0.5)
     resource.prlimit(bridge.pid, resource.RLIMIT_NOFILE, limits)
     for answer in answers:
-        promise(has_answered(answer.result(), 4), answer.result().body)
+        promise(has_answered(answer.result(), 400), answer.result().body[-200:])
 
 
 @known_bug("engine_key_is_read_once")

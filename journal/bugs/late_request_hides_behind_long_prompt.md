@@ -9,3 +9,5 @@
 **A second reading** (by a model). That check's engines give live counts, so theirs did not stand still. Two other ways are open. A reading may be handled so late that it is from before the request was sent. Or it may overtake the probe that is sent with it in a request's last moments, and which is taken off the waiting count. Neither was reproduced, and the fix covers both, unless the long prompt overruns its prediction by a second.
 
 The check's `wait_unstreamed_s` is no measure of the margin. It takes off 0.2 s for each token, and requests are meant to begin as late as 9.3 s, with 0.3 s more for a step to show. With the true decoding time taken off, the latest three of 8,452 unstreamed answers in eight `--quick` overloads began at 8.45, 8.83 and 9.45 s. So the margin is 0.4 s, and a host that holds a request up for longer at that moment breaks the promise.
+
+**Still open.** It has not been reproduced, so no test is expected to fail. Streaming from the engine would show when such an answer begins, and so remove the margin.

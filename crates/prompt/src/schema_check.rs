@@ -138,6 +138,8 @@ mod tests {
             assert_eq!([good, bad].map(takes), [true, false], "{schema}");
         }
         assert!(!fits(r#"{"required": ["a"]}"#, &HashMap::new()));
+        let extra = from_str(r#"{"a": 1}"#).unwrap();
+        assert!(fits("{}", &extra) && !fits(r#"{"additionalProperties": false}"#, &extra));
     }
 
     #[test]
