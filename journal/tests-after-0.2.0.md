@@ -11,6 +11,7 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 | The fixes to the ledger and keys | 4,357 streams while nodes rolled between 0.2.0 and this code | 9, with 6 regressions |
 | The fixes to isolation, also live | Twelve keys had no hit on one prompt. Engines with default flags served when fresh, restarted and upgraded | 6, with 2 regressions |
 | The fixes to cells and races, in 17,566 requests | No wrong answer and no leak | 7, all regressions |
+| The check of seams and a probe of weights, on live vLLM | None of 778 cuts gave a differing answer | 2 regressions, both of the probe, which was left out |
 
 **Every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
 
@@ -22,9 +23,9 @@ Each fixed find has a page in [bugs/](bugs/README.md), and the README's known is
 |---|---|---|
 | `two_cut_links_refuse_beside_idle_engine` | 429 after 12.3 s, where 0.2.0 answered in 7 s | It is the price of [stopping killers](bugs/killer_of_bridges.md): any bridge that is lost with the request counts against it. The fix stays, since a killer took whole fleets down |
 | `absent_disk_looks_healthy` | Still credited after 20 s | `store/src/files.rs` only logs the absence |
-| `handover_gives_away_reserved_seat` | The quiet tenant gets 429 | The successor of a stopped bridge overfills the engine |
+| `handover_gives_away_reserved_seat` | The quiet tenant gets 429 | A bridge's heir is not told that the engine is shared, so it keeps no reserve |
 | `expired_certificate_looks_healthy` | A restarted worker cannot join | Certificates are read once |
-| `full_disk_stops_upgraded_store` | The store does not serve | Its upgrade must write first |
+| `full_disk_stops_upgraded_store` | The store does not serve | It waits until it has written `ledger.old.json` |
 | `codex_demands_are_dropped` | 200 with no search | `prompt/src/formats/responses/tools.rs` takes any `external_web_access` for the routine search |
 
 ## Not traced

@@ -1,13 +1,11 @@
 """Known bugs in what tenants are charged, and in what routers credit."""
 
-import contextlib
-import signal
 import time
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, credit, known_bug, live_at, metric, promise, status_of
+from fleet import ask, known_bug, metric, promise
 from test_stalls import cached_tokens
 
 
@@ -48,26 +46,3 @@ def test_an_answer_that_lasts_over_a_minute_still_counts_against_the_output_limi
     router.kill()
     in_a_minute = sum(it > times[-1] - 60 for it in times)
     promise(in_a_minute <= 6600, in_a_minute)
-
-
-@known_bug("restarted_router_misses_store")
-def test_a_router_with_a_divided_index_credits_a_store_as_soon_as_it_is_ready(nodes):
-    """The store's link is held up until then, or for 4 s after the worker's."""
-
-    def is_stored():
-        ask(first, prompt, max_tokens=1)
-        worker.call("/test/spill", b"")
-        return store.name in credit(first, prompt)
-
-    first, *others = routers = [nodes.router("--partition-from-workers", 1) for _ in range(8)]
-    link, worker, prompt = nodes.proxy(first.listen), nodes.worker(), prompt_of(1, 8192)
-    store = nodes.store("--routers", ",".join([link.address, *(it.listen for it in others)]))
-    nodes.ready()
-    eventually(lambda: sum(metric(it, "index_partitions") for it in routers) == 768, "partitions")
-    eventually(is_stored, "the store's credit")
-    with link.cut(), contextlib.suppress(TimeoutError):
-        first.restart(how=signal.SIGKILL)
-        eventually(lambda: worker.name in live_at(first), "the worker")
-        eventually(lambda: status_of(f"{first.admin}/ready") == 200, "the router", 4)
-        promise(store.name in credit(first, prompt))
-    promise(store.name in credit(first.answers("/ready"), prompt))

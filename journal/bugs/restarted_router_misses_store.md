@@ -9,4 +9,4 @@ It asks its peers about stores, but can credit only one that has linked to it. T
 
 **Fix.** Open. Peers could tell how many stores they credit, as they do for workers.
 
-**Test.** `test_a_router_with_a_divided_index_credits_a_store_as_soon_as_it_is_ready` in `tests/test_open_gaps.py` is expected to fail. It pauses the store to make it late, so it shows this gap, but not that the run met the same one.
+**Test.** None. One that paused the store to make it late showed the gap in only 6 runs of 8, so it could not be expected to fail.

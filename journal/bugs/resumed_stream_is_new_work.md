@@ -8,4 +8,4 @@ So the request goes ahead only to be tokenised, and then meets the door as new w
 
 **Fix.** Open. Trusting the header would put any client that replays old ids ahead of every tenant. Ids would need a signed date, and their priority a budget for each tenant.
 
-**Test.** `test_a_stream_that_its_client_resumes_where_it_is_cold_goes_ahead_of_new_work` in `tests/test_open_gaps.py` is expected to fail.
+**Test.** `test_a_stream_that_its_client_resumes_where_it_is_cold_goes_ahead_of_new_work` in `tests/test_open_fairness.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Open. The ledger would have to keep both. `v2=0` ends the share at once.
 
-**Test.** `test_a_share_that_is_unset_ends_even_while_its_version_has_no_bridge` in `tests/test_open_gaps.py` is expected to fail.
+**Test.** `test_a_share_that_is_unset_ends_even_while_its_version_has_no_bridge` in `tests/test_open_figures.py` is expected to fail.
