@@ -21,6 +21,12 @@ Each fixed find has a page in [bugs/](bugs/README.md), and the README's known is
 
 | Find | Figures | Cause, by reading |
 |---|---|---|
+| `returning_cluster_hits_other_tenant` | On live llama.cpp, 69 of another tenant's 70 tokens hit | A history is tied to an address, and outlasts any time without a bridge. It needs a mark of the engine's process and counters |
+| `old_router_vouches_for_used_engine` | The same, of a direct user's | The old router drops `has_history` from a cold bridge's note, which then passes for one of 0.2.0's |
+| `purge_passes_lost_mixed_engine` | Exit 0 a second after the bridge's kill | No listing says that an engine may hold anyone's prompts |
+| `fresh_engine_without_counters_is_refused` | Every request gets 503, where 0.2.0 served | No sign of use counts as used. Such a vLLM still counts its HTTP requests |
+| `slow_metrics_refuse_tenants` | 8 of 8 got 429, where 0.2.0 answered | A failed reading of the start time is not shared, so each request waits 5 s for its own |
+| `barred_engine_looks_healthy` | `status` says Healthy | Routers' advice does not cover it |
 | `two_cut_links_refuse_beside_idle_engine` | 429 after 12.3 s, where 0.2.0 answered in 7 s | It is the price of [stopping killers](bugs/killer_of_bridges.md): any bridge that is lost with the request counts against it. The fix stays, since a killer took whole fleets down |
 | `absent_disk_looks_healthy` | Still credited after 20 s | `store/src/files.rs` only logs the absence |
 | `handover_gives_away_reserved_seat` | The quiet tenant gets 429 | A bridge's heir is not told that the engine is shared, so it keeps no reserve |

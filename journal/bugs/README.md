@@ -596,3 +596,161 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [The short fault run failed now and then](short_fault_run_falls_behind.md)
 - [A minute of sessions was called sustained](short_sessions_called_sustained.md)
 - [The simulator's tests passed with admission switched off](simulator_passes_without_admission.md)
+
+## Since 0.2.0
+
+- [A live split answer mixed two adapters](adapter_versions_mixed.md)
+- [Adapters were billed as their base model](adapters_are_billed_as_base_model.md)
+- [Stores deleted copies that a new store had not taken](added_store_deletes_second_copy.md)
+- [An alias answered for another cell's model](alias_takes_other_cells_model.md)
+- [A backup succeeded without the engines' blocks](backup_leaves_out_absent_disk.md)
+- [bad_file_keeps_renamed_keys](bad_file_keeps_renamed_keys.md)
+- [bad_file_keeps_router_down](bad_file_keeps_router_down.md)
+- [block_comment_keeps_key](block_comment_keeps_key.md)
+- [A moved stream doubled a budget's closing phrase](budget_phrase_written_twice.md)
+- [A cache behind engines outlives every record (open)](cache_behind_outlives_every_record.md)
+- [A cell of canaries ignored their share](canary_cell_ignores_its_share.md)
+- [A canary that starts in a second cell changes its sessions](canary_in_second_cell_swaps_sessions.md)
+- [A canary stood in beside a sound cell](canary_stands_in_beside_sound_cell.md)
+- [A canary at 1% answered every embedding](canary_takes_all_embeddings.md)
+- [A canary at 1% answered every short prompt](canary_takes_all_short_prompts.md)
+- [`status` hid a canary that rejected everything](canary_that_rejects_all_looks_sound.md)
+- [A cell in an outage looked live](cell_in_outage_looks_live.md)
+- [Requests were refused if their cell died ten seconds in](cell_lost_near_deadline_refuses.md)
+- [chart_guide_upgrade_drops_engines](chart_guide_upgrade_drops_engines.md)
+- [chart_removal_closes_no_id](chart_removal_closes_no_id.md)
+- [chart_rollback_restores_keys](chart_rollback_restores_keys.md)
+- [chart_undo_leaves_tenant_barred](chart_undo_leaves_tenant_barred.md)
+- [chart_writes_file_that_routers_refuse](chart_writes_file_that_routers_refuse.md)
+- [A `chmod` of a linked tenants file stops a router](chmod_while_down_stops_router.md)
+- [closed_output_aborts_removal](closed_output_aborts_removal.md)
+- [A lost store cost hits although its copies were there](copy_on_other_host_is_not_read.md)
+- [`/tokenize` gave another version's tokens](counts_ignore_version_header.md)
+- [Stored blocks are named by every flag of the processor](cpu_flags_hide_stored_blocks.md)
+- [A call that was cut was marked as complete](cut_call_after_text_looks_completed.md)
+- [Requests are refused with room around a cell's loss](cut_cell_refuses.md)
+- [A cut link doubled a limit](cut_link_doubles_limit.md)
+- [A router behind a rejecting firewall counted as stopped](cut_off_node_misses_purge.md)
+- [A damaged record was read as an empty one](damaged_record_loads_as_empty.md)
+- [deleted_entry_lifts_models](deleted_entry_lifts_models.md)
+- [An engine's leak was forgotten while its address was out of DNS](dns_blink_forgets_leak.md)
+- [A drain was confirmed while the cell kept most sessions](drained_cell_keeps_stable_version.md)
+- [A drained cell still answered](drained_cell_still_answers.md)
+- [Dropping `--founder` undid a rollback](dropped_founder_undoes_rollback.md)
+- [Requests are blamed for a cell whose bridges die in turn](dying_cell_blames_its_requests.md)
+- [An embedding was that of another tenant's image](embedding_gets_other_tenants_image.md)
+- [A router with an empty folder believes its first stores (open)](empty_router_believes_any_store.md)
+- [An empty router folder undid a rollback that a store had saved](empty_router_undoes_rollback.md)
+- [A removal that got 401 blocked a rotation](failed_remove_blocks_rotate.md)
+- [An answer broke its strict schema, with status 200](final_answer_breaks_its_schema.md)
+- [A format got a tool's definition of the same name](final_answer_takes_tools_definition.md)
+- [A first tenant hit what direct users had cached](first_tenant_hits_direct_users.md)
+- [The test of requests behind a slow one failed now and then](followers_of_slow_request_flake.md)
+- [Another cluster's backup shuts an engine's tenant out](foreign_backup_bars_engines.md)
+- [Forgetting a drained cell made it fill](forget_undoes_drain.md)
+- [The checks failed on a fresh machine](fresh_ci_cannot_fetch_tokenisers.md)
+- [full_disk_cuts_linked_tenants_file](full_disk_cuts_linked_tenants_file.md)
+- [One slip revoked every later tenant](glob_in_slip_revokes_later_tenants.md)
+- [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
+- [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
+- [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
+- [A store that left stopped copying after 20 s](handover_stops_early.md)
+- [A cut stream looked whole in HTTP/1.0](http_1_0_cut_looks_whole.md)
+- [A request stays at its second hung engine, beside an idle cell](hung_cell_keeps_its_requests.md)
+- [A hung engine refused requests beside an idle cell](hung_engine_refuses_beside_idle_cell.md)
+- [keep_after_rename_stays_cold](keep_after_rename_stays_cold.md)
+- [key_name_holds_key](key_name_holds_key.md)
+- [keys_as_tables_cannot_be_rotated](keys_as_tables_cannot_be_rotated.md)
+- [killed_command_hides_stale_link](killed_command_hides_stale_link.md)
+- [A restore that root ran was killed, and the store never started](killed_root_restore_stops_store.md)
+- [A request that crashed engines went from cell to cell](killer_request_tours_cells.md)
+- [A split request was answered from another tenant's prompt](lapsed_ticket_reads_other_tenant.md)
+- [A purge that is heard late erases newer blocks too (open)](late_purge_erases_newer_blocks.md)
+- [A name's new holder was refused beside its own engine](later_holder_refused_beside_own_engine.md)
+- [leftover_original_orphans_mount](leftover_original_orphans_mount.md)
+- [A failing disk cost answered requests their lines](log_loses_lines.md)
+- [One request closed a bridge's link again and again](long_salt_closes_links.md)
+- [A lost cell led to final errors](lost_cell_gives_final_errors.md)
+- [A lost cell's usage outlasted its minute](lost_cells_usage_outlasts_minute.md)
+- [A running router did not replace a deleted ledger](lost_ledger_is_not_saved_again.md)
+- [A certificate after a byte-order mark was skipped](marked_pem_loses_certificate.md)
+- [A migration dropped one of a tenant's two caches](migrate_drops_second_cache.md)
+- [A migration brought a removed tenant back](migrate_revives_removed_tenant.md)
+- [A migration took the ids of an earlier cluster secret](migrate_takes_old_secrets_ids.md)
+- [A tenant's `models` barred a listed model's other name](model_list_bars_models_own_alias.md)
+- [An answer that began again had no headers for its limits](moved_answer_lacks_limit_headers.md)
+- [A request that changed cells is billed twice](moved_request_is_billed_twice.md)
+- [A router that had moved turned its own store away](moved_router_turns_own_store_away.md)
+- [A router that had moved lost the list of members](moved_router_wipes_list_of_members.md)
+- [A moved stream changed its adapter](moved_stream_changes_adapter.md)
+- [Another cell's store confirmed for one of the same name](namesake_confirms_for_lost_store.md)
+- [A new cell gave a canary every session](new_cell_gives_canary_every_session.md)
+- [Moving a router's port dropped two nodes' records](new_router_list_drops_claims.md)
+- [A new secret kept a purge from an earlier release's blocks](new_secret_hides_purge_from_store.md)
+- [A new secret opened a closed id](new_secret_revives_removed_tenant.md)
+- [A new cluster secret undid a rollback](new_secret_undoes_rollback.md)
+- [A router of 0.2.0 was referred to cells that it never asked](old_router_cannot_follow_referral.md)
+- [An omitted model was judged again at the home](omitted_model_is_judged_at_home.md)
+- [Another cell's lost name got 404](other_cells_lost_name_gives_404.md)
+- [An overloaded router neither answered nor refused](overloaded_router_refuses_late.md)
+- [pasted_space_revokes_listed_keys](pasted_space_revokes_listed_keys.md)
+- [A tenant could plant a vector under another's image](planted_vector_answers_unlabelled_image.md)
+- [A prune left what only another cell held](prune_skips_other_cells.md)
+- [A purge was confirmed while an engine's bridge was lost](purge_confirmed_during_takeover.md)
+- [Routers with empty folders forgot a lost cell](purge_forgets_lost_cell.md)
+- [A purge was confirmed while the only store was down](purge_lost_with_every_ledger.md)
+- [purge_misses_key_named_default](purge_misses_key_named_default.md)
+- [A store confirmed a purge before its disk was mounted](purge_misses_unmounted_disk.md)
+- [A purge was confirmed while a leaky engine held the prompts](purge_spares_mixed_engine.md)
+- [A purged stream was logged as cancelled](purged_stream_is_logged_as_cancelled.md)
+- [A failed read made a restore drop the folder's purges](read_error_drops_folders_purges.md)
+- [A moved stream gave reasoning as its answer](reasoning_comes_as_answer.md)
+- [A tenant got a 403 just after an engine for it had joined](refused_while_engine_joins.md)
+- [Five tests failed in one run of the checks](refused_work_fails_five_tests.md)
+- [remove_after_hand_edit_spares_old_key](remove_after_hand_edit_spares_old_key.md)
+- [A replaced router gave a fresh minute](replaced_cell_router_gives_fresh_minute.md)
+- [Repaired copies are evicted before older blocks](replaced_store_sheds_second_copies.md)
+- [A bridge's restart freed an engine that had leaked](restart_forgets_leak.md)
+- [A restart gave every session to a canary at 0%](restart_gives_sessions_to_rolled_back_canary.md)
+- [Root's restore left files that the store could not open](restore_as_root_locks_store_out.md)
+- [A restore beside a dead link left a store that never started](restore_wedges_on_new_disk.md)
+- [A retired model's alias failed in cells](retired_models_alias_fails_in_cells.md)
+- [A canary that was tried again took every session](retried_canary_takes_every_session.md)
+- [A request counted twice when its home lost a router](retried_visit_counts_twice.md)
+- [Retry-After ignored other cells](retry_after_ignores_other_cells.md)
+- [A retry was refused for its own first try](retry_meets_its_own_charge.md)
+- [A returning router undid a drain](returning_router_undoes_drain.md)
+- [A router that was down brought a forgotten cell back](returning_router_undoes_forget.md)
+- [A cell that took a lost one's address hid it from purges](reused_address_hides_lost_cell.md)
+- [A right answer failed the check of its schema](right_final_answer_gets_502.md)
+- [A rollback left half of the traffic on the bad version](rollback_after_full_rollout_keeps_canary.md)
+- [rotate_prints_dead_key](rotate_prints_dead_key.md)
+- [rotate_succeeds_but_mount_keeps_key](rotate_succeeds_but_mount_keeps_key.md)
+- [A moved stream came from two sets of weights](same_path_other_weights.md)
+- [Saves made an absent folder anew, and its blocks were lost](saves_lose_blocks_of_absent_folder.md)
+- [One schema held a router's thread for minutes](schema_check_holds_router.md)
+- [A streamed batch closed its link](scored_batch_breaks_link.md)
+- [The second canary took every session](second_canary_takes_every_session.md)
+- [A second upgrade migrated the first one's ledger](second_upgrade_migrates_stale_ledger.md)
+- [A cell of 0.2.0 confirmed a share that it lacked](share_confirmed_before_old_cell_has_it.md)
+- [A rollback succeeded while a cell was cut off](share_skips_other_cells.md)
+- [A silent home held a request past its deadline](silent_home_holds_request.md)
+- [Engines paired by an adapter's name](split_adapters_pair_by_name.md)
+- [stale_link_is_unreported](stale_link_is_unreported.md)
+- [A racer that was behind cancelled the worker that was ahead](stale_racer_cancels_live_worker.md)
+- [Moves and races fed a shortage of CPU](starved_fleet_feeds_its_shortage.md)
+- [A stopped router stayed on other cells' lists](stopped_router_stays_listed_in_other_cells.md)
+- [A stopping bridge lost its running answers](stopping_bridge_loses_request.md)
+- [A store's secret was enough to purge, close ids and redefine models](store_can_forge_ledger.md)
+- [A router that slept through a purge went on with its stream](stream_outlives_confirmed_purge.md)
+- [Stuttering workers cut accepted streams](stuttering_workers_cut_streams.md)
+- [Part of a tag joined the reasoning](tag_name_joins_reasoning.md)
+- [The third cell was not asked](third_cell_is_not_asked.md)
+- [A store is credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
+- [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
+- [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
+- [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
+- [An upgraded cluster of stand-ins answered only 503](upgraded_router_needs_founder.md)
+- [`usage` misread logs that other tools had saved](usage_misreads_log.md)
+- [A router that woke ended its forwarded streams](woken_router_ends_forwarded_streams.md)
+- [The engine's template dropped text unseen](wrong_template_drops_text.md)

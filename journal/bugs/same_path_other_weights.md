@@ -19,7 +19,10 @@ Live vLLM 0.32 on a CPU, asked directly, gave:
 
 So one fixed bound cannot serve, and the last fine-tune lies within rounding. Only a version tells it apart.
 
-The probe was left out because, in one live run with it, a vLLM with `--enable-lora` on a CPU died as three streams moved to it at once.
-Its error set a size of 3 against one of 57, about the probe's length. So the likely cause, not confirmed, is a scored prompt that shares a batch with other requests.
+The probe is in commit 41a2866b, and was left out after an independent test (by a model) on live vLLM:
+
+- Four clients that streamed from an adapter killed a CPU engine with `--enable-lora`, in both of two runs. 0.2.0 failed none of 48 such requests. The engine crashes in `add_lora_logits` when the scored prompt shares a batch with others.
+- It joined the stock model with the ten-step fine-tune in bfloat16, in 6 of 6 cuts, although their paths differed. So different paths must still keep engines apart.
+- Equal weights in bfloat16 were joined in 92 of 92 cuts, 80 of them under load.
 
 **Test.** Expected failures in `tests/test_weights.py`.
