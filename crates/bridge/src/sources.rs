@@ -101,13 +101,20 @@ impl FromStr for Target {
         const EXPECTED: &str = "expected an http:// address, such as http://127.0.0.1:8000";
         let url: Uri = text.parse().ok().context(EXPECTED)?;
         let authority = url.authority().filter(|_| url.scheme_str() == Some("http"));
-        let authority = authority.filter(|it| !it.host().is_empty()).context(EXPECTED)?;
+        // The URL's parser takes `a[::1]` for the host `a[`.
+        let is_host =
+            |it: &str| !it.is_empty() && (it.starts_with('[') || !it.contains(['[', ']']));
+        let authority = authority.filter(|it| is_host(it.host())).context(EXPECTED)?;
         check_port(authority.as_str()).map_err(anyhow::Error::msg)?;
         ensure!(url.query().is_none(), EXPECTED);
+        let mut prefix = url.path();
+        while let Some(shorter) = prefix.strip_suffix('/').or(prefix.strip_suffix("/v1")) {
+            prefix = shorter;
+        }
         Ok(Self {
             host: authority.host().to_ascii_lowercase(),
             port: authority.port_u16().unwrap_or(80),
-            prefix: url.path().trim_end_matches('/').trim_end_matches("/v1").to_owned(),
+            prefix: prefix.to_owned(),
             pod: None,
             role: None,
         })
@@ -127,6 +134,7 @@ impl FromStr for Source {
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let text = text.trim();
+        ensure!(!text.contains(char::is_whitespace), "separate engines with commas");
         let named = text.split_once('+').and_then(|(role, rest)| Some((role.parse().ok()?, rest)));
         let (role, text) = named.map_or((None, text), |(role, rest)| (Some(role), rest));
         Ok(match text.strip_prefix("dns+") {
@@ -204,14 +212,24 @@ mod tests {
 
     #[test]
     fn spellings_of_one_server_are_one_engine() {
-        for text in ["http://gpu:80", "http://GPU/", "http://gpu/v1/"] {
+        for text in ["http://gpu:80", "http://GPU/", "http://gpu/v1/", "http://gpu//v1"] {
             assert_eq!(text.parse::<Target>().unwrap().to_string(), "http://gpu:80");
         }
         let behind_proxy: Target = "http://[::1]:8000/a/v1".parse().unwrap();
         assert_eq!(behind_proxy.to_string(), "http://[::1]:8000/a");
         assert_eq!(behind_proxy.name("b"), "b---1-8000-a");
-        for slip in ["gpu:8000", "https://gpu", "http://gpu:8o00", "http://:80", "", "dns+gpu"] {
+        for slip in [
+            "gpu:8000",
+            "https://gpu",
+            "http://gpu:8o00",
+            "http://:80",
+            "",
+            "dns+gpu",
+            "http://a[::1]",
+        ] {
             assert!(slip.parse::<Source>().is_err(), "{slip}");
         }
+        let on_lines = "http://a\nhttp://b".parse::<Source>().unwrap_err();
+        assert!(on_lines.to_string().contains("commas"));
     }
 }
