@@ -31,6 +31,7 @@ mod template;
 #[cfg(test)]
 mod tests;
 mod tries;
+mod weights;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::Result;
 
 use crate::chunk::Part;
-use crate::plan::{CONTEXT, leading_tag};
+use crate::plan::{CONTEXT, is_whole, leading_tag};
 use crate::{Planner, Trail, Vocabulary};
 
 impl<V: Vocabulary> Planner<V> {
@@ -48,28 +48,71 @@ impl<V: Vocabulary> Planner<V> {
     pub async fn count_thoughts(&mut self, from: usize, counted: usize) -> Result<usize> {
         let thoughts = self.thoughts().await?;
         let by_tags = if thoughts.start > 0 { thoughts.len() } else { 0 };
-        let earlier = thoughts.start.min(from)..thoughts.end.min(from);
-        let by_text = earlier.len() - self.mute_among(earlier).await?;
-        Ok(match counted {
+        let spaces = self.spaces_before(thoughts.start).await?;
+        let (by_text, added) = if self.request.lag > 0 {
+            (self.count_behind_stops(spaces, thoughts.clone()).await?, 0)
+        } else {
+            let earlier = thoughts.start.min(from)..thoughts.end.min(from);
             // One that begins past the reasoning's end may take all that it writes for reasoning.
-            1.. => by_text + if from <= thoughts.end { counted } else { 0 },
-            0 if by_text == by_tags || self.counts_by_text(thoughts).await? => by_text,
-            0 => by_tags,
-        })
+            let added = if from <= thoughts.end { counted } else { 0 };
+            (spaces.min(from) + earlier.len() - self.mute_among(earlier).await?, added)
+        };
+        let is_by_text = counted > 0 || by_text == by_tags || self.counts_by_text(thoughts).await?;
+        Ok(if is_by_text { by_text + added } else { by_tags })
     }
 
-    /// How many of these tokens give a parser no text: those that end within a character, and the
-    /// first few if they are withheld for a stop string.
-    async fn mute_among(&mut self, mut tokens: Range<usize>) -> Result<usize> {
-        let (mut withheld, lag) = (0, self.request.lag);
-        while tokens.start == withheld && !tokens.is_empty() && lag > 0 {
-            match self.between(0, withheld + 1).await? {
-                Some(text) if text.chars().count() > lag => break,
-                _ => (withheld, tokens.start) = (withheld + 1, withheld + 1),
+    /// The tokens of white space before the opening tag. A parser of text begins in the reasoning, so
+    /// it counts them.
+    async fn spaces_before(&mut self, start: usize) -> Result<usize> {
+        let mut spaces = 0;
+        while spaces + 1 < start
+            && self.between(0, spaces + 1).await?.is_some_and(|it| it.trim().is_empty())
+        {
+            spaces += 1;
+        }
+        Ok(spaces)
+    }
+
+    /// The count by text, when that is withheld for stop strings. A parser then meets each tag some
+    /// tokens late. A continuation's own count is of no use, since it misses its first tokens too.
+    async fn count_behind_stops(&mut self, spaces: usize, thoughts: Range<usize>) -> Result<usize> {
+        if thoughts.is_empty() {
+            return Ok(0);
+        }
+        let (lag, last) = (self.request.lag, self.trail.told - 1);
+        let first = self.reaching(thoughts.start, lag + 1).await?;
+        let beyond = first.max(thoughts.end + 1)..self.reaching(thoughts.end + 1, lag).await?;
+        let mute = self.mute_among(first..thoughts.end.min(last)).await?;
+        // Tokens that come while a tag is awaited count only if text precedes that tag.
+        let awaited = self.reaching(0, lag + 1).await?..self.reaching(thoughts.start, lag).await?;
+        let early = awaited.filter(|&at| spaces > 0 && at != spaces && at != thoughts.end).count();
+        Ok(early + (first..thoughts.end).len() - mute + beyond.len())
+    }
+
+    /// The token that brings the text from `start` on to so many characters, or else the answer's
+    /// last, which releases all that was withheld.
+    async fn reaching(&mut self, start: usize, characters: usize) -> Result<usize> {
+        let last = self.trail.told - 1;
+        // Each look is a call to the engine. A character has at most four tokens.
+        let (mut at, mut latest) = (start.min(last), last.min(start + 4 * characters));
+        while at < latest {
+            let middle = at.midpoint(latest);
+            let text = self.between(start, middle + 1).await?.unwrap_or_default();
+            match text.trim_end_matches(char::REPLACEMENT_CHARACTER).chars().count() < characters {
+                true => at = middle + 1,
+                false => latest = middle,
             }
         }
+        while at < last && !is_whole(&self.around(start, at + 1).await?) {
+            at += 1;
+        }
+        Ok(at)
+    }
+
+    /// How many of these tokens give a parser no text, because they end within a character.
+    async fn mute_among(&mut self, tokens: Range<usize>) -> Result<usize> {
         if tokens.is_empty() || self.around(tokens.start, tokens.end).await?.is_ascii() {
-            return Ok(withheld);
+            return Ok(0);
         }
         // One call shows every token's end, with the prompt's first token between them.
         let (mark, mut ends) = (&self.ids[..1], Vec::new());
@@ -77,13 +120,13 @@ impl<V: Vocabulary> Planner<V> {
             ends.extend([&ids[ids.len().saturating_sub(CONTEXT)..], mark].concat());
         }
         let (mark, ends) = (self.vocabulary.text(mark).await?, self.vocabulary.text(&ends).await?);
-        Ok(withheld + ends.matches(&format!("{}{mark}", char::REPLACEMENT_CHARACTER)).count())
+        Ok(ends.matches(&format!("{}{mark}", char::REPLACEMENT_CHARACTER)).count())
     }
 
     /// Has the engine write one of these tokens again, and sees whether it counts that.
     async fn counts_by_text(&mut self, thoughts: Range<usize>) -> Result<bool> {
         for at in thoughts {
-            if self.between(at, at + 1).await?.is_some_and(|it| crate::plan::is_whole(&it)) {
+            if self.between(at, at + 1).await?.is_some_and(|it| is_whole(&it)) {
                 let body = self.request.one_token(self.ids_to(at), self.trail.tokens[at])?;
                 return Ok(self.vocabulary.thoughts_in(body).await? > 0);
             }

@@ -5,6 +5,7 @@
 //! [messages](quillpath_core::wire), since the next bridge may be of another release.
 
 use anyhow::Context;
+use quillpath_core::weights::{Print, Weights};
 use quillpath_core::wire::{codec, in_proportion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,7 +46,10 @@ pub(crate) struct Head {
     pub names: Option<[Option<String>; 2]>,
     /// The prompt's tokens that hit at the first engine.
     pub cached: u32,
+    /// The label of the weights that wrote it, or 0, and their print.
     pub weights: u64,
+    #[serde(default)]
+    pub print: Option<Print>,
 }
 
 /// A digest of an answer so far, which does not depend on how it was cut into events.
@@ -135,9 +139,8 @@ pub struct Trail {
 }
 
 impl Trail {
-    /// `weights` names the engine's.
-    pub fn new(tracing: Tracing, weights: &str) -> Self {
-        let head = Head { weights: xxh3_64(weights.as_bytes()), ..Head::default() };
+    pub fn new(tracing: Tracing, Weights { label, print }: Weights) -> Self {
+        let head = Head { weights: label.unwrap_or(0), print, ..Head::default() };
         Self { head, tracing, ..Self::default() }
     }
 
@@ -151,8 +154,12 @@ impl Trail {
         Ok(Self { head, note, tokens, told, tracing, sent: None })
     }
 
-    pub fn has_weights(&self, weights: &str) -> bool {
-        self.head.weights == xxh3_64(weights.as_bytes())
+    /// Notes the weights that are to go on. Returns whether they are shown to have written it so far.
+    pub fn pass_to(&mut self, weights: Weights) -> bool {
+        let label = Some(self.head.weights).filter(|&it| it != 0);
+        let are_same = Weights { label, print: self.head.print.take() }.are_same_as(&weights);
+        (self.head.weights, self.head.print) = (weights.label.unwrap_or(0), weights.print);
+        are_same
     }
 
     /// Whether the client has had any event.
@@ -190,7 +197,7 @@ impl Trail {
     pub fn begin(&mut self, chunk: &Chunk, prompt: Option<Prompt>, (cached, guessed): (u32, u32)) {
         let cached = in_proportion(cached, guessed, prompt.map_or(guessed, |it| it.tokens));
         let names = [chunk.id, chunk.created].map(|it| it.map(|it| it.get().to_owned()));
-        self.head = Head { prompt, names: Some(names), cached, ..self.head };
+        self.head = Head { prompt, names: Some(names), cached, ..std::mem::take(&mut self.head) };
         self.sent = None;
     }
 

@@ -2,6 +2,7 @@
 
 mod endings;
 mod listing;
+mod printing;
 mod reasoning;
 mod rendering;
 mod sampling;

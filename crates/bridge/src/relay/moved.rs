@@ -175,14 +175,8 @@ impl Caller<'_> {
 }
 
 impl RelayJob {
-    /// Engines have the same weights if their operator says so, or else if they load the same path.
-    fn weights(&self) -> String {
-        let version = self.bridge.args.weights_version.clone();
-        version.unwrap_or_else(|| self.bridge.state.lock().listing.weights.clone())
-    }
-
     pub(super) fn new_trail(&self, tracing: Tracing) -> Trail {
-        Trail::new(tracing, &self.weights())
+        Trail::new(tracing, self.weights.get().cloned().unwrap_or_default())
     }
 
     /// Finds out ahead of any move what that will need to know.
@@ -212,7 +206,7 @@ impl RelayJob {
             Ok(refer(502, reason))
         };
         let caller = Caller { job: self, kind, headers };
-        let trail = match outgoing.tracing.map(|it| Trail::read(&self.relay.trail, it)) {
+        let mut trail = match outgoing.tracing.map(|it| Trail::read(&self.relay.trail, it)) {
             Some(Ok(trail)) if !trail.has_begun() => {
                 return match self.play_role(headers, body, &mut forecast).await? {
                     Continue(body) => {
@@ -221,12 +215,17 @@ impl RelayJob {
                     Break(last) => Ok(last),
                 };
             }
-            Some(Ok(trail)) if trail.has_weights(&self.weights()) => trail,
-            Some(Ok(_)) => return give_up("it has other weights, or lacks --weights-version"),
+            Some(Ok(trail)) => trail,
             _ => return give_up("this release cannot read its trail"),
         };
         let mut request = work_on(body.clone(), move |it| Request::read(kind, &it)).await??;
-        let prompt = caller.prepare(&mut request, body, &trail).await?;
+        let has_same_weights = trail.pass_to(self.weights.get().cloned().unwrap_or_default());
+        // Any others must write all of the answer again by themselves, so that it is wholly theirs.
+        request.can_force &= has_same_weights;
+        let prompt = match has_same_weights {
+            true => caller.prepare(&mut request, body, &trail).await?,
+            false => None,
+        };
         let mut planner = Planner::new(trail, request, prompt, caller);
         let mut outbox = Outbox::new(self, "text/event-stream".into(), forecast);
         while let Some((plan, body)) = planner.next().await {
@@ -262,6 +261,12 @@ impl RelayJob {
                 Trial::Wrong => {}
             }
         }
-        give_up("the engine did not repeat what the client has")
+        give_up(match has_same_weights {
+            true => "the engine did not repeat what the client has",
+            false => {
+                "the engine did not repeat what the client has, and neither a probe nor \
+                 --weights-version shows that it has the same weights"
+            }
+        })
     }
 }

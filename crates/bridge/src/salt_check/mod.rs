@@ -92,6 +92,10 @@ impl Bridge {
         {
             return Ok(verdict);
         }
+        {
+            let _counted = self.count_own(1);
+            timeout(PATIENCE, self.take_print(None)).await.context("no answer")??;
+        }
         // This also times the engine.
         let planted = self.plant().await?;
         if check == SaltCheck::Pending {
@@ -178,6 +182,7 @@ impl Bridge {
 
     /// The process that passed the trial may have gone.
     pub(super) fn doubt_trial(&self) {
+        self.state.lock().measured.doubt(quillpath_node::clock::now());
         if self.state.lock().isolation.check() == SaltCheck::Honoured {
             tracing::info!("the engine may have been replaced, so its salts are tried again");
             self.try_again(true);

@@ -1,0 +1,146 @@
+"""Two engines share a request only if they are shown to have the same weights and adapter."""
+
+import pytest
+from clients import prompt_of
+from cluster import eventually
+from fleet import ask, status_of
+from pairs import Exchange, Paired
+from spelling import SECRET, SpellingEngine, encode
+from test_moved_streams import CHAT, is_cut, told
+from test_split import ANSWER, weighed
+
+OLD, NEW = "old " * 20, "new " * 20
+
+
+class Tuned:
+    """Every engine loads its model from one path, and its adapter from `path`."""
+
+    adapters, path, tuning = ("sql",), "/sql", "first"
+
+    def cards(self):
+        base, adapter = super().cards()
+        return [base | {"root": "/model"}, adapter | {"root": self.path}]
+
+    def weights_of(self, model):
+        return self.weights and self.weights + self.tuning * (model == "sql")
+
+
+class TunedPair(Tuned, Paired):
+    pass
+
+
+class TunedSpeller(Tuned, SpellingEngine):
+    def write(self, prompt, body):
+        """Like a real model, it goes on from any text."""
+        return encode(self.scripts[0] + "<end>")[len(prompt) - len(encode(SECRET)) :]
+
+
+def split_fleet(nodes, owner, sides, *flags):
+    router, shared = nodes.router(), {"owner": owner, "exchange": Exchange()}
+    engines = [nodes.engine(TunedPair, role=role, **own, **shared) for role, own in sides]
+    for engine in engines:
+        nodes.bridge(engine, *flags)
+    nodes.ready()
+    eventually(lambda: len(weighed(router)) == len(engines), "every engine")
+    return router, engines
+
+
+def moved(nodes, first, second, *flags, **fields):
+    """An answer whose engine dies, and the other engine."""
+
+    def die(handler, _, tokens):
+        if tokens == 12 and len(engines) == 2:
+            engines.remove(handler.engine)
+            handler.engine.stop()
+
+    router = nodes.router("--max-wait-s=3")
+    engines = [nodes.engine(TunedSpeller, on_token=die, **it) for it in (first, second)]
+    for engine in engines:
+        nodes.bridge(engine, *flags)
+    nodes.ready()
+    return ask(router, **CHAT | fields), engines[0]
+
+
+#: The settings of two engines, their bridges' flags, and the model that is asked for.
+UNLIKE = {
+    "other weights": ({}, {"weights": "tuned"}, [], "coder"),
+    "unknown weights": ({"weights": None}, {"weights": None}, [], "coder"),
+    "another adapter": ({}, {"tuning": "second"}, [], "sql"),
+    "another adapter of one version": ({}, {"tuning": "second"}, ["--weights-version=1"], "sql"),
+    "another adapter as the model": ({}, {"tuning": "second"}, ["--model=sql"], "sql"),
+}
+ALIKE = {
+    "the same weights": ({}, {"tuning": "second"}, [], "coder"),
+    "one version": ({"weights": None}, {"weights": None}, ["--weights-version=1"], "coder"),
+    "one adapter from two paths": ({}, {"path": "/copy"}, [], "sql"),
+}
+
+
+@pytest.mark.parametrize(("first", "second", "flags", "model"), UNLIKE.values(), ids=UNLIKE)
+def test_no_stream_is_finished_by_other_weights(nodes, first, second, flags, model):
+    engines = first | {"scripts": [OLD]}, second | {"scripts": [NEW]}
+    answer, _ = moved(nodes, *engines, *flags, model=model)
+    assert is_cut(answer) and answer.text in (OLD[:16], NEW[:16])
+
+
+@pytest.mark.parametrize(("first", "second", "flags", "model"), ALIKE.values(), ids=ALIKE)
+def test_the_same_weights_go_on_from_the_last_token(nodes, first, second, flags, model):
+    engines = first | {"scripts": [OLD]}, second | {"scripts": [OLD]}
+    answer, heir = moved(nodes, *engines, *flags, model=model)
+    assert told(answer)["text"] == OLD and "kv_transfer_params" in heir.seen[0]
+
+
+def test_unknown_weights_may_write_the_whole_answer_again_unforced(nodes):
+    answer, heir = moved(nodes, *[{"weights": None, "scripts": [OLD]}] * 2)
+    assert told(answer)["text"] == OLD
+    assert not {"kv_transfer_params", "structured_outputs"} & set(*heir.seen)
+
+
+@pytest.mark.parametrize("case", UNLIKE | ALIKE)
+def test_vllm_splits_a_request_only_between_the_same_weights(nodes, case):
+    first, second, flags, model = (UNLIKE | ALIKE)[case]
+    router, engines = split_fleet(nodes, "vllm", [("prefill", first), ("decode", second)], *flags)
+    assert ask(router, prompt_of(0, 4000), model=model).text == ANSWER
+    assert len(engines[0].exchange.used) == (case in ALIKE)
+    eventually(lambda: not engines[0].exchange.pinned, "the prefiller's blocks to be freed")
+
+
+def test_an_adapter_that_is_replaced_in_place_is_not_split_with_the_old_one(nodes):
+    router, (prefiller, _) = split_fleet(nodes, "vllm", [("prefill", {}), ("decode", {})])
+    for seed, prefiller.tuning in enumerate(["first", "second"]):
+        assert ask(router, prompt_of(seed, 4000), model="sql").text == ANSWER
+        assert len(prefiller.exchange.used) == 1
+
+
+def test_an_engine_that_comes_back_with_other_weights_loses_its_partner(nodes):
+    router, (prefiller, _) = split_fleet(nodes, "vllm", [("prefill", {}), ("decode", {})])
+    prefiller.stop()
+    eventually(lambda: len(weighed(router)) == 1, "the engine's loss")
+    prefiller.weights = "tuned"
+    prefiller.start()
+    eventually(lambda: len(weighed(router)) == 2, "the engine's return")
+    assert ask(router, prompt_of(0, 4000), model="coder").text == ANSWER
+    assert not prefiller.exchange.used
+
+
+def test_sglang_pairs_engines_of_one_version_that_have_an_adapter_from_one_path(nodes):
+    sides = [("prefill", {}), ("decode", {}), ("decode", {"path": "/sql/2"})]
+    router, (prefiller, old, new) = split_fleet(nodes, "sglang", sides)
+    for seed in range(8):
+        assert ask(router, prompt_of(seed, 400), model="sql").text == ANSWER
+    assert (len(old.seen), len(new.seen)) == (8, 0)
+    # Its router cannot know of this yet.
+    prefiller.path = new.path
+    assert ask(router, prompt_of(8, 400), model="sql").text == ANSWER
+    assert (len(old.seen), len(new.seen)) == (8, 1)
+
+
+def test_a_split_sglang_without_a_version_is_not_ready_and_its_bridge_says_why(nodes):
+    class Unversioned(Paired):
+        def bridge_flags(self):
+            return super().bridge_flags()[:-1]
+
+    nodes.router()
+    bridge = nodes.bridge(nodes.engine(Unversioned, owner="sglang", role="decode"))
+    bridge.says("--weights-version")
+    assert status_of(bridge.admin + "/ready") == 503
