@@ -10,6 +10,7 @@
 mod chunk;
 mod mould;
 mod plan;
+mod rehearsal;
 mod request;
 mod seam;
 mod splice;

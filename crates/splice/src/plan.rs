@@ -25,8 +25,8 @@ pub trait Vocabulary: Sync {
     /// The text of some tokens, special ones included.
     fn text(&self, tokens: &[u32]) -> impl Future<Output = Result<String>> + Send;
 
-    /// The engine's count of reasoning in its answer to a streamed request.
-    fn thoughts_in(&self, body: Bytes) -> impl Future<Output = Result<u64>> + Send;
+    /// The events of the engine's answer to a streamed request.
+    fn events(&self, body: Bytes) -> impl Future<Output = Result<Vec<Bytes>>> + Send;
 }
 
 #[derive(Clone, PartialEq)]
@@ -57,6 +57,7 @@ pub(crate) enum Check {
 enum Place {
     Break,
     LastWord,
+    FirstWord,
     LastCall,
     FirstCall,
     Start,
@@ -79,14 +80,14 @@ pub struct Planner<V> {
 impl<V: Vocabulary> Planner<V> {
     /// Without the ids of the `prompt`, the answer can only be repeated from its start.
     pub fn new(trail: Trail, request: Request, prompt: Option<Vec<u32>>, vocabulary: V) -> Self {
-        use Place::{Break, FirstCall, LastCall, LastWord, Start};
+        use Place::{Break, FirstCall, FirstWord, LastCall, LastWord, Start};
         let (note, tracing) = (&trail.note, trail.tracing);
         let can_force = request.can_force && trail.prompt().is_some() && !tracing.shows_tokens;
         let places: &[Place] = match note.said.calls {
             _ if prompt.is_none() || note.said.bytes == 0 => &[Start],
-            0 if tracing.is_greedy => &[Break, LastWord, Start],
+            0 if tracing.is_greedy => &[Break, LastWord, FirstWord, Start],
             // Reasoning cannot be forced, but another draw may fall better.
-            0 => &[Break, LastWord, Break, LastWord, LastWord, LastWord, Start],
+            0 => &[Break, LastWord, Break, LastWord, LastWord, LastWord, FirstWord, Start],
             1 => &[FirstCall, Start],
             _ => &[LastCall, FirstCall, Start],
         };
@@ -129,6 +130,7 @@ impl<V: Vocabulary> Planner<V> {
         let found = match (place, self.trail.note.openings) {
             (Place::Break, _) => self.at_break().await?,
             (Place::LastWord, _) => self.at_last_word().await?,
+            (Place::FirstWord, _) => self.at_first_word().await?,
             (Place::FirstCall, Some([call, _])) | (Place::LastCall, Some([_, call])) => {
                 let Opening { earliest, latest, said } = call;
                 let from = self.word_before(earliest as usize, self.request.lag).await?;
@@ -142,6 +144,9 @@ impl<V: Vocabulary> Planner<V> {
             _ => Some((0, Check::Repeat { said: Said::default(), goal, opens_after: None })),
         };
         let Some((from, check)) = found else { return Ok(None) };
+        if !self.is_free_at(from).await? {
+            return Ok(None);
+        }
         let mut plan = Plan { from, forced: None, check };
         if is_forced {
             // vLLM applies a grammar only once the reasoning has ended.
@@ -188,7 +193,7 @@ impl<V: Vocabulary> Planner<V> {
     }
 
     /// Where a search among the tokens before `end` begins. A character may take four.
-    fn window(&self, end: usize) -> usize {
+    pub(crate) fn window(&self, end: usize) -> usize {
         end.saturating_sub(4 * self.request.lag + 3 * REACH)
     }
 
@@ -196,39 +201,20 @@ impl<V: Vocabulary> Planner<V> {
     async fn find_client(&mut self) -> Result<Option<(String, usize)>> {
         let end = self.trail.told;
         let text = self.around(self.window(end), end).await?;
-        let Note { part, tail, said, .. } = self.trail.note.clone();
+        let Note { part, tail, .. } = self.trail.note.clone();
         let is_match = |text: &str| match part {
             Part::Reasoning => ends_as(text, &tail),
             _ => text.ends_with(&tail),
         };
-        // A short tail, such as one line break, may recur within a call that has opened since. But it
-        // is all of its part, so it is the first match from where that begins.
-        let start = match part {
-            _ if tail.len() >= TAIL_BYTES => None,
-            _ if said.bytes == tail.len() as u64 => Some(0),
-            Part::Text => self.thought_end().await?,
-            _ => None,
-        };
-        if let Some(start) = start.filter(|&it| it >= self.window(end)) {
-            let from = self.around(self.window(end), start).await?.len();
-            let is_in_tag = |at: usize| {
-                let start = text.get(..at).and_then(|it| it.rfind(MARKUP));
-                let tag = start
-                    .filter(|it| at - it > tail.len())
-                    .and_then(|it| Some(it + leading_tag(&text[it..])?.len()));
-                tag.is_some_and(|end| at <= end)
-            };
-            let first = (from..=text.len())
-                .filter(|&at| !is_in_tag(at))
-                .find(|&at| text.get(from..at).is_some_and(is_match));
-            let Some(at) = first else { return Ok(None) };
-            let is_doubtful =
-                text[from..at].contains(MARKUP) && self.may_be_special(start, at).await?;
-            return Ok((!is_doubtful).then_some((text, at)));
-        }
-        let ends = (0..=text.len()).filter(|&at| text.get(..at).is_some_and(is_match));
+        // Only the answer's own text counts, and none of the prompt's that is read with it.
+        let start = if self.window(end) == 0 { self.around(0, 0).await?.len() } else { 0 };
+        let ends = (start..=text.len()).filter(|&at| text.get(start..at).is_some_and(is_match));
         let mut matches = Vec::from_iter(ends);
         if matches.len() > 1 {
+            // A short tail may also match within anything that a parser has swallowed or withheld.
+            if tail.len() < TAIL_BYTES {
+                return Ok(None);
+            }
             // The count is off by a special token, which has no text in the stream, and by any whole
             // characters that share a token with an unfinished one.
             let lag = self.request.lag;
@@ -246,17 +232,18 @@ impl<V: Vocabulary> Planner<V> {
         Ok(last.map(|at| (text, at)))
     }
 
-    /// Whether the window's first `length` bytes end in a token like `<s>`, from `start` on.
-    async fn may_be_special(&mut self, start: usize, length: usize) -> Result<bool> {
-        let first = self.window(self.trail.told);
-        for at in start..self.trail.told {
-            let (before, text) = (self.around(first, at).await?, self.around(first, at + 1).await?);
-            if text.len() >= length {
-                let token = text.strip_prefix(&before).unwrap_or_default();
-                return Ok(token.starts_with(MARKUP) && token.ends_with(TAG_ENDS));
-            }
+    /// Goes back to the reasoning's end, if the trail has all the text that has followed it.
+    async fn at_first_word(&mut self) -> Result<Option<(usize, Check)>> {
+        let Note { part: Part::Text, tail, .. } = &self.trail.note else { return Ok(None) };
+        if tail.len() >= TAIL_BYTES {
+            return Ok(None);
         }
-        Ok(false)
+        let (said, mut goal) = <(Said, Said)>::default();
+        goal.add(Part::Text, tail);
+        Ok(self
+            .thought_end()
+            .await?
+            .map(|it| (it, Check::Repeat { said, goal, opens_after: None })))
     }
 
     /// Keeps the fewest tokens that cover what the client has.

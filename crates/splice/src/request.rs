@@ -154,6 +154,10 @@ impl Request {
             && self.get::<String>("tool_choice").is_none_or(|it| it != "none")
     }
 
+    pub(crate) fn has_budget(&self) -> bool {
+        self.count("thinking_token_budget").is_some()
+    }
+
     /// Whether it leaves this setting to the engine.
     pub fn lacks(&self, name: &str) -> bool {
         self.get::<f64>(name).is_none()

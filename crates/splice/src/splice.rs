@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde_json::{Value, json};
 
 use crate::chunk::{Choice, Chunk, Part};
-use crate::plan::{Check, MARKUP};
+use crate::plan::Check;
 use crate::trail::Said;
 use crate::{Plan, Planner, Prompt, Seam, Trail, Vocabulary};
 
@@ -102,7 +102,7 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
     }
 
     /// A parser is where the first engine's was once it has passed a word on, unchanged and in the
-    /// same part. It may also meet a tag at once.
+    /// same part. It may also end the reasoning at once, if it shows that it knew of that.
     async fn join<'j>(
         &mut self,
         mut withheld: String,
@@ -126,11 +126,9 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
         let Some(rest) = written.strip_prefix(&self.joined) else { return Ok(Outcome::Wrong) };
         let is_right = match (part, pieces.first()) {
             _ if has_word => true,
-            (_, Some((Part::Reasoning, _))) => false,
-            (Part::Reasoning, Some(_)) => rest.trim_start().starts_with(MARKUP),
-            // Some parsers take any answer that begins with a bracket for a call. Others keep the
-            // space between calls only if they have seen words.
-            (_, Some(_)) => rest.starts_with('<') && !self.planner.trail.note.has_words,
+            (Part::Reasoning, Some(_)) => self.planner.sees_open_reasoning(self.plan.from).await?,
+            // What a parser makes of a call's opening depends on the text that it has seen.
+            (_, Some(_)) => false,
             (_, None) => {
                 let Planner { request, .. } = &*self.planner;
                 let is_stop = request.stops.iter().any(|it| rest.starts_with(it));

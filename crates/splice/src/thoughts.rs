@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use serde_json::Value;
 
 use crate::chunk::Part;
 use crate::plan::{CONTEXT, is_whole, leading_tag};
-use crate::{Planner, Trail, Vocabulary};
+use crate::{Planner, THOUGHTS, Trail, Vocabulary};
 
 impl<V: Vocabulary> Planner<V> {
     /// The tokens so far that are reasoning, without its tags.
@@ -127,8 +128,11 @@ impl<V: Vocabulary> Planner<V> {
     async fn counts_by_text(&mut self, thoughts: Range<usize>) -> Result<bool> {
         for at in thoughts {
             if self.between(at, at + 1).await?.is_some_and(|it| is_whole(&it)) {
-                let body = self.request.one_token(self.ids_to(at), self.trail.tokens[at])?;
-                return Ok(self.vocabulary.thoughts_in(body).await? > 0);
+                let events = self.rehearse(at, self.trail.tokens[at]).await?;
+                let count = events.iter().rev().find_map(|event| {
+                    serde_json::from_slice::<Value>(event).ok()?.pointer(THOUGHTS)?.as_u64()
+                });
+                return Ok(count.context("the engine did not count its reasoning")? > 0);
             }
         }
         Ok(false)

@@ -11,10 +11,8 @@ use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::Update;
 use quillpath_node::clock::now;
 use quillpath_splice::{
-    Hiding, Planner, Prompt, Request, Seam, Splice, THOUGHTS, Tracing, Trail, Verdict, Vocabulary,
-    prompt_ids,
+    Hiding, Planner, Prompt, Request, Seam, Splice, Tracing, Trail, Verdict, Vocabulary, prompt_ids,
 };
-use serde_json::Value;
 
 use super::outbox::Outbox;
 use super::stream::{Stream, named_error};
@@ -51,17 +49,12 @@ impl Vocabulary for Caller<'_> {
         text.context("the engine does not show its tokens' text")
     }
 
-    async fn thoughts_in(&self, body: Bytes) -> Result<u64> {
-        let (mut events, mut count) = (Events::new(self.send(body).await?), None);
+    async fn events(&self, body: Bytes) -> Result<Vec<Bytes>> {
+        let (mut events, mut all) = (Events::new(self.send(body).await?), Vec::new());
         loop {
             match events.next().await? {
-                Event::Data(data) if data == "[DONE]" => {
-                    return count.context("the engine did not count its reasoning");
-                }
-                Event::Data(data) | Event::Error(data) => {
-                    let event: Value = serde_json::from_slice(&data)?;
-                    count = event.pointer(THOUGHTS).and_then(Value::as_u64).or(count);
-                }
+                Event::Data(data) if data == "[DONE]" => return Ok(all),
+                Event::Data(data) | Event::Error(data) => all.push(data),
                 Event::KeepAlive(_) => {}
             }
         }
