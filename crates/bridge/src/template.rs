@@ -1,4 +1,4 @@
-//! Checks that an engine's template prints all of a converted chat, when routers lack that template.
+//! Checks that an engine's template prints all of a converted chat.
 //!
 //! The engine renders the same chat with a numbered mark in place of each piece. That is short, and
 //! takes no step of its model.
@@ -208,16 +208,19 @@ impl RelayJob {
                 another: end with a message from the user or a tool";
             return Ok(Some(message.into()));
         }
-        if !self.relay.is_unchecked
-            || self.bridge.args.trust_template && matches!(engine.renders(kind).await, Ok(false))
+        // A count is true whatever the prompt lacks.
+        let only_counts = matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH);
+        // Its router has fitted it to a copy of the template, which the engine's may not equal.
+        let is_fitted = !self.relay.is_unchecked;
+        let is_vouched = is_fitted || self.bridge.args.trust_template;
+        if is_fitted && (only_counts || !self.relay.is_converted)
+            || is_vouched && matches!(engine.renders(kind).await, Ok(false))
         {
             return Ok(None);
         }
         let model = self.bridge.name_at_engine();
         let (marked, prompt) = self.render_marked(None).await?;
-        // A count is true whatever the prompt lacks.
-        let only_counts = matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH);
-        let is_excused = self.bridge.args.trust_template || only_counts;
+        let is_excused = is_vouched || only_counts;
         let doubt = marked.pieces.iter().find(|it| !it.is_plain && !is_excused);
         let prompt = match prompt {
             Ok(Some(prompt)) => prompt,
@@ -240,10 +243,16 @@ impl RelayJob {
         let is_moot =
             missing.is_some() && kind == EngineKind::Vllm && engine.uses_harmony(&model).await?;
         if let Some(Piece { description, .. }) = missing.filter(|_| !is_moot && !only_counts) {
-            let advice = "A router that has the model's --tokenizer fits most requests to it";
+            let advice = match is_fitted {
+                true => "The routers' --tokenizer has another template than the engine",
+                false => "A router that has the model's --tokenizer fits most requests to it",
+            };
             return Ok(Some(format!(
                 "the model's chat template leaves out {description}. {advice}"
             )));
+        }
+        if is_fitted {
+            return Ok(None);
         }
         // The engine's parser would believe that the model does not think, and give its reasoning as
         // the answer.

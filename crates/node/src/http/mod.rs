@@ -275,10 +275,17 @@ impl<H: Handler> Server<H> {
                 }
             }
             let (exchange, has_chunks) = (probes.begin(), request.version() == Version::HTTP_11);
+            let unframed = (request.version() == Version::HTTP_10).then(|| ending.clone());
             let response = self.handler.clone().handle(request, connection.clone());
             let watched = is_http2.then(|| connection.clone());
             let places = self.places.clone();
             response.map(move |response| {
+                // HTTP/1.0 ends a stream by closing, so only a reset tells a cut one from a whole one.
+                if let Some(ending) = unframed
+                    && response.body().size_hint().exact().is_none()
+                {
+                    ending.reset_on_close(true);
+                }
                 exchange.respond(&response, has_chunks);
                 Watched::response(response, watched, &places, exchange)
             })
@@ -401,6 +408,7 @@ impl<H: Handler> Server<H> {
         // Closing with input unread resets the connection. A client that writes its whole request
         // before it reads would then see the reset, and not the 401 or 413 that explains it.
         if may_linger {
+            ending.reset_on_close(false);
             connection.touch();
             let discard = async {
                 _ = socket.shutdown().await;

@@ -25,6 +25,7 @@ const BRIEF: Duration = Duration::from_millis(100);
 const KEEPALIVE: Duration = Duration::from_secs(5);
 
 /// How a client ends its connection. hyper sees neither while it waits for a response.
+#[derive(Clone)]
 pub(super) struct Ending(Arc<TcpStream>);
 
 impl Ending {
@@ -41,6 +42,11 @@ impl Ending {
 
     pub fn tcp(&self) -> &TcpStream {
         &self.0
+    }
+
+    /// While this is on, the connection is reset when it closes, even if the process is killed.
+    pub fn reset_on_close(&self, is_on: bool) {
+        _ = SockRef::from(&*self.0).set_linger(is_on.then_some(Duration::ZERO));
     }
 
     /// Whether the kernel has no bytes from the client. The runtime may not know that yet.

@@ -1,0 +1,117 @@
+"""An answer that looks whole is whole, and comes from the whole request and the right model."""
+
+import json
+import shutil
+import socket
+import threading
+
+import pytest
+from cluster import eventually
+from engine import Engine
+from fleet import ask, in_background, known_bug, pair, promise
+
+CHAT = {"model": "coder", "messages": [{"role": "user", "content": "hi"}]}
+
+
+class Systemless(Engine):
+    """Its template prints no system message. A byte is a token."""
+
+    def on_get(self, handler):
+        return handler.path == "/detokenize" and handler.reply({}, 405)
+
+    def on_probe(self, handler, body):
+        if handler.path == "/tokenize":
+            shown = [it for it in body["messages"] if it["role"] != "system"]
+            return handler.reply({"tokens": list(json.dumps(shown).encode())})
+        if handler.path == "/detokenize":
+            return handler.reply({"prompt": bytes(body["tokens"]).decode()})
+
+
+def test_a_template_that_differs_from_the_routers_drops_nothing_unseen(nodes, pytestconfig):
+    router = nodes.router("--tokenizer", pytestconfig.rootpath / "crates/prompt/vocabulary")
+    nodes.bridge(nodes.engine(Systemless))
+    nodes.ready()
+    chat = CHAT | {"path": "/v1/messages", "max_tokens": 2}
+    assert ask(router, **chat).status == 200
+    answer = ask(router, system="Never delete a file.", **chat)
+    assert answer.status == 400 and "Never delete a file." in answer.body
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_stream_in_http_1_0_ends_cleanly_only_if_it_is_whole(nodes, is_killed):
+    def on_request(handler, _):
+        handler.open_stream()
+        handler.say("first")
+        may_end.wait()
+        handler.say("last", "stop")
+        return handler.close_stream()
+
+    nodes.callback((may_end := threading.Event()).set)
+    router = nodes.router()
+    nodes.bridge(nodes.engine(on_request=on_request))
+    nodes.ready()
+    address, body = router.url.removeprefix("http://"), json.dumps(CHAT | {"stream": True})
+    head = f"host: {address}\r\ncontent-type: application/json\r\ncontent-length: {len(body)}"
+    with socket.create_connection(pair(address), 60) as link, link.makefile("rb") as reply:
+        link.sendall(f"POST /v1/chat/completions HTTP/1.0\r\n{head}\r\n\r\n{body}".encode())
+        assert any(b"first" in line for line in reply)
+        if is_killed:
+            router.kill()
+            pytest.raises(ConnectionResetError, reply.read)
+        else:
+            may_end.set()
+            assert reply.read().endswith(b"[DONE]\n\n")
+
+
+@known_bug("lone_router_takes_wrong_worker")
+def test_a_founder_that_loses_its_folder_serves_no_other_model_under_the_name(nodes):
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready()
+    right = ask(router, [1, 2, 3], max_tokens=4)
+    assert right.status == 200
+    router.kill()
+    worker.kill()
+    shutil.rmtree(nodes.folder / router.name)
+    router.start().answers("/live")
+    nodes.worker("--profile", "full")
+    eventually(lambda: ask(router, [1]).status == 200, "the router to take the other worker")
+    promise(ask(router, [1, 2, 3], max_tokens=4).text == right.text)
+
+
+@known_bug("adapter_taints_stored_blocks")
+def test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one(nodes):
+    def on_request(handler, body):
+        handler.open_stream()
+        handler.say("tuned" if body["model"] == "sql" or not has_left.is_set() else "base")
+        if body["model"] == "sql":
+            may_leave.wait(5)
+            has_left.set()
+        handler.say("", "stop")
+        return handler.close_stream()
+
+    may_leave, has_left = threading.Event(), threading.Event()
+    nodes.callback(may_leave.set)
+    router, engine = nodes.router(), nodes.engine(adapters=["sql"], on_request=on_request)
+    nodes.bridge(engine)
+    nodes.ready()
+    tuned = in_background(lambda: ask(router, stream=True, **CHAT | {"model": "sql"}))
+    eventually(lambda: engine.seen, "the adapter's request")
+    answer = ask(router, stream=True, **CHAT)
+    may_leave.set()
+    tuned.join()
+    promise(answer.text != "tuned")
+
+
+@known_bug("no_room_for_answer")
+def test_an_answer_does_not_end_at_a_smaller_window_than_the_fleets_largest(nodes):
+    def fill_window(handler, body):
+        return handler.answer(body | {"max_tokens": handler.engine.window - 20})
+
+    router = nodes.router()
+    for window in (1000, 1024):
+        engine = nodes.engine(window=window, token_time=0, on_request=fill_window)
+        largest = nodes.bridge(engine)
+    nodes.ready()
+    largest.kill()
+    answer = ask(router, stream=True, **CHAT)
+    promise(not answer.is_whole or len(answer.text.split()) == 1024 - 20)
