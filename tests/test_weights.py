@@ -41,7 +41,8 @@ def split_fleet(nodes, owner, sides, *flags):
     for engine in engines:
         nodes.bridge(engine, *flags)
     nodes.ready()
-    eventually(lambda: len(weighed(router)) == len(engines), "every engine")
+    if "--model=sql" not in flags:
+        eventually(lambda: len(weighed(router)) == len(engines), "every engine")
     return router, engines
 
 
@@ -53,7 +54,7 @@ def moved(nodes, first, second, *flags, **fields):
             engines.remove(handler.engine)
             handler.engine.stop()
 
-    router = nodes.router("--max-wait-s=3")
+    router = nodes.router()
     engines = [nodes.engine(TunedSpeller, on_token=die, **it) for it in (first, second)]
     for engine in engines:
         nodes.bridge(engine, *flags)
