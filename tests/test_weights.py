@@ -3,9 +3,11 @@
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, status_of
+from fleet import ask, known_bug, promise, status_of
 from pairs import Exchange, Paired
 from spelling import SECRET, SpellingEngine, encode
+from test_engine_history import LEAKY, await_hits
+from test_isolation import serve
 from test_moved_streams import CHAT, is_cut, told
 from test_split import ANSWER, weighed
 
@@ -91,6 +93,20 @@ def test_the_same_weights_go_on_from_the_last_token(nodes, first, second, flags,
     assert told(answer)["text"] == OLD and "kv_transfer_params" in heir.seen[0]
 
 
+@known_bug("light_tuning_looks_the_same")
+def test_no_stream_is_finished_by_a_light_fine_tune_in_bfloat16(nodes):
+    def scoring(drift):
+        """Logits come in sixteenths, and two in three have drifted by so many."""
+        own = [-1 - (at + drift * bool(at % 3)) / 16 for at in range(50)]
+        best = [{"own": it, "best": -0.5} for it in own]
+        return lambda _: {"token_logprobs": own, "top_logprobs": best}
+
+    engines = ({"scores": scoring(drift), "scripts": [it]} for drift, it in enumerate([OLD, NEW]))
+    answer, _ = moved(nodes, *engines)
+    assert answer.text[:16] in (OLD[:16], NEW[:16])
+    promise(is_cut(answer) or answer.text in (OLD, NEW), answer.text)
+
+
 def test_unknown_weights_may_write_the_whole_answer_again_unforced(nodes):
     answer, heir = moved(nodes, *[{"weights": None, "scripts": [OLD]}] * 2)
     assert told(answer)["text"] == OLD
@@ -145,3 +161,17 @@ def test_a_split_sglang_without_a_version_is_not_ready_and_its_bridge_says_why(n
     bridge = nodes.bridge(nodes.engine(Unversioned, owner="sglang", role="decode"))
     bridge.says("--weights-version")
     assert status_of(bridge.admin + "/ready") == 503
+
+
+def test_the_probe_does_not_make_a_new_engine_look_used(nodes):
+    def count_probe(_):
+        engine.ranks[0].queries += 50
+        probed.add(engine.ranks[0])
+        return engine.weights
+
+    engine, probed = nodes.engine(weights_of=count_probe, **LEAKY), set()
+    router, bridge = serve(nodes, engine)
+    await_hits(router, "acme")
+    engine.stop(), bridge.says("takes no requests"), engine.start()
+    await_hits(router, "acme")
+    assert len(probed) == 2

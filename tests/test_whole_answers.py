@@ -37,6 +37,21 @@ def test_a_template_that_differs_from_the_routers_drops_nothing_unseen(nodes, py
     assert answer.status == 400 and "Never delete a file." in answer.body
 
 
+@known_bug("wrong_template_drops_text")
+def test_an_engine_that_renders_no_chats_drops_nothing_unseen(nodes, pytestconfig):
+    def repeat_prompt(handler, body):
+        shown = json.dumps([it for it in body["messages"] if it["role"] != "system"])
+        handler.engine.words = lambda _: [shown]
+
+    router = nodes.router("--tokenizer", pytestconfig.rootpath / "crates/prompt/vocabulary")
+    nodes.bridge(nodes.engine(on_request=repeat_prompt))
+    nodes.ready()
+    chat = CHAT | {"path": "/v1/messages", "max_tokens": 1}
+    assert "user" in ask(router, **chat).body
+    answer = ask(router, system="Never delete a file.", **chat)
+    promise(answer.status != 200 or "Never delete a file." in answer.body)
+
+
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_stream_in_http_1_0_ends_cleanly_only_if_it_is_whole(nodes, is_killed):
     def on_request(handler, _):

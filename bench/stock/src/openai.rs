@@ -18,6 +18,7 @@ use quillpath_node::admin::Failure;
 use quillpath_node::args::ModelArgs;
 use quillpath_prompt::{Body, Kind, Tokenizer};
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::events::Publisher;
 use crate::ids;
@@ -116,6 +117,14 @@ fn read(tokenizer: &Tokenizer, kind: Kind, bytes: Bytes) -> Result<(Body, Vec<u3
     Ok((body, tokens))
 }
 
+/// Log-probabilities for so many tokens, by which bridges see that engines have one model.
+fn scores(model: &str, tokens: usize) -> Value {
+    let score = |at| -1.0 - f64::from(xxh3_64_with_seed(model.as_bytes(), at) as u8) / 32.0;
+    let own = Vec::from_iter((0..tokens as u64).map(score));
+    let best = Vec::from_iter(own.iter().map(|it| json!({"own": it, "best": -0.5})));
+    json!({"token_logprobs": own, "top_logprobs": best})
+}
+
 async fn complete<B: Backend>(
     api: Arc<Api<B>>,
     kind: Kind,
@@ -160,6 +169,9 @@ async fn complete<B: Backend>(
         }
         let mut message = answer.message(Some(answer.choice(&text, "message", true)), "");
         message["usage"] = answer.usage();
+        if body.echoes_prompt {
+            message["choices"][0]["logprobs"] = scores(&api.model, prompt + wanted as usize);
+        }
         if gives_ticket {
             message["kv_transfer_params"] = json!({"do_remote_prefill": true,
                 "remote_block_ids": [[0]], "remote_prefill_cached_tokens": answer.cached});
