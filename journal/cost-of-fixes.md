@@ -156,3 +156,19 @@ We did not profile it, so how much of the cost is the tag's is not known.
 ## Not timed
 
 Fixes also touched bridges, limits and the request log.
+
+## The first fixes after 0.2.0
+
+Streamed chats went through 2,400 stand-in workers and four routers on one 32-core machine, with no link-time optimisation. 41f27eb5 and 327b392a ran three times each, in turn. No request was refused, failed or wrong.
+
+| | 41f27eb5 | 327b392a |
+|---|---|---|
+| At 1,500/s: routers' CPU-ms a chat | 3.51, 3.44, 3.40 | 3.49, 3.20, 3.72 |
+| Workers' | 4.57, 4.24, 4.18 | 4.36, 3.94, 4.78 |
+| Extra wait at p99, ms | 81, 16, 17 | 17, 14, 244 |
+| At 4,500/s: routers' CPU-ms a chat | 2.36, 2.46, 2.47 | 2.50, 2.47, 2.54 |
+| Workers' | 2.88, 2.91, 2.54 | 2.94, 2.89, 3.01 |
+| Extra wait at p99, ms | 1,271, 416, 101 | 321, 181, 179 |
+
+The medians of CPU are 1 to 3% higher, which is less than the runs differ among themselves. The host held the first run of 41f27eb5 up badly, and the last of 327b392a a little.
+This has no bridges or cells, so their fixes are not timed. Nor are the few commits that followed.
