@@ -110,6 +110,18 @@ def test_a_ranks_counters_prove_it_while_another_rank_is_busy(nodes):
     assert verdict(bridge) == ["honoured"]
 
 
+def test_counters_prove_an_engine_whose_other_clients_hide_three_last_hits(nodes):
+    def blur(handler, body):
+        asked.append(prompt := body["prompt"])
+        if len(prompt) == 1200 and asked.count(prompt) == 2 and len(hidden) < 3:
+            hidden.append(handler.rank.prefill(tokens(700), "another client"))
+
+    asked, hidden = [], []
+    _, bridge = serve(nodes, nodes.engine(reports_hits=False, on_probe=blur))
+    assert len(hidden) == 3
+    assert verdict(bridge) == ["honoured"]
+
+
 def test_counters_prove_an_engine_that_is_listed_under_two_names(nodes):
     """As in a live engine, prompts that come at nearly the same time share a step."""
     step = threading.Barrier(2)

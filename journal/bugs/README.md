@@ -607,6 +607,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [bad_file_keeps_renamed_keys](bad_file_keeps_renamed_keys.md)
 - [bad_file_keeps_router_down](bad_file_keeps_router_down.md)
 - [block_comment_keeps_key](block_comment_keeps_key.md)
+- [Three blurred trials barred a sound engine](blurred_trials_bar_sound_engine.md)
 - [A moved stream doubled a budget's closing phrase](budget_phrase_written_twice.md)
 - [A cache behind engines outlives every record (open)](cache_behind_outlives_every_record.md)
 - [A cell of canaries ignored their share](canary_cell_ignores_its_share.md)

@@ -56,8 +56,10 @@ impl Bridge {
     /// prompt, a stranger sends the opening, and the owner must then hit beyond that. The opening
     /// itself could be the stranger's copy.
     pub(super) async fn prove(&self, first: (Planted, Meter)) -> anyhow::Result<SaltCheck> {
-        let mut first = Some(first);
-        for _ in 0..ATTEMPTS {
+        let (mut first, mut attempts, mut blurred) = (Some(first), 0, 0);
+        // An attempt whose last hit was hidden by other requests says nothing of the engine.
+        while attempts < ATTEMPTS + blurred.min(BLURRED_ATTEMPTS) {
+            attempts += 1;
             let planted = if first.is_some() { first.take() } else { self.plant().await? };
             let Some((Planted { salt, prompt }, meter)) = planted else { break };
             let longer = Vec::from_iter(prompt.iter().copied().chain(random_tokens(prompt.len())));
@@ -74,6 +76,7 @@ impl Bridge {
             }
             // This cannot be asked twice, since asking caches it.
             let hit = self.hit(meter, &salt, &longer).await?;
+            blurred += usize::from(hit.is_none());
             if hit.is_some_and(|it| is_hit(it.saturating_sub(prompt.len() as u32))) {
                 return Ok(SaltCheck::Honoured);
             }
