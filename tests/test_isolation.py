@@ -6,6 +6,7 @@ import random
 import socket
 import struct
 import threading
+import time
 
 import pytest
 from cluster import eventually
@@ -119,6 +120,18 @@ def test_counters_prove_an_engine_whose_other_clients_hide_three_last_hits(nodes
     asked, hidden = [], []
     _, bridge = serve(nodes, nodes.engine(reports_hits=False, on_probe=blur))
     assert len(hidden) == 3
+    assert verdict(bridge) == ["honoured"]
+
+
+def test_counters_prove_an_engine_whose_other_clients_hide_every_hit_for_a_moment(nodes):
+    def blur(handler, body):
+        if len(body.get("prompt", ())) >= 600:
+            asked.append(time.monotonic())
+            if asked[-1] < asked[0] + 0.6:
+                handler.rank.prefill(tokens(700), "another client")
+
+    asked = []
+    _, bridge = serve(nodes, nodes.engine(reports_hits=False, on_probe=blur))
     assert verdict(bridge) == ["honoured"]
 
 

@@ -20,7 +20,8 @@ use crate::health::TICK;
 pub const PROMPT_TOKENS: [u32; 3] = [600, 2400, 9600];
 /// So often is a prompt sent while other requests blur the engine's counters.
 const BLURRED_ATTEMPTS: usize = 8;
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// The random part of the pause after each such attempt doubles between these.
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
 /// vLLM may answer before it has counted.
 const COUNTING_TICKS: usize = 10;
 
@@ -75,7 +76,7 @@ impl Bridge {
                 None => continue,
             }
             // This cannot be asked twice, since asking caches it.
-            let hit = self.hit(meter, &salt, &longer).await?;
+            let hit = self.hit(meter, &salt, &longer, blurred).await?;
             blurred += usize::from(hit.is_none());
             if hit.is_some_and(|it| is_hit(it.saturating_sub(prompt.len() as u32))) {
                 return Ok(SaltCheck::Honoured);
@@ -129,9 +130,9 @@ impl Bridge {
         owner: Option<&str>,
         prompt: &[u32],
     ) -> anyhow::Result<Option<u32>> {
-        for _ in 0..BLURRED_ATTEMPTS {
+        for blurred in 0..BLURRED_ATTEMPTS {
             let salt = owner.map_or_else(new_salt, str::to_owned);
-            if let Some(hit) = self.hit(meter, &salt, prompt).await? {
+            if let Some(hit) = self.hit(meter, &salt, prompt, blurred).await? {
                 return Ok(Some(hit));
             }
         }
@@ -139,7 +140,14 @@ impl Bridge {
     }
 
     /// The tokens of a prompt that the engine found cached, unless other requests have hidden that.
-    async fn hit(&self, meter: Meter, salt: &str, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+    /// They have `blurred` so many readings before this one.
+    async fn hit(
+        &self,
+        meter: Meter,
+        salt: &str,
+        prompt: &[u32],
+        blurred: usize,
+    ) -> anyhow::Result<Option<u32>> {
         if let Meter::Answers = meter {
             // Some engines leave out a count of zero.
             return Ok(self.send_trial(meter, salt, prompt).await?.or(Some(0)));
@@ -152,8 +160,8 @@ impl Bridge {
                 let hit = after.lone_hit_since(&before, prompt.len());
                 if hit.is_none() {
                     // Another trial of this engine, as under a second name, would keep in step.
-                    let most = LONGEST_PAUSE.min(4 * began.elapsed());
-                    sleep(most.mul_f64(fastrand::f64())).await;
+                    let most = PAUSES[0].max(4 * began.elapsed()) * (1 << blurred);
+                    sleep(PAUSES[0] + most.min(PAUSES[1]).mul_f64(fastrand::f64())).await;
                 }
                 return Ok(hit);
             }
