@@ -25,7 +25,7 @@ REPLIES = {
 class Serving(Engine):
     """It serves only its `paths`."""
 
-    paths = ("/v1/completions", *REPLIES)
+    paths = ("/v1/completions", "/v1/chat/completions", *REPLIES)
     #: What vLLM says of its prefix cache.
     caches = True
 

@@ -351,11 +351,15 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [An unstreamed answer that began just before a pause of all nodes gets 503](answer_begun_just_before_pause.md)
 - [An unstreamed answer that is seated just in time is refused while it runs](answer_seated_late_is_refused.md)
 - [An answer is taken for the request that it passed](answer_taken_for_the_request_it_passed.md)
+- [An idle engine's only batch got 429](batch_is_refused_by_idle_engine.md)
+- [A bridge that ran out of open files took its engines for dead](bridge_out_of_files_drops_engines.md)
 - [A bridge's short pause dropped an unstreamed answer](bridge_pause_drops_begun_answer.md)
 - [A running answer is refused when its bridge wakes after its router](bridge_wakes_after_router.md)
 - [Brief 503s end request at once](brief_503s_end_request_at_once.md)
 - [A brief freeze of every engine refuses requests at once](brief_freeze_refuses_at_once.md)
+- [An embedder that worked through a batch was called hung](busy_embedder_is_called_hung.md)
 - [A hang beside another answer held an unstreamed request for 90 s](busy_engine_hang_holds_unstreamed.md)
+- [A llama.cpp that was embedding as its bridge started never served](busy_llama_embedder_never_serves.md)
 - [Requests behind a slow one followed it, and were refused](bystanders_follow_slow_request.md)
 - [Cached prompt taken for hang](cached_prompt_taken_for_hang.md)
 - [Before Linux 6.15, a cut of 7 s ended engines' streams](cut_ends_engine_streams.md)
@@ -365,13 +369,19 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [A cut of 7 s that follows a short delay ended engines' streams](delay_before_cut_ends_streams.md)
 - [A draining bridge lost the end of its last answer](draining_bridge_drops_last_answer.md)
 - [Two ranks of one engine took both of a request's tries](draining_ranks_take_both_tries.md)
+- [`/tokenize` failed for a model that only embeds](embedder_cannot_tokenize.md)
+- [An embedding went to an engine whose window was too small](embedding_gets_small_window.md)
 - [Ended choice hides running](ended_choice_hides_running.md)
+- [A bridge did not follow a change of its engines' key](engine_key_is_read_once.md)
 - [Unstreamed answers got 503 when their engine woke last from a common pause](engine_wakes_after_bridge.md)
 - [Four engines' 503s ended a request beside an idle one](four_503s_beside_free_engine.md)
+- [Half an emoji failed a batch of embeddings](half_emoji_fails_embeddings.md)
 - [A restart cleared the mark of a cache that was still mixed](held_request_reaches_next_process.md)
+- [`1e999` in a count got 429 after 9 s](huge_number_waits_for_deadline.md)
 - [Requests waited in a hung or full engine past ten seconds](hung_scheduler_holds_requests.md)
 - [A hung SGLang rank stayed ready and credited](hung_sglang_rank.md)
 - [Hung spare displaces live attempt](hung_spare_displaces_live_attempt.md)
+- [An infill's second answer was cut, and neither was charged](infill_with_two_answers_is_free.md)
 - [A request that kills bridges reaches more than two engines](killer_of_bridges.md)
 - [A request held back from the last sound engine until that was full](last_call_finds_engine_full.md)
 - [Streams that still take the last seat](last_seat_gaps.md)
@@ -400,6 +410,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [A second, short stall of a router hid a long one](second_stall_hides_first.md)
 - [The seeded mix of stalls now and then refuses a plain request](seeded_stalls_refuse_a_plain_request.md)
 - [A split SGLang's pair is cut](sglang_pair_is_cut.md)
+- [A ranking on SGLang was charged for too few tokens](sglang_ranking_is_undercharged.md)
 - [Slow grammars held up others at an idle engine](slow_grammar_blocks_others.md)
 - [Slow request stalls many engines](slow_request_stalls_many_engines.md)
 - [One slow step cut every stream of a fleet](slow_step_cuts_streams.md)

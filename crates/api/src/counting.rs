@@ -10,6 +10,7 @@ use hyper::Response;
 use quillpath_core::Namespace;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Served, Wish};
+use quillpath_core::task::Task;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
 use quillpath_node::clock;
 use quillpath_node::http::Connection;
@@ -107,6 +108,7 @@ impl<B: Backend> Service<B> {
             }
             Counter::Engine(namespace, prompt, wordings, misfits) => {
                 let mut needs = needs(&served, head, wish, &namespace)?;
+                needs.task = Task::Tokenize;
                 wordings.narrow(misfits, &served, &namespace.tenant, &mut needs)?;
                 let request = Request {
                     model: served.model.clone(),

@@ -16,7 +16,7 @@ use quillpath_core::names::{Served, Wish};
 use quillpath_core::task::Task;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
 use quillpath_node::http::Connection;
-use quillpath_prompt::{MAX_NAME_BYTES, Prompt};
+use quillpath_prompt::{Inputs, MAX_NAME_BYTES, Prompt, mended};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -38,6 +38,8 @@ use crate::tenants::Grant;
 const LIGHT_BYTES: usize = 16 << 10;
 /// The memory that is set aside for a stream of `/infill`. It takes more if it must.
 const STREAM_BYTES: usize = 64 << 10;
+/// A ranking's repeats of its query are estimated at no more than this, which bounds their memory.
+const MOST_REPEATED_BYTES: usize = 4 << 20;
 /// How often a waiting request looks whether its model's engines have all turned out to lack it.
 const CATALOG_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -48,9 +50,17 @@ struct Fields<'a> {
     stream: Option<bool>,
     #[serde(borrow)]
     user: Option<&'a RawValue>,
+    #[serde(borrow)]
+    input: Option<&'a RawValue>,
+    #[serde(borrow)]
+    query: Option<&'a RawValue>,
+    #[serde(borrow)]
+    documents: Option<&'a RawValue>,
     /// The rest are llama.cpp's. A negative limit is none.
     n_predict: Option<i64>,
     max_tokens: Option<i64>,
+    n_cmpl: Option<u32>,
+    n: Option<u32>,
     #[serde(borrow)]
     input_extra: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -58,13 +68,15 @@ struct Fields<'a> {
 }
 
 struct Read {
+    body: Bytes,
     served: Arc<Served>,
     namespace: Namespace,
     prompt: Prompt,
     is_streamed: bool,
     most_output: u32,
     user: Option<String>,
-    session: u64,
+    answers: u32,
+    wish: Wish,
 }
 
 /// Fails if the model has engines, and all are known to lack the task.
@@ -125,15 +137,17 @@ impl<B: Backend> Service<B> {
         let room = tally.room.as_mut().expect("the body has its room");
         // The body, the words that are made of it, and their keys.
         room.hold(3 * bytes.len() + STREAM_BYTES)?;
-        let (service, body, account) = (self.clone(), bytes.clone(), room.account.clone());
+        let is_light = bytes.len() <= LIGHT_BYTES && task != Task::Rerank;
+        let (service, account) = (self.clone(), room.account.clone());
         let (granted, visit) = (grant.clone(), head.visit.clone());
-        let read = move || service.read_task(task, &granted, visit.as_deref(), &body);
-        let Read { served, namespace, prompt, is_streamed, most_output, user, session } =
-            match bytes.len() {
-                ..=LIGHT_BYTES => read()?,
-                _ => account.turns.on_thread(Line::Parse, patience, read).await?,
+        let read = move || service.read_task(task, &granted, visit.as_deref(), mended(bytes));
+        let Read { body, served, namespace, prompt, is_streamed, most_output, user, answers, wish } =
+            match is_light {
+                true => read()?,
+                false => account.turns.on_thread(Line::Parse, patience, read).await?,
             };
-        if Relay::weight(bytes.len(), prompt.keys().len()) > MAX_ORDER_WEIGHT {
+        room.hold(2 * body.len() + prompt.held_bytes() + STREAM_BYTES)?;
+        if Relay::weight(body.len(), prompt.keys().len()) > MAX_ORDER_WEIGHT {
             let limit = MAX_ORDER_WEIGHT >> 20;
             return Err(ApiError::too_large(format!(
                 "the request is over the limit of {limit} MiB"
@@ -143,16 +157,10 @@ impl<B: Backend> Service<B> {
         tally.note_user(user);
         tally.prepared(arrived, &served, None);
         tally.most_output = most_output;
-        // A batch may be far longer than the window, so any engine's will do.
-        let mut needs = needs(
-            &served,
-            head,
-            Wish { answer_tokens: Some(0), session, ..Wish::default() },
-            &namespace,
-        )?;
+        let mut needs = needs(&served, head, wish, &namespace)?;
         needs.task = task;
         check_cell(&served, head, &needs, &namespace.tenant)?;
-        let likely_tokens = account.usual_answer_tokens().min(most_output);
+        let likely_tokens = account.usual_answer_tokens().saturating_mul(answers).min(most_output);
         let reserved = if is_streamed { STREAM_BYTES } else { 0 };
         let mut request = Request {
             model: model.clone(),
@@ -170,7 +178,7 @@ impl<B: Backend> Service<B> {
             in_socket: connection.take_unread(),
             path: task.path(),
             headers: head.engine_headers(),
-            wordings: Wordings::verbatim(bytes),
+            wordings: Wordings::verbatim(body),
             unread: Unread { share: account.memory.clone(), reserved },
             meter: None,
             wants_counts: false,
@@ -198,12 +206,12 @@ impl<B: Backend> Service<B> {
         task: Task,
         grant: &Grant,
         visit: Option<&Visit>,
-        body: &Bytes,
+        body: Bytes,
     ) -> Result<Read, ApiError> {
         if !body.trim_ascii_start().starts_with(b"{") {
             return Err(ApiError::bad_request("the body must be a JSON object"));
         }
-        let fields: Fields = serde_json::from_slice(body)
+        let fields: Fields = serde_json::from_slice(&body)
             .map_err(|error| ApiError::bad_request(format!("the body is not valid: {error}")))?;
         if fields.cache_salt.as_ref().is_some_and(|it| it.len() > MAX_NAME_BYTES) {
             let message = format!("`cache_salt` must be at most {MAX_NAME_BYTES} bytes");
@@ -217,6 +225,12 @@ impl<B: Backend> Service<B> {
         served.divide(&mut namespace);
         let root = namespace.root(&served.model);
         let is_infill = task == Task::Infill;
+        let inputs = match (task, fields.input, fields.documents) {
+            (Task::Embed, Some(texts), _) => Inputs::new(texts, None),
+            (Task::Rerank, _, Some(documents)) => Inputs::new(documents, fields.query),
+            (Task::Detokenize, ..) => Inputs::default(),
+            _ => Inputs { window: body.len(), repeated_bytes: 0 },
+        };
         let prompt = match task {
             Task::Detokenize => Prompt::from_text(root, b" ", false),
             // llama.cpp puts these first, and an editor repeats them from one request to the next.
@@ -226,16 +240,24 @@ impl<B: Backend> Service<B> {
                 text.resize(body.len(), 0);
                 Prompt::from_text(root, &text, true)
             }
-            _ => Prompt::from_text(root, body, false),
+            _ => {
+                let mut text = body.to_vec();
+                text.resize(body.len() + inputs.repeated_bytes.min(MOST_REPEATED_BYTES), 0);
+                Prompt::from_text(root, &text, false)
+            }
         };
         // An editor's requests share the cache of their other files.
         let files = fields.input_extra.filter(|it| is_infill && it.get().contains('{'));
-        let session = session_by(&grant.tenant, files.map_or(body, |it| it.get().as_bytes()));
+        let session = session_by(&grant.tenant, files.map_or(&body, |it| it.get().as_bytes()));
         let limit = fields.n_predict.or(fields.max_tokens).and_then(|it| u32::try_from(it).ok());
-        let most_output = if is_infill { limit.unwrap_or(u32::MAX) } else { 0 };
+        let answer_tokens = if is_infill { limit } else { Some(0) };
+        let answers = fields.n_cmpl.or(fields.n).unwrap_or(1).max(1);
+        let most_output = answer_tokens.unwrap_or(u32::MAX).saturating_mul(answers);
+        let prompt_tokens = inputs.window.try_into().unwrap_or(u32::MAX);
+        let wish = Wish { prompt_tokens, answer_tokens, session, ..Wish::default() };
         let is_streamed = is_infill && fields.stream == Some(true);
         let user = fields.user.filter(|it| it.get().len() <= MAX_NAME_BYTES);
         let user = user.and_then(|it| serde_json::from_str(it.get()).ok());
-        Ok(Read { user, served, namespace, prompt, is_streamed, most_output, session })
+        Ok(Read { body, user, served, namespace, prompt, is_streamed, most_output, answers, wish })
     }
 }

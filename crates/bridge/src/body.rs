@@ -2,10 +2,13 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use quillpath_core::offer::EngineKind;
+use quillpath_core::task::Task;
 use quillpath_engine::Counts;
+use quillpath_prompt::{batch, most_tokens};
 use quillpath_splice::Tracing;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -52,8 +55,10 @@ pub struct Outgoing {
     pub stream: bool,
     /// Whether the client itself asked for the stream's usage event.
     pub wants_usage: bool,
-    /// How many answers the engine is to decode: `n` for each prompt of a batch.
+    /// How many answers the engine is to give: `n` for each prompt, text or document of a batch.
     pub answers: u32,
+    /// The bridge is to pass on only so many of a ranking's results.
+    pub best: Option<NonZeroUsize>,
     /// The most tokens of its prompt that vLLM is to keep. A negative number leaves that to vLLM.
     kept_tokens: Option<i64>,
     /// Only if the engine may cut one of its prompts unasked.
@@ -64,18 +69,6 @@ pub struct Outgoing {
     pub running: Option<RunningCounts>,
     /// Only if the router can move the stream, and another engine could go on with it.
     pub tracing: Option<Tracing>,
-}
-
-/// The prompts of a batch, without reading a lone prompt's ids.
-fn batch(prompt: &RawValue) -> Option<Vec<&RawValue>> {
-    prompt.get().strip_prefix('[')?.trim_start().strip_prefix(['[', '"'])?;
-    serde_json::from_str(prompt.get()).ok()
-}
-
-/// A text has no more tokens than bytes, and its quotes stand for those that frame it.
-fn most_tokens(prompt: &RawValue) -> usize {
-    let json = prompt.get();
-    if json.starts_with('[') { json.split(',').count() } else { json.len() }
 }
 
 /// What a bridge puts in a request.
@@ -91,8 +84,7 @@ pub struct Changes<'a> {
     pub is_vllm: bool,
     pub is_sglang: bool,
     pub is_converted: bool,
-    /// It is neither a completion nor a chat.
-    pub is_task: bool,
+    pub task: Task,
     /// llama.cpp is to reuse nothing that it has cached.
     pub is_cold: bool,
     /// The router needs a stream's counts as they rise.
@@ -154,9 +146,10 @@ impl Outgoing {
     pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
         let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at, .. } = changes;
         let mut given = allowed_fields(body)?;
-        let place = if changes.is_task { Place::Input } else { Place::Message };
+        let is_task = changes.task != Task::Generate;
+        let place = if is_task { Place::Input } else { Place::Message };
         for (name, value) in &mut given {
-            let is_input = name == "messages" || changes.is_task && name != "tools";
+            let is_input = name == "messages" || is_task && name != "tools";
             if is_input && may_have_media_ids(value.get().as_bytes()) {
                 *value = Cow::Owned(without_media_ids(value, place)?);
             }
@@ -187,7 +180,16 @@ impl Outgoing {
         let wants_usage = field(&options, "include_usage") == Some(true);
         // It has no effect without `include_usage`, and must not gain one.
         let wants_counts = wants_usage && field(&options, "continuous_usage_stats") == Some(true);
-        let batch = given.get("prompt").and_then(|it| batch(it));
+        let (inputs, each) = match changes.task {
+            Task::Embed => ("input", None),
+            Task::Rerank => ("documents", None),
+            Task::Infill => ("prompt", field(&given, "n_cmpl").or(field(&given, "n"))),
+            _ => ("prompt", field(&given, "n")),
+        };
+        // SGLang counts only the documents that it returns.
+        let best = field(&given, "top_n").filter(|_| changes.is_sglang && inputs == "documents");
+        best.and_then(|_| fields.remove("top_n"));
+        let batch = given.get(inputs).and_then(|it| batch(it));
         let prompts = batch.as_ref().map_or(1, |it| it.len().try_into().unwrap_or(u32::MAX));
         // A batch's count is a sum, which can pass the limit although no prompt does.
         let longest = batch.and_then(|it| it.into_iter().map(most_tokens).max());
@@ -202,7 +204,7 @@ impl Outgoing {
             set(&mut options, "include_usage", &true)?;
             set(&mut fields, "stream_options", &options)?;
         }
-        let each = field(&given, "n").unwrap_or(1);
+        let each = each.unwrap_or(1);
         let answers = prompts.saturating_mul(each);
         let running = is_counted.then(|| RunningCounts::new(each, !wants_counts));
         let kept_tokens = field(&given, "truncate_prompt_tokens");
@@ -227,6 +229,7 @@ impl Outgoing {
             stream,
             wants_usage,
             answers,
+            best,
             kept_tokens,
             truncation,
             calls,

@@ -33,7 +33,7 @@ pub struct Kit {
     pub args: Args,
     pub network: Network,
     pub deeds: Deeds,
-    pub key: Option<hyper::header::HeaderValue>,
+    pub key: Option<super::engine::Key>,
     /// Only a bridge of one engine has one.
     pub socket: Option<Socket>,
 }

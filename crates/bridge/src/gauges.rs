@@ -7,7 +7,7 @@ use quillpath_engine::Gauges;
 use serde::Deserialize;
 
 /// Reads SGLang's `/v1/loads`.
-pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
+pub fn from_loads(json: &[u8], only_scores: bool) -> BTreeMap<u16, Gauges> {
     #[derive(Default, Deserialize)]
     struct Reply {
         loads: Vec<Rank>,
@@ -20,6 +20,7 @@ pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
         max_running_requests: Option<u32>,
         max_total_num_tokens: Option<u64>,
         token_usage: f32,
+        total_prefill_uncached_tokens: Option<u64>,
         #[serde(default)]
         disaggregation: serde_json::Value,
     }
@@ -39,14 +40,18 @@ pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
         memory_tokens: rank.max_total_num_tokens,
         memory_share: rank.token_usage,
         block_tokens: None,
-        progress: None,
+        progress: rank.total_prefill_uncached_tokens.filter(|_| only_scores),
+        only_scores,
     };
     ranks.iter().map(|rank| (rank.dp_rank.unwrap_or(0), gauges(rank))).collect()
 }
 
 /// Reads the `/metrics` of vLLM or llama.cpp.
-pub fn from_metrics(text: &[u8]) -> BTreeMap<u16, Gauges> {
+pub fn from_metrics(text: &[u8], only_scores: bool) -> BTreeMap<u16, Gauges> {
     let mut ranks = BTreeMap::new();
+    let steps =
+        if only_scores { "vllm:prompt_tokens_total" } else { "vllm:generation_tokens_total" };
+    let blank = Gauges { only_scores, ..Gauges::default() };
     for line in str::from_utf8(text).unwrap_or_default().lines() {
         let Some((series, value)) = line.rsplit_once(' ') else { continue };
         let Ok(value) = value.parse::<f64>() else { continue };
@@ -68,7 +73,7 @@ pub fn from_metrics(text: &[u8]) -> BTreeMap<u16, Gauges> {
             "vllm:kv_cache_usage_perc" | "vllm:gpu_cache_usage_perc" => {
                 &|it| it.memory_share = value as f32
             }
-            "vllm:generation_tokens_total" | "llamacpp:n_decode_total" => {
+            _ if name == steps || name == "llamacpp:n_decode_total" => {
                 &|it| it.progress = Some(value as u64)
             }
             "vllm:cache_config_info" => &|it| {
@@ -78,7 +83,7 @@ pub fn from_metrics(text: &[u8]) -> BTreeMap<u16, Gauges> {
             },
             _ => continue,
         };
-        set(ranks.entry(label("engine").unwrap_or(0) as u16).or_default());
+        set(ranks.entry(label("engine").unwrap_or(0) as u16).or_insert(blank));
     }
     ranks
 }
@@ -107,17 +112,18 @@ vllm:cache_config_info{hash_block_size="None",block_size="128",engine="1",num_gp
             memory_share: 0.5,
             block_tokens: Some(128),
             progress: Some(1_200_000),
+            only_scores: false,
         };
         let first = Gauges { running: 1, ..Gauges::default() };
-        assert_eq!(from_metrics(text.as_bytes()), [(0, first), (1, second)].into());
-        assert!(from_metrics(b"{}").is_empty());
+        assert_eq!(from_metrics(text.as_bytes(), false), [(0, first), (1, second)].into());
+        assert!(from_metrics(b"{}", false).is_empty());
     }
 
     #[test]
     fn sglang_tells_its_seats() {
         let json = br#"{"loads":[{"dp_rank":0,"num_running_reqs":8,"num_waiting_reqs":2,
             "max_total_num_tokens":40000,"max_running_requests":8,"token_usage":0.25}]}"#;
-        let gauges = from_loads(json)[&0];
+        let gauges = from_loads(json, false)[&0];
         assert_eq!((gauges.running, gauges.waiting, gauges.max_running), (8, 2, Some(8)));
     }
 }

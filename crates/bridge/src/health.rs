@@ -26,8 +26,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Asking where reasoning is left delays a health check by at most this.
 const REASONING_TIMEOUT: Duration = Duration::from_secs(1);
-/// An idle request may have to wait for a seat. One that is withdrawn could never get to the front.
-const STIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request of the bridge's own may have to wait for a seat. One that is withdrawn could never get to the front.
+pub const SEAT_TIMEOUT: Duration = Duration::from_secs(60);
 /// SGLang takes the prompt `[0]` for an empty one.
 const PROBE: &[u32] = &[1];
 /// Adapters come and go while an engine runs.
@@ -239,7 +239,7 @@ impl Bridge {
             if !self.state.lock().wants_step(is_pressed) {
                 continue;
             }
-            if !matches!(timeout(STIR_TIMEOUT, self.cause_step()).await, Ok(Ok(()))) {
+            if !matches!(timeout(SEAT_TIMEOUT, self.cause_step()).await, Ok(Ok(()))) {
                 sleep(INTERVAL).await;
             }
         }

@@ -301,9 +301,9 @@ impl RelayJob {
         let (is_notice, needs_counts) = (*is_notice || only_counts, self.relay.wants_counts);
         let (own_salt, transfer_params, is_converted) =
             (salt.clone(), self.transfer_params(), self.relay.is_converted);
-        let (is_task, is_cold) = (Task::at(path).is_some(), self.is_cold);
-        let traced_on =
-            Some(kind).filter(|_| self.relay.wants_trail && self.relay.client_streams && !is_task);
+        let (task, is_cold) = (Task::at(path), self.is_cold);
+        let traced_on = Some(kind)
+            .filter(|_| self.relay.wants_trail && self.relay.client_streams && task.is_none());
         let (bulk, rest) = Bulk::take(body);
         let rewriting = work_on(rest, move |body| {
             let (salt, model) = (own_salt.as_deref(), Some(&*model));
@@ -318,7 +318,7 @@ impl RelayJob {
                     is_vllm,
                     is_sglang,
                     is_converted,
-                    is_task,
+                    task: task.unwrap_or_default(),
                     is_cold,
                     needs_counts,
                     traced_on,
@@ -343,7 +343,6 @@ impl RelayJob {
             state.queue.set_block_tokens(self.ticket, block_tokens);
             state.queue.set_seats(self.ticket, request.answers);
         }
-        let task = Task::at(path);
         if task == Some(Task::Rerank) && is_sglang && self.bridge.reranks_unsalted() {
             let message = "SGLang ranks without a salt; reserve this engine with --tenant";
             return Ok(self.reject(403, message));
@@ -374,7 +373,7 @@ impl RelayJob {
             response = send(other).await?;
         }
         if let Some(task) = task {
-            self.relay_task(task, response, forecast).await
+            self.relay_task(task, response, forecast, request).await
         } else if !response.status().is_success() {
             self.relay_error(response).await
         } else if request.stream && !self.relay.client_streams && is_event_stream(&response) {

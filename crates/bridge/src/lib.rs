@@ -108,7 +108,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub block_secret_file: Option<PathBuf>,
 
-    /// File with the engine's API key, if it has one
+    /// File with the engine's API key, if it has one. It is read again when an engine refuses the key
     #[arg(long, value_name = "FILE")]
     pub engine_key_file: Option<PathBuf>,
 
@@ -279,7 +279,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     args.check()?;
-    let key = args.engine_key_file.as_deref().map(engine::authorization).transpose()?;
+    let key = args.engine_key_file.as_deref().map(engine::Key::read).transpose()?;
     let network = Network::new(&args.holder.node.link)?;
     let socket = match args.engine_socket.as_ref().zip(args.block_secret_file.as_ref()) {
         Some((path, secret_file)) => Some(Socket::bind(path, secret_file).await?),

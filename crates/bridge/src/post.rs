@@ -26,7 +26,7 @@ use super::blocks::{Mover, Socket};
 use super::crew::Pasts;
 use super::deeds::Deeds;
 use super::engine::{Engine, NoEngine};
-use super::health::CALL_TIMEOUT;
+use super::health::{CALL_TIMEOUT, SEAT_TIMEOUT};
 use super::metrics::Metrics;
 use super::sources::Duty;
 use super::state::Bridge;
@@ -171,12 +171,16 @@ impl Post {
                 if !history.is_whole() && engine.is_unused(listing.kind).await? {
                     history.note(Seen::Unused, unix_time());
                 }
+                anyhow::Ok((engine.ranks(listing.kind).await?, listing, history))
+            };
+            let ask = async {
+                let (ranks, listing, history) =
+                    timeout(CALL_TIMEOUT, ask).await.context("no answer")??;
                 let task = engine.main_task(listing.kind, &listing.name).await?;
-                let ranks = engine.ranks(listing.kind).await?;
                 let name = given.map_or(listing.name, str::to_owned);
                 anyhow::Ok(Found { name, kind: listing.kind, task, numbers: ranks, history })
             };
-            match timeout(CALL_TIMEOUT, ask).await.context("no answer").flatten() {
+            match timeout(SEAT_TIMEOUT, ask).await.context("no answer").flatten() {
                 Ok(found) => return found,
                 Err(error) if error.is::<NoEngine>() => self.note_problem(Stage::Unfit, &error),
                 Err(error) => self.note_problem(Stage::Awaited, &anyhow!("{}", error.root_cause())),

@@ -11,13 +11,14 @@ use hyper::{Method, Request, Response, Version};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::Reply;
 use crate::framing::Framing;
 
 /// vLLM closes a connection that is idle for 5 s, and a request could cross with that.
 const IDLE_TIME: Duration = Duration::from_secs(3);
+const RETRY_TIME: Duration = Duration::from_millis(20);
 const MAX_HEAD_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 100;
 
@@ -38,6 +39,7 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     address: String,
+    is_patient: bool,
     /// Oldest first.
     idle: Mutex<VecDeque<(Instant, TcpStream)>>,
 }
@@ -45,7 +47,12 @@ struct Shared {
 impl Client {
     /// The address is a host and a port.
     pub fn new(address: String) -> Self {
-        Self(Shared { address, idle: Mutex::default() }.into())
+        Self(Shared { address, is_patient: false, idle: Mutex::default() }.into())
+    }
+
+    /// One whose requests wait for a connection while the process can open no file.
+    pub fn patient(address: String) -> Self {
+        Self(Shared { address, is_patient: true, idle: Mutex::default() }.into())
     }
 
     pub(crate) fn keep(&self, socket: TcpStream) {
@@ -61,8 +68,18 @@ impl Client {
     }
 
     async fn connect(&self) -> io::Result<TcpStream> {
-        let socket = TcpStream::connect(&self.0.address).await?;
-        socket.set_nodelay(true).map(|()| socket)
+        let lacks_files =
+            |it: &io::Error| matches!(it.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+        loop {
+            if let Some(socket) = self.take_idle() {
+                return Ok(socket);
+            }
+            match TcpStream::connect(&self.0.address).await {
+                Ok(socket) => return socket.set_nodelay(true).map(|()| socket),
+                Err(error) if self.0.is_patient && lacks_files(&error) => sleep(RETRY_TIME).await,
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     fn head(&self, request: &Request<Bytes>) -> Vec<u8> {
@@ -81,10 +98,7 @@ impl Client {
 
     /// The request's URI is a path. Dropping the future closes the connection.
     pub async fn send(&self, request: Request<Bytes>) -> Result<Response<Reply>, Unanswered> {
-        let mut socket = match self.take_idle() {
-            Some(socket) => socket,
-            None => self.connect().await.map_err(Unanswered::Unreached)?,
-        };
+        let mut socket = self.connect().await.map_err(Unanswered::Unreached)?;
         let has_body = !request.body().is_empty();
         let mut bytes = Bytes::from(self.head(&request)).chain(request.into_body());
         let ((reader, mut writer), mut is_sent) = (socket.split(), false);

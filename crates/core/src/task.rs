@@ -10,6 +10,7 @@ pub enum Task {
     Rerank,
     Detokenize,
     Infill,
+    Tokenize,
 }
 
 impl Task {
@@ -31,6 +32,7 @@ impl Task {
             Self::Rerank => "/v1/rerank",
             Self::Detokenize => "/detokenize",
             Self::Infill => "/infill",
+            Self::Tokenize => "/tokenize",
         }
     }
 }

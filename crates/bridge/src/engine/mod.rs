@@ -1,6 +1,7 @@
 //! An engine's HTTP API.
 
 mod endings;
+mod key;
 mod listing;
 mod reasoning;
 mod rendering;
@@ -9,7 +10,6 @@ mod tasks;
 mod tokenising;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,6 +29,7 @@ use serde_json::Value;
 use tokio::sync::OnceCell;
 
 use self::endings::EndToken;
+pub use self::key::Key;
 pub use self::listing::Listing;
 pub use self::reasoning::declared_reasoning;
 pub use self::tasks::lacks_endpoint;
@@ -71,7 +72,8 @@ impl Unsuccessful {
 #[derive(Clone)]
 pub struct Engine {
     pub target: Target,
-    authorization: Option<HeaderValue>,
+    /// The last that it has taken.
+    key: Arc<Mutex<Option<Key>>>,
     /// What the bridge's own requests ask of it.
     pub task: Task,
     /// Which of its data-parallel ranks requests go to, counting from 0, if it has several.
@@ -88,14 +90,20 @@ pub struct Engine {
     habits: Arc<Mutex<rendering::Habits>>,
     sampling: Arc<Mutex<Arc<OnceCell<sampling::Sampling>>>>,
     client: Client,
+    /// Its pages and its probes have connections of their own, so that a bridge which is short of open
+    /// files still sees it live.
+    reader: Client,
+    prober: Client,
 }
 
 impl Engine {
-    pub fn new(target: Target, authorization: Option<HeaderValue>) -> Self {
-        let client = Client::new(target.address());
+    pub fn new(target: Target, key: Option<Key>) -> Self {
         Self {
+            client: Client::new(target.address()),
+            reader: Client::patient(target.address()),
+            prober: Client::patient(target.address()),
             target,
-            authorization,
+            key: Arc::new(key.into()),
             task: Task::Generate,
             rank: None,
             has_ranks: Arc::default(),
@@ -105,18 +113,29 @@ impl Engine {
             end_token: Arc::default(),
             habits: Arc::default(),
             sampling: Arc::default(),
-            client,
         }
     }
 
     /// The same server, with nothing known of its model.
     pub fn afresh(&self) -> Self {
-        Self::new(self.target.clone(), self.authorization.clone())
+        Self::new(self.target.clone(), self.key.lock().clone())
     }
 
     /// Dropping the future or the response closes the connection, which stops the engine's work.
     pub async fn send(
         &self,
+        method: Method,
+        path: &str,
+        headers: &[(String, String)],
+        body: Bytes,
+    ) -> anyhow::Result<Response<Reply>> {
+        let client = if method == Method::GET { &self.reader } else { &self.client };
+        self.send_by(client, method, path, headers, body).await
+    }
+
+    async fn send_by(
+        &self,
+        client: &Client,
         method: Method,
         path: &str,
         headers: &[(String, String)],
@@ -132,15 +151,35 @@ impl Engine {
         if let Some(rank) = self.rank.or(self.has_ranks.load(Relaxed).then_some(0)) {
             request.headers_mut().insert("x-data-parallel-rank", rank.into());
         }
-        if let Some(authorization) = &self.authorization {
-            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        let Some(key) = self.key.lock().clone() else { return Ok(client.send(request).await?) };
+        let send_with = |key: &Key| {
+            let mut request = request.clone();
+            request.headers_mut().insert(AUTHORIZATION, key.header.clone());
+            client.send(request)
+        };
+        let is_barred = |it: &Response<Reply>| matches!(it.status().as_u16(), 401 | 403);
+        let mut response = send_with(&key).await?;
+        if is_barred(&response)
+            && let Some(key) = key.successor().await
+        {
+            response = send_with(&key).await?;
+            if !is_barred(&response) {
+                *self.key.lock() = Some(key);
+            }
         }
-        Ok(self.client.send(request).await?)
+        Ok(response)
     }
 
     /// Makes a request of the bridge's own, which must succeed.
     async fn call(&self, method: Method, path: &'static str, body: Bytes) -> anyhow::Result<Bytes> {
-        let response = self.send(method, path, &[], body).await?;
+        self.successful(path, self.send(method, path, &[], body).await?).await
+    }
+
+    async fn successful(
+        &self,
+        path: &'static str,
+        response: Response<Reply>,
+    ) -> anyhow::Result<Bytes> {
         let status = response.status();
         let body = read_whole(response.into_body()).await?;
         if status == StatusCode::BAD_REQUEST && memmem::find(&body, NO_LORA).is_some() {
@@ -218,12 +257,13 @@ impl Engine {
 
     /// Each rank's load. There is none if the engine does not report it.
     pub async fn gauges(&self, kind: EngineKind) -> anyhow::Result<BTreeMap<u16, Gauges>> {
-        let (path, parse): (_, fn(&[u8]) -> _) = match kind.is_sglang() {
+        let (path, parse): (_, fn(&[u8], bool) -> _) = match kind.is_sglang() {
             true => ("/v1/loads", gauges::from_loads),
             false => ("/metrics", gauges::from_metrics),
         };
         let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
-        let ranks: BTreeMap<_, _> = parse(&read_whole(response.into_body()).await?);
+        let page = read_whole(response.into_body()).await?;
+        let ranks: BTreeMap<_, _> = parse(&page, self.task != Task::Generate);
         self.has_ranks.store(ranks.len() > 1, Relaxed);
         Ok(ranks)
     }
@@ -252,7 +292,7 @@ impl Engine {
         kv_transfer_params: Option<Value>,
     ) -> anyhow::Result<Option<u32>> {
         let body = Prefill { kv_transfer_params, ..Prefill::new(model, salt, prompt) };
-        self.complete(body).await
+        self.complete(&self.client, body).await
     }
 
     /// The same for a prompt of the bridge's own, whose hit SGLang tells whatever its flags.
@@ -264,11 +304,14 @@ impl Engine {
         prompt: &[u32],
     ) -> anyhow::Result<Option<u32>> {
         let return_cached_tokens_details = kind.is_sglang().then_some(true);
-        self.complete(Prefill { return_cached_tokens_details, ..Prefill::new(model, salt, prompt) })
-            .await
+        self.complete(
+            &self.prober,
+            Prefill { return_cached_tokens_details, ..Prefill::new(model, salt, prompt) },
+        )
+        .await
     }
 
-    async fn complete(&self, body: Prefill<'_>) -> anyhow::Result<Option<u32>> {
+    async fn complete(&self, client: &Client, body: Prefill<'_>) -> anyhow::Result<Option<u32>> {
         let body = match self.task {
             Task::Generate if self.needs_room.load(Relaxed) => {
                 quillpath_split::sglang::alone(&serde_json::to_vec(&body)?)?
@@ -276,7 +319,9 @@ impl Engine {
             Task::Generate => serde_json::to_vec(&body)?.into(),
             task => tasks::request(task, body.model, body.cache_salt, body.prompt),
         };
-        let reply = self.call(Method::POST, self.task.path(), body).await?;
+        let path = self.task.path();
+        let response = self.send_by(client, Method::POST, path, &[], body).await?;
+        let reply = self.successful(path, response).await?;
         Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached.or(usage.detailed_hit())))
     }
 }
@@ -298,14 +343,6 @@ impl<'a> Prefill<'a> {
     fn new(model: &'a str, cache_salt: Option<&'a str>, prompt: &'a [u32]) -> Self {
         Self { model, prompt, max_tokens: 1, cache_salt, ..Self::default() }
     }
-}
-
-/// The header that carries the key in this file.
-pub fn authorization(key_file: &Path) -> anyhow::Result<HeaderValue> {
-    let key = std::fs::read_to_string(key_file)
-        .with_context(|| format!("cannot read --engine-key-file {}", key_file.display()))?;
-    HeaderValue::try_from(format!("Bearer {}", key.trim_start_matches('\u{feff}').trim()))
-        .context("--engine-key-file must hold one line of text")
 }
 
 fn is_garbled(error: &anyhow::Error) -> bool {

@@ -9,11 +9,11 @@ use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_engine::trial_salt;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::{Engine, NoEngine, read_whole};
 
-/// An engine that takes longer over a completion has them, and is busy.
+/// An engine that takes longer over a completion has that endpoint, and is busy.
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
 
 pub fn lacks_endpoint(status: StatusCode) -> bool {
@@ -23,7 +23,7 @@ pub fn lacks_endpoint(status: StatusCode) -> bool {
 /// The least request of a task that has the engine read so long a prompt.
 pub(super) fn request(task: Task, model: &str, salt: Option<&str>, prompt: &[u32]) -> Bytes {
     let mut body = match task {
-        Task::Generate => json!({"prompt": prompt, "max_tokens": 1}),
+        Task::Generate | Task::Tokenize => json!({"prompt": prompt, "max_tokens": 1}),
         Task::Embed => json!({"input": prompt}),
         Task::Rerank => json!({"query": "a", "documents": ["a ".repeat(prompt.len())]}),
         Task::Detokenize => json!({"tokens": prompt}),
@@ -46,9 +46,9 @@ impl Engine {
     pub async fn main_task(&self, kind: EngineKind, model: &str) -> anyhow::Result<Task> {
         let status = match self.says_it_only_scores(kind).await {
             true => StatusCode::NOT_IMPLEMENTED,
-            false => match timeout(REFUSAL_TIME, self.try_task(Task::Generate, model)).await {
-                Ok(tried) => tried?.0,
-                Err(_) => StatusCode::OK,
+            false => tokio::select! {
+                tried = self.try_task(Task::Generate, model) => tried?.0,
+                () = self.await_sign_of_generating(kind, model) => StatusCode::OK,
             },
         };
         // llama.cpp answers 500 for a model that has no logits.
@@ -72,6 +72,17 @@ impl Engine {
             )));
         }
         Ok(Task::Generate)
+    }
+
+    /// Returns once an engine that has yet to answer a completion is known to have them. llama.cpp
+    /// refuses one only when it has a slot, but says at once if it has no embeddings.
+    async fn await_sign_of_generating(&self, kind: EngineKind, model: &str) {
+        sleep(REFUSAL_TIME).await;
+        if kind == EngineKind::LlamaCpp
+            && !self.try_task(Task::Embed, model).await.is_ok_and(|it| lacks_endpoint(it.0))
+        {
+            std::future::pending().await
+        }
     }
 
     async fn says_it_only_scores(&self, kind: EngineKind) -> bool {

@@ -6,19 +6,21 @@ use quillpath_core::task::Task;
 use quillpath_core::wire::Update;
 use quillpath_engine::Counts;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use super::outbox::Outbox;
 use super::stream::named_error;
 use super::{Counted, Forecast, content_type, is_event_stream};
-use crate::body::streamed_error;
+use crate::body::{Outgoing, streamed_error};
 use crate::engine::{MAX_REPLY_BYTES, TooLong, lacks_endpoint, read_whole};
 use crate::job::{RelayJob, work_on};
 use quillpath_node::clock::now;
 
-/// What a response says of its work, in OpenAI's way or in llama.cpp's.
+/// What a response says of its work, in OpenAI's way, SGLang's or llama.cpp's.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Work {
+    #[serde(alias = "meta_info")]
     usage: Option<Usage>,
     tokens_evaluated: Option<u32>,
     tokens_predicted: u32,
@@ -50,6 +52,19 @@ impl Work {
     }
 }
 
+/// The work for all of a request's answers. Those of an infill share one prompt.
+fn total(task: Task, answers: &[Work]) -> Option<Counted> {
+    let mut total = answers.first()?.counted()?;
+    for other in &answers[1..] {
+        let Counted { counts, completion_tokens } = other.counted()?;
+        total.completion_tokens = total.completion_tokens.saturating_add(completion_tokens);
+        if task != Task::Infill {
+            total.counts.prompt = total.counts.prompt.saturating_add(counts.prompt);
+        }
+    }
+    Some(total)
+}
+
 impl RelayJob {
     /// Returns the job's last update, which it has not sent.
     pub(crate) async fn relay_task(
@@ -57,6 +72,7 @@ impl RelayJob {
         task: Task,
         response: Response<Reply>,
         forecast: Forecast,
+        Outgoing { answers, best, .. }: Outgoing,
     ) -> anyhow::Result<Update> {
         // A client's own fields can cause such a status too, so the bridge asks for itself.
         let (engine, status) = (&self.bridge.engine, response.status());
@@ -71,7 +87,7 @@ impl RelayJob {
         // No later request can hit by the keys of any other.
         let forecast = Forecast { is_truncated: task != Task::Infill, ..forecast };
         if self.relay.client_streams && is_event_stream(&response) {
-            return self.relay_infill(response, forecast).await;
+            return self.relay_infill(response, forecast, answers).await;
         }
         let content_type = content_type(&response);
         let body = match read_whole(response.into_body()).await {
@@ -92,18 +108,27 @@ impl RelayJob {
             );
             return Ok(Update::RelayEnd(body));
         }
-        let usage = work_on(body.clone(), |body| Work::of(&body).counted()).await?;
+        let reading = work_on(body, move |body| {
+            let Ok(mut list) = serde_json::from_slice::<Vec<&RawValue>>(&body) else {
+                return Ok((Work::of(&body).counted(), body));
+            };
+            let work = Vec::from_iter(list.iter().map(|it| Work::of(it.get().as_bytes())));
+            list.truncate(best.map_or(usize::MAX, Into::into));
+            anyhow::Ok((total(task, &work), serde_json::to_vec(&list)?.into()))
+        });
+        let (usage, body) = reading.await??;
         Ok(self.end_whole(content_type, body, usage, forecast).await)
     }
 
-    /// llama.cpp's own streams end with an event that says `stop`.
+    /// llama.cpp's own streams end each answer with an event that says `stop`.
     async fn relay_infill(
         &self,
         response: Response<Reply>,
         forecast: Forecast,
+        answers: u32,
     ) -> anyhow::Result<Update> {
         let mut outbox = Outbox::new(self, content_type(&response), forecast);
-        let mut events = Events::new(response);
+        let (mut events, mut ended) = (Events::new(response), Vec::new());
         loop {
             let data = match events.next().await? {
                 Event::Data(data) if streamed_error(&data).is_none() => data,
@@ -114,10 +139,10 @@ impl RelayJob {
                 Event::KeepAlive(_) => continue,
             };
             outbox.step(now());
-            let work = Work::of(&data);
-            if work.stop {
+            ended.extend(Some(Work::of(&data)).filter(|it| it.stop));
+            if ended.len() >= answers.max(1) as usize {
                 let end = outbox.end(&data);
-                let usage = work.counted();
+                let usage = total(Task::Infill, &ended);
                 self.review(usage.as_ref(), forecast);
                 self.release_slot().await;
                 usage.inspect(|usage| self.send_usage(usage, forecast));

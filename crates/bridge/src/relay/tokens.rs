@@ -51,6 +51,9 @@ impl RelayJob {
             Err(error) if error.is::<TooLong>() => {
                 return Ok(self.reject(400, "the prompt is too long for the engine to count"));
             }
+            Err(error) if error.is::<serde_json::Error>() => {
+                return Ok(self.reject(400, &format!("the body is not valid: {error}")));
+            }
             Err(error) => return Err(error),
             Ok(Tokenised::Tokens(tokens)) => tokens,
             Ok(Tokenised::Refused(status, error)) => {

@@ -32,7 +32,7 @@ impl Counters {
 
     /// Hits are those of one `rank`, which other ranks' trials and traffic must not blur.
     fn parse(page: &str, rank: Option<u16>) -> Self {
-        let number = |rank: u16| from_metrics(page.as_bytes()).into_keys().nth(rank.into());
+        let number = |rank: u16| from_metrics(page.as_bytes(), false).into_keys().nth(rank.into());
         let own = rank.and_then(number).map(|it| format!("engine=\"{it}\""));
         let own = own.as_deref().unwrap_or_default();
         let total = |name, label| total(page, name, label);

@@ -174,10 +174,13 @@ impl Queue {
         self.presume_begun(now, pulse);
         let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
         let runs_none = self.seats.gauges.is_some_and(Gauges::runs_none);
+        let scored = self.being_scored();
         for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
+            let may_wait = scored != Some(hidden.sent);
+            let runs_none = runs_none && may_wait;
             if runs_none {
                 (hidden.since, hidden.reckoned, hidden.has_run) = (now, now, false);
-            } else if self.seats.ran_none {
+            } else if self.seats.ran_none && may_wait {
                 continue;
             }
             hidden.has_run |= stepped > hidden.since + LATER_STEP;

@@ -182,9 +182,20 @@ impl Queue {
         (self.beginning(|job| job.turn.is_some_and(|turn| turn.is_aside)), hidden)
     }
 
+    /// When the request was sent that an engine which only scores is working through. That is the
+    /// oldest, unless the engine's queue also has other clients' inputs.
+    pub(super) fn being_scored(&self) -> Option<Time> {
+        let gauges = self.seats.gauges.filter(|it| it.only_scores)?;
+        let answers = self.answers.values().filter_map(|it| it.hidden);
+        let turns = self.turns().map(|it| (it.sent, it.is_under_way));
+        let (sent, has_begun) = turns.chain(answers.map(|it| (it.sent, it.has_run))).min()?;
+        (has_begun || gauges.waiting <= self.decoding() + self.beginning(|_| true)).then_some(sent)
+    }
+
     /// Marks the turns that the engine must be computing, by its counts.
     pub(super) fn find_running(&mut self, now: Time) {
         let Some(gauges) = self.seats.gauges else { return };
+        let scored = self.being_scored();
         let (mut behind, answers) = (self.beginning(|_| true), self.answers.values());
         let mut jobs = Vec::from_iter(self.jobs.values_mut().filter(|job| job.turn.is_some()));
         jobs.sort_unstable_by_key(|job| job.turn.map(|turn| turn.sent));
@@ -201,10 +212,12 @@ impl Queue {
             // A stalled engine still counts the requests that have left it.
             turn.has_waited |= gauges.waiting > behind && !self.is_stalled;
             turn.ran = turn.runs;
+            let is_scored = scored == Some(turn.sent);
             turn.runs = turn.first_seen.is_some()
+                || is_scored
                 || !turn.is_aside && gauges.running > earlier && gauges.waiting <= may_wait;
-            turn.is_under_way |=
-                turn.runs && gauges.running > earlier + ahead && now - turn.sent > ARRIVAL;
+            turn.is_under_way |= (is_scored || turn.runs && gauges.running > earlier + ahead)
+                && now - turn.sent > ARRIVAL;
             ahead += u32::from(turn.runs);
             // Counts move as a step ends, and one step is enough for a short prompt.
             if is_hidden && turn.is_under_way && !turn.is_long {

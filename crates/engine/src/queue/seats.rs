@@ -24,8 +24,10 @@ pub struct Gauges {
     pub memory_share: f32,
     /// The tokens in each block of that memory.
     pub block_tokens: Option<u32>,
-    /// A count that rises with every step that decodes.
+    /// A count that rises with every step that decodes or scores.
     pub progress: Option<u64>,
+    /// It embeds or ranks. An input ends in the step that computes it, so it may never count as running.
+    pub only_scores: bool,
 }
 
 impl Gauges {

@@ -15,6 +15,7 @@ use minijinja::Value;
 use minijinja::value::{Enumerator, Object, ObjectExt, ObjectRepr};
 use smallvec::SmallVec;
 
+pub use self::parse::mended;
 pub(crate) use self::parse::{Outline, ParseError, Parser, replace_lone_surrogates, without_bom};
 pub(crate) use self::spellings::Spellings;
 pub(crate) use self::write::{Layout, Writer, Written, compact, compact_with, write};

@@ -247,6 +247,12 @@ fn number(digits: &str) -> Value {
         })
 }
 
+/// A body that is passed on unparsed, with the repairs that parsing would have made.
+pub fn mended(body: Bytes) -> Bytes {
+    let body = without_bom(body);
+    replace_lone_surrogates(&body).map_or(body, Bytes::from)
+}
+
 /// Editors and shells on Windows begin a file with a byte-order mark.
 pub(crate) fn without_bom(bytes: Bytes) -> Bytes {
     bytes.strip_prefix("\u{feff}".as_bytes()).map_or(bytes.clone(), |rest| bytes.slice_ref(rest))

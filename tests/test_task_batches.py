@@ -1,11 +1,13 @@
-"""Known bugs in embeddings, rankings and infill."""
+"""Batches of embeddings and rankings, and infills with several answers."""
 
+import json
 import select
 import threading
 import time
 
+import pytest
 from cluster import eventually
-from fleet import ask, known_bug, promise, promise_soon, status_of
+from fleet import ask, status_of
 from test_tasks import REPLIES, Serving, send, serve
 
 EMBED, RANK = "/v1/embeddings", "/v1/rerank"
@@ -56,7 +58,6 @@ class Ticking(Pooling):
         self.ranks[0].generated += 1
 
 
-@known_bug("busy_llama_embedder_never_serves")
 def test_an_embedder_that_is_busy_as_its_bridge_starts_serves_once_it_is_idle(nodes):
     def refuse_once_seated(handler, body):
         """llama.cpp finds that a model has no logits only once the request has a slot."""
@@ -71,71 +72,84 @@ def test_an_embedder_that_is_busy_as_its_bridge_starts_serves_once_it_is_idle(no
     engine = nodes.engine(Serving, owner="llamacpp", paths=[EMBED], on_probe=refuse_once_seated)
     nodes.bridge(engine)
     eventually(asked.is_set, "a completion")
-    promise_soon(lambda: send(router, EMBED).status == 200, "an embedding", 10)
+    eventually(lambda: send(router, EMBED).status == 200, "an embedding")
 
 
-@known_bug("busy_embedder_is_called_hung")
 def test_an_embedder_that_steps_through_a_batch_stays_ready(nodes, pool):
     router = serve(nodes, nodes.engine(Pooling))
     batch = pool.submit(send, router, EMBED, input=[text(1000)] * 120)
     while not batch.done():
-        promise(status_of(f"{nodes['bridge-0'].admin}/ready") == 200)
+        assert status_of(f"{nodes['bridge-0'].admin}/ready") == 200
         time.sleep(0.1)
     assert batch.result().status == 200, batch.result()
 
 
-@known_bug("batch_is_refused_by_idle_engine")
 def test_an_idle_engine_ranks_many_documents_for_a_long_query(nodes):
     router = serve(nodes, nodes.engine(Ticking))
     answer = send(router, RANK, query=text(980), documents=[text(20)] * 150)
-    assert answer.status in (200, 429), answer
-    promise(answer.status == 200, answer.body)
+    assert answer.status == 200, answer.body
 
 
-@known_bug("infill_with_two_answers_is_free")
-def test_an_infill_with_two_answers_is_charged_for_both_or_refused(nodes):
+def test_a_batch_that_far_outlasts_its_prediction_is_kept_and_one_behind_it_is_not(nodes, pool):
+    router = serve(nodes, engine := nodes.engine(Pooling))
+    engine.pace = 5
+    batch = pool.submit(send, router, EMBED, input=[text(1)] * 500)
+    eventually(lambda: engine.seen, "the batch to be sent")
+    assert send(router, EMBED).status == 429
+    engine.pace = 10_000
+    assert batch.result().status == 200, batch.result()
+
+
+def test_an_infill_with_two_answers_is_charged_for_both(nodes):
     def answer_twice(handler, _):
         return handler.reply([REPLIES["/infill"] | {"index": it} for it in range(2)])
 
     router = serve(nodes, nodes.engine(Serving, owner="llamacpp", on_request=answer_twice))
     answer = send(router, "/infill", n_cmpl=2)
-    assert answer.status in (200, 400), answer
+    assert answer.status == 200, answer
     [line] = eventually(lambda: nodes.logged(router), "its line")
-    promise(answer.status == 400 or line["output_tokens"] == 14, line)
+    assert (line["prompt_tokens"]["computed"], line["output_tokens"]) == (20, 14)
 
 
-@known_bug("sglang_ranking_is_undercharged")
-def test_a_ranking_is_charged_by_sglangs_own_counts(nodes):
-    def rank(handler, _):
+@pytest.mark.parametrize("name", ["n", "n_cmpl"])
+def test_an_infills_stream_ends_with_its_last_answer(nodes, name):
+    def stream_twice(handler, _):
+        handler.open_stream()
+        for index in range(2):
+            handler.data(REPLIES["/infill"] | {"index": index})
+        handler.write("")
+        return True
+
+    router = serve(nodes, nodes.engine(Serving, owner="llamacpp", on_request=stream_twice))
+    answer = send(router, "/infill", stream=True, **{name: 2})
+    assert [data["index"] for _, _, data in answer.events] == [0, 1]
+    [line] = eventually(lambda: nodes.logged(router), "its line")
+    assert line["output_tokens"] == 14
+
+
+@pytest.mark.parametrize("top_n", [None, 3])
+def test_a_ranking_is_charged_by_sglangs_own_counts(nodes, top_n):
+    def rank(handler, body):
         counted = {"score": 0.5, "meta_info": {"prompt_tokens": 1001}}
-        return handler.reply([counted | {"index": it} for it in range(30)])
+        return handler.reply([counted | {"index": it} for it in range(30)][: body.get("top_n")])
 
     nodes.list_tenants(acme="id = 'a'")
     router, engine = nodes.router(), nodes.engine(Serving, owner="sglang", on_request=rank)
     nodes.bridge(engine, "--tenant=acme", "--tenant-id=a")
     nodes.ready()
-    assert send(router, RANK, query=text(1000), documents=[text(1)] * 30).status == 200
+    answer = send(router, RANK, query=text(1000), documents=[text(1)] * 30, top_n=top_n)
+    assert [it["index"] for it in json.loads(answer.body)] == list(range(top_n or 30))
     [line] = eventually(lambda: nodes.logged(router), "its line")
-    promise(line["prompt_tokens"]["computed"] >= 30 * 1001, line)
+    assert line["prompt_tokens"]["computed"] == 30 * 1001, line
 
 
-@known_bug("embedding_gets_small_window")
 def test_a_long_text_is_embedded_by_the_engine_whose_window_holds_it(nodes, pool):
     router = serve(nodes, *(nodes.engine(Ticking, window=it) for it in (512, 8192)))
     answers = pool.map(lambda it: send(router, EMBED, input=[text(1000 + it)]), range(40))
     statuses = {it.status for it in answers}
-    assert statuses <= {200, 400}, statuses
-    promise(statuses == {200})
+    assert statuses == {200}
 
 
-@known_bug("half_emoji_fails_embeddings")
-def test_half_a_surrogate_pair_is_mended_in_a_text_to_embed(nodes):
-    router = serve(nodes, engine := nodes.engine(Serving))
-    assert send(router, EMBED, input=["a\ud83d"]).status == 200
-    promise(engine.seen[-1]["input"] == ["a\ufffd"], ascii(engine.seen[-1]))
-
-
-@known_bug("embedder_cannot_tokenize")
 def test_an_engine_that_only_embeds_tokenizes(nodes):
     def tokenize(handler, body):
         if handler.path != "/tokenize":
@@ -144,4 +158,4 @@ def test_an_engine_that_only_embeds_tokenizes(nodes):
 
     router = serve(nodes, nodes.engine(Serving, paths=[EMBED], on_probe=tokenize))
     answer = ask(router, "a b c", path="/tokenize")
-    promise(answer.status == 200, answer.body)
+    assert answer.status == 200, answer.body
