@@ -73,9 +73,9 @@ def killed_at(tmp_path):
     library, source = tmp_path / "kill.so", Path(__file__).with_name("kill.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
 
-    def run(step, *arguments):
+    def run(step, *arguments, command="store"):
         environment = os.environ | {"LD_PRELOAD": str(library), "KILL_AT": str(step)}
-        ended = subprocess.run([binary(), "store", *arguments], env=environment).returncode
+        ended = subprocess.run([binary(), command, *arguments], env=environment).returncode
         assert ended in (0, -signal.SIGKILL)
         return ended != 0
 

@@ -80,15 +80,28 @@ def test_no_history_of_edits_and_restarts_brings_a_key_back(nodes, seed):
         check(nodes.tenants.read_text(), [key, "o"])
 
 
-@known_bug("remove_after_hand_edit_spares_old_key")
-def test_a_removal_bars_an_earlier_key_that_no_running_router_has_read(nodes):
+@pytest.mark.parametrize("is_edited_while_down", [False, True])
+def test_a_removal_bars_an_earlier_key_that_no_running_router_has_read(nodes, is_edited_while_down):
     near, lagging = with_a_copy(nodes)
+    eventually((nodes.folder / near.name / "tenants-past.json").exists, "its record")
     lagging.stop()
-    list_keys(nodes, acme=["sk-new"], other=["o"])
-    near.restart(), nodes.ready()
+    if is_edited_while_down:
+        near.stop(), list_keys(nodes, acme=["sk-new"], other=["o"])
+    else:
+        change(nodes, near, acme=["sk-new"], other=["o"]), near.kill()
+    near.start(), nodes.ready()
     tenant(nodes, "remove", "acme", "--admin", near.admin)
     lagging.start(), nodes.ready()
-    promise(not takes(lagging, "sk-old"))
+    assert [takes(lagging, it) for it in ("sk-old", "sk-too", "o")] == [False, False, True]
+
+
+@known_bug("remove_after_hand_edit_spares_old_key")
+def test_a_removal_bars_an_earlier_key_that_no_confirming_router_has_ever_read(nodes):
+    list_keys(nodes, acme=["sk-new"], other=["o"])
+    router = serve(nodes)
+    tenant(nodes, "remove", "acme", "--admin", router.admin)
+    change(nodes, router, acme=["sk-old"])
+    promise(not takes(router, "sk-old"))
 
 
 def test_a_tenant_is_removed_from_a_file_that_another_program_writes(nodes):

@@ -4,6 +4,7 @@ import json
 import random
 import shutil
 import zlib
+from pathlib import Path
 
 import pytest
 from clients import quillpath
@@ -112,10 +113,41 @@ def test_another_cells_store_does_not_confirm_for_a_namesake_from_before_cells(w
     assert purge(router, "acme").returncode == 0
 
 
-@known_bug("namesake_confirms_for_lost_store")
-def test_a_store_on_another_folder_does_not_confirm_for_its_own(nodes):
+@pytest.mark.parametrize("ending", ["returns", "folder is forgotten", "store is forgotten"])
+def test_a_store_on_another_folder_does_not_confirm_for_its_own(nodes, ending):
     router, _, store = filled(nodes)
-    store.restart("--data", nodes.folder / "another"), nodes.ready()
+    folders = [Path(store.data).resolve(), nodes.folder.resolve() / "another"]
+    own, another = (f"{store.name}:{it}" for it in folders)
+    store.restart("--data", folders[1]), nodes.ready()
+    assert pending(purge(router, "acme")) == [own] and forget(router, another) == 1
+    if ending == "returns":
+        store.restart("--data", folders[0]), nodes.ready()
+        assert pending(purge(router, "acme")) == [another] and forget(router, another) == 0
+        assert not on_disk(store, "acme", [PROMPT])
+    elif ending == "folder is forgotten":
+        assert forget(router, own) == 0
+    else:
+        store.stop()
+        eventually(lambda: forget(router, store.name) == 0, "the store to be forgotten")
+    assert purge(router, "acme").returncode == 0
+
+
+@pytest.mark.parametrize("change", ["moved", "emptied"])
+def test_a_store_confirms_for_a_folder_that_was_moved_or_emptied(nodes, change):
+    router, _, store = filled(nodes)
+    store.stop()
+    if change == "moved":
+        store.start("--data", Path(store.data).rename(nodes.folder / "moved"))
+    else:
+        empty(nodes, store), store.start()
+    nodes.ready()
+    assert purge(router, "acme").returncode == 0
+
+
+@known_bug("namesake_confirms_for_lost_store")
+def test_a_store_on_a_bare_mount_point_does_not_confirm_for_its_disk(nodes):
+    router, _, store = filled(nodes)
+    store.stop(), Path(store.data).rename(nodes.folder / "away"), store.start(), nodes.ready()
     promise(awaits(purge(router, "acme"), store.name))
 
 

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from clients import quillpath
 from cluster import eventually
-from fleet import known_bug, live_at, promise
+from fleet import credit, known_bug, live_at, promise
 from tenancy import awaits, cached, list_keys, pending, purge, takes
 from test_members import empty, write_checked
 from test_removals import PROMPT, WHOLE, remove
@@ -138,8 +138,19 @@ def test_a_late_store_brings_the_members_to_a_router_that_has_moved(nodes, is_pu
     assert down.name in pending(purge(router, "acme"))
 
 
-@known_bug("moved_router_turns_own_store_away")
 def test_a_router_that_has_moved_lets_its_own_store_in_after_a_purge(nodes):
     router, worker, store = start(nodes)
     assert purge(router, "acme").returncode == 0
+    cached(router, "a", PROMPT)
+    eventually(lambda: store.name in credit(router, PROMPT, "acme"), "the save")
+    assert not is_turned_away(router, store.start(*move_an_empty_router(nodes, router, worker)))
+    # Those blocks' keys follow from the purge.
+    eventually(lambda: store.name in credit(router, PROMPT, "acme"), "the purge to hold")
+    assert cached(router, "o", PROMPT) == WHOLE and purge(router, "acme").returncode == 0
+
+
+@known_bug("moved_router_turns_own_store_away")
+def test_a_router_that_has_moved_and_served_a_purged_name_lets_its_own_store_in(nodes):
+    router, worker, store = start(nodes)
+    assert purge(router, "other").returncode == 0
     promise(not is_turned_away(router, store.start(*move_an_empty_router(nodes, router, worker))))

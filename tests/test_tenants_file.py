@@ -1,7 +1,8 @@
 """However the tenants file is written, linked or mounted, it decides which keys work."""
 
-import contextlib
+import itertools
 import os
+import re
 import shutil
 import subprocess
 
@@ -9,7 +10,7 @@ import pytest
 from clients import prompt_of, quillpath
 from cluster import binary, eventually, request
 from fleet import known_bug, metric, promise
-from tenancy import cached, list_keys, send, takes, tenant
+from tenancy import cached, list_keys, send, show, takes, tenant
 
 PROMPT = prompt_of("file", 256)
 
@@ -100,21 +101,29 @@ def test_a_removal_that_lacked_the_admin_token_does_not_prevent_a_rotation(nodes
     assert tenant(nodes, "rotate", "acme")
 
 
-@known_bug("chmod_while_down_stops_router")
-def test_a_linked_file_whose_mode_was_set_while_the_router_was_down_is_sound(nodes):
+def survives_a_chmod_while_down(nodes, link):
     list_keys(nodes, acme=["sk-a"])
-    (nodes.folder / "link.toml").hardlink_to(nodes.tenants)
+    link.parent.mkdir(parents=True, exist_ok=True), link.hardlink_to(nodes.tenants)
     router = serve(nodes)
-    eventually((nodes.folder / router.name / "tenants-link.json").exists, "its record")
     router.stop()
     nodes.tenants.chmod(nodes.tenants.stat().st_mode)
-    router.start().answers("/live")
-    with contextlib.suppress(TimeoutError):
-        eventually(lambda: is_bad(router), "the report", 10)
-    promise(not is_bad(router))
+    router.start(), nodes.ready()
+    return takes(router, "sk-a") and not is_bad(router)
 
 
-@known_bug("killed_command_hides_stale_link")
+@pytest.mark.parametrize("link", ["link.toml", "some/way/off/link.toml"])
+def test_a_linked_file_whose_mode_was_set_while_the_router_was_down_is_sound(nodes, link):
+    assert survives_a_chmod_while_down(nodes, nodes.folder / link)
+
+
+@known_bug("chmod_while_down_stops_router")
+def test_a_file_is_sound_after_a_chmod_even_if_its_other_link_cannot_be_found(nodes):
+    (crowd := nodes.folder / "crowd").mkdir(), (crowd / "file").touch()
+    for number in range(20_000):
+        os.link(crowd / "file", crowd / str(number))
+    promise(survives_a_chmod_while_down(nodes, crowd / "behind/link.toml"))
+
+
 def test_a_link_that_a_killed_command_left_behind_is_reported(nodes):
     list_keys(nodes, acme=["sk-old"])
     (link := nodes.folder / "link.toml").hardlink_to(nodes.tenants)
@@ -122,9 +131,27 @@ def test_a_link_that_a_killed_command_left_behind_is_reported(nodes):
     with router.paused():
         (nodes.folder / ".tenants.toml.original").hardlink_to(nodes.tenants)
         list_keys(nodes, acme=["sk-new"])
-    with contextlib.suppress(AssertionError, TimeoutError):
-        eventually(lambda: is_bad(router), "the report", 5)
-    promise(is_bad(router) or not takes(router, "sk-old"))
+    eventually(lambda: is_bad(router), "the report")
+
+
+def test_a_mount_of_the_file_follows_a_killed_command_or_is_reported(nodes, killed_at):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("needs user namespaces")
+    list_keys(nodes, acme=["sk-old"])
+    (mount := nodes.folder / "mount.toml").touch()
+    plain, mounted = nodes.router().answers("/ready"), nodes.router()
+    script = f'mount --bind {nodes.tenants} {mount} && exec "$0" "$@"'
+    mounted.argv[:0] = ["unshare", "-rm", "sh", "-c", script]
+    for step in itertools.count(1):
+        mounted.kill(), (nodes.folder / ".tenants.toml.original").unlink(missing_ok=True)
+        show(plain, nodes.tenants, "[tenants.acme]\nkeys = ['sk-old']\n")
+        mounted.start("--tenants", mount).answers("/live")
+        if not killed_at(step, "rotate", "acme", "--tenants", nodes.tenants, command="tenant"):
+            break
+        for key in re.findall("sk-[0-9a-f]{48}", nodes.tenants.read_text()):
+            eventually(lambda it=key: takes(plain, it), "the new key")
+            eventually(lambda it=key: is_bad(mounted) or takes(mounted, it), "the report")
+        eventually(lambda: not is_bad(plain), "the file itself to be sound")
 
 
 @pytest.mark.parametrize("lacking", ["names", "bytes"])

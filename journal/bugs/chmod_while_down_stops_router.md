@@ -6,8 +6,10 @@
 
 **Cause.** A rename and a change of mode both leave only a new `ctime`, and the router assumes [the rename](stale_link_is_unreported.md).
 
-**Fix.** Open. To assume the `chmod` would let a revoked key work for ever, which is worse. Untried: refuse a file with several links at the start, so that the failure comes at once.
+**Fix.** When a router first sees a file with several links, it looks for them, in the nearest folders first, and saves their paths. The copy is left behind only if it has changed and one of those paths no longer leads to it.
 
-**Test.** `test_a_linked_file_whose_mode_was_set_while_the_router_was_down_is_sound` is expected to fail.
+**Test.** `test_a_linked_file_whose_mode_was_set_while_the_router_was_down_is_sound`.
 
-**Cost.** The operator must `touch` the file.
+**Cost.** One search of up to 20,000 entries of folders for each new set of links.
+
+**Given up,** for a link that the search does not find, such as one outside the router's container. A `chmod` and a rename of that link then leave the router exactly the same facts. To assume the `chmod` would let a revoked key work for ever, so the operator must `touch` the file. `test_a_file_is_sound_after_a_chmod_even_if_its_other_link_cannot_be_found` is expected to fail.

@@ -1,4 +1,4 @@
-# A purge that is heard late erases newer blocks too (open)
+# A purge that is heard late erases newer blocks too
 
 **Found by** review.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Blocks that are cached without knowing of a purge have the keys and the generation of those that it ended.
 
-**Why it is open.** Nothing tells the two apart, and erasing is the safe side. Counters and [clocks](fast_clock_undoes_purge.md) both let purged blocks live. With the [list of members](purge_lost_with_every_ledger.md), a confirmed purge is heard late only after the loss of every other ledger.
+**Given up.** Take two groups of nodes that have not met. One caches a prompt, and the other purges its tenant. Each node sees the same whichever came first, but for its clock. If the purge came second it must erase the blocks, so it must in both cases. Putting the ledger's nonce into generations would not help: a cluster that lost its ledger could then reach none of its stored blocks. Counters and [clocks](fast_clock_undoes_purge.md) both let purged blocks live. With the [list of members](purge_lost_with_every_ledger.md), a confirmed purge is heard late only after the loss of every other ledger.
 
 **Test.** `test_an_old_purge_that_a_late_store_brings_leaves_newer_blocks` is expected to fail.

@@ -3,15 +3,15 @@
 //! Its disk may have come from another cluster, and a store's secret gives no right to command.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
-use quillpath_core::Time;
 use quillpath_core::ledger::{Kind, Ledger, Outline};
 use quillpath_core::wire::FromRouter;
+use quillpath_core::{TenantTag, Time};
 use tracing::warn;
 
 use super::Directory;
@@ -28,7 +28,11 @@ pub(super) struct Doubts {
     /// have the last copy of the ledger, and there is nothing to check that against.
     is_blank: AtomicBool,
     turned_away: Mutex<BTreeMap<Arc<str>, Doubted>>,
+    may_have_served: OnceLock<Served>,
 }
+
+/// Whether a name may have made a request since this router started.
+type Served = Box<dyn Fn(TenantTag) -> bool + Send + Sync>;
 
 struct Doubted {
     ledger: Ledger,
@@ -68,6 +72,21 @@ impl Directory {
             self.doubts.is_blank.store(false, Relaxed);
         }
         self.doubts.is_blank.load(Relaxed)
+    }
+
+    /// Call it before [`start`](Self::start).
+    pub fn set_served(&self, may_have_served: Served) {
+        self.doubts.may_have_served.get_or_init(|| may_have_served);
+    }
+
+    /// Whether this router knows of no cache that their purges would end. It has run for as long as
+    /// its cluster, has served none of those names, and has no store that they do not list.
+    fn has_nothing_to_lose(&self, ours: &Ledger, theirs: &Ledger) -> bool {
+        let is_idle = |tag| self.doubts.may_have_served.get().is_some_and(|it| !it(tag));
+        let mut stores = ours.members.nodes(Kind::Folder);
+        ours.was_founded_here()
+            && stores.all(|(cell, name)| theirs.members.lists(Kind::Folder, cell, name))
+            && theirs.news_for(ours).purged_names().all(is_idle)
     }
 
     fn is_sealed(&self, ledger: &Ledger, outline: &Outline) -> bool {
@@ -119,9 +138,16 @@ impl Directory {
             theirs.merge(&repeated.news_for(&ours));
         }
         let news = theirs.news_for(&ours);
+        let has_commands = news.has_commands_for(&ours);
         match doubt {
             None => self.ledger.merge(&theirs),
-            Some(doubt) if news.has_commands_for(&ours) => {
+            Some(_) if may_be_ours && has_commands && self.has_nothing_to_lose(&ours, &theirs) => {
+                // Their nonce would change every engine's salts.
+                _ = store.sender.send(&FromRouter::Disbelieved);
+                theirs.forget_founding();
+                self.ledger.merge(&theirs.without_models());
+            }
+            Some(doubt) if has_commands => {
                 let problem = format!(
                     "its folder has purges, removals or shares {doubt}. To have them hold here, \
                      run `quillpath node admit {name}`. Empty the folder only if it is not this \

@@ -35,6 +35,8 @@ pub struct Node {
     pub role: Role,
     pub incarnation: Incarnation,
     pub block_secret: Option<SecretId>,
+    /// The name of a store's folder.
+    pub folder: Option<Arc<str>>,
     pub sender: Sender<FromRouter>,
     /// The editions of the ledger that it has been sent, and has not yet confirmed.
     pub unconfirmed: VecDeque<u64>,
@@ -326,6 +328,7 @@ impl Members {
                 all.pending.push(member.name.clone());
             } else {
                 all.confirmed.push((member.name.clone(), remains.clone()));
+                all.folders.extend(node.folder.clone());
                 all.has_store |= *role == Role::Store;
             }
         }

@@ -11,7 +11,7 @@ use quillpath_core::wire::ToRouter;
 use tokio::time::timeout;
 
 use super::Directory;
-use super::members::Members;
+use super::members::{Members, Node};
 use super::names::CONFIRMATION_TIME;
 use super::purging::{Purging, confirmations_of};
 use quillpath_node::ledger::unix_time;
@@ -37,6 +37,11 @@ impl Directory {
             if !ledger.members.lists(Kind::Store, &cell, &store.name) {
                 self.ledger.change(|it| it.members.list_store(&cell, &store.name, unix_time()));
             }
+            if let Some(folder) = members.store(&store).and_then(|it| it.folder.as_ref())
+                && !ledger.members.lists(Kind::Folder, &cell, folder)
+            {
+                self.ledger.change(|it| it.members.list_folder(&cell, folder, unix_time()));
+            }
         }
     }
 
@@ -56,15 +61,17 @@ impl Directory {
         _ = timeout(SIGNING_OFF, join3(telling, ordering, self.confirmations())).await;
     }
 
-    /// Gives up a store or a router that is gone for good. Its cell is by default this router's.
+    /// Gives up a store, a store's folder or a router that is gone for good. Its cell is by default this router's.
     pub async fn forget(&self, cell: Option<&str>, name: &str) -> Result<()> {
         let own = self.cell();
         let cell = cell.unwrap_or(&own);
+        let is_named = |it: &Node| *it.member.name == *name || it.folder.as_deref() == Some(name);
         let is_here = self.purging.get().is_some_and(|it| *it.name == *name)
-            || self.members.lock().named(name).is_some();
+            || self.members.lock().iter().any(|(_, it)| is_named(it));
         ensure!(*cell != *own || !is_here, "that node is still linked: stop it first");
         let mut was_known = *cell == *own && self.doubts.drop_store(name);
         self.ledger.change(|ledger| {
+            ledger.members.strike_folders_of(cell, name, unix_time());
             for kind in Kind::ALL {
                 was_known |= ledger.members.strike(kind, cell, name, unix_time());
             }

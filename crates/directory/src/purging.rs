@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
-use quillpath_core::ledger::{Kind, Ledger, Membership, NO_CELL, Presence, Sighting};
+use quillpath_core::ledger::{Kind, Ledger, Membership, NO_CELL, Presence, Sighting, store_of};
 use quillpath_core::wire::{Confirmations, FromRouter, Remains, ToRouter};
 use quillpath_core::{TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
@@ -222,7 +222,13 @@ fn add_absent(answers: &mut Answers, members: &Membership, own: &Arc<str>) {
             let speaks_for_it = |answer: &Confirmations| match kind {
                 Kind::Router => answer.by.as_ref().is_some_and(|it| it.1 == *name),
                 Kind::Store => answer.confirmed.iter().any(|it| it.0 == *name),
+                Kind::Folder => answer.folders.contains(name),
             };
+            // Its store stands for it, unless that is known to run on another.
+            let mut in_use = answers.get(cell).into_iter().flatten().flat_map(|it| &it.folders);
+            if kind == Kind::Folder && !in_use.any(|it| store_of(it) == store_of(name)) {
+                continue;
+            }
             // It may have been given a cell since it joined.
             let has_cell = **cell != *NO_CELL;
             let relevant = answers.iter().filter(|it| !has_cell || it.0 == cell);

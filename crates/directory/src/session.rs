@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use quillpath_core::ledger::{Ledger, Outline};
+use quillpath_core::ledger::{Ledger, Outline, folder_name};
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
 use quillpath_index::stream::{PROBE_INTERVAL, Prober, Turn};
@@ -144,7 +144,7 @@ impl Reception {
         let greeted = async {
             let mut theirs = Ledger::default();
             theirs.cluster = ledger.get().cluster;
-            let (member, role, incarnation, block_secret, outline) = loop {
+            let (member, role, incarnation, block_secret, outline, folder) = loop {
                 match timeout(STALL_LIMIT, receiver.recv()).await.ok()?? {
                     ToRouter::Ledger(part) => theirs.merge(&part.sent_by_clock(ahead_ms)),
                     ToRouter::Hello {
@@ -154,9 +154,10 @@ impl Reception {
                         block_secret,
                         ledger: last,
                         outline,
+                        folder,
                     } => {
                         theirs.merge(&last.sent_by_clock(ahead_ms));
-                        break (member, role, incarnation, block_secret, outline);
+                        break (member, role, incarnation, block_secret, outline, folder);
                     }
                     _ => return None,
                 }
@@ -164,6 +165,7 @@ impl Reception {
             };
             let (sender, gone) = (sender.clone(), Default::default());
             let node = Node {
+                folder: folder.map(|it| folder_name(&member.name, &it)),
                 member,
                 role,
                 incarnation,

@@ -17,8 +17,7 @@ Examples:
 pub enum Command {
     /// Give up a store or a router that is gone for good, so that commands do not wait for it
     Forget {
-        /// The node's name
-        #[arg(value_parser = node_name)]
+        /// The node's name, or STORE:PATH for a folder that a store has stopped using
         node: String,
 
         /// Its cell [default: that of the router which is asked]

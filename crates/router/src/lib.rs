@@ -80,6 +80,8 @@ pub async fn run(args: Args) -> Result<()> {
             tokio::task::spawn_blocking(move || api.tenants().tags()).await.ok()?
         })
     }));
+    let serving = api.clone();
+    directory.set_served(Box::new(move |tag| serving.tenants().may_have_served(tag)));
     let (purged, known) = (api.clone(), ledger.clone());
     directory.take_purges(&args.node.name, network.clone(), move |names, is_removal| {
         if is_removal {

@@ -13,7 +13,7 @@ use super::files::{Files, number_in};
 use super::mark;
 use super::room::Room;
 use super::segment::{options, unless_deleted};
-use quillpath_node::state::create_folder;
+use quillpath_node::state::{StateFile, create_folder};
 
 /// A format's version is in its files' names, where damage to a file cannot change it.
 const ANY_FORMAT: &str = "blocks-v";
@@ -30,6 +30,21 @@ pub const NEXT_SEGMENT: &str = "next-segment";
 pub const DATABASE: &str = "blocks-v1.sqlite";
 /// The database, and then the files that SQLite keeps beside it.
 const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
+
+const FIRST_PATH: &str = "folder.json";
+
+/// Where a store first opened the folder at `path`. Routers know it by that, wherever it is moved.
+pub fn first_path(path: &Path) -> Result<String> {
+    let record = StateFile::new(path, FIRST_PATH);
+    record.set_aside_if_damaged()?;
+    if let Some(first) = record.load()? {
+        return Ok(first);
+    }
+    let first = fs::canonicalize(path)?.display().to_string();
+    // A full disk must not keep the store from serving, and the next start tries again.
+    _ = record.save(&first);
+    Ok(first)
+}
 
 /// What the disk has left.
 #[derive(Clone, Copy)]

@@ -4,12 +4,14 @@ mod absence;
 pub mod file;
 mod grant;
 mod lines;
+mod links;
 pub mod migration;
 mod origin;
 mod past;
 mod reading;
 mod remains;
 mod salvage;
+mod served;
 #[cfg(test)]
 mod tests;
 mod trouble;
@@ -30,9 +32,11 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::file::MAX_WAITS;
 use self::file::{Listing, Settings, hash};
 pub use self::grant::Grant;
+pub use self::origin::BEING_REPLACED;
 use self::origin::Origin;
-use self::past::Past;
+use self::past::{Past, PastFile};
 use self::reading::{Freshness, Loss};
+use self::served::Served;
 pub use self::trouble::Trouble;
 use quillpath_node::ledger::SharedLedger;
 
@@ -49,6 +53,8 @@ pub struct Tenants {
     /// What the file held at the start, until following it begins.
     first_contents: Mutex<Vec<u8>>,
     past: Arc<Mutex<Past>>,
+    past_file: Option<PastFile>,
+    served: Served,
     /// The ids of the names whose open requests are within their [grace](absence).
     absent: Mutex<HashMap<Arc<str>, TenantId>>,
     freshness: Freshness,
@@ -132,7 +138,10 @@ impl Tenants {
              keys = [\"KEY\"] below it",
             path.display()
         );
+        let past_file = data.map(PastFile::new);
         Ok(Self {
+            past: Arc::new(past_file.as_ref().map(PastFile::load).unwrap_or_default().into()),
+            past_file,
             file: Some((path.to_owned(), Arc::new(RwLock::new(listing)))),
             first_contents: contents.unwrap_or_default().into(),
             origin: Arc::new(origin.into()),
@@ -327,7 +336,13 @@ impl Tenants {
         self.file.as_ref().is_none_or(|(_, listing)| listing.read().tenants.contains_key(name))
     }
 
+    /// False only if the name has made no request since this router started.
+    pub fn may_have_served(&self, tag: TenantTag) -> bool {
+        self.served.may_have(tag)
+    }
+
     pub fn watch(&self, tenant: &Tenant, key: Option<KeyHash>) -> Watch {
+        self.served.note(tenant.tag());
         let (token, id) =
             (CancellationToken::new(), self.next_watch.fetch_add(1, Ordering::Relaxed));
         let watched = Watched {

@@ -179,7 +179,10 @@ impl Tenants {
         if let Some(fault) = &listing.read().fault {
             error!("only the entries that can be read whole are served: {fault}");
         }
-        self.reload(path, listing).await
+        tokio::select! {
+            never = self.reload(path, listing) => never,
+            never = self.keep_past_saved(listing) => never,
+        }
     }
 
     /// Whether the router has been without its file for so long that it serves no key.
@@ -231,6 +234,7 @@ impl Tenants {
                     let edit = self.note_past(listing, edit).await;
                     self.note_absent(&listing.read(), &edit);
                     let gone = replace(listing, edit);
+                    self.past_file.as_ref().inspect(|it| it.edited.notify_one());
                     self.end_revoked(listing, &ended);
                     let listed = listing.read();
                     absences.edit(gone, |name| listed.tenants.contains_key(name), watched);

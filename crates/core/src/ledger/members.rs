@@ -16,10 +16,21 @@ pub const NO_CELL: &str = "";
 pub enum Kind {
     Router,
     Store,
+    /// One that a store has run on, by its [name](folder_name).
+    Folder,
 }
 
 impl Kind {
-    pub const ALL: [Self; 2] = [Self::Router, Self::Store];
+    pub const ALL: [Self; 3] = [Self::Router, Self::Store, Self::Folder];
+}
+
+/// `first_path` is the absolute path at which the store first opened the folder.
+pub fn folder_name(store: &str, first_path: &str) -> Arc<str> {
+    format!("{store}:{first_path}").into()
+}
+
+pub fn store_of(folder: &str) -> &str {
+    folder.split_once(":/").map_or(folder, |it| it.0)
 }
 
 /// The later one wins. Whatever runs is listed again as soon as it is seen to be struck off.
@@ -80,6 +91,8 @@ pub struct Membership {
     /// The cells that an operator has drained or filled.
     #[serde(default)]
     drained: Table<Order>,
+    #[serde(default)]
+    folders: Table<Table<Enrolment>>,
 }
 
 impl Membership {
@@ -88,6 +101,7 @@ impl Membership {
         table::merge(&mut self.routers, &other.routers);
         table::merge(&mut self.stores, &other.stores);
         table::merge(&mut self.drained, &other.drained);
+        table::merge(&mut self.folders, &other.folders);
     }
 
     pub(super) fn news_for(&self, known: &Self) -> Self {
@@ -96,6 +110,7 @@ impl Membership {
             routers: table::news(&self.routers, &known.routers),
             stores: table::news(&self.stores, &known.stores),
             drained: table::news(&self.drained, &known.drained),
+            folders: table::news(&self.folders, &known.folders),
         }
     }
 
@@ -107,6 +122,7 @@ impl Membership {
         match kind {
             Kind::Router => &self.routers,
             Kind::Store => &self.stores,
+            Kind::Folder => &self.folders,
         }
     }
 
@@ -114,6 +130,7 @@ impl Membership {
         let cells = match kind {
             Kind::Router => &mut self.routers,
             Kind::Store => &mut self.stores,
+            Kind::Folder => &mut self.folders,
         };
         cells.entry(cell.into()).or_default().entry(name.into()).or_default()
     }
@@ -158,6 +175,10 @@ impl Membership {
         self.entry(Kind::Store, cell, name).set(true, unix_time);
     }
 
+    pub fn list_folder(&mut self, cell: &str, name: &str, unix_time: Duration) {
+        self.entry(Kind::Folder, cell, name).set(true, unix_time);
+    }
+
     pub fn list_router(&mut self, cell: &str, name: &str, address: Arc<str>, unix_time: Duration) {
         let entry = self.entry(Kind::Router, cell, name);
         entry.set(true, unix_time);
@@ -167,10 +188,12 @@ impl Membership {
     /// If this list is from before its cluster became `cell`, lists its stores under that too.
     /// Otherwise another cell's store of the same name could confirm for one of them.
     pub fn bring_stores_into(&mut self, cell: &str) {
-        if !self.routers.contains_key(cell)
-            && let Some(stores) = self.stores.get(NO_CELL).cloned()
-        {
-            table::merge(self.stores.entry(cell.into()).or_default(), &stores);
+        for cells in [&mut self.stores, &mut self.folders] {
+            if !self.routers.contains_key(cell)
+                && let Some(earlier) = cells.get(NO_CELL).cloned()
+            {
+                table::merge(cells.entry(cell.into()).or_default(), &earlier);
+            }
         }
     }
 
@@ -180,6 +203,13 @@ impl Membership {
         let cells = Vec::from_iter(cells);
         cells.iter().for_each(|cell| self.entry(kind, cell, name).set(false, unix_time));
         !cells.is_empty()
+    }
+
+    pub fn strike_folders_of(&mut self, cell: &str, store: &str, unix_time: Duration) {
+        let folders = self.nodes(Kind::Folder).map(|it| it.1.clone());
+        for folder in Vec::from_iter(folders.filter(|it| store_of(it) == store)) {
+            self.strike(Kind::Folder, cell, &folder, unix_time);
+        }
     }
 
     /// With all of its nodes.

@@ -34,7 +34,7 @@ use self::book::Book;
 pub use self::claims::{Claim, Claimed, Claims};
 pub use self::history::{History, Seen};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
-pub use self::members::{Kind, Membership, NO_CELL};
+pub use self::members::{Kind, Membership, NO_CELL, folder_name, store_of};
 use self::models::Share;
 pub use self::models::{Models, Shares, TokenizerId};
 pub use self::outline::Outline;

@@ -9,6 +9,7 @@ use sha2::{Digest, Sha256};
 use super::book::Book;
 use super::shards::Digests;
 use super::{ClusterId, Ledger, Outline};
+use crate::TenantTag;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
@@ -67,6 +68,16 @@ impl Ledger {
     pub fn has_removals_or_shares_for(&self, known: &Self) -> bool {
         let news = self.news_for(known);
         !news.shares.is_empty() || news.book().tenures.iter().any(|it| it.1.has_closed_ids())
+    }
+
+    /// The names that have been purged or removed under this secret.
+    pub fn purged_names(&self) -> impl Iterator<Item = TenantTag> {
+        self.book().tenures.iter().map(|it| it.0)
+    }
+
+    /// Whether this process began the ledger, and has heard of no older one.
+    pub fn was_founded_here(&self) -> bool {
+        self.nonce() == Some(self.writer)
     }
 
     /// What is left without the models, and all that a seal covers.

@@ -221,6 +221,9 @@ pub struct Confirmations {
     /// Those who must confirm, as far as it knows.
     #[serde(default)]
     pub members: Membership,
+    /// The folders that the stores which have confirmed are running on, where those have said.
+    #[serde(default)]
+    pub folders: Vec<Arc<str>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -238,6 +241,9 @@ pub enum ToRouter {
         /// uses it.
         ledger: Box<Ledger>,
         outline: Box<Outline>,
+        /// Where a store first opened its folder.
+        #[serde(default)]
+        folder: Option<Arc<str>>,
     },
     /// What the node has learnt from other routers.
     Ledger(Box<Ledger>),

@@ -121,6 +121,7 @@ struct Shared {
     role: Role,
     incarnation: Incarnation,
     block_secret: OnceLock<SecretId>,
+    folder: OnceLock<Arc<str>>,
     ledger: SharedLedger,
     /// The holder has changed since the last report.
     changed: AtomicBool,
@@ -169,6 +170,7 @@ impl Uplink {
             role,
             incarnation: Incarnation(fastrand::u64(..)),
             block_secret: OnceLock::new(),
+            folder: OnceLock::new(),
             ledger,
             changed: AtomicBool::new(false),
             report_due: Notify::new(),
@@ -187,6 +189,11 @@ impl Uplink {
     /// Lets routers see if this worker's block secret is not the others'. Call before `start`.
     pub fn declare_block_secret(&self, id: SecretId) {
         self.0.block_secret.get_or_init(|| id);
+    }
+
+    /// A store says where it first opened its folder. Call it before [`start`](Self::start).
+    pub fn declare_folder(&self, first_path: Arc<str>) {
+        self.0.folder.get_or_init(|| first_path);
     }
 
     /// Waits for `stop`, and then tells the routers, so that they do not report this node as lost.

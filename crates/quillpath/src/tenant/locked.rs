@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
+use quillpath_api::tenants::BEING_REPLACED;
 use quillpath_api::tenants::file::{self, Listing, Settings};
 use quillpath_core::{KeyHash, TenantId};
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fremovexattr, fsetxattr};
@@ -127,8 +128,11 @@ impl Draft {
         let original = self.old.beside("original");
         let is_kept = is_like(&original, &self.file) || link(path, &original)?;
         let sync_folder = || File::open(path.parent().unwrap_or(path))?.sync_all();
-        let renamed = self.path.persist(path).map_err(|failure| failure.error);
-        renamed.with_context(|| format!("cannot replace {shown}"))?;
+        let written = self.own.metadata()?.modified()?;
+        (self.own.set_modified(SystemTime::UNIX_EPOCH + BEING_REPLACED))
+            .and_then(|()| self.path.persist(path).map_err(|failure| failure.error))
+            .inspect_err(|_| _ = self.own.set_modified(written))
+            .with_context(|| format!("cannot replace {shown}"))?;
         let put_back = || {
             sync_folder()?;
             let mut inodes = self.leftover.iter().chain([&self.own]);
