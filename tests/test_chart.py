@@ -1,5 +1,6 @@
 """The Helm chart: what it renders, what it refuses, and its life on a real API server."""
 
+import hashlib
 import json
 import os
 import re
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 import yaml
 from cluster import ROOT, binary, eventually
-from fleet import own_host
+from fleet import known_bug, own_host, promise
 from kube import CHART, NAMESPACE, ApiServer, Refused, encoded, helm, needs, render
 
 pytestmark = needs("helm")
@@ -340,6 +341,42 @@ def test_no_rollback_has_routers_read_the_keys_of_an_earlier_secret(api):
     for revision, read in [(1, []), (2, []), (3, ["second"])]:
         api.helm("rollback", "quillpath", revision)
         assert routers_tenants(api) == read
+
+
+@with_server
+@known_bug("chart_rollback_restores_keys")
+def test_no_rollback_to_a_chart_with_fixed_paths_reads_an_earlier_secret(api):
+    """The chart of 0.2.0 gave routers the path as a flag."""
+    path = f"/secrets/tenants-{hashlib.sha256(b'first').hexdigest()[:16]}.toml"
+    api.deploy({"tenants": {"existingSecret": "first"}, "routers": {"args": [f"--tenants={path}"]}})
+    assert routers_tenants(api) == ["first"]
+    api.deploy({"tenants": {"existingSecret": "second"}}), api.helm("rollback", "quillpath")
+    promise(routers_tenants(api) != ["first"])
+
+
+def finds_its_token(api, workload):
+    spec = pod_of(api, workload)["spec"]
+    (node,), variables = spec["containers"], {}
+    for it in node.get("envFrom", []):
+        variables |= api.call("GET", f"configmaps/{it['configMapRef']['name']}")["data"]
+    variables |= {it["name"]: it.get("value") for it in node["env"]}
+    files = (it["secret"]["items"][0]["path"] for it in spec["volumes"][0]["projected"]["sources"])
+    return variables["QUILLPATH_ADMIN_TOKEN_FILE"].removeprefix("/secrets/") in files
+
+
+@with_server
+def test_no_rollback_lets_a_node_start_with_an_earlier_secret(api):
+    def starts():
+        sets = [f"statefulsets/quillpath-{it}" for it in ("router", "store")]
+        return {finds_its_token(api, it) for it in [*sets, "deployments/quillpath-bridge"]}
+
+    both = {"cluster": "second", "admin": "first"}
+    for secrets in [{}, {"cluster": "first"}, {"cluster": "second"}, both, both]:
+        api.deploy({"secrets": secrets, "stores": {"replicas": 1}})
+        assert starts() == {True}
+    for revision in range(1, 5):
+        api.helm("rollback", "quillpath", revision)
+        assert starts() == {revision == 4}
 
 
 @with_server

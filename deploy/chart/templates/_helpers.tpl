@@ -96,17 +96,20 @@ securityContext:
 terminationMessagePolicy: FallbackToLogsOnError
 {{- end }}
 
-{{/* What every node's container has. Takes root, args, resources and the path that shows it ready. */}}
+{{/* What every node's container has. Takes root, args, resources and the path that shows it ready. It may take the ConfigMap of more variables. */}}
 {{- define "quillpath.node" -}}
 {{ include "quillpath.image" . }}
 args:
   {{- toYaml .args | nindent 2 }}
+envFrom:
+  {{- range list .variables "secrets-path" | compact }}
+  - configMapRef: {name: {{ include "quillpath.name" $.root }}-{{ . }}}
+  {{- end }}
 env:
   - {name: QUILLPATH_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: QUILLPATH_ADVERTISE, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
   - {name: QUILLPATH_ADMIN, value: "0.0.0.0:8001"}
   - {name: QUILLPATH_LISTEN, value: "0.0.0.0:8002"}
-  - {name: QUILLPATH_ADMIN_TOKEN_FILE, value: /secrets/admin.token}
   - {name: QUILLPATH_CLUSTER_SECRET_FILE, value: {{ .secretFile | default "/secrets/cluster.secret" }}}
   {{- if .root.Values.secrets.linkTls }}
   - {name: QUILLPATH_CLUSTER_TLS_CERT, value: /secrets/tls.crt}
@@ -130,6 +133,7 @@ resources: {{ toJson .resources }}
 {{- define "quillpath.secrets" -}}
 {{- $root := first . -}}
 {{- $files := merge (dict "admin.token" (include "quillpath.secretName" (list $root "admin"))) (last .) -}}
+{{- $paths := dict "tenants.toml" (include "quillpath.tenantsFile" $root) "admin.token" (include "quillpath.tokenFile" $root) -}}
 {{- with $root.Values.secrets.linkTls }}
 {{- $files = merge $files (dict "tls.crt" . "tls.key" . "ca.crt" .) }}
 {{- end -}}
@@ -139,9 +143,16 @@ projected:
   sources:
     {{- range $file, $secret := $files }}
     {{- if $secret }}
-    - secret: {name: {{ quote $secret }}, items: [{key: {{ $file }}, path: {{ eq $file "tenants.toml" | ternary (include "quillpath.tenantsFile" $root) $file }}}]}
+    - secret: {name: {{ quote $secret }}, items: [{key: {{ $file }}, path: {{ get $paths $file | default $file }}}]}
     {{- end }}
     {{- end }}
+{{- end }}
+
+{{/* Every node reads this file, so none starts unless its revision names the latest `secrets`. */}}
+{{- define "quillpath.tokenFile" -}}
+{{- $named := list -}}
+{{- range $kind, $secret := .Values.secrets }}{{ if $secret }}{{ $named = append $named (print $kind "=" $secret) }}{{ end }}{{ end -}}
+admin{{ with $named }}-{{ join " " . | sha256sum | trunc 16 }}{{ end }}.token
 {{- end }}
 
 {{/* It stands for every router, so no engine or store restarts when their number changes. */}}

@@ -38,9 +38,7 @@ spec:
       containers:
         - name: bridge
           {{- /* One with no engine is not /ready, and would hold up an upgrade. */}}
-          {{- include "quillpath.node" (dict "root" $ "args" (concat $args ($pool.args | default list)) "resources" $.Values.bridges.resources "ready" "/live") | nindent 10 }}
-          envFrom:
-            - configMapRef: {name: {{ $name }}-tenant-of-{{ $poolName }}}
+          {{- include "quillpath.node" (dict "variables" (print "tenant-of-" $poolName) "root" $ "args" (concat $args ($pool.args | default list)) "resources" $.Values.bridges.resources "ready" "/live") | nindent 10 }}
           volumeMounts:
             - {name: secrets, mountPath: /secrets, readOnly: true}
       volumes:

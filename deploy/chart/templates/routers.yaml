@@ -35,9 +35,7 @@ spec:
     {{- include "quillpath.pod" (dict "root" . "component" "router" "pod" $values.pod "grace" (add .Values.drainSeconds 20)) | nindent 4 }}
       containers:
         - name: router
-          {{- include "quillpath.node" (dict "root" . "args" (concat $args $values.args) "resources" $values.resources "ready" "/ready") | nindent 10 }}
-          envFrom:
-            - configMapRef: {name: {{ $name }}-tenants-path}
+          {{- include "quillpath.node" (dict "root" . "args" (concat $args $values.args) "resources" $values.resources "ready" "/ready" "variables" "tenants-path") | nindent 10 }}
           # It leaves the Service before it stops taking requests.
           lifecycle:
             preStop: {sleep: {seconds: 5}}

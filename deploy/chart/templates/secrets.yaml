@@ -14,3 +14,11 @@ data:
   {{ $file }}: {{ randAlphaNum 48 | b64enc }}
 {{- end }}
 {{- end }}
+---
+# It outlasts a rollback, which would otherwise bring back a Secret that has been replaced.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  {{- include "quillpath.lasting" (list $ "secrets-path") | nindent 2 }}
+data:
+  QUILLPATH_ADMIN_TOKEN_FILE: /secrets/{{ include "quillpath.tokenFile" $ }}
