@@ -8,30 +8,11 @@ from cluster import eventually
 from fleet import ask, credit, known_bug, metric, promise
 from releases.record import ENGINE_PROMPT, add_engine, ask_engine
 from test_stalls import bridged, ids
-from test_store_copies import copies, save, start
 from test_store_damage import TOKENS
 from test_store_restores import back_up, restore
 
 #: The promised time within which credit ends.
 CREDIT_SECONDS = 5
-
-
-@known_bug("replaced_store_sheds_second_copies")
-def test_a_repaired_copy_outlasts_older_blocks(nodes):
-    router, _, stores = start(nodes, 2, "--store-blocks", 3 * TOKENS // 16)
-    old, recent, *new = (prompt_of(it, TOKENS) for it in range(4))
-    save(router, stores, old)
-    stores[1].stop()
-    assert ask(router, recent, max_tokens=1).status == 200
-    eventually(lambda: copies(stores[:1], recent) == {1}, "the first copy")
-    # It forgets the use that it would have passed on, so only a repair can make the second copy.
-    stores[0].restart()
-    stores[1].start()
-    nodes.ready()
-    eventually(lambda: copies(stores, recent) == {2}, "the repair", 60)
-    for prompt in new:
-        save(router, stores, prompt)
-    promise(copies(stores, recent) == {2})
 
 
 @known_bug("foreign_backup_bars_engines")

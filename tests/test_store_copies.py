@@ -102,3 +102,21 @@ def test_a_partial_chunk_is_read_from_a_copy_that_is_not_at_its_home(nodes):
     nodes.ready()
     for prompt in prompts[:20]:
         assert "store=0" not in ask(router, prompt, max_tokens=1).headers["x-quillpath-tokens"]
+
+
+def test_a_repaired_copy_outlasts_older_blocks(nodes):
+    tokens = 8_192
+    router, _, stores = start(nodes, 2, "--store-blocks", 3 * tokens // 16)
+    old, recent, *new = (prompt_of(it, tokens) for it in range(4))
+    save(router, stores, old)
+    stores[1].stop()
+    assert ask(router, recent, max_tokens=1).status == 200
+    eventually(lambda: copies(stores[:1], recent) == {1}, "the first copy")
+    # It forgets the use that it would have passed on, so only a repair can make the second copy.
+    stores[0].restart()
+    stores[1].start()
+    nodes.ready()
+    eventually(lambda: copies(stores, recent) == {2}, "the repair", 60)
+    for prompt in new:
+        save(router, stores, prompt)
+    assert copies(stores, recent) == {2}

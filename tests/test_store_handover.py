@@ -5,9 +5,10 @@ import json
 import time
 from pathlib import Path
 
-from clients import prompt_of
+from clients import KEYS, prompt_of
 from cluster import eventually, up
 from fleet import ask, credit, in_background, metric, promise
+from releases.record import ENGINE_PROMPT, add_engine, ask_engine
 
 TOKENS = 16 * 64 * 8
 
@@ -97,9 +98,33 @@ def test_a_store_that_leaves_full_ones_says_how_many_blocks_were_left(nodes):
     router, stores = start(nodes, 2, "--store-blocks", 2_048)
     prompts = save(router, stores, 16)
     before = blocks(stores, prompts)
-    stores[0].stop()
+    assert stores[0].stop() == 1 and "the other stores are full" in stores[0].log()
     left = before - blocks(stores[1:], prompts)
     assert left > 0 and f" {left} blocks were not copied" in stores[0].log()
+
+
+def test_a_store_whose_engine_blocks_are_away_loses_their_credit_and_says_so(nodes):
+    def is_credited():
+        return store.name in credit(router, ENGINE_PROMPT, "acme", model="small")
+
+    def is_reported():
+        return "blocks-v3" in str(router.call("/status").json()["health"])
+
+    nodes.list_tenants("acme")
+    router, store, _ = nodes.router(), nodes.store(), nodes.worker("--speed", 100)
+    add_engine(nodes), ask_engine(router, KEYS["acme"])
+    assert ask(router, prompt := prompt_of(1, TOKENS), "acme", model="stand-in").status == 200
+    eventually(is_credited, "the save")
+    disk, aside = Path(store.data, "blocks-v3"), nodes.folder / "aside"
+    disk.rename(aside)
+    eventually(lambda: is_reported() and not is_credited(), "the absence")
+    eventually(lambda: store.name in credit(router, prompt, "acme", model="stand-in"), "the rest")
+    aside.rename(disk)
+    eventually(lambda: is_credited() and not is_reported(), "the return")
+    disk.rename(aside)
+    eventually(is_reported, "the second absence")
+    nodes.store(), nodes.ready()
+    assert store.stop() == 1 and "its blocks-v3 is away" in store.log()
 
 
 def test_up_gives_a_store_the_time_that_its_flag_asks_for(nodes):

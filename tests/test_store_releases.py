@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from clients import complete, expected, quillpath, sources, text_of
-from cluster import up
+from cluster import eventually, up
 from fleet import metric
 from releases.record import FLAGS, REQUESTS
 from tenancy import purge
@@ -61,3 +61,17 @@ def test_a_damaged_last_head_of_an_earlier_release_holds_up_no_purge(nodes):
         purge(router, "nobody", "--unlisted").returncode == 0
         and metric(store, "store_blocks") == blocks > 0
     )
+
+
+def test_an_upgraded_store_serves_although_it_cannot_copy_its_earlier_ledger(nodes):
+    shutil.unpack_archive(archive("9bb35fe"), nodes.folder)
+    data = nodes.folder / "stores/store-0"
+    earlier = (data / "ledger.json").read_bytes()
+    (draft := data / "ledger.old.draft").symlink_to("/dev/full")
+    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
+    _, store = nodes.router(*secret), nodes.store(*secret, "--data", data)
+    assert metric(store.answers("/ready"), "store_blocks")
+    assert (data / "ledger.json").read_bytes() == earlier
+    draft.unlink()
+    eventually(lambda: (data / "ledger.json").read_bytes() != earlier, "the new ledger")
+    assert (data / "ledger.old.json").read_bytes() == earlier

@@ -1,6 +1,6 @@
 # A replacement of just the same size can lose a chunk of engines' blocks
 
-**Open**, and we know of no fix. One test asserts what does hold, and another is expected to fail under this name.
+**Given up,** after the attempt below. The store that leaves now [exits with 1](handover_stops_early.md), and keeps those blocks. One test asserts what does hold, and another is expected to fail under this name.
 
 **Found by** an independent test of the operator's tools (by a model). 9bb35fe loses more.
 

@@ -11,7 +11,7 @@
 //! half that has proved useful, and new runs always have room to prove themselves.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use foldhash::HashMap;
 use slab::Slab;
@@ -40,6 +40,7 @@ pub(super) enum Claim {
 struct Entry {
     used: u64,
     account: u32,
+    /// Its own slot, if it is among the [dated](Queue::dated).
     newer: u32,
     older: u32,
     /// In three bytes, so that an entry takes 24.
@@ -56,10 +57,11 @@ impl Entry {
     }
 }
 
-#[derive(Clone, Copy)]
 struct Queue {
     newest: u32,
     oldest: u32,
+    /// Other stores' runs, by their last use there. Finding their places in the list would take a walk.
+    dated: BTreeSet<(u64, Reverse<u32>)>,
 }
 
 /// What one tenant holds. It is closed when that is nothing.
@@ -96,6 +98,7 @@ pub(super) struct Eviction {
     by_owner: HashMap<Option<Owner>, u32>,
     blocks: u64,
     reused_blocks: u64,
+    /// Grows with each use, and keeps up with the nanoseconds of Unix time if it is told that.
     clock: u64,
     /// The clock when the last two hours ended, the earlier first.
     hours: [u64; 2],
@@ -144,7 +147,8 @@ impl Eviction {
 
     pub fn add(&mut self, slot: u32, weight: u64, label: Label) {
         let account = *self.by_owner.entry(label.owner).or_insert_with(|| {
-            let queues = [Queue { newest: NONE, oldest: NONE }; 2];
+            let queues =
+                [(); 2].map(|()| Queue { newest: NONE, oldest: NONE, dated: BTreeSet::new() });
             let (owner, blocks) = (label.owner, 0);
             let account = Account {
                 owner,
@@ -180,17 +184,30 @@ impl Eviction {
         false
     }
 
-    /// Puts a run before all others in the order of eviction.
-    pub fn make_oldest(&mut self, slot: u32) {
-        self.dequeue(slot);
-        let entry = &mut self.entries[slot];
-        let queue = &mut self.accounts[entry.account as usize].queues[usize::from(entry.reused)];
-        let newer = std::mem::replace(&mut queue.oldest, slot);
-        (entry.used, entry.newer, entry.older) = (0, newer, NONE);
-        match self.entries.get_mut(newer) {
-            Some(entry) => entry.older = slot,
-            None => queue.newest = slot,
+    pub fn advance_to(&mut self, time: u64) {
+        self.clock = self.clock.max(time);
+    }
+
+    /// Gives a new run the time of its last use on another store. Its `lineage` begins with itself.
+    pub fn date(&mut self, lineage: impl Iterator<Item = u32>, used_at: u64) {
+        let own = used_at.min(self.clock);
+        for (slot, used) in lineage.zip(own..) {
+            if used > own && self.entries[slot].used >= used {
+                break;
+            }
+            self.dequeue(slot);
+            self.advance_to(used);
+            let entry = &mut self.entries[slot];
+            (entry.used, entry.newer) = (used, slot);
+            let queue =
+                &mut self.accounts[entry.account as usize].queues[usize::from(entry.reused)];
+            queue.dated.insert((used, Reverse(slot)));
         }
+    }
+
+    /// Whether it has not been used since it was [dated](Self::date).
+    pub fn is_dated(&self, slot: u32) -> bool {
+        self.entries[slot].newer == slot
     }
 
     pub fn remove(&mut self, slot: u32) {
@@ -276,9 +293,10 @@ impl Eviction {
 
     fn next_of(&self, account: &Account) -> (Worth, u32) {
         let spares_reused = 2 * self.reused_blocks < self.blocks && account.idle_hours < IDLE_HOURS;
-        let oldest = account.queues.iter().filter_map(|queue| {
-            let entry = self.entries.get(queue.oldest)?;
-            Some(((spares_reused && entry.reused, entry.used), queue.oldest))
+        let ends = |queue: &Queue| [queue.oldest, queue.dated.first().map_or(NONE, |it| it.1.0)];
+        let oldest = account.queues.iter().flat_map(ends).filter_map(|slot| {
+            let entry = self.entries.get(slot)?;
+            Some(((spares_reused && entry.reused, entry.used), slot))
         });
         oldest.min().expect("an account holds something")
     }
@@ -315,8 +333,12 @@ impl Eviction {
     }
 
     fn dequeue(&mut self, slot: u32) {
-        let Entry { account, newer, older, reused, .. } = self.entries[slot];
+        let Entry { account, newer, older, reused, used, .. } = self.entries[slot];
         let queue = &mut self.accounts[account as usize].queues[usize::from(reused)];
+        if newer == slot {
+            queue.dated.remove(&(used, Reverse(slot)));
+            return;
+        }
         match self.entries.get_mut(newer) {
             Some(entry) => entry.older = older,
             None => queue.newest = older,

@@ -34,10 +34,6 @@ impl<T> Pages<T> {
     pub fn get_mut(&mut self, index: u32) -> Option<&mut T> {
         self.0.get_mut(index as usize / PAGE)?.get_mut(index as usize % PAGE)
     }
-
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.0.iter().flatten()
-    }
 }
 
 impl<T> Index<u32> for Pages<T> {

@@ -167,10 +167,6 @@ impl Runs {
         self.slots.len() as usize - self.vacant.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Run> {
-        self.slots.iter().flatten()
-    }
-
     /// Above every slot in use.
     pub fn slots(&self) -> u32 {
         self.slots.len()

@@ -138,6 +138,6 @@ impl Chain {
         let skip = (keys.len() - self.layout.keys_per_block()) as u8;
         let (first, last) = (self.home(block), self.keys[block].short_hash());
         let Self { label, seed, .. } = *self;
-        ChunkWrite { label, first, last, keys, skip, records: <_>::default(), seed }
+        ChunkWrite { label, first, last, keys, skip, records: <_>::default(), seed, used_at: 0 }
     }
 }

@@ -47,6 +47,8 @@ pub struct Node {
     pub is_leaving: bool,
     /// It is a store that has handed its blocks over.
     pub is_withdrawn: bool,
+    /// It is a store, and the disk of its engine blocks is away.
+    pub lacks_disk: bool,
     /// The stores that it cannot dial.
     pub unreached: Vec<Arc<str>>,
     /// Cancelled once the node is removed, and the watcher has been told.
@@ -299,6 +301,10 @@ impl Members {
     pub fn withdraw(&mut self, slot: Slot) {
         self.nodes.entry(slot).and_modify(|node| node.is_withdrawn = true);
         self.set_answering(slot, false);
+    }
+
+    pub fn note_disk(&mut self, slot: Slot, is_away: bool) {
+        self.nodes.entry(slot).and_modify(|node| node.lacks_disk = is_away);
     }
 
     pub fn note_unreached(&mut self, slot: Slot, stores: Vec<Arc<str>>) {

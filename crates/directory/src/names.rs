@@ -74,6 +74,11 @@ impl Directory {
         self.members.lock().holding_up_purges(quillpath_node::clock::now())
     }
 
+    pub fn stores_lacking_disks(&self) -> std::collections::BTreeSet<Arc<str>> {
+        let members = self.members.lock();
+        members.iter().filter(|it| it.1.lacks_disk).map(|it| it.1.member.name.clone()).collect()
+    }
+
     /// The stores that some worker cannot dial.
     pub fn unreached_stores(&self) -> std::collections::BTreeSet<Arc<str>> {
         self.members.lock().iter().flat_map(|(_, node)| node.unreached.clone()).collect()

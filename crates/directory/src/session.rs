@@ -176,6 +176,7 @@ impl Reception {
                 remains: Default::default(),
                 is_leaving: false,
                 is_withdrawn: false,
+                lacks_disk: false,
                 unreached: Vec::new(),
                 gone,
             };
@@ -299,6 +300,7 @@ async fn pass_updates(
             (ToRouter::Unreached(stores), _) => {
                 directory.members.lock().note_unreached(slot, stores)
             }
+            (ToRouter::LacksDisk(lacks), _) => directory.members.lock().note_disk(slot, lacks),
             (ToRouter::Withdrawn, _) => directory.members.lock().withdraw(slot),
             (ToRouter::Leaving, _) => {
                 directory.members.lock().note_leaving(slot);

@@ -5,7 +5,7 @@
 //! fresh as the original, and brings it back if it is lost.
 //!
 //! A *repair* offers everything else. Those blocks may be older than any that the other store has,
-//! so they take only its free room, and are the first to be evicted.
+//! so they take only its free room, and are evicted there by the time of their last use here.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -220,7 +220,11 @@ impl<'a> Copier<'a> {
         // Most are there, which a chunk's hash can show. Only its keys find a part of it.
         let unfound = self.offer(store, runs, arrival, false).await?;
         let unfound = Vec::from_iter(unfound.into_iter().map(|(run, _)| run));
-        let lacking = self.offer(store, &unfound, arrival, true).await?;
+        let mut lacking = self.offer(store, &unfound, arrival, true).await?;
+        if arrival.may_evict() {
+            // Each counts as a use there, so the earliest go first.
+            lacking.sort_unstable();
+        }
         let mut parcels = self.parcels(lacking).into_iter().peekable();
         while parcels.peek().is_some() {
             let (mut step, mut bytes) = (Vec::new(), 0);
@@ -264,21 +268,23 @@ impl<'a> Copier<'a> {
         Ok(answers.filter(|((_, held), offer)| lacks(offer, *held)).map(|it| it.0).collect())
     }
 
-    /// With the ancestors that are lacking too, parents first.
+    /// With the ancestors that are lacking too, parents first. Otherwise they keep their order.
     fn parcels(&self, lacking: Vec<(RunRef, u8)>) -> Vec<Parcel> {
         let mut parcels = BTreeMap::new();
-        for (run, held) in lacking {
+        for (rank, (run, held)) in lacking.into_iter().enumerate() {
             let state = self.shard.state.lock();
             let lineage = std::iter::once(run).chain(state.catalog.ancestors(run).map(|it| it.run));
             for parcel in lineage.filter_map(|run| Parcel::of(&state, run, held)) {
                 let has_parent_there = parcel.write.skip <= held;
-                parcels.insert(parcel.run, parcel);
+                parcels.entry(parcel.run).or_insert((rank, parcel));
                 if has_parent_there {
                     break;
                 }
             }
         }
-        parcels.into_values().collect()
+        let mut parcels = Vec::from_iter(parcels.into_values());
+        parcels.sort_by_key(|it| it.0);
+        parcels.into_iter().map(|it| it.1).collect()
     }
 
     /// Blocks that name no tenant stay here, since they may be one's that was purged.

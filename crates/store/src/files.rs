@@ -102,6 +102,11 @@ impl Files {
         }
     }
 
+    /// It counts as away until it has been read again.
+    pub fn is_away(&self) -> bool {
+        self.was_away.load(Ordering::Relaxed)
+    }
+
     /// Whether the folder has been away and is back, so that it must be read again.
     pub fn has_returned(&self) -> bool {
         matches!(self.visit(), Ok(Some(_))) && self.was_away.load(Ordering::Relaxed)

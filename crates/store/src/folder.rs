@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use quillpath_catalog::Filed;
@@ -170,6 +171,13 @@ impl Folder {
     /// A segment's records and its heads.
     pub fn segment_files(&self, number: u32) -> [PathBuf; 2] {
         ["records", "heads"].map(|kind| self.path.join(format!("{SEGMENT}{number:08}.{kind}")))
+    }
+
+    /// When records were last written to a segment, as Unix time. Zero if that is not known.
+    pub fn written(&self, number: u32) -> Duration {
+        let time = fs::metadata(&self.segment_files(number)[0]).and_then(|it| it.modified());
+        let time = time.unwrap_or(UNIX_EPOCH).min(SystemTime::now());
+        time.duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
     /// The segments of which either file is there. A copy under a longer name is not one.

@@ -28,8 +28,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// Without a limit, copying ends once no run has arrived for this long.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Copies what the stores that stay have room for, and logs what is left. It fails if time runs out
-/// first. `withdraw` takes this store off the routers' lists.
+/// Copies what the stores that stay have room for, and logs what is left. It fails if blocks are
+/// left although a store stays. `withdraw` takes this store off the routers' lists.
 pub async fn leave(
     shard: &Arc<Shard>,
     peers: &Peers,
@@ -38,8 +38,16 @@ pub async fn leave(
 ) -> Result<()> {
     let (arrived, closed, stalled) = Default::default();
     let progress = &Notify::new();
-    let mut leaving =
-        Leaving { shard, peers, arrived, progress, first_new: RunId(0), closed, stalled };
+    let mut leaving = Leaving {
+        shard,
+        peers,
+        arrived,
+        progress,
+        first_new: RunId(0),
+        closed,
+        stalled,
+        lacks_room: false,
+    };
     let (began, was_alone) = (Instant::now(), leaving.known().is_empty());
     // The second round takes what was written during the first.
     let rounds = async {
@@ -62,16 +70,22 @@ pub async fn leave(
         }
     }
     let left: u64 = leaving.left().await.iter().map(|run| u64::from(run.blocks)).sum();
+    let lacks_disk = shard.folder.files.is_away() && shard.metrics.engine_blocks.get() > 0;
     let why = match limit {
         Some(_) if is_late => "--handover-s ran out",
         None if is_late => "the other stores have stalled",
-        _ => "the other stores are full, stopping or out of reach",
+        _ if lacks_disk => "its blocks-v3 is away",
+        _ if leaving.lacks_room => "the other stores are full",
+        _ => "the other stores are stopping or out of reach",
     };
     if left > 0 && was_alone {
         tracing::info!("{left} blocks were not copied: no other store");
     } else if left > 0 {
         tracing::warn!("{left} blocks were not copied, and are only in this store's folder: {why}");
-        ensure!(!is_late, "the handover is not finished, so keep this store's disk");
+        ensure!(
+            !(is_late || lacks_disk || leaving.lacks_room),
+            "the handover is not finished, so keep this store's disk"
+        );
     }
     Ok(())
 }
@@ -103,6 +117,8 @@ struct Leaving<'a> {
     closed: Vec<Member>,
     /// The stores that have been silent. They are asked until they answer.
     stalled: Vec<Member>,
+    /// The last try ran out of stores, and one of those stays but is full.
+    lacks_room: bool,
 }
 
 impl Leaving<'_> {
@@ -116,13 +132,14 @@ impl Leaving<'_> {
 
     /// Returns whether runs are left that a stalled store may yet take.
     async fn try_each_store(&mut self) -> bool {
-        let (mut tried, mut may_pass) = (self.closed.clone(), false);
+        let (mut tried, mut may_pass, mut is_any_full) = (self.closed.clone(), false, false);
         loop {
             let mut stores = self.peers.others();
             if stores.iter().all(|store| tried.contains(store)) {
                 stores = self.known();
             }
             stores.retain(|store| !tried.contains(store));
+            self.lacks_room = is_any_full && stores.is_empty();
             if stores.is_empty() {
                 return may_pass;
             }
@@ -141,7 +158,7 @@ impl Leaving<'_> {
             for (store, outcome) in outcomes {
                 let has_stalled = self.stalled.contains(&store);
                 match outcome {
-                    Ok(_) => {}
+                    Ok(_) => is_any_full = true,
                     Err(NoOffer::Silent | NoOffer::Unreachable) if has_stalled => may_pass = true,
                     Err(NoOffer::Silent) => {
                         tracing::info!("{} has stalled, and is asked again", store.name);

@@ -157,6 +157,8 @@ pub async fn run(args: Args) -> Result<()> {
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());
     let service = Service::new(shard.clone(), peers);
     let unlink = link_to_routers(&uplink, shard.clone())?;
+    let folder = shard.folder.clone();
+    tokio::spawn(uplink.clone().report_absent_disk(move || folder.files.is_away()));
 
     let (name, seen, held) = (args.holder.name(), shard.clone(), shard.clone());
     let seeds = move |tag| seen.seeds_of(tag);

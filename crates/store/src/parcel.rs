@@ -26,7 +26,9 @@ impl Parcel {
     pub fn of(state: &State, run: RunRef, held: u8) -> Option<Self> {
         let (write, whole) = (state.catalog.write_of(run)?, state.catalog.whole(run)?);
         let bytes = whole.file.map_or(whole.run_bytes, |file| file.bytes as usize);
-        let write = ChunkWrite { seed: state.seeds.get(write.label.owner), ..write };
+        let (seed, used_at) =
+            (state.seeds.get(write.label.owner), state.catalog.describe(run)?.last_use);
+        let write = ChunkWrite { seed, used_at, ..write };
         Some(Self { run, write, bytes, held })
     }
 

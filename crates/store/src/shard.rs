@@ -36,6 +36,7 @@ use super::reader::{self, READERS, ReadTask};
 use super::room::Room;
 use super::segment::Records;
 use super::writer::Disk;
+use quillpath_node::ledger::unix_time;
 use quillpath_node::uplink::Holder;
 
 /// Writes past this are dropped. It is several seconds of a busy store's traffic.
@@ -319,6 +320,7 @@ impl Shard {
     pub(super) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, metrics) = (self.state.lock(), &self.metrics);
         let evicted = state.catalog.evicted_blocks();
+        state.catalog.set_time(unix_time());
         let result = change(&mut state);
         self.take_removed(&mut state);
         let labelled = state.catalog.take_labelled();

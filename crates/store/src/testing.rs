@@ -50,10 +50,10 @@ impl Node {
         Self { member, shard, stop: Some(stop), serving: tokio::spawn(serving) }
     }
 
-    /// Hands its blocks over, as on SIGTERM.
+    /// Hands its blocks over, as on SIGTERM. Some may be left.
     pub async fn leave(mut self) {
         self.stop.take();
-        (&mut self.serving).await.unwrap().unwrap();
+        _ = (&mut self.serving).await.unwrap();
     }
 
     /// What routers hear from.

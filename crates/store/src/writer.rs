@@ -169,6 +169,9 @@ impl Shard {
             disk.checked = Instant::now();
             disk.is_outdated |= disk.log.is_repaired() || self.folder.files.has_returned();
         }
+        if self.folder.files.is_away() {
+            self.update(|state| state.catalog.hide_files());
+        }
         let mut state = self.state.lock();
         // A write that came in during the opening would be lost with the old catalog.
         state.takes_writes &= !disk.is_outdated;
@@ -328,9 +331,10 @@ impl Shard {
         if !log.is_whole() {
             self.metrics.disk_failures.inc();
         }
-        let mut catalog = restore.finish_checking(|run| {
-            run.place.is_some_and(|at| log.is_intact(run.run.id, at, run.run_bytes))
-        });
+        let mut catalog = restore.finish_checking(
+            |run| run.place.is_some_and(|at| log.is_intact(run.run.id, at, run.run_bytes)),
+            |segment| self.folder.written(segment),
+        );
         self.folder.expect_files(&Vec::from_iter(catalog.files().map(|(_, file)| file)))?;
         // A disk that takes no more can still be served from.
         let has_overlaps = catalog.found_overlaps();

@@ -140,9 +140,14 @@ impl Catalog {
     /// An offer from a store that will delete its copies of the blocks that are counted. It evicts
     /// nothing either: provisional runs that do not fit within the size go back to being the sender's.
     pub fn keep(&mut self, chunks: &[ChunkOffer]) -> Vec<u8> {
-        let mut kept = self.offer(chunks);
+        let mut kept = vec![0; chunks.len()];
         for (kept, chunk) in kept.iter_mut().zip(chunks).rev() {
             let path = self.path(&chunk.name);
+            // Only the order of the offers tells the age of a run that came without a date.
+            if path.last().is_some_and(|&(slot, _)| !self.eviction.is_dated(slot)) {
+                self.touch(&path, chunk.label);
+            }
+            self.forget_ghosts(&chunk.name, blocks_in(&path));
             let is_provisional = |slot| self.provisional.contains(&self.runs.reference(slot));
             let new = path.iter().filter(|&&(slot, _)| is_provisional(slot));
             let blocks: u64 = new.map(|&(slot, _)| self.eviction.weight(slot)).sum();

@@ -6,7 +6,7 @@ use super::{Arrival, Catalog, Extract, Rejected, Written};
 use crate::eviction::MAX_WEIGHT;
 use crate::{Filed, RunRef};
 use quillpath_core::BlockKey;
-use quillpath_core::wire::{BlockName, ChunkWrite};
+use quillpath_core::wire::{BlockName, ChunkWrite, Event};
 
 /// What a file takes beyond its bytes: the rest of its last page, its name and its head.
 const FILE_OVERHEAD: u64 = 8 << 10;
@@ -68,6 +68,13 @@ impl Catalog {
         let is_it = |&slot: &u32| self.runs[slot].first == name && self.files.of(slot).is_some();
         let slot = self.runs.all_ending_with(last).filter(is_it).max_by_key(|&it| self.runs[it].id);
         self.whole(self.runs.reference(slot?))
+    }
+
+    /// Withdraws the files' blocks from the routers for good, and keeps them.
+    pub fn hide_files(&mut self) {
+        if !std::mem::replace(&mut self.hides_files, true) {
+            self.events = std::iter::once(Event::Cleared).chain(self.snapshot()).collect();
+        }
     }
 
     pub fn file_bytes(&self) -> u64 {

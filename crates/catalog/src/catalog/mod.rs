@@ -7,6 +7,7 @@ mod restore;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -141,6 +142,8 @@ pub struct Catalog {
     /// The disk that one block of the size stands for.
     block_bytes: u64,
     files: Files,
+    /// The files cannot be read, so routers are not told of their blocks.
+    hides_files: bool,
     provisional: BTreeSet<RunRef>,
     provisional_blocks: u64,
     next_id: u64,
@@ -168,6 +171,7 @@ impl Catalog {
             max_runs: (size / BLOCKS_PER_RUN) as usize + SPARE_RUNS,
             block_bytes: 1,
             files: Files::default(),
+            hides_files: false,
             provisional: BTreeSet::new(),
             provisional_blocks: 0,
             next_id: 0,
@@ -273,12 +277,16 @@ impl Catalog {
             let path = self.path(&chunk.name);
             self.touch(&path, chunk.label);
             *held = blocks_in(&path) as u8;
-            // Only a node that still has the blocks offers them by their keys, so nobody has missed them.
-            if let ChunkName::Keys(keys) = &chunk.name {
-                self.ghosts.forget(&keys[usize::from(*held)..]);
-            }
+            self.forget_ghosts(&chunk.name, blocks_in(&path));
         }
         held
+    }
+
+    /// Only a node that still has the blocks offers them by their keys, so nobody has missed them.
+    fn forget_ghosts(&mut self, offered: &ChunkName, held: usize) {
+        if let ChunkName::Keys(keys) = offered {
+            self.ghosts.forget(&keys[held..]);
+        }
     }
 
     /// An offer from a worker. Unlike another store's, it shows that the blocks are in use.
@@ -346,7 +354,13 @@ impl Catalog {
         self.found_overlaps |= same_end.is_some();
         let replaced = self.extracts(&path, skip);
         let was_missed = arrival.may_evict() && self.ghosts.count(&keys[held..]) > 0;
-        label.reused = was_missed || label.reused && arrival != Arrival::IdleCopy;
+        let is_dated =
+            arrival == Arrival::IdleCopy || arrival == Arrival::Provisional && write.used_at != 0;
+        if is_dated {
+            let is_reused = |&(parent, _): &(u32, usize)| self.eviction.label(parent).reused;
+            label.reused &= write.used_at != 0 && path.last().is_none_or(is_reused);
+        }
+        label.reused |= was_missed;
         let added = keys.get(held).map(|&first| {
             let parent = path.last().map(|&(slot, _)| slot);
             let origin = parent.map_or(Origin::Chunk(write.first), |parent| Origin::Branch {
@@ -368,12 +382,15 @@ impl Catalog {
             self.link(slot, parent);
             self.runs.reference(slot)
         });
+        if !is_dated {
+            self.touch(&path, label);
+        } else if let Some(run) = added {
+            self.eviction.date(self.runs.lineage(run.slot), write.used_at);
+        }
         if arrival == Arrival::IdleCopy {
             self.adopt_path(&path);
-            added.inspect(|run| self.eviction.make_oldest(run.slot));
             return Ok(Written { replaced, added });
         }
-        self.touch(&path, label);
         if arrival == Arrival::FromWorker {
             self.note_used_run(added.map(|run| run.slot).or(path.last().map(|it| it.0)));
         }
@@ -410,12 +427,18 @@ impl Catalog {
         slot
     }
 
+    /// The chunk that a run completes, if routers are told of it.
+    fn shown_chunk(&self, slot: u32) -> Option<ShortHash> {
+        let is_hidden = self.hides_files && self.files.of(slot).is_some();
+        self.runs[slot].chunk_hash().filter(|_| !is_hidden)
+    }
+
     fn has_chunk(&self, chunk_hash: ShortHash) -> bool {
-        self.runs.all_ending_with(chunk_hash).any(|slot| self.runs[slot].chunk_hash().is_some())
+        self.runs.all_ending_with(chunk_hash).any(|slot| self.shown_chunk(slot).is_some())
     }
 
     fn link(&mut self, slot: u32, parent: Option<u32>) {
-        let chunk_hash = self.runs[slot].chunk_hash().filter(|&it| !self.has_chunk(it));
+        let chunk_hash = self.shown_chunk(slot).filter(|&it| !self.has_chunk(it));
         self.runs.link(slot, parent);
         if let Some(chunk_hash) = chunk_hash {
             match self.events.last_mut() {
@@ -425,6 +448,11 @@ impl Catalog {
                 _ => self.events.push(Event::ChunksStored(vec![chunk_hash])),
             }
         }
+    }
+
+    /// Uses are dated by this from now on, so that stores can compare their blocks' ages.
+    pub fn set_time(&mut self, unix_time: Duration) {
+        self.eviction.advance_to(unix_time.as_nanos() as u64);
     }
 
     /// Call it once an hour, so that tenants that have left lose their shares.
@@ -474,9 +502,9 @@ impl Catalog {
         while let Some(child) = self.runs.any_child(slot) {
             self.remove(child);
         }
-        let run = self.runs.remove_leaf(slot);
+        let (shown, run) = (self.shown_chunk(slot), self.runs.remove_leaf(slot));
         self.forget(slot, &run);
-        if let Some(chunk_hash) = run.chunk_hash().filter(|&it| !self.has_chunk(it)) {
+        if let Some(chunk_hash) = shown.filter(|&it| !self.has_chunk(it)) {
             match self.events.last_mut() {
                 Some(Event::ChunksEvicted(chunk_hashes))
                     if chunk_hashes.len() < MARKS_PER_EVENT =>
@@ -529,7 +557,8 @@ impl Catalog {
 
     /// Events that rebuild the contents from nothing.
     pub fn snapshot(&self) -> Vec<Event> {
-        let mut chunk_hashes: Vec<_> = self.runs.iter().filter_map(Run::chunk_hash).collect();
+        let held = (0..self.slots()).filter(|&slot| self.runs.at(slot).is_some());
+        let mut chunk_hashes: Vec<_> = held.filter_map(|slot| self.shown_chunk(slot)).collect();
         if self.found_overlaps {
             chunk_hashes.sort_unstable();
             chunk_hashes.dedup();
@@ -666,6 +695,7 @@ impl Catalog {
             skip: held.start(),
             records,
             seed: 0,
+            used_at: 0,
         })
     }
 }

@@ -1,9 +1,12 @@
 //! Taking back the runs from before a restart.
 
 use std::cmp::Reverse;
+use std::time::Duration;
+
+use foldhash::HashMap;
 
 use super::{Catalog, Extract, Removed};
-use crate::{Head, Origin, Place};
+use crate::{Head, Origin, Place, RunId};
 
 /// A catalog that is being read from disk. Heads arrive in any order and go straight to their
 /// slots, so a restart needs hardly more memory than the running store did.
@@ -34,18 +37,25 @@ impl Restore {
     }
 
     pub fn finish(self) -> Catalog {
-        self.finish_checking(|_| true)
+        self.finish_checking(|_| true, |_| Duration::ZERO)
     }
 
     /// Of two copies of a run, the one in the later place counts if it `is_intact`. The other is
     /// reported as removed, as is any run that makes no sense or has lost its parent. All others are
     /// kept, even beyond the size, until [`Catalog::release_excess`].
-    pub fn finish_checking(self, is_intact: impl Fn(&Extract) -> bool) -> Catalog {
+    ///
+    /// Runs count as used in the order of their writing, and no later than the time at which their
+    /// segment was last `written`.
+    pub fn finish_checking(
+        self,
+        is_intact: impl Fn(&Extract) -> bool,
+        written: impl Fn(u32) -> Duration,
+    ) -> Catalog {
         let mut catalog = self.0;
         let mut slots: Vec<u32> = (0..catalog.runs.slots()).collect();
         slots.sort_unstable_by_key(|&it| (catalog.runs[it].id, Reverse(catalog.runs[it].place())));
         catalog.runs.reserve_links();
-        let mut linked = 0;
+        let (mut linked, mut segments) = (0, catalog.segments_by_time(&slots, written));
         for next in 0..slots.len() {
             let slot = slots[next];
             let has_twin =
@@ -59,6 +69,8 @@ impl Restore {
             };
             catalog.found_overlaps |= catalog.overlaps(slot, parent);
             catalog.link(slot, parent);
+            while segments.pop_if(|(_, last)| *last < catalog.runs[slot].id).is_some() {}
+            segments.last().inspect(|(time, _)| catalog.set_time(*time));
             catalog.touch(&catalog.path_to(slot), catalog.eviction.label(slot));
             slots[linked] = slot;
             linked += 1;
@@ -74,6 +86,19 @@ impl Catalog {
     /// Whether some blocks have been in more than one run since the restart.
     pub fn found_overlaps(&self) -> bool {
         self.found_overlaps
+    }
+
+    /// Each segment's time and last run, the latest first. `slots` are in the order of their ids.
+    fn segments_by_time(
+        &self,
+        slots: &[u32],
+        written: impl Fn(u32) -> Duration,
+    ) -> Vec<(Duration, RunId)> {
+        let runs = slots.iter().map(|&slot| &self.runs[slot]);
+        let last = HashMap::from_iter(runs.filter_map(|run| Some((run.place()?.segment, run.id))));
+        let mut segments = Vec::from_iter(last.into_iter().map(|(it, id)| (written(it), id)));
+        segments.sort_unstable_by_key(|&it| Reverse(it));
+        segments
     }
 
     fn overlaps(&self, unlinked: u32, parent: Option<u32>) -> bool {

@@ -153,13 +153,17 @@ pub struct ChunkWrite {
     pub records: Bytes,
     /// That of the owner's block keys, which a store needs for `/explain`. Zero if it is not known.
     pub seed: u64,
+    /// When the store that sends them last used the blocks, in nanoseconds of Unix time. Zero if it
+    /// is not known.
+    #[serde(default)]
+    pub used_at: u64,
 }
 
 impl ChunkWrite {
     /// `keys` must not be empty.
     pub fn new(label: Label, keys: &[BlockKey], skip: u8, records: Bytes) -> Self {
         let (first, last) = (keys[0].short_hash(), keys[keys.len() - 1].short_hash());
-        Self { label, first, last, keys: ShortKey::of(keys), skip, records, seed: 0 }
+        Self { label, first, last, keys: ShortKey::of(keys), skip, records, seed: 0, used_at: 0 }
     }
 
     /// The blocks whose records it carries.

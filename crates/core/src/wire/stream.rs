@@ -299,6 +299,8 @@ pub enum ToRouter {
     Cell(super::ToCell),
     /// From another cell's router, which waits for [`FromRouter::Leftovers`].
     Leftovers,
+    /// On a job link: whether the disk of this store's engine blocks is away.
+    LacksDisk(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use quillpath_core::Owner;
 use quillpath_core::ledger::{ClusterId, Ledger, Saved};
 
-use crate::state::StateFile;
+use crate::state::{Damaged, StateFile};
 
 pub(super) const FILE: &str = "ledger.json";
 /// An earlier release's ledger, which `quillpath tenant migrate` reads. It is never written over.
@@ -27,12 +27,7 @@ pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, Option<
     let (is_current, is_earlier) = (found.is_of_this_release(), found.is_of_earlier_release());
     let written_under = found.cluster().filter(|_| is_current);
     let mut ledger = found.in_cluster(cluster);
-    if is_earlier && !folder.join(OLD_FILE).try_exists()? {
-        old.copy_from(&folder.join(FILE))?;
-    } else if !is_current {
-        if is_earlier {
-            StateFile::new(folder, LATER_FILE).copy_from(&folder.join(FILE))?;
-        }
+    if !is_current {
         ledger.merge(&old.load::<Saved>()?.in_cluster(cluster).without_models());
     }
     if is_earlier {
@@ -40,6 +35,22 @@ pub(super) fn read(folder: &Path, cluster: ClusterId) -> Result<(Ledger, Option<
         ledger.merge(&kept.in_cluster(cluster).without_models());
     }
     Ok((ledger, written_under))
+}
+
+/// Call it before the ledger is written over. A full disk then holds up only that write.
+pub(super) fn copy_if_earlier(folder: &Path) -> Result<()> {
+    if is_current(folder) {
+        return Ok(());
+    }
+    match StateFile::new(folder, FILE).load::<Saved>() {
+        Ok(found) if found.is_of_earlier_release() => {
+            let (path, old) = (folder.join(FILE), folder.join(OLD_FILE));
+            let is_later = old.try_exists()? && fs::read(&old)? != fs::read(&path)?;
+            StateFile::new(folder, if is_later { LATER_FILE } else { OLD_FILE }).copy_from(&path)
+        }
+        Err(error) if !error.is::<Damaged>() => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// For a store, which is sent no work until a router has given it a sound ledger.
@@ -139,6 +150,7 @@ mod tests {
     }
 
     fn opened(folder: &Path) -> Ledger {
+        copy_if_earlier(folder).unwrap();
         read(folder, ClusterId::default()).unwrap().0
     }
 

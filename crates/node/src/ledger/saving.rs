@@ -10,7 +10,7 @@ use quillpath_core::ledger::{Ledger, Saved};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::folder::{FILE, KEPT_FILE};
+use super::folder::{FILE, KEPT_FILE, copy_if_earlier};
 use crate::state::{Stamp, StateFile, on_own_thread};
 
 /// A file is written whole, so the next write waits for some times as long as each name takes.
@@ -60,6 +60,7 @@ pub(super) async fn keep_saved(
 /// The second copy has all the commands of `kept`.
 fn save(folder: &Path, ledger: &Ledger, kept: &Ledger) -> Result<Option<Stamp>> {
     let file = StateFile::new(folder, FILE);
+    copy_if_earlier(folder)?;
     file.save(ledger)?;
     let stamp = file.stamp();
     if ledger.has_commands_for(kept) || ledger.retired() != kept.retired() {

@@ -1,4 +1,4 @@
-//! Tells routers of the stores that this node cannot reach. Routers dial none, so they cannot know.
+//! Tells routers of the stores, or the disk, that this node cannot reach. They cannot know otherwise.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures_util::future::join_all;
 use quillpath_core::wire::{FetchId, FleetSize, FromStore, Member, ToRouter, ToStore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Uplink;
 use crate::clock::{self, Alarm};
@@ -28,6 +28,18 @@ async fn answers(network: &Network, store: &Member) -> bool {
 }
 
 impl Uplink {
+    /// It repeats itself while the disk `is_away`, for routers that link meanwhile.
+    pub async fn report_absent_disk(self, is_away: impl Fn() -> bool) {
+        let mut told = false;
+        loop {
+            sleep(PAUSE).await;
+            if std::mem::replace(&mut told, is_away()) || told {
+                let message = ToRouter::LacksDisk(told);
+                self.0.links.borrow().iter().for_each(|link| _ = link.jobs.send(&message));
+            }
+        }
+    }
+
     /// Asks each store when it joins, when a dial to it has failed, and for as long as it does not
     /// answer. One failure says little, since a store stops listening before it is off the list.
     pub async fn report_unreached_stores(self) {

@@ -318,6 +318,7 @@ impl Monitor {
             "out of some workers' reach",
         );
         health.note_stores(&nodes, &self.directory.stores_holding_up_purges(), "holding up purges");
+        health.note_stores(&nodes, &self.directory.stores_lacking_disks(), "without blocks-v3");
         let cells = self.cells.as_ref().map(|it| it.status()).unwrap_or_default();
         for trouble in cells.iter().filter_map(CellStatus::trouble) {
             health.level = health.level.max(Level::Degraded);
