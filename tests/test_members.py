@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import zlib
 from pathlib import Path
@@ -10,7 +11,8 @@ import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import known_bug, metric, promise
-from tenancy import awaits, cached, forget, list_keys, pending, purge, takes
+from releases.record import add_engine, ask_engine
+from tenancy import awaits, cached, change, forget, list_keys, pending, purge, takes
 from test_canaries import canary, sessions_of_v2, share, versions
 from test_purges import begin_stream
 from test_removals import PROMPT, WHOLE, filled, remove
@@ -180,6 +182,61 @@ def test_a_prune_reaches_every_cell_and_spares_what_that_cell_lists(world):
     store.start(), world.ready()
     assert prune().returncode == 0
     assert not on_disk(store, "globex", [PROMPT]) and on_disk(store, "local", [PROMPT])
+
+
+def test_a_prune_waits_for_a_cell_whose_router_cannot_read_all_of_its_file(world):
+    world.start("ab")
+    world.cells["b"].list_tenants("acme", slip="wieght = 2")
+    world["b"].restart(), world.ready()
+    flags = ["--tenants", world.cells["a"].tenants, "--admin", world["a"].admin]
+    failed = quillpath("tenant", "prune", "--yes", *flags)
+    assert failed.returncode == 1 and "tenants file of cell b" in failed.stderr, failed
+
+
+def test_a_repeated_prune_waits_for_a_store_that_is_still_erasing(nodes):
+    def prune():
+        flags = ["--tenants", nodes.tenants, "--admin", router.admin]
+        return quillpath("tenant", "prune", "--yes", *flags)
+
+    list_keys(nodes, acme=["a"])
+    router, store = nodes.router(), nodes.store()
+    add_engine(nodes), ask_engine(router, "a")
+    eventually(lambda: metric(store, "store_engine_blocks"), "the save")
+    change(nodes, router, other=["o"])
+    (disk := Path(store.data, "blocks-v3")).rename(aside := nodes.folder / "aside")
+    assert awaits(prune(), store.name) and awaits(prune(), store.name)
+    aside.rename(disk)
+    eventually(lambda: prune().returncode == 0, "the erasure")
+
+
+def test_a_share_that_is_unset_is_printed_as_every_cells_bridges_have_it(world):
+    world.start("ab", worker=None)
+    for nodes in world.cells.values():
+        nodes.bridge(nodes.engine(), "--weights-version", "v1")
+        nodes.bridge(nodes.engine(), "--weights-version", "v2", "--session-percent", 0)
+    world.ready()
+    assert quillpath("share", "v2=40", "--admin", world["a"].admin).returncode == 0
+    # It has then heard b describe its engines with that share.
+    world["a"].restart(), world.ready()
+    assert "v2: 0%" in quillpath("share", "v2=unset", "--admin", world["a"].admin).stdout
+
+
+def test_a_promotion_outlasts_a_release_that_drops_it_from_the_ledger(nodes):
+    def order(*words):
+        done = quillpath("share", *words, "--admin", router.admin)
+        assert done.returncode == 0, done
+        return done.stdout
+
+    router = nodes.router()
+    for version in ("v2", "v3"):
+        nodes.bridge(nodes.engine(), "--weights-version", version, "--session-percent", 0)
+    nodes.ready(), order("v2=100"), order("v2=unset")
+    [it.stop() for it in nodes.nodes]
+    path = nodes.folder / router.name / "ledger.json"
+    text = re.sub(r',"promoted_at":\w+', "", path.read_text())
+    write_checked(path, json.loads(text)["contents"])
+    [it.start() for it in nodes.nodes], nodes.ready()
+    assert "v3: 10%" in order("v3=10")
 
 
 def test_a_share_is_pending_on_a_cell_that_is_cut_off(world):

@@ -610,6 +610,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 
 ## Since 0.2.0
 
+- [A store whose disk was away looked healthy](absent_disk_looks_healthy.md)
 - [A live split answer mixed two adapters](adapter_versions_mixed.md)
 - [Adapters were billed as their base model](adapters_are_billed_as_base_model.md)
 - [Stores deleted copies that a new store had not taken](added_store_deletes_second_copy.md)
@@ -662,7 +663,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Forgetting a drained cell made it fill](forget_undoes_drain.md)
 - [The checks failed on a fresh machine](fresh_ci_cannot_fetch_tokenisers.md)
 - [full_disk_cuts_linked_tenants_file](full_disk_cuts_linked_tenants_file.md)
+- [A store that was upgraded on a full disk did not serve](full_disk_stops_upgraded_store.md)
 - [One slip revoked every later tenant](glob_in_slip_revokes_later_tenants.md)
+- [A return to 0.2.0 lost a promotion](going_back_forgets_promotion.md)
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
@@ -707,6 +710,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An overloaded router neither answered nor refused](overloaded_router_refuses_late.md)
 - [pasted_space_revokes_listed_keys](pasted_space_revokes_listed_keys.md)
 - [A tenant could plant a vector under another's image](planted_vector_answers_unlabelled_image.md)
+- [A prune passed over a cell whose tenants file had a mistake](prune_skips_cell_with_bad_file.md)
 - [A prune left what only another cell held](prune_skips_other_cells.md)
 - [A purge was confirmed while an engine's bridge was lost](purge_confirmed_during_takeover.md)
 - [Routers with empty folders forgot a lost cell](purge_forgets_lost_cell.md)
@@ -726,6 +730,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A restart gave every session to a canary at 0%](restart_gives_sessions_to_rolled_back_canary.md)
 - [Root's restore left files that the store could not open](restore_as_root_locks_store_out.md)
 - [A restore beside a dead link left a store that never started](restore_wedges_on_new_disk.md)
+- [A restored store waited for a disk that had been given up](restored_store_takes_its_disk_for_away.md)
 - [A retired model's alias failed in cells](retired_models_alias_fails_in_cells.md)
 - [A canary that was tried again took every session](retried_canary_takes_every_session.md)
 - [A request counted twice when its home lost a router](retried_visit_counts_twice.md)
@@ -743,6 +748,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [One schema held a router's thread for minutes](schema_check_holds_router.md)
 - [A streamed batch closed its link](scored_batch_breaks_link.md)
 - [The second canary took every session](second_canary_takes_every_session.md)
+- [A second prune succeeded before the first had erased anything](second_prune_confirms_unerased_blocks.md)
 - [A second upgrade migrated the first one's ledger](second_upgrade_migrates_stale_ledger.md)
 - [A cell of 0.2.0 confirmed a share that it lacked](share_confirmed_before_old_cell_has_it.md)
 - [A rollback succeeded while a cell was cut off](share_skips_other_cells.md)
@@ -761,6 +767,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A store is credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
+- [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
 - [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
 - [An upgraded cluster of stand-ins answered only 503](upgraded_router_needs_founder.md)
 - [`usage` misread logs that other tools had saved](usage_misreads_log.md)

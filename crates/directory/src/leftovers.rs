@@ -31,10 +31,20 @@ impl Directory {
 
     /// Those of this cell.
     pub async fn leftovers(&self) -> Leftovers {
-        let Some(listed) = self.listed_tags().await else { return Leftovers::default() };
+        self.known_leftovers().await.unwrap_or_default()
+    }
+
+    /// For a prune, to which not knowing must not look like having none.
+    async fn leftovers_or_pending(&self) -> Leftovers {
+        let pending = vec!["any router with a whole tenants file".into()];
+        self.known_leftovers().await.unwrap_or(Leftovers { names: Vec::new(), pending })
+    }
+
+    async fn known_leftovers(&self) -> Option<Leftovers> {
+        let listed = self.listed_tags().await?;
         let (mut names, pending) = self.stock().await;
         names.retain(|it| !listed.contains(&it.tag));
-        Leftovers { names, pending }
+        Some(Leftovers { names, pending })
     }
 
     /// Each cell goes by its own tenants file, which may have names that this one lacks.
@@ -42,7 +52,7 @@ impl Directory {
         self.informed().await;
         let cells = self.cells.get().map(|it| it.routers()).unwrap_or_default();
         let asking = cells.into_iter().map(|(cell, routers)| self.leftovers_of(cell, routers));
-        let (mut all, others) = join(self.leftovers(), join_all(asking)).await;
+        let (mut all, others) = join(self.leftovers_or_pending(), join_all(asking)).await;
         for Leftovers { names, pending } in others {
             all.names.extend(names);
             all.pending.extend(pending);
@@ -80,7 +90,7 @@ impl Directory {
 
     pub(super) async fn answer_leftovers(&self, asker: Sender<FromRouter>) {
         self.informed().await;
-        let Leftovers { names, pending } = self.leftovers().await;
+        let Leftovers { names, pending } = self.leftovers_or_pending().await;
         let part = |names: &[Stock]| Leftovers { names: names.to_vec(), pending: Vec::new() };
         let last = Leftovers { names: Vec::new(), pending };
         let parts = names.chunks(PART_NAMES).map(part).chain([last]);

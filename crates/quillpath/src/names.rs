@@ -93,6 +93,12 @@ pub async fn prune(routers: &RouterArgs, tags: Vec<TenantTag>) -> anyhow::Result
     Ok(())
 }
 
+/// A store stops listing a name when it begins to erase it, so an empty list proves nothing.
+pub async fn confirm_earlier_purges(routers: &RouterArgs) -> anyhow::Result<()> {
+    let PurgeReceipt { receipt, .. } = ask(routers, "/prune", &Prune { tags: Vec::new() }).await?;
+    check(&receipt)
+}
+
 /// Prints `done` if the purge is confirmed.
 fn conclude(receipt: PurgeReceipt, done: &str) -> anyhow::Result<()> {
     let PurgeReceipt { receipt, cannot_forget, unowned } = receipt;

@@ -19,7 +19,7 @@ use super::segment::unless_deleted;
 
 pub const PREFIX: &str = "mark-";
 /// An operator makes this in `blocks-v3` to say that the earlier disk is gone for good.
-const NEW_DISK: &str = "new-disk";
+pub const NEW_DISK: &str = "new-disk";
 /// The kind of error that a folder without proof gives.
 pub const AWAY: ErrorKind = ErrorKind::NotConnected;
 

@@ -8,12 +8,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use quillpath_core::ledger::{Claims, ClusterId, Ledger, Retired};
+use quillpath_core::ledger::{Claims, ClusterId, Ledger, Retired, Saved};
 use quillpath_core::model::ModelSpec;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use self::folder::FILE;
+use self::folder::{FILE, KEPT_FILE};
 pub use self::folder::{
     bar_earlier_routers, is_current, merge_folders, note_heritage_in, owners_file, read_owners,
     set_damaged_ledgers_aside,
@@ -89,9 +89,11 @@ impl SharedLedger {
 
     /// Reads the copy in `folder`, and writes every change to it from now on. Call once.
     pub fn keep_in(&self, folder: &Path) -> Result<()> {
+        let kept = StateFile::new(folder, KEPT_FILE).peek::<Saved>().unwrap_or_default();
         if let Some(last) = self.keep(folder, std::convert::identity)? {
             self.change(|ledger| ledger.succeed(last));
         }
+        self.change(|ledger| ledger.recall_promotions(&kept.in_cluster(ledger.cluster)));
         Ok(())
     }
 

@@ -302,6 +302,9 @@ async fn prune(path: &Path, routers: &RouterArgs, is_sure: bool) -> Result<()> {
     let listed = HashSet::<_>::from_iter(listing.tenants.keys().map(|name| TenantTag::of(name)));
     leftovers.retain(|it| !listed.contains(&it.tag));
     if leftovers.is_empty() {
+        if is_sure {
+            names::confirm_earlier_purges(routers).await?;
+        }
         return print(["There is nothing to prune."]);
     }
     let rows = leftovers.iter().map(|it| format!("{:016x}\t{}\t{}", it.tag.0, it.blocks, it.bytes));

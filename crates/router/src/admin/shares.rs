@@ -2,15 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quillpath_core::names::{Names, Served, Standing};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use super::Parts;
 use quillpath_directory::Receipt;
 use quillpath_node::admin::Failure;
 use quillpath_node::ledger::unix_time;
+
+/// How long other cells are given to describe their engines anew.
+const NEWS_OF_CELLS: Duration = Duration::from_secs(3);
 
 /// By version.
 pub type Percents = BTreeMap<String, Option<u8>>;
@@ -42,6 +47,11 @@ impl Parts {
         self.cells
             .as_ref()
             .map_or(served.clone(), |it| it.widen(names, served, &Default::default()))
+    }
+
+    fn now_in_fleet(&self, model: &str) -> Option<Arc<Served>> {
+        let names = self.dispatcher.names();
+        names.get(model).map(|it| self.in_fleet(&names, it))
     }
 
     pub(super) async fn share(&self, body: Bytes) -> Result<Shared, Failure> {
@@ -98,14 +108,27 @@ impl Parts {
                 .for_each(|(it, &share)| ledger.set_share(&model, it, share, unix_time()));
         });
         // This deals the sessions out, so that the receipt covers that too.
-        let names = self.dispatcher.names();
-        let served = names.get(&model).map(|it| self.in_fleet(&names, it));
-        let versions = served.iter().flat_map(|it| it.versions());
-        let percents = versions.map(|(name, percent)| (name.to_owned(), percent)).collect();
+        let mut served = self.now_in_fleet(&model);
         let receipt = match is_order {
             true => self.directory.confirm(&before, Vec::new(), false, &[]).await.receipt,
             false => Receipt::default(),
         };
+        // Only another cell knows what its own bridges ask for.
+        let unset = percents.iter().filter(|it| it.1.is_none());
+        let ended = Vec::from_iter(unset.filter_map(|it| earlier.get_key_value(&**it.0)));
+        let is_stale = |served: &Arc<Served>| {
+            ended.iter().any(|&(it, &old)| served.shares_asked().get(&**it) == Some(&Some(old)))
+        };
+        let deadline = Instant::now() + NEWS_OF_CELLS;
+        while self.cells.is_some()
+            && served.as_ref().is_some_and(is_stale)
+            && Instant::now() < deadline
+        {
+            sleep(NEWS_OF_CELLS / 100).await;
+            served = self.now_in_fleet(&model);
+        }
+        let versions = served.iter().flat_map(|it| it.versions());
+        let percents = versions.map(|(name, percent)| (name.to_owned(), percent)).collect();
         Ok(Shared { model, percents, receipt })
     }
 }

@@ -22,8 +22,9 @@ use quillpath_node::state::create_folder;
 use self::commit::{Draft, erase, is_there};
 use self::manifest::Manifest;
 use self::user::User;
-use super::folder::Folder;
+use super::folder::{FILES, Folder};
 use super::heads::Heads;
+use super::mark::NEW_DISK;
 
 const CONTENTS: &str = "contents";
 /// What a store knows of tenants and purges.
@@ -187,6 +188,11 @@ pub(super) fn prepare(
                  The first fault"
             )
         })?,
+    }
+    // Heads may outlive their files. With no file to prove it, the store would wait for its disk.
+    if !names.iter().any(|it| it.starts_with(FILES)) && !named_files(&source)?.is_empty() {
+        let sign = draft.files().join(FILES).join(NEW_DISK);
+        draft.user.make_folder(&sign).with_context(|| format!("cannot make {}", sign.display()))?;
     }
     keep_purges(&folder, &draft).context("cannot merge the backup's ledger with the folder's")?;
     Ok((folder, draft, copied))

@@ -133,6 +133,19 @@ fn an_operators_word_gives_a_lost_disk_up_once() {
 }
 
 #[test]
+fn a_backup_whose_heads_name_only_lost_files_restores_to_a_working_store() {
+    let place = Place::new(true);
+    let backup = place.0.path().join("backup");
+    place.unmount(|root| fs::create_dir_all(root.join("new-disk")).unwrap());
+    place.start().drain();
+    back_up(&place.data(), &backup).unwrap();
+    restore(&backup, &place.data(), true).unwrap();
+    let mut node = place.start();
+    node.store.purge("acme");
+    assert!(node.work() && node.takes_a_save());
+}
+
+#[test]
 fn a_backup_fails_without_the_disk() {
     for (place, stand_in) in Place::each() {
         let backup = place.0.path().join("backup");

@@ -89,6 +89,18 @@ impl Ledger {
         self.mirror_shares();
     }
 
+    /// Release 0.2.0 drops promotions from what it saves. This takes them from an `earlier` copy, for
+    /// the shares that have not been set since.
+    pub fn recall_promotions(&mut self, earlier: &Self) {
+        for (model, versions) in &mut self.shares {
+            for (version, share) in versions {
+                let old = earlier.shares.get(model).and_then(|it| it.get(version));
+                old.filter(|it| it.set_at == share.set_at).inspect(|it| share.merge(it));
+            }
+        }
+        self.mirror_shares();
+    }
+
     /// The versions of a model that have had 100% and no rollback since, oldest first.
     pub fn promoted(&self, model: &str) -> Vec<Arc<str>> {
         let versions = self.shares.get(model).into_iter().flatten();
