@@ -7,7 +7,7 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import Proxy, ask, known_bug, promise, shut
+from fleet import Proxy, ask, shut
 from tenancy import change, send, with_id
 from world import answered, cell_of, sees
 
@@ -148,7 +148,6 @@ def test_no_body_waits_past_its_deadline_for_a_slow_link_to_its_models_only_cell
     assert sum(cell_of(it) == "b" for it in answers) <= 7
 
 
-@known_bug("two_cells_first_tenants")
 def test_engines_of_one_tenant_serve_someone_after_two_came_first_in_different_cells(world):
     world.start("ab", worker=None, regions={"a": "east", "b": "west"})
     for fleet in world.cells.values():
@@ -160,9 +159,9 @@ def test_engines_of_one_tenant_serve_someone_after_two_came_first_in_different_c
 
     # This stands for the time that news takes between them.
     with world.isolated("a"):
-        promise(200 in statuses())
+        assert 200 in statuses()
     for _ in range(300):
-        promise(200 in statuses())
+        assert 200 in statuses()
 
 
 @pytest.mark.parametrize("alias", ["*=small", "large=small"])

@@ -3,13 +3,13 @@
 import json
 import shutil
 import signal
-import subprocess
+import time
 import zlib
 
 import pytest
-from cluster import binary, eventually, request
-from engine import Engine
-from fleet import ask, known_bug, promise
+from clients import quillpath
+from cluster import eventually, request
+from fleet import ask
 from tenancy import id_of
 from test_isolation import serve, statuses, tokens, verdict
 
@@ -33,6 +33,10 @@ def use_directly(engine):
     secret = tokens(320)
     assert request(f"http://{engine.address}/v1/completions", {"prompt": secret}).status == 200
     return secret
+
+
+def purge(router, tenant):
+    return quillpath("purge", tenant, "--admin", router.admin)
 
 
 def find_out(engine, bridge):
@@ -137,16 +141,12 @@ def test_an_engine_that_has_mixed_tenants_confirms_no_purge(nodes):
     router, engine, bridge, _ = mixed(nodes)
     find_out(engine, bridge)
     for _ in range(2):
-        argv = [binary(), "purge", "globex", "--admin", router.admin]
-        purge = subprocess.run(argv, capture_output=True, text=True)
-        assert purge.returncode == 1 and bridge.name in purge.stderr
+        purged = purge(router, "globex")
+        assert purged.returncode == 1 and bridge.name in purged.stderr
         bridge.restart(), nodes.ready()
 
 
-@pytest.mark.parametrize(
-    "how",
-    [signal.SIGKILL, pytest.param(signal.SIGTERM, marks=known_bug("purge_passes_stopped_bridge"))],
-)
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
 def test_a_purge_fails_while_the_bridge_of_its_tenants_engine_is_away(nodes, how):
     router, bridge = serve(nodes, nodes.engine(**LEAKY))
     nodes.bridge(nodes.engine(model="other")), nodes.ready()
@@ -154,8 +154,23 @@ def test_a_purge_fails_while_the_bridge_of_its_tenants_engine_is_away(nodes, how
     saved = nodes.folder / router.name / "ledger.json"
     eventually(lambda: '"only_tenant":"acme"' in saved.read_text(), "its listing")
     bridge.stop(how)
-    argv = [binary(), "purge", "acme", "--admin", router.admin]
-    promise(subprocess.run(argv).returncode == 1)
+    assert purge(router, "acme").returncode == 1
+    router.restart(), nodes.ready()
+    assert bridge.name in purge(router, "acme").stderr and purge(router, "globex").returncode == 0
+    assert quillpath("node", "forget", bridge.name, "--admin", router.admin).returncode == 0
+    assert purge(router, "acme").returncode == 0
+
+
+def test_a_purge_fails_while_the_bridge_of_a_mixed_engine_is_lost(nodes):
+    router, engine, bridge, _ = mixed(nodes)
+    nodes.bridge(nodes.engine(model="other")), nodes.ready()
+    find_out(engine, bridge)
+    assert purge(router, "globex").returncode == 1
+    bridge.kill()
+    eventually(lambda: f"{bridge.name} has left" in router.log(), "its link's end")
+    assert purge(router, "globex").returncode == 1
+    engine.stop(), engine.start(), bridge.start(), nodes.ready()
+    assert purge(router, "globex").returncode == 0
 
 
 def test_an_operator_can_vouch_for_an_engine_with_no_record_but_not_for_one_that_is_mixed(nodes):
@@ -168,23 +183,36 @@ def test_an_operator_can_vouch_for_an_engine_with_no_record_but_not_for_one_that
     await_hits(router, "acme")
 
 
-class Dated(Engine):
-    began = 1
-
-    def metrics(self):
-        return super().metrics() + f"process_start_time_seconds {self.began}\n".encode()
-
-
-@pytest.mark.parametrize(
-    "kind", [Dated, pytest.param(Engine, marks=known_bug("swap_without_start_time"))]
-)
-def test_a_pass_ends_when_a_proxy_swaps_the_engine(nodes, kind):
-    engine, secret = nodes.engine(kind, has_events=False), tokens(320)
+@pytest.mark.parametrize("owner", ["vllm", "sglang"])
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_a_pass_ends_when_a_proxy_swaps_the_engine(nodes, owner, is_dated):
+    engine, secret = nodes.engine(owner=owner, is_dated=is_dated, has_events=False), tokens(320)
     router, _ = serve(nodes, engine, "--let-engine-idle")
     assert statuses(router) == [200, 200]
     engine.honours_salts, engine.began = False, 2
     hits(router, secret, "globex")
-    promise(not hits(router, secret, "acme"))
+    assert not hits(router, secret, "acme")
+
+
+def slow_down_metrics(engine):
+    engine.on_get = lambda handler: time.sleep(6 * (handler.path == "/metrics"))
+
+
+def test_tenants_are_answered_while_their_engines_metrics_are_slow(nodes, pool):
+    router, _ = serve(nodes, engine := nodes.engine())
+    slow_down_metrics(engine)
+    answers = pool.map(lambda it: ask(router, tokens(40), it), ["acme", "globex"] * 3)
+    assert {it.status for it in answers} == {200}
+
+
+def test_slow_metrics_hide_no_swap(nodes):
+    engine, secret = nodes.engine(has_events=False), tokens(320)
+    router, _ = serve(nodes, engine, "--let-engine-idle")
+    assert hits(router, secret, "globex") == 0
+    slow_down_metrics(engine)
+    engine.honours_salts, engine.began = False, 2
+    engine.ranks[0].prefill(secret, None)
+    assert hits(router, secret, "acme") is None
 
 
 def test_a_names_later_holder_goes_only_to_its_own_engine(nodes):

@@ -9,41 +9,9 @@ from fleet import ask, credit, known_bug, metric, promise
 from releases.record import ENGINE_PROMPT, add_engine, ask_engine
 from test_stalls import bridged, ids
 from test_store_damage import TOKENS
-from test_store_restores import back_up, restore
 
 #: The promised time within which credit ends.
 CREDIT_SECONDS = 5
-
-
-@known_bug("foreign_backup_bars_engines")
-def test_another_clusters_backup_takes_no_engine_from_its_tenant(nodes):
-    def serve(tenant):
-        """Starts a cluster with a secret, folders and an engine of its own."""
-        (secret := nodes.folder / tenant).write_text(f"the secret of the cluster that has {tenant}")
-        flags = ["--cluster-secret-file", secret]
-        router = nodes.router(*flags)
-        flags += ["--routers", router.listen]
-        store, worker = nodes.store(*flags), nodes.worker(*flags)
-        nodes.bridge(nodes.engine(owner="llamacpp", model="one"), *flags).answers("/ready")
-        store.answers("/ready"), worker.answers("/ready")
-        eventually(lambda: ask(router, [1], tenant, model="one").status == 200, "the claim")
-
-        def has_saved():
-            ask(router, prompt_of(time.time(), 100), tenant, model="stand-in")
-            return metric(store, "store_blocks ")
-
-        eventually(has_saved, "a block")
-        eventually(lambda: tenant in Path(store.data, "ledger.json").read_text(), "its ledger")
-        store.stop()
-        return router, store
-
-    nodes.list_tenants("acme", "globex")
-    (_, foreign), (router, store) = serve("globex"), serve("acme")
-    backup = back_up(foreign.data, nodes.folder / "backup")
-    assert restore(backup, store.data, "--replace").returncode == 0
-    store.start().answers("/ready")
-    time.sleep(CREDIT_SECONDS)
-    promise(ask(router, [1], "acme", model="one").status == 200)
 
 
 @known_bug("credit_without_events")

@@ -8,7 +8,7 @@ import pytest
 from api_servers import api_server
 from cluster import eventually
 from engine import Engine
-from fleet import ask, credit, known_bug, own_host, promise
+from fleet import ask, credit, own_host
 from test_groups import await_meeting
 
 PORT, EVENTS, REPLAY = 12_000, 12_008, 12_016
@@ -219,7 +219,6 @@ def test_a_pod_keeps_its_tenant_when_every_ledger_is_lost(nodes, api, flags):
     assert [ask(router, [1], it).status for it in ("bob", "ann")] == [403, 200]
 
 
-@known_bug("cache_behind_outlives_every_record")
 def test_a_cache_behind_pods_keeps_its_tenant_when_the_pods_and_every_ledger_are_lost(nodes, api):
     router, engines = nodes.router(), [engine_at(nodes, is_backed=True) for _ in range(2)]
     api.add("vllm-0", engines[0].host)
@@ -230,7 +229,7 @@ def test_a_cache_behind_pods_keeps_its_tenant_when_the_pods_and_every_ledger_are
     api.remove("vllm-0"), api.add("vllm-1", engines[1].host)
     router.start(), bridge_of(nodes, api)
     await_pods(nodes, "vllm-1")
-    promise(ask(router, [1], "bob").status == 403)
+    assert [ask(router, [1], it).status for it in ("bob", "ann")] == [403, 200]
 
 
 def test_a_pod_whose_tenant_cannot_be_recorded_gets_no_prompt_and_others_need_no_lease(nodes, api):

@@ -79,19 +79,28 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 
 ## Keeping tenants apart on engines
 
+- [A barred engine looked healthy](barred_engine_looks_healthy.md)
 - [An engine that ignores salts passed the trial](busy_engine_passes_salt_trial.md)
 - [An engine outlives every record of its one tenant](engine_outlives_every_record.md)
+- [A fresh engine without counters was refused](fresh_engine_without_counters_is_refused.md)
 - [After a full restart, an engine served a former holder's and a purged tenant's blocks](full_restart_leaks_engine_cache.md)
+- [A killed bridge misses an engine's other users (open)](killed_bridge_misses_other_users.md)
 - [A cache behind an engine leaked until a later trial](late_cache_passes_salt_trial.md)
 - [A name's next holder hit the last one's prompts after a late leak](late_leak_forgets_holder.md)
 - [A connector's events told one tenant of another's prompt](offload_events_cross_tenants.md)
 - [A new bridge beside an old plug-in barred every tenant](old_plugin_bars_tenants.md)
+- [An old router vouched for a used engine](old_router_vouches_for_used_engine.md)
 - [A retrial forgot that a cache held several tenants' prompts](pause_forgets_mixed_cache.md)
 - [On an engine that ignores salts, a purge locked its tenant out and was not true](purge_on_one_tenant_engine.md)
+- [A purge passed a mixed engine whose bridge was lost](purge_passes_lost_mixed_engine.md)
+- [A purge passed an engine whose bridge had stopped](purge_passes_stopped_bridge.md)
 - [Requests got 503 during a retrial](retrial_refuses_requests.md)
 - [A full engine that fell silent for 2 s gave every tenant 403](retrial_undoes_pass.md)
+- [A returning cluster hit another tenant's prompts](returning_cluster_hits_other_tenant.md)
 - [A salted request fitted no engine, or was refused during a restart](salted_chat_fits_no_engine.md)
 - [One error decided what lies behind an engine](server_info_error_passes_store.md)
+- [A slow /metrics page refused tenants](slow_metrics_refuse_tenants.md)
+- [A swap went unseen if the engine gave no start time](swap_without_start_time.md)
 - [A pod with one tenant waits for the API server under its next bridge](takeover_needs_api_server.md)
 - [A bridge's test failed one time in ten under load](trial_of_passing_by_chance.md)
 - [Another router's welcome ended the link to a paused one](trial_reaches_other_router.md)
@@ -553,7 +562,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Forwarding took all cells to be alike](cells_that_differ.md)
 - [Each cell counted a moved request afresh](cells_count_afresh.md)
 - [A full cell refuses a stream that its client resumes there](resumed_stream_is_new_work.md)
-- [Two cells can each record another first tenant](two_cells_first_tenants.md)
+- [Two cells each recorded another first tenant](two_cells_first_tenants.md)
 
 ## Commands, monitoring and links
 

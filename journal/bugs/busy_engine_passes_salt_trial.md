@@ -31,4 +31,4 @@ whose server blocks while it computes, so the proof comes last and needs nothing
 **A proxy that swaps engines** with no pause shows none of those signs. So a pass is tied to `process_start_time_seconds`, which the bridge reads just before each prompt that follows another tenant's.
 Requests that wait share a reading. Reading it only with the gauges would leave 0.4 s open. This costs such a prompt one call of `/metrics`, which took 5 to 15 ms on an idle vLLM 0.32. `test_a_pass_ends_when_a_proxy_swaps_the_engine` shows it.
 
-**Left** (`swap_without_start_time`). If the engine gives no start time, as SGLang by default, only the next trial finds the swap, up to ten minutes later. That case of the test is expected to fail.
+Engines that give no start time have [a page of their own](swap_without_start_time.md).

@@ -6,6 +6,8 @@
 
 **Cause.** An engine's counters show that its process is unused, and say nothing of what lies behind it.
 
-**Why it is open.** The only cure is to refuse every such engine until the operator vouches for it, and `up --engines` must be enough before engines that have just started.
+**Fix, for pods.** The cache's tenant is also saved in a Lease that no pod owns, which costs one more read and write before a pod's first prompt.
 
-**Test.** One in tests/test_pods.py is expected to fail.
+**Given up, for other engines.** With every folder gone and a new process, a bridge sees just what it sees at a first start, where `up --engines` must be enough. A known prompt cannot be left in the cache as a sign: looking for it stores it, so sibling engines would bar each other, and it may be evicted before the tenant's prompts are.
+
+**Test.** `test_a_cache_behind_pods_keeps_its_tenant_when_the_pods_and_every_ledger_are_lost` in tests/test_pods.py. One in tests/test_open_histories.py is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** Claims on engines are added up over the books of all secrets, and the store passes the foreign book on.
 
-**Fix.** None yet. Dropping other secrets' claims from a store's folder would also drop this cluster's own after a change of secret, while its notes still vouched for those engines. That could give one to another tenant.
+**Fix.** [An engine keeps its own tenant under a contested claim](two_cells_first_tenants.md), unless it may share a cache with the other's. Those that may still need a `--tenant`.
 
-**Test.** `test_another_clusters_backup_takes_no_engine_from_its_tenant` in `tests/test_open_stores.py`, which is expected to fail.
+**Rejected.** Dropping other secrets' claims from a store's folder would also drop this cluster's own after a change of secret, while its notes still vouched for those engines. That could give one to another tenant.
 
-**Cost.** An outage, until the bridges are given a `--tenant`.
+**Test.** `test_another_clusters_backup_takes_no_engine_from_its_tenant` in tests/test_engine_past.py.

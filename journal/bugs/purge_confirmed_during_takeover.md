@@ -8,6 +8,6 @@
 
 **Fix.** A purge also fails while the ledger lists such an engine of that tenant as present or lost.
 
-**Left** (`purge_passes_stopped_bridge`). A bridge that stops cleanly is not waited for, and nor is one whose listing has been withdrawn. Stopping it is how an operator says that the engine has been emptied. Waiting for every engine's history would need a command that forgets engines, since pods go for good.
+That missed bridges that stop cleanly, and [has been replaced](purge_passes_stopped_bridge.md).
 
 **Test.** `test_a_purge_fails_while_the_bridge_of_its_tenants_engine_is_away`, whose case of a clean stop is expected to fail.

@@ -6,20 +6,22 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::{join_all, select_ok};
 use quillpath_core::Namespace;
 use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::{Claim, Claimed, Claims, Seen};
+use quillpath_core::ledger::{Claim, Claimed, Claims, Reading, Seen};
+use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::{FromRouter, ToRouter};
 use quillpath_engine::SaltCheck;
 use quillpath_node::ledger::unix_time;
 use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
 
-use super::deeds::{Deed, Deeds};
+use super::deeds::{Deed, Deeds, Leased};
 use super::health::TICK;
 use super::{Args, Bridge};
 
@@ -81,6 +83,12 @@ impl Bridge {
         let note = {
             let (state, ledger) = (&mut *self.state.lock(), self.uplink.ledger().get());
             self.heed(state, &ledger);
+            if let Some((engine, remains)) = state.isolation.take_remains(&ledger) {
+                let (name, now) = (self.args.holder.name(), unix_time());
+                self.uplink
+                    .ledger()
+                    .change(|it| it.members.list_keeper(engine, &name, &remains, now));
+            }
             let history = state.isolation.take_history(&ledger, unix_time());
             let notes = history.into_iter().chain(state.isolation.take_note(&ledger, unix_time()));
             notes.reduce(|one, other| one.and(&other))
@@ -92,6 +100,36 @@ impl Bridge {
     pub(super) fn note(&self, seen: Seen) {
         self.change(|state| state.isolation.note(seen, unix_time()));
         self.note_holder();
+    }
+
+    /// Records how an engine is left by its `ranks`, which must send it nothing more.
+    pub(super) async fn part(ranks: &[Arc<Self>]) {
+        let is_wanted = |it: &&Arc<Self>| it.state.lock().isolation.wants_parting();
+        let ranks = Vec::from_iter(ranks.iter().filter(is_wanted));
+        let Some(first) = ranks.iter().find(|it| *it.is_up.borrow()) else { return };
+        let Ok(reading) = patiently("the engine", first.last_reading()).await else { return };
+        let save = async |rank: &&Arc<Self>| {
+            rank.state.lock().isolation.note_parting(reading, unix_time());
+            _ = timeout(BRIEFLY, rank.save_history()).await;
+        };
+        join_all(ranks.iter().map(save)).await;
+    }
+
+    /// Waits until the engine has counted the prompts that were cancelled.
+    async fn last_reading(&self) -> anyhow::Result<Reading> {
+        let kind = self.state.lock().listing.kind;
+        let mut reading = self.engine.reading(kind).await?;
+        // llama.cpp's pages queue behind prompts anyway, and a probe would take a session's slot.
+        if kind != EngineKind::LlamaCpp && reading.used.is_some() {
+            self.own_prefill(None, &[1]).await?;
+        }
+        loop {
+            sleep(TICK).await;
+            let next = self.engine.reading(kind).await?;
+            if std::mem::replace(&mut reading, next) == next {
+                return Ok(reading);
+            }
+        }
     }
 
     /// Offers the engine's history to each router and the bridge's folder. One of them must save it.
@@ -146,13 +184,27 @@ impl Bridge {
 
     async fn read_deed(&self) -> anyhow::Result<()> {
         let has_deed = self.state.lock().isolation.has_deed();
-        if let (Deeds::Leases(leases), Some(pod), false) =
+        let (Deeds::Leases(leases), Some(pod), false) =
             (&self.deeds, &self.engine.target.pod, has_deed)
-            && let Some(deed) = patiently("Kubernetes", leases.read(pod)).await?
-        {
+        else {
+            return Ok(());
+        };
+        if let Some(deed) = patiently("Kubernetes", leases.read(Leased::Pod(pod))).await? {
             self.note_deed(deed);
+        } else if let Some(weights) = self.backed_weights()
+            && let Some(deed) =
+                patiently("Kubernetes", leases.read(Leased::Cache(&weights))).await?
+        {
+            self.uplink.ledger().add_claims(&Claims::of(self.weights(), deed.tenant));
         }
         Ok(())
+    }
+
+    /// The engine's weights, if a cache may lie behind it that goes to the first tenant.
+    fn backed_weights(&self) -> Option<String> {
+        let state = self.state.lock();
+        (state.isolation.is_backed() && self.args.tenant.is_none())
+            .then(|| state.listing.weights.clone())
     }
 
     fn note_deed(&self, Deed { tenant, is_reserved }: Deed) {
@@ -166,7 +218,15 @@ impl Bridge {
         let is_due = self.change(|state| !state.isolation.has_deed() && state.isolation.may_hit());
         match (&self.deeds, &self.engine.target.pod) {
             (Deeds::Leases(leases), Some(pod)) if is_due => {
-                self.note_deed(patiently("Kubernetes", leases.offer(pod, deed)).await?);
+                let deed = match self.backed_weights() {
+                    Some(it) => {
+                        patiently("Kubernetes", leases.offer(Leased::Cache(&it), deed)).await?
+                    }
+                    None => deed,
+                };
+                self.note_deed(
+                    patiently("Kubernetes", leases.offer(Leased::Pod(pod), deed)).await?,
+                );
             }
             (Deeds::Leases(_), _) => {}
             (Deeds::Folder(folder), _) => {
@@ -227,6 +287,7 @@ impl Bridge {
             self.record_claim(&weights, tenant.clone(), Claims::default()).await?;
         }
         if is_undecided() {
+            self.note_holder();
             self.write_deed(Deed { tenant, is_reserved }).await?;
             self.change(|state| {
                 self.heed(state, &ledger.get());

@@ -9,6 +9,7 @@ use quillpath_core::ledger::{Claim, Claims};
 use quillpath_node::state::{DefaultFolders, StateFile, on_own_thread};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Args;
 use super::sources::PodId;
@@ -75,11 +76,23 @@ pub struct Deed {
 }
 
 /// A pod's deed is a Lease. Only one bridge can create that, whichever routers it has, and Kubernetes
-/// deletes it with the pod.
+/// deletes it with the pod. A cache behind pods outlives them, so it has a Lease that no pod owns.
 pub struct Leases(pub Api<Lease>);
 
-fn name_of(pod: &PodId) -> String {
-    format!("quillpath-{}", pod.uid)
+#[derive(Clone, Copy)]
+pub enum Leased<'a> {
+    Pod(&'a PodId),
+    /// Whatever lies behind the pods of these weights.
+    Cache(&'a str),
+}
+
+impl Leased<'_> {
+    fn name(self) -> String {
+        match self {
+            Self::Pod(pod) => format!("quillpath-{}", pod.uid),
+            Self::Cache(weights) => format!("quillpath-cache-{:016x}", xxh3_64(weights.as_bytes())),
+        }
+    }
 }
 
 fn explained(error: kube::Error) -> anyhow::Error {
@@ -94,23 +107,29 @@ fn explained(error: kube::Error) -> anyhow::Error {
 }
 
 impl Leases {
-    pub async fn read(&self, pod: &PodId) -> anyhow::Result<Option<Deed>> {
-        let name = name_of(pod);
+    pub async fn read(&self, leased: Leased<'_>) -> anyhow::Result<Option<Deed>> {
+        let name = leased.name();
         let deed = |it: Lease| serde_json::from_str(it.metadata.annotations?.get(ANNOTATION)?).ok();
         let found = self.0.get_opt(&name).await.map_err(explained)?;
         found.map(|it| deed(it).with_context(|| format!("the lease {name} is damaged"))).transpose()
     }
 
-    /// Gives the pod this deed unless it has one, and returns the one that it has.
-    pub async fn offer(&self, pod: &PodId, deed: Deed) -> anyhow::Result<Deed> {
+    /// Gives it this deed unless it has one, and returns the one that it has.
+    pub async fn offer(&self, leased: Leased<'_>, deed: Deed) -> anyhow::Result<Deed> {
+        let owners = match leased {
+            Leased::Pod(PodId { name, uid }) => {
+                json!([{"apiVersion": "v1", "kind": "Pod", "name": name, "uid": uid}])
+            }
+            Leased::Cache(_) => json!([]),
+        };
         let lease = serde_json::from_value(json!({"metadata": {
-            "name": name_of(pod),
+            "name": leased.name(),
             "annotations": {ANNOTATION: serde_json::to_string(&deed)?},
-            "ownerReferences": [{"apiVersion": "v1", "kind": "Pod", "name": pod.name, "uid": pod.uid}],
+            "ownerReferences": owners,
         }}))?;
         match self.0.create(&Default::default(), &lease).await {
             Err(kube::Error::Api(status)) if status.code == 409 => {
-                self.read(pod).await?.context("the pod's lease has just been deleted")
+                self.read(leased).await?.context("the pod's lease has just been deleted")
             }
             outcome => outcome.map(|_| deed).map_err(explained),
         }

@@ -106,7 +106,7 @@ impl Bridge {
                 }
                 self.engine.check_health().await?;
                 let kind = self.state.lock().listing.kind;
-                if was_failing && self.engine.is_unused(kind).await? {
+                if was_failing && self.engine.reading(kind).await?.is_unused() {
                     self.note(Seen::Unused);
                 }
                 anyhow::Ok(())

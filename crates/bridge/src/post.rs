@@ -9,7 +9,7 @@ use futures_util::future::{join_all, select_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use quillpath_core::ledger::{History, Seen};
+use quillpath_core::ledger::{History, Reading, Seen};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
@@ -33,6 +33,8 @@ use super::state::Bridge;
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const REJOIN_PAUSE: Duration = Duration::from_secs(1);
+const UNKNOWN_PAST: &str = "it may hold anyone's prompts. Restart it, or empty its caches and POST \
+    /emptied to its bridge. llama.cpp with --no-slots needs --metrics to show that it is unused";
 
 /// An entry of the admin API's `/engines`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ pub struct Standing {
     pub state: Stage,
     /// The model that it has joined with.
     pub model: Option<String>,
-    /// Why it has not joined.
+    /// Why it has not joined, or why nobody may use its cache.
     pub problem: Option<String>,
 }
 
@@ -55,6 +57,8 @@ pub enum Stage {
     Unfit,
     /// It has joined, but is being tried, is down, is not Ready or drains.
     Joined,
+    /// It runs, but serves nobody until its caches are empty.
+    Barred,
     Serving,
 }
 
@@ -65,7 +69,8 @@ struct Found {
     task: Task,
     /// Its data-parallel ranks.
     numbers: Vec<u16>,
-    history: History,
+    /// From before the bridge's first prompt.
+    arrival: Reading,
 }
 
 pub struct Post {
@@ -137,8 +142,17 @@ impl Post {
     pub fn standing(&self) -> Standing {
         let model = self.ranks().first().map(|rank| rank.model.name.clone());
         let (stage, problem) = self.problem.lock().clone().unzip();
+        let (ranks, is_serving) = (self.ranks(), self.is_serving());
+        let (mut is_barred, mut is_cold) = (false, false);
+        for rank in ranks.iter().filter(|_| is_serving) {
+            let state = rank.state.lock();
+            is_barred |= state.isolation.is_barred(state.cold.contains(rank.engine.task));
+            is_cold |= !state.isolation.may_hit();
+        }
+        let problem = problem.or((is_barred || is_cold).then(|| UNKNOWN_PAST.into()));
         let state = match model {
-            Some(_) if self.is_serving() => Stage::Serving,
+            Some(_) if is_barred => Stage::Barred,
+            Some(_) if is_serving => Stage::Serving,
             Some(_) => Stage::Joined,
             None => stage.unwrap_or(Stage::Awaited),
         };
@@ -164,21 +178,24 @@ impl Post {
     /// Waits while the engine loads.
     async fn await_engine(&self) -> Found {
         let (engine, given) = (&self.engine, self.args.model.as_deref());
-        let mut history = History::default();
+        let mut first = None::<Reading>;
         loop {
             let ask = async {
                 let listing = engine.listing(given).await?;
-                if !history.is_whole() && engine.is_unused(listing.kind).await? {
-                    history.note(Seen::Unused, unix_time());
-                }
-                anyhow::Ok((engine.ranks(listing.kind).await?, listing, history))
+                // An earlier attempt may have sent a prompt.
+                let reading = engine.reading(listing.kind).await?;
+                first.take_if(|it| {
+                    it.process != reading.process || it.used.is_none() || it.used > reading.used
+                });
+                let arrival = *first.get_or_insert(reading);
+                anyhow::Ok((engine.ranks(listing.kind).await?, listing, arrival))
             };
             let ask = async {
-                let (ranks, listing, history) =
+                let (ranks, listing, arrival) =
                     timeout(CALL_TIMEOUT, ask).await.context("no answer")??;
                 let task = engine.main_task(listing.kind, &listing.name).await?;
                 let name = given.map_or(listing.name, str::to_owned);
-                anyhow::Ok(Found { name, kind: listing.kind, task, numbers: ranks, history })
+                anyhow::Ok(Found { name, kind: listing.kind, task, numbers: ranks, arrival })
             };
             match timeout(SEAT_TIMEOUT, ask).await.context("no answer").flatten() {
                 Ok(found) => return found,
@@ -203,7 +220,7 @@ impl Post {
     /// Serves the engine until it has drained, or must join anew.
     async fn join(
         &self,
-        Found { name, kind, task, numbers, history }: Found,
+        Found { name, kind, task, numbers, arrival }: Found,
         network: &Network,
         socket: Option<Socket>,
     ) -> anyhow::Result<()> {
@@ -239,7 +256,13 @@ impl Post {
             Ok(Bridge::new(args, model.clone(), kind, engine, links, mover, self.metrics.clone()))
         };
         let ranks = (0..).zip(&numbers).map(start_rank).collect::<anyhow::Result<Vec<_>>>()?;
-        ranks.iter().for_each(|rank| rank.state.lock().isolation.recall(history));
+        let mut history = History::default();
+        arrival.is_unused().then(|| history.note(Seen::Unused, unix_time()));
+        for rank in &ranks {
+            let isolation = &mut rank.state.lock().isolation;
+            isolation.note_arrival(arrival);
+            isolation.recall(history);
+        }
         if let Some(past) =
             self.pasts.lock().take().and_then(|it| it.lock().get(&self.digest).copied())
         {
@@ -264,6 +287,9 @@ impl Post {
         };
         // Jobs have tasks of their own.
         ranks.iter().for_each(|rank| rank.state.lock().jobs.clear());
+        if self.dismissed.is_cancelled() {
+            self.evicted.run_until_cancelled(Bridge::part(&ranks)).await;
+        }
         outcome
     }
 }

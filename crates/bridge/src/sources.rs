@@ -63,6 +63,17 @@ impl Target {
         xxh3_64(format!("{self} {}", self.pod.as_ref().map_or("", |it| &it.uid)).as_bytes())
     }
 
+    /// Each host has its own engines on loopback.
+    pub(crate) fn key_in_ledger(&self) -> u64 {
+        let address = self.host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+        match self.host == "localhost"
+            || address.is_ok_and(|it| it.is_loopback() || it.is_unspecified())
+        {
+            true => self.digest() ^ xxh3_64(rustix::system::uname().nodename().to_bytes()),
+            false => self.digest(),
+        }
+    }
+
     pub(crate) fn place(&self) -> (&str, u16, &str) {
         (&self.host, self.port, &self.prefix)
     }

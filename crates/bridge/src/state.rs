@@ -87,8 +87,8 @@ pub struct State {
     pub keeps_sessions_until: Time,
     /// Whether an earlier bridge found that the engine lets hits pass. It spares the first trial.
     pub inherited_passing: Option<bool>,
-    /// It reuses nothing for a request that tells it so.
-    pub can_go_cold: bool,
+    /// The work for which it reuses nothing, at least if it is told so.
+    pub cold: Tasks,
     /// This run has not shown that it lacks a KV connector.
     pub may_have_connector: bool,
     /// The shortest of the trials' prompts that this run of the engine has refused for its length.
@@ -155,14 +155,14 @@ impl State {
                 args.tenant.clone(),
                 args.tenant_id.as_deref().map(TenantId::parse),
                 args.name_in_ledger(&engine.target),
-                engine.target.digest().wrapping_add(engine.rank.unwrap_or(0).into()),
+                engine.target.key_in_ledger().wrapping_add(engine.rank.unwrap_or(0).into()),
             )
             .trusted(args.trust_engine_past),
             seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
             keeps_sessions_until: Time::ZERO,
             inherited_passing: None,
-            can_go_cold: false,
+            cold: Tasks::default(),
             may_have_connector: true,
             refused_tokens: None,
             keepsake: None,
@@ -409,7 +409,8 @@ impl Bridge {
             reasoning,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
             ignores_salts: state.isolation.ignores_salts(),
-            holder: state.isolation.holder(state.can_go_cold),
+            holds_anyones: state.isolation.unforgotten() == Remains::Anyones,
+            holder: state.isolation.holder(state.cold.contains(self.engine.task)),
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
@@ -446,9 +447,8 @@ impl Bridge {
         // Its router has sent the ledger before it, though that may not have been acted on yet.
         self.heed(&mut state, &self.uplink.ledger().get());
         state.seeds.note(relay.namespace.tenant.owner(), relay.namespace.tenant.seed(), |_| false);
-        let is_cold = state.can_go_cold
-            && !state.isolation.may_hit()
-            && matches!(Task::at(&relay.path), None | Some(Task::Infill));
+        let is_cold = !state.isolation.may_hit()
+            && state.cold.contains(Task::at(&relay.path).unwrap_or(Task::Generate));
         if is_cold {
             relay.can_hit = false;
             relay.short_hashes.clear();

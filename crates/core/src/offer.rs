@@ -121,6 +121,9 @@ pub struct Offer {
     /// With a role, a hash of its version, or else of its model's path.
     #[serde(default)]
     pub weights: u64,
+    /// It ignores salts, and has mixed tenants or has no known history. So nobody may hit its cache.
+    #[serde(default)]
+    pub holds_anyones: bool,
 }
 
 /// The `only_tenant` of an engine that goes to whoever comes first.
@@ -158,6 +161,11 @@ impl Offer {
     pub fn keeps_apart(&self, Namespace { tenant, salt }: &Namespace) -> bool {
         !self.ignores_salts
             || salt.is_empty() && self.holder.as_ref().is_none_or(|it| it.has_id_of(tenant))
+    }
+
+    /// Whether its one tenant is one that no client can be.
+    pub fn is_barred(&self) -> bool {
+        self.holder.as_ref().is_some_and(|it| it.as_str() == FIRST_TENANT)
     }
 
     pub fn has_window(&self, tokens: u32) -> bool {

@@ -61,7 +61,8 @@ impl Directory {
         _ = timeout(SIGNING_OFF, join3(telling, ordering, self.confirmations())).await;
     }
 
-    /// Gives up a store, a store's folder or a router that is gone for good. Its cell is by default this router's.
+    /// Gives up a store, a store's folder, a router or an engine that is gone for good. Its cell is
+    /// by default this router's.
     pub async fn forget(&self, cell: Option<&str>, name: &str) -> Result<()> {
         let own = self.cell();
         let cell = cell.unwrap_or(&own);
@@ -72,6 +73,7 @@ impl Directory {
         let mut was_known = *cell == *own && self.doubts.drop_store(name);
         self.ledger.change(|ledger| {
             ledger.members.strike_folders_of(cell, name, unix_time());
+            was_known |= ledger.members.strike_keeper(name, unix_time());
             for kind in Kind::ALL {
                 was_known |= ledger.members.strike(kind, cell, name, unix_time());
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
-use quillpath_core::ledger::{Kind, Ledger, Membership, NO_CELL, Presence, Sighting, store_of};
+use quillpath_core::ledger::{Kind, Ledger, Membership, NO_CELL, store_of};
 use quillpath_core::wire::{Confirmations, FromRouter, Remains, ToRouter};
 use quillpath_core::{TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
@@ -164,7 +164,8 @@ impl Directory {
             sum.add(&suffix, sum_up(tags, all));
         }
         if sum.cannot_forget.is_empty() {
-            sum.cannot_forget = lost_engines_of(tags, &self.ledger.get());
+            // Their bridges would have said so themselves, had they been there.
+            sum.cannot_forget = self.ledger.get().members.keepers_of(tags).collect();
             sum.receipt.pending.extend(sum.cannot_forget.clone());
         }
         sum
@@ -273,20 +274,6 @@ pub(super) async fn confirmations_of(
             Confirmations { pending, ..Confirmations::default() }
         }
     }
-}
-
-/// The models with an engine that ignores salts and serves one of these names. Its bridge would say so
-/// itself, had it not been lost.
-fn lost_engines_of(tags: &[TenantTag], ledger: &Ledger) -> Vec<Arc<str>> {
-    let keeps = |Sighting { traits, presence, .. }: &Sighting| {
-        traits.ignores_salts
-            && *presence != Presence::Left
-            && traits.only_tenant.as_ref().is_some_and(|it| tags.contains(&TenantTag::of(it)))
-    };
-    let models = ledger
-        .listings()
-        .filter(|((model, name), it)| model == name && it.sightings.iter().any(keeps));
-    models.map(|((model, _), _)| format!("the model {model}").into()).collect()
 }
 
 fn is_refusal(error: &anyhow::Error) -> bool {

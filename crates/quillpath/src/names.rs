@@ -106,7 +106,8 @@ fn conclude(receipt: PurgeReceipt, done: &str) -> anyhow::Result<()> {
         cannot_forget.is_empty(),
         "the engines of {} ignore salts, or have yet to pass their trial. So the tenant's blocks \
          may stay within its reach until you empty their caches, and this is confirmed only \
-         once those bridges are stopped. The other nodes have been told to erase theirs",
+         once those bridges are stopped and each name is given to `quillpath node forget`. The \
+         other nodes have been told to erase theirs",
         cannot_forget.join(", ")
     );
     check(&receipt)?;

@@ -15,7 +15,7 @@ Examples:
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Give up a store or a router that is gone for good, so that commands do not wait for it
+    /// Give up a store, router or engine that is gone for good, so that commands do not wait for it
     Forget {
         /// The node's name, or STORE:PATH for a folder that a store has stopped using
         node: String,
@@ -43,7 +43,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Forget { node, of_cell, routers } => {
             let order = ForgetNode { node: node.clone(), cell: of_cell };
             ask::<IgnoredAny>(&routers, "/node/forget", &order).await?;
-            say!("{node} is forgotten. No purge reaches it, so wipe its disk.");
+            say!("{node} is forgotten. No purge reaches it, so wipe its disk and caches.");
         }
         Command::Admit { store, routers } => {
             ask::<IgnoredAny>(&routers, "/node/admit", &AdmitStore { store: store.clone() })

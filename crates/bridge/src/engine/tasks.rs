@@ -25,7 +25,10 @@ pub(super) fn request(task: Task, model: &str, salt: Option<&str>, prompt: &[u32
     let mut body = match task {
         Task::Generate | Task::Tokenize => json!({"prompt": prompt, "max_tokens": 1}),
         Task::Embed => json!({"input": prompt}),
-        Task::Rerank => json!({"query": "a", "documents": ["a ".repeat(prompt.len())]}),
+        Task::Rerank => {
+            let words = prompt.iter().flat_map(|it| [char::from(b'a' + (it % 26) as u8), ' ']);
+            json!({"query": "a", "documents": [String::from_iter(words)]})
+        }
         Task::Detokenize => json!({"tokens": prompt}),
         Task::Infill => json!({"input_prefix": "a", "input_suffix": "a", "n_predict": 1}),
     };

@@ -5,10 +5,11 @@
 
 mod backing;
 mod counters;
+mod past;
 mod process;
+mod reading;
 mod scorers;
 mod trial;
-mod unused;
 mod watch;
 
 use std::convert::Infallible;
@@ -18,7 +19,7 @@ use anyhow::{Context, ensure};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::ledger::Seen;
 use quillpath_core::offer::EngineKind;
-use quillpath_core::task::Task;
+use quillpath_core::task::{Task, Tasks};
 use quillpath_engine::SaltCheck;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -87,6 +88,9 @@ impl Bridge {
     async fn examine(&self) -> anyhow::Result<SaltCheck> {
         let (kind, check) = self.change(|state| (state.listing.kind, state.isolation.check()));
         self.find_seats().await;
+        if kind != EngineKind::LlamaCpp {
+            self.state.lock().cold = Tasks::default();
+        }
         if self.engine.task != Task::Generate
             && let Some(verdict) = self.examine_scorer(kind).await?
         {
@@ -98,9 +102,7 @@ impl Bridge {
             let _both = self.count_own(2);
             self.try_passing(&new_salt()).await;
         }
-        if kind != EngineKind::LlamaCpp {
-            self.state.lock().can_go_cold = false;
-        } else if self.change(|state| !state.isolation.may_hit() && !state.can_go_cold) {
+        if kind == EngineKind::LlamaCpp {
             self.try_going_cold(planted.as_ref().map(|it| &it.0)).await?;
         }
         // It reads no salt, and a stranger misses there whenever it is given another slot.
@@ -114,12 +116,15 @@ impl Bridge {
                      serves one tenant only; give --trust-engine-cache if there is no such cache"
                 );
             }
+            if doubt == Doubt::Silent {
+                self.try_as_stranger(planted).await?;
+            }
             return Ok(SaltCheck::Backed);
         }
         match planted {
             Some(planted) => self.prove(planted).await,
             None if self.says_it_has_no_cache(kind).await? => Ok(SaltCheck::Honoured),
-            None => Ok(SaltCheck::Unproven),
+            None => self.try_as_stranger(None).await.map(|()| SaltCheck::Unproven),
         }
     }
 

@@ -1,23 +1,33 @@
 //! Ties a pass to the process that earned it, since a proxy may swap engines with no other sign.
 
-use anyhow::Context;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures_util::future::{FutureExt, select_ok};
+use quillpath_core::ledger::Reading;
 use quillpath_core::{Namespace, Time};
 use quillpath_engine::SaltCheck;
 use quillpath_node::clock::now;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::counters::total;
+use super::trial::{new_salt, random_tokens};
+use super::{PATIENCE, is_hit};
 use crate::Bridge;
-use crate::health::CALL_TIMEOUT;
 
-/// Locked during a reading, so that all who wait for that share the next.
-pub type Process = tokio::sync::Mutex<Reading>;
+/// After so long, a prompt waits neither for another's check nor for a page alone.
+const SLOW: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Reading {
+pub struct Process {
+    /// Held during a check, so that all who wait for that share the next.
+    turn: tokio::sync::Mutex<()>,
+    known: parking_lot::Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
     asked: Time,
-    /// When the process began, if it says.
-    began: Option<f64>,
+    reading: Reading,
     /// Whose prompt was the last to be let through. Another of theirs can hit no stranger's.
     last: Option<Namespace>,
 }
@@ -25,32 +35,73 @@ pub struct Reading {
 impl Bridge {
     /// Call before the trial of a new process.
     pub(super) async fn identify_process(&self) -> anyhow::Result<()> {
-        let began = self.read_start().await?;
-        self.process.lock().await.began = began;
+        let kind = self.state.lock().listing.kind;
+        let reading = timeout(PATIENCE, self.engine.reading(kind)).await.context("no answer")??;
+        self.process.known.lock().reading = reading;
+        self.state.lock().isolation.note_reading(reading);
+        self.note_holder();
         Ok(())
     }
 
-    /// Ends the pass if another process has the address. Call just before a prompt is admitted.
+    /// Ends the pass if another process may have the address. Call just before a prompt is admitted.
     pub(crate) async fn confirm_process(&self, namespace: &Namespace) -> anyhow::Result<()> {
-        let (due, mut reading) = (now(), self.process.lock().await);
-        let has_pass = self.state.lock().isolation.check() == SaltCheck::Honoured;
-        if reading.began.is_none() || reading.last.as_ref() == Some(namespace) {
+        let (due, Process { turn, known }) = (now(), &self.process);
+        if known.lock().last.as_ref() == Some(namespace) {
             return Ok(());
         }
-        if has_pass && reading.asked <= due {
+        let _turn = timeout(SLOW, turn.lock()).await;
+        let has_pass = self.state.lock().isolation.check() == SaltCheck::Honoured;
+        if has_pass && known.lock().asked <= due {
             let asked = now();
-            if self.read_start().await? != reading.began {
+            if !timeout(PATIENCE, self.keeps_pass()).await.context("no answer")?? {
                 self.doubt_trial();
             }
-            reading.asked = asked;
+            let mut known = known.lock();
+            known.asked = known.asked.max(asked);
         }
-        reading.last = Some(namespace.clone());
+        known.lock().last = Some(namespace.clone());
         Ok(())
     }
 
-    async fn read_start(&self) -> anyhow::Result<Option<f64>> {
-        let page = timeout(CALL_TIMEOUT, self.engine.optional_page("/metrics"));
-        let page = page.await.context("no answer")??;
-        Ok(total(&String::from_utf8_lossy(&page), "process_start_time_seconds", ""))
+    /// It does if the process is the same. If the engine does not say, or is slow to, it is tried.
+    async fn keeps_pass(&self) -> anyhow::Result<bool> {
+        let kind = self.state.lock().listing.kind;
+        let Reading { process, used } = self.process.known.lock().reading;
+        let by_page = async {
+            if process.is_some() {
+                return Ok(self.engine.process(kind).await? == process);
+            } else if let Some(passes) = self.passes_briefly().await? {
+                return Ok(passes);
+            }
+            let now_used = self.engine.used(kind).await?;
+            let known = &mut self.process.known.lock().reading;
+            known.used = known.used.max(now_used);
+            Ok(now_used >= used)
+        };
+        let by_trial = async {
+            ensure!(process.is_some());
+            sleep(SLOW).await;
+            self.passes_briefly().await?.context("the engine does not say which process it is")
+        };
+        Ok(select_ok([by_page.boxed(), by_trial.boxed()]).await?.0)
+    }
+
+    /// Whether a stranger misses one block. `None` if the engine's answers have shown no hits.
+    async fn passes_briefly(&self) -> anyhow::Result<Option<bool>> {
+        let tokens = {
+            let state = self.state.lock();
+            let block = state.queue.gauges().and_then(|it| it.block_tokens);
+            let Some(keepsake) = &state.keepsake else { return Ok(None) };
+            // Its last token is always computed, and speculation drops one more block.
+            let least = |block: u32| 2 * (block as usize).max(quillpath_core::BLOCK_TOKENS) + 1;
+            block.map_or(usize::MAX, least).min(keepsake.prompt.len())
+        };
+        let (owner, prompt) = (new_salt(), Vec::from_iter(random_tokens(tokens)));
+        self.own_prefill(Some(&owner), &prompt).await?;
+        Ok(Some(match self.own_prefill(Some(&new_salt()), &prompt).await? {
+            Some(hit) => !is_hit(hit),
+            // Some engines leave out a count of zero, and others every count.
+            None => self.own_prefill(Some(&owner), &prompt).await?.is_some(),
+        }))
     }
 }

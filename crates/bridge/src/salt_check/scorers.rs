@@ -7,6 +7,7 @@ use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_engine::SaltCheck;
 
+use super::backing::Doubt;
 use super::trial::new_salt;
 use crate::Bridge;
 
@@ -23,12 +24,19 @@ impl Bridge {
         let prompt =
             Vec::from_iter((0..PROMPT_TOKENS.min(window / 2)).map(|_| fastrand::u32(32..256)));
         self.time_prefill(Some(&new_salt()), &prompt).await?;
-        Ok(match kind {
-            EngineKind::LlamaCpp => Some(SaltCheck::Ignored),
-            _ if self.unvouched_backing(kind).await?.is_some() => Some(SaltCheck::Backed),
-            _ if self.says_it_has_no_cache(kind).await? => Some(SaltCheck::Honoured),
-            _ => (self.engine.task == Task::Rerank).then_some(SaltCheck::Unproven),
-        })
+        if kind == EngineKind::LlamaCpp {
+            self.try_going_cold(None).await?;
+            return Ok(Some(SaltCheck::Ignored));
+        }
+        let verdict = match self.unvouched_backing(kind).await? {
+            Some(Doubt::Silent) => SaltCheck::Backed,
+            Some(_) => return Ok(Some(SaltCheck::Backed)),
+            None if self.says_it_has_no_cache(kind).await? => return Ok(Some(SaltCheck::Honoured)),
+            None if self.engine.task == Task::Rerank => SaltCheck::Unproven,
+            None => return Ok(None),
+        };
+        self.try_as_stranger(None).await?;
+        Ok(Some(verdict))
     }
 
     /// A language model can rank too, in the cache that all tenants' completions share.

@@ -43,13 +43,17 @@ pub fn new_salt() -> String {
     trial_salt(fastrand::u64(..))
 }
 
-fn random_tokens(count: usize) -> impl Iterator<Item = u32> {
+pub fn random_tokens(count: usize) -> impl Iterator<Item = u32> {
     (0..count).map(|_| fastrand::u32(32..256))
 }
 
 /// A few tokens may be the engine's own opening ones.
 pub fn is_hit(tokens: u32) -> bool {
     tokens as usize >= BLOCK_TOKENS
+}
+
+pub fn may_be_too_long(error: &anyhow::Error) -> bool {
+    matches!(Unsuccessful::refusal(error), Some(400 | 413 | 422))
 }
 
 impl Bridge {
@@ -113,7 +117,7 @@ impl Bridge {
     }
 
     /// Those of [`PROMPT_TOKENS`], cut so that twice each fits the engine's window.
-    fn prompt_lengths(&self) -> Vec<u32> {
+    pub(super) fn prompt_lengths(&self) -> Vec<u32> {
         let state = self.state.lock();
         let limits = [state.listing.window, state.refused_tokens.map(|tokens| tokens / 2)];
         let window = limits.into_iter().flatten().min().unwrap_or(u32::MAX);
@@ -196,7 +200,7 @@ impl Bridge {
         self.state.lock().queue.end_trial();
         // Not every engine tells its window. If it takes one token, the length was at fault.
         if let Err(error) = &reply
-            && matches!(Unsuccessful::refusal(error), Some(400 | 413 | 422))
+            && may_be_too_long(error)
             && send(&prompt[..1]).await.is_ok()
         {
             self.state.lock().refused_tokens = Some(prompt.len() as u32);

@@ -155,14 +155,24 @@ impl Ledger {
     }
 
     /// The tenant of a claim that has only one.
-    pub fn claimant(&self, Claim(names): &Claim) -> Option<Tenant> {
+    pub fn claimant(&self, claim: &Claim) -> Option<Tenant> {
+        let mut all = self.claimants(claim);
+        all.next().filter(|first| all.all(|it| it.has_id_of(first)))
+    }
+
+    /// Whether an engine can keep a tenant, known by its digest, although others have claimed its
+    /// weights. A release that kept no histories may have given it to any of them.
+    pub fn leaves_to(&self, tenant: u64, engine: &History) -> bool {
+        engine.is_left_to(tenant, self.histories.iter().map(|it| it.1))
+            && self.engines.iter().all(|it| it.1.has_history)
+    }
+
+    pub fn claimants(&self, Claim(names): &Claim) -> impl Iterator<Item = Tenant> {
         let with_id = |text: &str| {
             let (name, id) = text.rsplit_once(' ')?;
             Some(Tenant::of(name.into(), Generation(id.parse().ok()?)))
         };
-        let mut all =
-            names.iter().map(|it| with_id(it).unwrap_or_else(|| self.keyless(it.clone())));
-        all.next().filter(|first| all.all(|it| it.has_id_of(first)))
+        names.iter().map(move |it| with_id(it).unwrap_or_else(|| self.keyless(it.clone())))
     }
 
     pub fn add_first_claim(&mut self, claimed: &Claimed, claim: &Claim) {

@@ -6,6 +6,45 @@ use serde::{Deserialize, Serialize};
 
 use super::after;
 use super::roster::Note;
+use crate::BLOCK_TOKENS;
+
+/// A rise in [`Reading::used`] that may have left something in a cache.
+const TRACE: u64 = BLOCK_TOKENS as u64;
+
+/// What an engine shows of its process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reading {
+    /// A digest of something that each run has anew.
+    pub process: Option<u64>,
+    /// It starts at zero, and rises by at least a block with each prompt that could be cached.
+    pub used: Option<u64>,
+}
+
+impl Reading {
+    pub fn is_unused(&self) -> bool {
+        self.used.is_some_and(|it| it < TRACE)
+    }
+}
+
+/// How its last bridge knew the engine. It has a count only if that bridge has stopped cleanly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    noted_at: u64,
+    pub reading: Reading,
+}
+
+impl Mark {
+    /// Whether what is `found` shows no prompt that came after that bridge.
+    pub fn explains(&self, found: Reading) -> bool {
+        let Reading { process, used } = self.reading;
+        let is_same = process.zip(found.process).map(|(then, now)| then == now);
+        // A lower count is another process's, unless it was read before that bridge had stopped.
+        let fits =
+            |then: u64, now| now < then.saturating_add(TRACE) && is_same.unwrap_or(now >= then);
+        let is_untouched = |then| found.used.is_some_and(|now| fits(then, now));
+        found.is_unused() || is_same != Some(false) && used.is_none_or(is_untouched)
+    }
+}
 
 /// When each thing last happened, or zero if it is not known to have. So the default is the history
 /// of an engine that may hold anyone's prompts.
@@ -23,6 +62,14 @@ pub struct History {
     leaked_at: u64,
     /// A digest of the tenant in its pod's Lease, which never changes.
     pub leased_to: Option<u64>,
+    #[serde(default)]
+    mark: Mark,
+    /// It was used while it had no bridge.
+    #[serde(default)]
+    strayed_at: u64,
+    /// The least and the greatest digest of those who have been its one tenant.
+    #[serde(default)]
+    tenants: Option<[u64; 2]>,
 }
 
 impl Note for History {
@@ -32,6 +79,8 @@ impl Note for History {
             .max(self.backed_at)
             .max(self.mixed_at)
             .max(self.leaked_at)
+            .max(self.strayed_at)
+            .max(self.mark.noted_at)
     }
 
     fn and(self, other: Self) -> Self {
@@ -42,6 +91,10 @@ impl Note for History {
             mixed_at: self.mixed_at.max(other.mixed_at),
             leaked_at: self.leaked_at.max(other.leaked_at),
             leased_to: self.leased_to.max(other.leased_to),
+            mark: self.mark.max(other.mark),
+            strayed_at: self.strayed_at.max(other.strayed_at),
+            tenants: (self.tenants.into_iter().chain(other.tenants))
+                .reduce(|one, other| [one[0].min(other[0]), one[1].max(other[1])]),
         }
     }
 }
@@ -74,6 +127,43 @@ impl History {
         }
     }
 
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    pub fn leave_mark(&mut self, reading: Reading, unix_time: Duration) {
+        if reading != self.mark.reading {
+            self.mark = Mark { noted_at: after(self.mark.noted_at, unix_time), reading };
+        }
+    }
+
+    /// Ends every beginning that it has so far.
+    pub fn stray(&mut self) {
+        self.strayed_at = self.noted_at();
+    }
+
+    pub fn note_tenant(&mut self, digest: u64) {
+        *self = self.and(Self { tenants: Some([digest; 2]), ..Self::default() });
+    }
+
+    fn has_had_only(&self, tenant: u64) -> bool {
+        self.tenants.is_none_or(|it| it == [tenant; 2])
+    }
+
+    /// Whether no other tenant can have reached its caches, even by way of one of the `others`.
+    pub(super) fn is_left_to<'a>(
+        &self,
+        tenant: u64,
+        mut others: impl Iterator<Item = &'a Self>,
+    ) -> bool {
+        let Some(own) = self.mark.reading.process else { return false };
+        let is_apart = |it: &Self| it.mark.reading.process.is_some_and(|it| it != own);
+        self.is_whole()
+            && !self.is_backed()
+            && self.has_had_only(tenant)
+            && others.all(|it| it.has_had_only(tenant) || is_apart(it))
+    }
+
     /// The same, without what would let anyone hit the engine's cache.
     pub fn without_beginning(self) -> Self {
         Self { unused_at: 0, emptied_at: 0, ..self }
@@ -81,7 +171,7 @@ impl History {
 
     /// Whether it goes back to a time at which the engine held nothing.
     pub fn is_whole(&self) -> bool {
-        self.unused_at > 0 || self.emptied_at > 0
+        self.unused_at.max(self.emptied_at) > self.strayed_at
     }
 
     pub fn was_emptied(&self) -> bool {

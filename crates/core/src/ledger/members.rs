@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::keepers::Keeper;
+use super::roster::Roster;
 use super::table::{self, Entry, Table};
 use super::{Ledger, after};
 
@@ -93,6 +95,8 @@ pub struct Membership {
     drained: Table<Order>,
     #[serde(default)]
     folders: Table<Table<Enrolment>>,
+    #[serde(default)]
+    pub(super) keepers: Roster<Keeper>,
 }
 
 impl Membership {
@@ -102,6 +106,7 @@ impl Membership {
         table::merge(&mut self.stores, &other.stores);
         table::merge(&mut self.drained, &other.drained);
         table::merge(&mut self.folders, &other.folders);
+        self.keepers.merge(&other.keepers);
     }
 
     pub(super) fn news_for(&self, known: &Self) -> Self {
@@ -111,6 +116,7 @@ impl Membership {
             stores: table::news(&self.stores, &known.stores),
             drained: table::news(&self.drained, &known.drained),
             folders: table::news(&self.folders, &known.folders),
+            keepers: self.keepers.news_for(&known.keepers),
         }
     }
 

@@ -9,6 +9,7 @@ mod book;
 mod claims;
 mod earlier;
 mod history;
+mod keepers;
 mod listing;
 mod members;
 mod models;
@@ -32,7 +33,7 @@ use serde::{Deserialize, Serialize};
 
 use self::book::Book;
 pub use self::claims::{Claim, Claimed, Claims};
-pub use self::history::{History, Seen};
+pub use self::history::{History, Mark, Reading, Seen};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::members::{Kind, Membership, NO_CELL, folder_name, store_of};
 use self::models::Share;

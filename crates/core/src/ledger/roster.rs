@@ -13,7 +13,7 @@ use super::after;
 
 const MOST_ENGINES: usize = 4096;
 
-pub trait Note: Copy + PartialEq {
+pub trait Note: Clone + PartialEq {
     fn noted_at(&self) -> u64;
     fn and(self, other: Self) -> Self;
 }
@@ -69,7 +69,11 @@ impl<N: Note + Default> Roster<N> {
     }
 
     pub fn get(&self, engine: u64) -> Option<N> {
-        self.0.get(&engine).copied()
+        self.0.get(&engine).cloned()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &N)> {
+        self.0.iter().map(|(&engine, note)| (engine, note))
     }
 
     fn ages(&self) -> impl Iterator<Item = (u64, u64)> {
@@ -77,9 +81,9 @@ impl<N: Note + Default> Roster<N> {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        for (&engine, &entry) in other.news_for(self).0.iter() {
-            let own = Arc::make_mut(&mut self.0).entry(engine).or_insert(entry);
-            *own = own.and(entry);
+        for (&engine, entry) in other.news_for(self).0.iter() {
+            let own = Arc::make_mut(&mut self.0).entry(engine).or_default();
+            *own = own.clone().and(entry.clone());
         }
         if self.len() > MOST_ENGINES {
             let mut ages = Vec::from_iter(self.ages());
@@ -93,11 +97,13 @@ impl<N: Note + Default> Roster<N> {
             return Self::default();
         }
         let oldest_kept = known.ages().min().filter(|_| known.len() >= MOST_ENGINES);
-        let is_news = |&(engine, entry): &(u64, N)| match known.0.get(&engine) {
-            Some(&old) => old.and(entry) != old,
+        let is_news = |&(engine, entry): &(u64, &N)| match known.0.get(&engine) {
+            Some(old) => old.clone().and(entry.clone()) != *old,
             None => Some((entry.noted_at(), engine)) > oldest_kept,
         };
-        Self(Arc::new(self.0.iter().map(|(&engine, &it)| (engine, it)).filter(is_news).collect()))
+        Self(Arc::new(
+            self.iter().filter(is_news).map(|(engine, it)| (engine, it.clone())).collect(),
+        ))
     }
 }
 

@@ -3,10 +3,12 @@
 //! Some engines, and some caches behind engines, accept `cache_salt` and ignore it. Nothing that
 //! they report says so. A bridge therefore sends one prompt under two salts and looks at the hits.
 
+mod absence;
+
 use std::time::Duration;
 
 pub use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::{Claim, Claimed, Claims, History, Ledger, Note, Seen};
+use quillpath_core::ledger::{Claim, Claimed, Claims, History, Ledger, Note, Reading, Seen};
 use quillpath_core::offer::{FIRST_TENANT, admits};
 use quillpath_core::wire::{Past, Remains};
 use quillpath_core::{Namespace, Tenant, TenantId};
@@ -84,6 +86,16 @@ pub struct Isolation {
     is_vouched_for: bool,
     /// The operator says so, unless a record says otherwise.
     is_trusted: bool,
+    /// In this run, a trial has shown that a new salt gains nothing from its cache.
+    stranger_missed: bool,
+    /// How this bridge found it, until that has been held against the last bridge's mark.
+    arrival: Option<Reading>,
+    /// How its current run was found, and whether the history's mark names that.
+    reading: Reading,
+    is_marked: bool,
+    has_parted: bool,
+    /// What the ledger was last told that it cannot forget.
+    declared: Option<Remains>,
 }
 
 impl Isolation {
@@ -114,6 +126,12 @@ impl Isolation {
             engine,
             history: History::default(),
             is_vouched_for: false,
+            stranger_missed: false,
+            arrival: None,
+            reading: Reading::default(),
+            is_marked: false,
+            has_parted: false,
+            declared: None,
         };
         isolation.follow(&Ledger::default(), &Claimed::default());
         isolation
@@ -130,6 +148,7 @@ impl Isolation {
     /// No trial undoes a leak, since a cache that is written late passes a quick one. Nor does
     /// a trial that proves nothing undo one that passed.
     pub fn record(&mut self, check: SaltCheck) {
+        self.stranger_missed &= !matches!(check, SaltCheck::Pending | SaltCheck::Ignored);
         match (self.check, check) {
             (SaltCheck::Ignored, _) | (SaltCheck::Honoured, SaltCheck::Unproven) => {}
             _ if self.history.leaks() && check != SaltCheck::Pending => {
@@ -167,7 +186,19 @@ impl Isolation {
 
     /// Whether it may reuse what it has cached.
     pub fn may_hit(&self) -> bool {
-        self.check == SaltCheck::Honoured || self.history.is_whole() || self.is_trusted
+        self.check == SaltCheck::Honoured
+            || self.history.is_whole()
+            || self.is_trusted
+            || self.stranger_missed
+    }
+
+    /// Whether only a trial could show that its past is harmless, since it counts no prompts.
+    pub fn needs_stranger(&self) -> bool {
+        !self.may_hit() && self.reading.used.is_none()
+    }
+
+    pub fn note_stranger_missed(&mut self) {
+        self.stranger_missed = true;
     }
 
     /// Whether it has served someone who is not on record as its one tenant.
@@ -193,6 +224,10 @@ impl Isolation {
         if self.is_mixed {
             self.history.note(Seen::Mixed, unix_time);
         }
+        if let Some(holder) = self.holder.as_ref().filter(|_| self.ignores_salts()) {
+            self.history.note_tenant(digest(holder));
+        }
+        self.renew_mark(unix_time);
         let (saved, history) = (ledger.history_of(self.engine), self.history);
         let would_be_trusted = self.is_vouched_for || self.is_trusted || history.is_backed();
         let is_needed =
@@ -263,6 +298,23 @@ impl Isolation {
         }
     }
 
+    /// Its key in the ledger and what it cannot forget, if the ledger has yet to be told of that.
+    pub fn take_remains(&mut self, ledger: &Ledger) -> Option<(u64, Remains)> {
+        ledger.nonce().filter(|_| self.check != SaltCheck::Pending)?;
+        let (remains, is_listed) = (self.unforgotten(), ledger.members.is_keeper(self.engine));
+        let has_changed = self.declared.replace(remains.clone()).as_ref() != Some(&remains);
+        let is_news = match remains {
+            Remains::Nothing => has_changed && is_listed == Some(true),
+            _ => has_changed || is_listed == Some(false),
+        };
+        is_news.then_some((self.engine, remains))
+    }
+
+    /// Whether it serves nobody until its caches are empty.
+    pub fn is_barred(&self, can_go_cold: bool) -> bool {
+        self.ignores_salts() && (self.is_mixed || !self.may_hit() && !can_go_cold)
+    }
+
     pub fn ignores_salts(&self) -> bool {
         !matches!(self.check, SaltCheck::Honoured | SaltCheck::Pending)
     }
@@ -270,8 +322,11 @@ impl Isolation {
     /// The only tenant that it may serve while it ignores salts. If it may serve none, this is one
     /// that no client can be, so that routers prefer any other engine.
     pub fn holder(&self, can_go_cold: bool) -> Option<Tenant> {
-        let is_closed = self.ignores_salts() && (self.is_mixed || !self.may_hit() && !can_go_cold);
-        if is_closed { Some(Tenant::new(FIRST_TENANT)) } else { self.holder.clone() }
+        if self.is_barred(can_go_cold) {
+            Some(Tenant::new(FIRST_TENANT))
+        } else {
+            self.holder.clone()
+        }
     }
 
     /// The ledger has the claims, and the id of a cluster without a tenants file.
@@ -284,13 +339,18 @@ impl Isolation {
         let saved = if was_noted { saved.and(History::inherited()) } else { saved };
         self.is_vouched_for |= saved.is_whole() && !saved.is_mixed();
         self.recall(saved);
+        self.judge_absence(ledger.nonce().is_some());
         self.weights.clone_from(weights);
         self.claim = ledger.claim_on(weights);
         self.holder = match self.reserved_for.as_deref() {
             Some(name) => {
                 Some(ledger.tenant(name.into(), self.id.unwrap_or_else(|| ledger.keyless_id(name))))
             }
-            None => ledger.claimant(&self.claim),
+            None => ledger.claimant(&self.claim).or_else(|| {
+                // A cache behind it is known of only once it has been tried.
+                let mut rivals = ledger.claimants(&self.claim).filter(|_| self.ignores_salts());
+                rivals.find(|it| ledger.leaves_to(digest(it), &self.history))
+            }),
         };
         if let Some((served, holder)) = self.served.as_mut().zip(self.holder.as_ref())
             && ledger.interim_keyless(holder.as_str()).is_some_and(|it| it.has_id_of(served))
@@ -314,6 +374,11 @@ impl Isolation {
     /// It counts from the next [`follow`](Self::follow).
     pub fn note_deed(&mut self, tenant: Claim) {
         self.deed = tenant;
+    }
+
+    /// Whether a cache may lie behind it.
+    pub fn is_backed(&self) -> bool {
+        self.history.is_backed()
     }
 
     pub fn has_deed(&self) -> bool {
@@ -361,8 +426,9 @@ impl Isolation {
         let (name, holder) = self.worker.as_deref().zip(self.holder.as_ref())?;
         let is_reserved = self.reserved_for.is_some();
         let is_own = if is_reserved { self.served.is_some() } else { !self.has_rival(holder) };
-        // Until then it has heard from no router.
-        ledger.nonce().filter(|_| is_own && self.ignores_salts())?;
+        // Without a nonce it has heard from no router. A note that a router of 0.2.0 has relayed
+        // vouches for all that the engine holds.
+        ledger.nonce().filter(|_| is_own && self.ignores_salts() && self.may_hit())?;
         let is_new = self.noted.replace(self.weights.clone()).as_ref() != Some(&self.weights)
             && (ledger.was_reserved(&self.weights, name) < Some(is_reserved)
                 || ledger.has_earlier_note(&self.weights, name));

@@ -44,9 +44,14 @@ pub async fn not_joined(client: &AdminClient, dir: &Path) -> Vec<String> {
 
 /// One line on an engine.
 pub fn describe(Standing { url, state, model, problem, .. }: &Standing) -> String {
+    let has_problem = problem.is_some();
     let (model, problem) =
         (model.as_deref().unwrap_or(""), problem.as_deref().unwrap_or("no answer yet"));
     printable(&match state {
+        Stage::Barred => format!("{url} has {model}, but serves nobody: {problem}"),
+        Stage::Serving if has_problem => {
+            format!("{url} serves {model} without its cache: {problem}")
+        }
         Stage::Serving => format!("{url} serves {model}"),
         Stage::Joined => format!("{url} has {model}, and is being tried or is down"),
         Stage::Awaited => format!("{url} does not answer as an engine yet: {problem}"),
@@ -54,7 +59,7 @@ pub fn describe(Standing { url, state, model, problem, .. }: &Standing) -> Strin
     })
 }
 
-/// Returns once an engine serves, and the others do too or have shown why not.
+/// Returns once an engine serves or waits to be emptied, and the others do too or have shown why not.
 pub async fn wait(
     client: &AdminClient,
     bridge: &Node,
@@ -64,7 +69,7 @@ pub async fn wait(
     loop {
         let engines = standings(client, bridge).await.unwrap_or_default();
         let is_settled = |it: &Standing| it.state == Stage::Serving || it.problem.is_some();
-        if engines.iter().any(|it| it.state == Stage::Serving) {
+        if engines.iter().any(|it| matches!(it.state, Stage::Serving | Stage::Barred)) {
             let waited = first_served.get_or_insert_with(Instant::now).elapsed();
             if engines.iter().all(is_settled) || waited >= STRAGGLERS {
                 return Ok(engines);

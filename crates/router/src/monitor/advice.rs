@@ -33,8 +33,9 @@ impl Monitor {
                 has_tokenizer: has_tokenizer(&model.name),
             })
         });
-        let generates = |it: &Advised| !it.offer.unserved.contains(Task::Generate);
-        advise(cluster, &Vec::from_iter(engines.filter(generates)))
+        let can_gain =
+            |it: &Advised| it.offer.holds_anyones || !it.offer.unserved.contains(Task::Generate);
+        advise(cluster, &Vec::from_iter(engines.filter(can_gain)))
     }
 }
 
@@ -55,7 +56,12 @@ fn advise(cluster: &Cluster, engines: &[Advised]) -> Option<String> {
         it.offer.role.is_some()
             && !roles.iter().any(|other| other.role != it.offer.role && other.pairs_with(it.offer))
     };
-    if let Some(Advised { name, .. }) = first(&is_unpaired) {
+    if let Some(Advised { name, .. }) = first(&|it| it.offer.holds_anyones) {
+        Some(format!(
+            "Restart the engine of {name}, or empty its caches and POST /emptied to its bridge, \
+             since it may hold anyone's prompts and nobody may use its cache."
+        ))
+    } else if let Some(Advised { name, .. }) = first(&is_unpaired) {
         Some(format!(
             "Give the engine of {name} one of the other role, with the same parsers and the same \
              model path or --weights-version, so that they can split requests."

@@ -1,0 +1,126 @@
+//! How an engine can serve although it may hold anyone's prompts.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use hyper::Method;
+use quillpath_core::task::{Task, Tasks};
+use quillpath_engine::SaltCheck;
+use serde_json::json;
+use tokio::time::{Instant, timeout};
+
+use super::trial::{Meter, may_be_too_long, new_salt, random_tokens};
+use super::{ATTEMPTS, PATIENCE, Planted, is_hit};
+use crate::Bridge;
+use crate::body::Usage;
+
+/// llama.cpp caches single tokens, and by default embeds no more than 512 at once.
+const LLAMA_TOKENS: [u32; 2] = [32, 400];
+/// A prompt that takes so long is mostly compute, so no longer one is needed.
+const TELLING: Duration = Duration::from_millis(200);
+/// A repeat has saved no work if it takes this share of a new prompt's time, less the jitter.
+const SAME_WORK: f64 = 0.8;
+const JITTER: Duration = Duration::from_millis(1);
+
+impl Bridge {
+    /// Finds the work for which llama.cpp reuses nothing.
+    pub(super) async fn try_going_cold(&self, held: Option<&Planted>) -> anyhow::Result<()> {
+        if self.change(|state| state.isolation.may_hit() || state.cold.contains(self.engine.task)) {
+            return Ok(());
+        }
+        let mut cold = Tasks::default();
+        if self.engine.task == Task::Generate && self.misses_if_told_to(held).await? {
+            cold.insert(Task::Generate);
+            cold.insert(Task::Infill);
+        }
+        for task in [Task::Embed, Task::Rerank] {
+            // Most models serve neither.
+            if matches!(self.repeats_all_work(task, &LLAMA_TOKENS).await, Ok(true)) {
+                cold.insert(task);
+            }
+        }
+        self.change(|state| state.cold = cold);
+        Ok(())
+    }
+
+    async fn misses_if_told_to(&self, held: Option<&Planted>) -> anyhow::Result<bool> {
+        let Some(Planted { prompt, .. }) = held else { return Ok(true) };
+        let model = self.name_at_engine();
+        let body =
+            json!({"model": model, "prompt": prompt, "max_tokens": 1, "cache_prompt": false});
+        let reply = self.engine.ask(Method::POST, "/v1/completions", body.to_string().into());
+        let _counted = self.count_own(1);
+        let reply = timeout(PATIENCE, reply).await.context("no answer")??;
+        Ok(Usage::find(&reply).is_some_and(|it| it.counts.cached.unwrap_or(0) == 0))
+    }
+
+    /// An engine that counts no prompts can never show that its own cache is empty. It is as good if
+    /// a new salt gains nothing from that cache. Neither says what may lie behind it.
+    pub(super) async fn try_as_stranger(
+        &self,
+        held: Option<(Planted, Meter)>,
+    ) -> anyhow::Result<()> {
+        if !self.state.lock().isolation.needs_stranger() {
+            return Ok(());
+        }
+        let gains_nothing = match held {
+            Some(planted) => self.prove(planted).await? == SaltCheck::Honoured,
+            None => {
+                // The shortest may not fill a block.
+                let lengths = self.prompt_lengths();
+                let lengths = &lengths[usize::from(lengths.len() > 1)..];
+                self.repeats_all_work(self.engine.task, lengths).await?
+            }
+        };
+        gains_nothing.then(|| self.change(|state| state.isolation.note_stranger_missed()));
+        Ok(())
+    }
+
+    /// Whether a prompt that has just been computed neither hits nor is quicker under another salt.
+    /// Delays only add time, so the quickest of each kind are compared.
+    async fn repeats_all_work(&self, task: Task, lengths: &[u32]) -> anyhow::Result<bool> {
+        let tokens = self.telling_length(task, lengths).await?;
+        let (mut new, mut repeated) = (Duration::MAX, Duration::MAX);
+        for attempt in 1..=3 * ATTEMPTS {
+            let prompt = Vec::from_iter(random_tokens(tokens));
+            new = new.min(self.time_stranger(task, &prompt).await?.0);
+            let (time, has_hit) = self.time_stranger(task, &prompt).await?;
+            repeated = repeated.min(time);
+            if has_hit || attempt >= ATTEMPTS && repeated + TELLING < new / 2 {
+                break;
+            } else if attempt >= ATTEMPTS && repeated + JITTER >= new.mul_f64(SAME_WORK) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The first of these that takes long enough, or else the longest that the engine accepts.
+    async fn telling_length(&self, task: Task, lengths: &[u32]) -> anyhow::Result<usize> {
+        let mut accepted = 0;
+        for &wanted in lengths {
+            accepted = wanted as usize;
+            let time = loop {
+                match self.time_stranger(task, &Vec::from_iter(random_tokens(accepted))).await {
+                    // Not every engine tells its window.
+                    Err(error) if may_be_too_long(&error) && accepted > 1 => accepted /= 2,
+                    outcome => break outcome?.0,
+                }
+            };
+            if time >= TELLING || accepted < wanted as usize {
+                break;
+            }
+        }
+        Ok(accepted)
+    }
+
+    /// The time of a prompt under a new salt, and whether its answer shows a hit.
+    async fn time_stranger(&self, task: Task, prompt: &[u32]) -> anyhow::Result<(Duration, bool)> {
+        let (mut engine, model, salt) = (self.engine.clone(), self.name_at_engine(), new_salt());
+        engine.task = task;
+        let kind = self.state.lock().listing.kind;
+        let (sent, _counted) = (Instant::now(), self.count_own(1));
+        let hit = timeout(PATIENCE, engine.probe(kind, &model, Some(&salt), prompt)).await;
+        Ok((sent.elapsed(), hit.context("no answer")??.is_some_and(is_hit)))
+    }
+}

@@ -1,0 +1,11 @@
+# A killed bridge misses an engine's other users (open)
+
+**Found by** review.
+
+**How it showed.** A bridge is killed, somebody uses its llama.cpp directly, and the bridge returns. Its tenant hits that prompt.
+
+**Cause.** A killed bridge leaves no count, so the next cannot tell its last prompts from a stranger's. It notices only if the engine has also restarted.
+
+**Given up.** A bridge that dies with a request open cannot know what that added to the engine's count: llama.cpp numbers every step, and the prompt may not have arrived at all. So a record that is written before each prompt does not separate the two cases either. Treating every crash as use by strangers would take the engine's cache, or the whole engine, from its tenant at each takeover.
+
+**Test.** One in tests/test_open_histories.py is expected to fail.
