@@ -1,9 +1,11 @@
 """Judging a new version of the weights: who answered, how well, and changing its share."""
 
+import itertools
+
 import pytest
-from clients import quillpath
+from clients import prompt_of, quillpath
 from cluster import eventually
-from fleet import ask, metric, status_of
+from fleet import ask, live_at, metric, repeating, status_of
 
 HEADER = "x-quillpath-version"
 
@@ -123,3 +125,36 @@ def test_shares_hold_in_every_cell_even_one_that_comes_late_or_is_cut_off(world)
     with world.isolated("b"):
         share(world["b"], "v2=0")
     follows("a", 0)
+
+
+def test_engines_that_take_no_sessions_are_no_capacity(nodes):
+    router, seeds = nodes.router(), itertools.count()
+    nodes.bridge(nodes.engine(pace=16_000), "--weights-version=v1")
+    for _ in range(3):
+        nodes.bridge(nodes.engine(pace=16_000), "--weights-version=v2", "--session-percent=0")
+    nodes.ready()
+    with repeating(lambda: ask(router, prompt_of(next(seeds), 8000), max_tokens=1, stream=True)):
+        eventually(lambda: metric(router, "saturation") > 0.7, "saturation to show")
+
+
+def test_a_share_that_is_unset_ends_even_while_its_version_has_no_bridge(nodes):
+    router = nodes.router()
+    engine, bridge = canary(nodes)
+    assert "v2: 70%" in share(router, "v2=70").stdout
+    bridge.kill()
+    eventually(lambda: bridge.name not in live_at(router), "the bridge to be missed")
+    assert "v2: 0%" in share(router, "v2=unset").stdout
+    nodes.bridge(engine, "--weights-version=v2", "--session-percent=20")
+    eventually(lambda: "v2: 20%" in share(router).stdout, "the flag to count")
+
+
+def test_status_shows_a_version_that_keeps_its_clients_waiting(nodes):
+    router = nodes.router()
+    canary(nodes, on_request=lambda handler, body: handler.answer(body, 6))
+    for version in ("v1", "v2"):
+        ask(router, [1], headers={HEADER: version})
+    ask(router, [1], headers={HEADER: "v2"}, stream=True, timeout=3)
+    eventually(lambda: versions(router)["v2"]["abandoned"] == 1, "the client that left to show")
+    assert versions(router)["v1"]["abandoned"] == 0
+    waits = [versions(router)[it]["unstreamed_seconds"]["p99"] for it in ("v1", "v2")]
+    assert waits[0] < 5 < waits[1]

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask
 from test_cell_differences import outcomes, start
 from world import cell_of, sees
 
@@ -52,7 +52,6 @@ def test_versions_in_different_cells_take_their_shares_and_the_same_sessions_at_
     assert set(versions(world["a"])) == {"v1"}
 
 
-@known_bug("canaries_in_different_cells_trade_sessions")
 def test_raising_one_cells_canary_leaves_another_cells_its_sessions(world):
     world.start("abc", worker=None)
     for fleet, version in zip(world.cells.values(), ("v1", "v2", "v3"), strict=True):
@@ -62,7 +61,7 @@ def test_raising_one_cells_canary_leaves_another_cells_its_sessions(world):
     before = versions(world["a"])
     share(world["a"], "v2=40")
     after = versions(world["a"])
-    promise(all(old in ("v1", new) for old, new in zip(before, after, strict=True)))
+    assert all(old in ("v1", new) for old, new in zip(before, after, strict=True))
 
 
 def test_a_canary_does_not_stand_in_while_another_cell_has_the_sessions_version(world):
@@ -261,7 +260,6 @@ def test_a_forgotten_cell_stays_drained_but_a_new_one_of_its_name_does_not(world
     world.ready()
 
 
-@known_bug("canary_in_second_cell_swaps_sessions")
 def test_a_canary_that_starts_in_a_second_cell_keeps_its_sessions(world):
     def start_canary(name):
         fleet, pinned = world.cells[name], {"x-quillpath-version": "v2"}
@@ -279,4 +277,4 @@ def test_a_canary_that_starts_in_a_second_cell_keeps_its_sessions(world):
     share(world["b"], "v1=70", "v2=30")
     before = versions(world["b"])
     start_canary("a")
-    promise(versions(world["b"]) == before)
+    assert versions(world["b"]) == before

@@ -404,6 +404,21 @@ def test_a_fall_in_hits_that_doubles_the_compute_stands_out(page, router):
     expect(page.locator("#hits-figures .bad")).to_contain_text("2.0")
 
 
+def test_a_canary_that_stalls_or_is_slow_unstreamed_looks_worse(page, nodes):
+    router, slow = nodes.router(), nodes.engine(on_request=lambda it, body: it.answer(body, 6))
+    nodes.bridge(nodes.engine(), "--weights-version=v1")
+    nodes.bridge(slow, "--weights-version=v2", "--session-percent=0")
+    nodes.ready()
+    for version, client in [("v1", {}), ("v2", {}), ("v2", {"stream": True, "timeout": 3})]:
+        ask(router, [1], headers={"x-quillpath-version": version}, **client)
+    page.goto(router.admin)
+    expect(page.locator("#versions td[data-label=Abandoned]")).to_have_text(["0%", "50%"])
+    stable, canary = page.locator('#versions td[data-label="Unstreamed p99"]').all()
+    seconds = re.compile(r"^([5-9]|\d\d)(\.\d+)?\ss$")
+    expect(canary).to_have_text(seconds)
+    expect(stable).not_to_have_text(seconds)
+
+
 def test_versions_cancellations_cells_and_scores_of_bridges(page, nodes):
     def fails(handler, body):
         return handler.reply({"error": {"message": "broken"}}, 500)

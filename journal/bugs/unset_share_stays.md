@@ -6,6 +6,9 @@
 
 **Cause.** A [share](../canaries.md) overwrites the percentage in the version's listing. Only a bridge knows its own `--session-percent`, so nothing restores that until one is back.
 
-**Fix.** Open. The ledger would have to keep both. `v2=0` ends the share at once.
+**Fix.** A router that sees a share unset lists that version's absent bridges at 0%, which is what they take. One that returns brings its own percentage.
+Keeping both figures in the listing was rejected: routers of 0.2.0 would drop the second, and the two releases would keep rewriting it.
 
-**Test.** `test_a_share_that_is_unset_ends_even_while_its_version_has_no_bridge` in `tests/test_open_figures.py` is expected to fail.
+**Test.** `test_a_share_that_is_unset_ends_even_while_its_version_has_no_bridge`.
+
+**Cost.** None.

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quillpath_core::names::{Abroad, Access, Names, Served};
+use quillpath_core::names::{Abroad, Access, Names, Served, Standing};
 use quillpath_core::wire::{CellModel, Itinerary};
+use quillpath_node::ledger::unix_time;
 
 use crate::Cells;
 use crate::peers::misfit;
@@ -53,6 +54,25 @@ impl Cells {
                 false => Access::Lost,
             };
             view.abroad.push((cell.clone(), access, theirs.clone()));
+        }
+    }
+
+    /// Keeps the fleet's lots in the ledger, so that each change of shares deals on from the last.
+    /// Cells that are parted would undo each other's, so a router that misses any leaves them alone.
+    pub(crate) fn record_lots(&self) {
+        let names = &self.state.lock().names.clone();
+        let view = self.view.read();
+        if view.lacks_names || view.abroad.iter().any(|it| it.1 == Access::Lost) {
+            return;
+        }
+        let widen = |it| view.widen(&self.me.cell, names, it, &Itinerary::default());
+        let models = Vec::from_iter(names.models(Standing::Present).map(widen));
+        drop(view);
+        for model in models {
+            if let Some(lots) = model.unrecorded_lots() {
+                let ledger = self.directory.ledger();
+                ledger.change(|it| it.set_lots(&model.name, lots.clone(), unix_time()));
+            }
         }
     }
 

@@ -154,6 +154,7 @@ impl Cells {
             self.review(survey(), self.directory.routers());
             self.changed.notify_one();
             self.enrol();
+            self.record_lots();
             self.share_usage();
             self.log_changes();
             sleep(TICK).await;

@@ -327,16 +327,19 @@ impl Census {
         }
     }
 
-    /// A new share takes effect as if the version's bridges had been started again with it.
-    fn take_shares(&mut self, ledger: &Ledger) {
-        if std::mem::replace(&mut self.shares, ledger.shares()) == self.shares {
-            return;
+    /// A new share takes effect as if the version's bridges had been started again with it. Returns
+    /// the earlier shares.
+    fn take_shares(&mut self, ledger: &Ledger) -> BTreeMap<Arc<str>, Arc<Shares>> {
+        let earlier = std::mem::replace(&mut self.shares, ledger.shares());
+        if earlier == self.shares {
+            return earlier;
         }
         for worker in self.workers.values_mut() {
             let was_linked = self.linked.contains(&worker.version());
             worker.shares = self.shares.get(&*worker.spec.name).cloned();
             self.linked.extend(was_linked.then(|| worker.version()));
         }
+        earlier
     }
 
     /// Until a name is defined its workers count as closed. Then only those that fit it count.
@@ -372,7 +375,7 @@ impl Census {
     /// whenever the ledger says otherwise. So routers that reach different workers soon fall quiet.
     /// None gives up workers that are said to be here, without first letting the others object.
     pub fn review(&mut self, ledger: &Ledger, now: Time) -> Vec<Relisting> {
-        self.take_shares(ledger);
+        let earlier_shares = self.take_shares(ledger);
         let (gone, mut missed) = (std::mem::take(&mut self.gone), HashMap::default());
         let departures = gone.iter().flat_map(|(worker, presence)| {
             worker.offers().map(move |offered| (offered, (worker.id, *presence)))
@@ -416,7 +419,12 @@ impl Census {
             let (fresh, mut sightings) = (Vec::from_iter(fresh.cloned()), BTreeSet::new());
             for mut it in old.sightings.iter().cloned() {
                 // A version is most likely to be rolled back while its engines hang.
-                let set = |version: &str| self.shares.get(model)?.get(version).copied();
+                // One whose share has just been unset takes nothing until a bridge gives its own.
+                let set = |version: &str| {
+                    let [is, was] = [&self.shares, &earlier_shares]
+                        .map(|shares| shares.get(model)?.get(version).copied());
+                    is.or((was.is_some() && it.presence != Presence::Here).then_some(0))
+                };
                 let weights = it.traits.weights.as_deref();
                 it.traits.share =
                     weights.map(String::from).zip(weights.and_then(set)).or(it.traits.share);
@@ -511,6 +519,7 @@ impl Census {
             let mut served = self.served(name, specs[model].clone(), listing, claimed, &holds);
             served.audiences = audiences.remove(&key).unwrap_or_default();
             served.lots = lots.get(model).cloned().unwrap_or_default();
+            served.fleet_lots = ledger.lots(model).filter(|_| name == model).cloned();
             served.promoted = ledger.promoted(model);
             let place =
                 listing.filter(|it| !it.sightings.is_empty()).map_or(u32::MAX, |it| it.place);
@@ -574,6 +583,7 @@ impl Census {
             workers,
             abroad: Vec::new(),
             lots: Arc::default(),
+            fleet_lots: None,
             promoted: Vec::new(),
             shares,
             audiences: BTreeSet::new(),

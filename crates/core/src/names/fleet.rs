@@ -108,9 +108,9 @@ impl Names {
         abroad: impl Fn(&str) -> Vec<Abroad<'a>>,
     ) -> Served {
         let mut whole = served.beside(&abroad(&served.name));
-        if !whole.abroad.is_empty()
-            && whole.workers.iter().any(|(it, _)| it.share.is_some())
+        if whole.workers.iter().any(|(it, _)| it.share.is_some())
             && let Some(model) = self.get(&served.model.name)
+            && (!whole.abroad.is_empty() || model.fleet_lots.is_some())
         {
             whole.lots = model.deal_beside(own, &abroad(&model.name));
         }
@@ -119,6 +119,15 @@ impl Names {
 }
 
 impl Served {
+    /// The lots of a model [in its fleet](Names::in_fleet), if the ledger should have them and does not.
+    pub fn unrecorded_lots(&self) -> Option<&Lots> {
+        let is_new = match &self.fleet_lots {
+            Some(recorded) => *recorded != *self.lots,
+            None => !self.abroad.is_empty(),
+        };
+        (is_new && !self.lots.is_empty()).then_some(&self.lots)
+    }
+
     /// Whether versions take shares, and this engine's has one or takes the rest.
     fn gives_sessions_to(&self, engine: &Traits) -> bool {
         let rivals = (self.workers.iter())
@@ -152,7 +161,8 @@ impl Served {
     }
 
     /// Every cell comes to the same lots, even before it has heard how the others have taken a new
-    /// share. Each deals on from those of the first cell that runs every version with a share.
+    /// share. Each deals on from those in the ledger, or at the start from those of the first cell
+    /// that runs every version with a share.
     fn deal_beside(&self, own: &str, others: &[Abroad]) -> Arc<Lots> {
         let lineups = others.iter().map(|it| it.lineup);
         let mut cells = Vec::from_iter(lineups.map(|it| (&it.workers, &it.lots)));
@@ -167,7 +177,8 @@ impl Served {
             let presence = if reach > Reach::Closed { Presence::Here } else { Presence::Lost };
             Sighting { traits, presence, witnesses: BTreeSet::new() }
         });
-        lots::deal(first.map_or(&Lots::new(), |it| it.1), &sightings.collect()).into()
+        let old = self.fleet_lots.as_ref().or(first.map(|it| it.1));
+        lots::deal(old.unwrap_or(&Lots::new()), &sightings.collect()).into()
     }
 
     pub(super) fn own_workers(&self) -> &[(Traits, Reach)] {

@@ -45,6 +45,8 @@ pub struct Served {
     /// Those of them that are in other cells. They come last.
     abroad: Vec<(Arc<str>, Range<usize>)>,
     lots: Arc<lots::Lots>,
+    /// Under a model's own name, those that the cells have last recorded for all of them.
+    fleet_lots: Option<lots::Lots>,
     /// The versions that have had every session, oldest first.
     promoted: Vec<Arc<str>>,
     shares: Option<Arc<Shares>>,
@@ -91,6 +93,7 @@ impl Names {
             workers: vec![(Traits::of(Sense::Own, None, None), Reach::Open)],
             abroad: Vec::new(),
             lots: Arc::default(),
+            fleet_lots: None,
             promoted: Vec::new(),
             shares: None,
         }))

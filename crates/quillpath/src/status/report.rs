@@ -204,8 +204,10 @@ fn write_model(f: &mut Formatter<'_>, model: &ModelStatus, recent: &Interval) ->
             percent(it.requests.failed, all),
             percent(it.requests.invalid, all),
             percent(it.requests.refused(), all),
+            percent(it.abandoned, all),
             it.first_token_seconds.map_or("-".into(), |wait| time(wait.p99)),
             it.between_tokens_seconds.map_or("-".into(), time),
+            it.unstreamed_seconds.map_or("-".into(), |wait| time(wait.p99)),
             cached(&it.prompt_tokens),
         ]
     });
@@ -216,8 +218,10 @@ fn write_model(f: &mut Formatter<'_>, model: &ModelStatus, recent: &Interval) ->
         "Failed",
         "Rejected",
         "Refused",
+        "Abandoned",
         "p99",
         "A token",
+        "Unstreamed p99",
         "Cached",
     ];
     write_table(f, heads, rows)

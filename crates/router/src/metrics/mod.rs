@@ -238,13 +238,15 @@ impl Observer for Metrics {
         let Live { counts, tenants, .. } = &mut *self.live.lock();
         let tenant = tenants.of(job.tenant.as_str());
         tenant.of(&job.model).tokens += start.sources.into();
+        let wait = start.at - job.arrived;
         if job.shows_first_token {
-            let wait = start.at - job.arrived;
             counts.first_token.count(wait.as_secs_f64());
             counts.versions.of(job).first_token.count(wait.as_secs_f64());
             counts.late += u64::from(job.prompt.tokens <= SMALL_PROMPT && wait > job.max_wait);
             let slowest = &mut tenant.totals.slowest_first_token_seconds;
             *slowest = slowest.max(wait.as_secs_f32());
+        } else if job.unseen_tokens.is_some() {
+            counts.versions.of(job).unstreamed.count(wait.as_secs_f64());
         }
     }
 
@@ -285,7 +287,9 @@ impl Observer for Metrics {
         tenant.totals.requests.count(outcome);
         if let Some(job) = job {
             let version = counts.versions.of(job);
+            let abandoned = u64::from(job.left_after.and(job.unseen_tokens).is_some());
             version.requests.count(outcome);
+            version.abandoned += abandoned;
             if let Some(time) =
                 job.streamed_for.filter(|_| output > 1 && outcome != Outcome::Failed)
             {
@@ -294,7 +298,7 @@ impl Observer for Metrics {
             let model = slot(&mut counts.models, &job.model.name);
             model.requests.count(outcome);
             model.timed_out += u64::from(has_timed_out(job, fleets));
-            model.abandoned += u64::from(job.left_after.and(job.unseen_tokens).is_some());
+            model.abandoned += abandoned;
         }
     }
 }

@@ -18,6 +18,12 @@ pub struct VersionCounts {
     pub first_token: Waits,
     /// The mean of each stream.
     pub between_tokens: Waits,
+    /// Those of the cancelled whose clients left before the answer began.
+    #[serde(default)]
+    pub abandoned: u64,
+    /// The whole time of each answer whose first token cannot be seen.
+    #[serde(default)]
+    pub unstreamed: Waits,
 }
 
 /// By model, and then by version. That is empty for workers that name none, and for a request that
@@ -42,6 +48,8 @@ impl Versions {
             ours.prompt_tokens += theirs.prompt_tokens;
             ours.first_token.add(&theirs.first_token);
             ours.between_tokens.add(&theirs.between_tokens);
+            ours.abandoned += theirs.abandoned;
+            ours.unstreamed.add(&theirs.unstreamed);
         }
     }
 

@@ -80,6 +80,11 @@ fn with_queue(done: f32, queued: f32) -> f32 {
     (done + (queued - idle).max(0.0)).max(queued)
 }
 
+/// Idle engines are no help to full ones that have another role, or another version's sessions.
+fn kind(worker: &NodeStatus) -> impl Ord {
+    (&worker.engine_role, &worker.weights)
+}
+
 impl ModelStatus {
     /// `counts` are of so many `seconds`.
     pub(super) fn new(
@@ -90,12 +95,11 @@ impl ModelStatus {
     ) -> Self {
         let mut workers =
             Vec::from_iter(nodes.iter().filter(|it| it.model.as_deref() == Some(name)));
-        workers.sort_by_key(|it| &it.engine_role);
-        // Idle engines that decode are no help to full ones that prefill.
-        let roles = workers.chunk_by(|a, b| a.engine_role == b.engine_role);
+        workers.sort_by_key(|it| kind(it));
+        let kinds = workers.chunk_by(|a, b| kind(a) == kind(b));
         let begun = capacity.of_work(&counts.prompt_tokens, seconds);
         let demand =
-            roles.map(|workers| demand(workers, begun)).fold(Shares::default(), Shares::max);
+            kinds.map(|workers| demand(workers, begun)).fold(Shares::default(), Shares::max);
         let is_full = demand.dominant().1 >= FULL;
         let timed_out = counts.timed_out.max(if is_full { counts.abandoned } else { 0 });
         let requests = counts.requests;

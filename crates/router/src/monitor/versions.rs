@@ -20,6 +20,12 @@ pub struct VersionStatus {
     pub first_token_seconds: Option<Quantiles>,
     /// The mean over its streams.
     pub between_tokens_seconds: Option<f32>,
+    /// The requests whose clients left before the answer began.
+    #[serde(default)]
+    pub abandoned: u64,
+    /// Until the end of an engine's unstreamed answer.
+    #[serde(default)]
+    pub unstreamed_seconds: Option<Quantiles>,
 }
 
 impl VersionStatus {
@@ -45,6 +51,8 @@ impl VersionStatus {
                 prompt_tokens: counts.prompt_tokens,
                 first_token_seconds: counts.first_token.quantiles(),
                 between_tokens_seconds: counts.between_tokens.mean(),
+                abandoned: counts.abandoned,
+                unstreamed_seconds: counts.unstreamed.quantiles(),
             }
         };
         versions.into_iter().map(status).collect()

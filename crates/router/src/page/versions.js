@@ -12,13 +12,14 @@ export function showVersions({ cluster }) {
       version.percent == null ? "the rest" : `${version.percent}%`,
       element("span", version.workers ? "" : "bad", whole(version.workers)),
       whole(total(requests)),
-      ...[requests.failed, refused(requests), requests.invalid].map(share),
-      ...[waits?.p50, waits?.p99, version.between_tokens_seconds].map(time),
+      ...[requests.failed, refused(requests), requests.invalid, version.abandoned].map(share),
+      ...[waits?.p50, waits?.p99, version.between_tokens_seconds, version.unstreamed_seconds?.p99].map(time),
       cached(version.prompt_tokens),
     ];
   };
   const rows = cluster.models.flatMap((model) => model.versions.map((version) => row(model, version)));
   $("versions").closest("section").hidden = !rows.length;
-  const times = ["First token p50", "First token p99", "Between tokens"];
-  table("versions", ["Version", "Sessions", "Workers", "Requests", "Failed", "Refused", "Rejected", ...times, "Cached"], rows);
+  const times = ["First token p50", "First token p99", "Between tokens", "Unstreamed p99"];
+  const faults = ["Failed", "Refused", "Rejected", "Abandoned"];
+  table("versions", ["Version", "Sessions", "Workers", "Requests", ...faults, ...times, "Cached"], rows);
 }

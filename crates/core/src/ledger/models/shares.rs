@@ -8,13 +8,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{Model, Models};
 use crate::ledger::table::{self, Entry, Table};
-use crate::ledger::{Ledger, after};
+use crate::ledger::{Ledger, after, millis};
 
 /// Percentages by version. They overrule those of the versions' bridges.
 pub type Shares = BTreeMap<Arc<str>, u8>;
 
+/// No version has this name. Its entry has the lots of a fleet of cells.
+const FLEET: &str = "";
+
 /// The later one wins.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::ledger) struct Share {
     set_at: u64,
     /// None leaves it to the bridges again.
@@ -22,6 +25,9 @@ pub(in crate::ledger) struct Share {
     /// When it was given 100%, if it has had that and no rollback since.
     #[serde(default)]
     promoted_at: Option<u64>,
+    /// As in a [`Listing`](crate::ledger::Listing), which covers only one cell.
+    #[serde(default)]
+    lots: BTreeMap<String, u128>,
 }
 
 impl Share {
@@ -32,7 +38,9 @@ impl Share {
 
 impl Entry for Share {
     fn merge(&mut self, other: &Self) {
-        *self = *other.max(self);
+        if other > self {
+            self.clone_from(other);
+        }
     }
 }
 
@@ -85,7 +93,8 @@ impl Ledger {
     ) {
         let share = self.shares.entry(model.into()).or_default().entry(version.into()).or_default();
         let promoted_at = share.promotion().filter(|_| percent != Some(0));
-        *share = Share { set_at: after(share.set_at, unix_time), percent, promoted_at };
+        let set_at = after(share.set_at, unix_time);
+        *share = Share { set_at, percent, promoted_at, ..Share::default() };
         self.mirror_shares();
     }
 
@@ -99,6 +108,19 @@ impl Ledger {
             }
         }
         self.mirror_shares();
+    }
+
+    /// Records which sessions each version takes in all cells.
+    pub fn set_lots(&mut self, model: &str, lots: BTreeMap<String, u128>, unix_time: Duration) {
+        let share = self.shares.entry(model.into()).or_default().entry(FLEET.into()).or_default();
+        // The oldest record wins, since a new cell may begin one before it has heard of the fleet's.
+        let first = (1 << 48) - millis(unix_time);
+        (share.set_at, share.lots) = (first.max(share.set_at + 1), lots);
+        self.mirror_shares();
+    }
+
+    pub fn lots(&self, model: &str) -> Option<&BTreeMap<String, u128>> {
+        Some(&self.shares.get(model)?.get(FLEET)?.lots).filter(|it| !it.is_empty())
     }
 
     /// The versions of a model that have had 100% and no rollback since, oldest first.
