@@ -67,6 +67,34 @@ def test_an_engine_that_is_served_cold_leaves_no_record_that_could_vouch_for_it(
     assert hits(router, secret, "acme") == 0
 
 
+class Warmed(Engine):
+    """SGLang, which counts its own first prompt: a sentence on each rank, or a picture."""
+
+    owner, is_backed, has_events, picture_tokens = "sglang", True, False, 0
+
+    def start(self):
+        super().start()
+        for rank in self.ranks:
+            rank.queries += self.picture_tokens or 6
+        return self
+
+    def on_get(self, handler):
+        info = {"has_image_understanding": bool(self.picture_tokens)}
+        return handler.path == "/model_info" and handler.reply(info)
+
+    def tokens(self, body):
+        return [7] * self.picture_tokens if "image_url" in str(body) else super().tokens(body)
+
+
+@pytest.mark.parametrize("settings", [{"picture_tokens": 300}, {"rank_count": 4}], ids=str)
+@pytest.mark.parametrize("is_used", [False, True])
+def test_sglangs_warm_up_is_no_use_and_hides_none(nodes, settings, is_used):
+    engine = nodes.engine(Warmed, **settings)
+    is_used and engine.ranks[0].prefill(tokens(32), None)
+    router, _ = serve(nodes, engine)
+    assert ask(router, [1], "acme").status == (503 if is_used else 200)
+
+
 class Uncounted(Engine):
     has_events, pace = False, 10_000
 

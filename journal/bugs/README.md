@@ -83,6 +83,7 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 - [An engine that ignores salts passed the trial](busy_engine_passes_salt_trial.md)
 - [An engine outlives every record of its one tenant](engine_outlives_every_record.md)
 - [A fresh engine without counters was refused](fresh_engine_without_counters_is_refused.md)
+- [A fresh SGLang that takes pictures was refused](fresh_sglang_vision_model_is_refused.md)
 - [After a full restart, an engine served a former holder's and a purged tenant's blocks](full_restart_leaks_engine_cache.md)
 - [A killed bridge misses an engine's other users (open)](killed_bridge_misses_other_users.md)
 - [A cache behind an engine leaked until a later trial](late_cache_passes_salt_trial.md)

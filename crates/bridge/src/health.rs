@@ -105,9 +105,11 @@ impl Bridge {
                     listed_at = Some(Instant::now());
                 }
                 self.engine.check_health().await?;
-                let kind = self.state.lock().listing.kind;
-                if was_failing && self.engine.reading(kind).await?.is_unused() {
-                    self.note(Seen::Unused);
+                if was_failing {
+                    let listing = self.state.lock().listing.clone();
+                    let reading = self.engine.reading(listing.kind).await?;
+                    let reading = self.engine.without_warm_up(&listing, reading, CALL_TIMEOUT / 2);
+                    reading.await.is_unused().then(|| self.note(Seen::Unused));
                 }
                 anyhow::Ok(())
             };

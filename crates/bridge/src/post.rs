@@ -193,6 +193,7 @@ impl Post {
             let ask = async {
                 let (ranks, listing, arrival) =
                     timeout(CALL_TIMEOUT, ask).await.context("no answer")??;
+                let arrival = engine.without_warm_up(&listing, arrival, SEAT_TIMEOUT / 2).await;
                 let task = engine.main_task(listing.kind, &listing.name).await?;
                 let name = given.map_or(listing.name, str::to_owned);
                 anyhow::Ok(Found { name, kind: listing.kind, task, numbers: ranks, arrival })

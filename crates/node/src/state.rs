@@ -123,7 +123,7 @@ impl DefaultFolders {
         Some(Self(state.join("quillpath")))
     }
 
-    /// A node's folder, which depends on its role and name alone.
+    /// A node's folder, which depends on its role and name alone, unless its place has one already.
     ///
     /// Earlier releases named it after one of the node's `places` too. Such a folder with the
     /// node's `record` in it is linked to, and so stays where they would look. Release 0.2.0
@@ -144,7 +144,10 @@ impl DefaultFolders {
     fn find(&self, role: &str, name: &str, record: &str, places: &[&[u8]]) -> Result<PathBuf> {
         let folder = self.0.join(format!("{name}.{role}"));
         if folder.is_symlink() || folder.exists() {
-            return Ok(folder);
+            // That may be a namesake's in another cluster.
+            let own = places.first().map(|it| self.0.join(earlier_name(name, it)));
+            let has_record = |it: &PathBuf| it.join(record).try_exists().unwrap_or(true);
+            return Ok(own.filter(|it| !it.is_symlink() && has_record(it)).unwrap_or(folder));
         }
         let names = match fs::read_dir(&self.0) {
             Err(_) if !self.0.is_dir() => return Ok(folder),
@@ -229,6 +232,6 @@ mod tests {
         assert_eq!(found("one", "moved").unwrap(), "a");
         assert_eq!(found("new", "a").unwrap(), "");
         assert_eq!(found("two", "moved"), None);
-        assert_eq!(["b", "moved", "a"].map(|it| found("two", it).unwrap()), ["b"; 3]);
+        assert_eq!(["b", "moved", "a"].map(|it| found("two", it).unwrap()), ["b", "b", "a"]);
     }
 }

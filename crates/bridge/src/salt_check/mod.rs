@@ -10,6 +10,7 @@ mod process;
 mod reading;
 mod scorers;
 mod trial;
+mod warm_up;
 mod watch;
 
 use std::convert::Infallible;

@@ -30,7 +30,7 @@ impl Engine {
         Ok(String::from_utf8_lossy(&read_whole(reply.into_body()).await?).into_owned())
     }
 
-    async fn optional_json(&self, path: &str) -> anyhow::Result<Value> {
+    pub(super) async fn optional_json(&self, path: &str) -> anyhow::Result<Value> {
         Ok(serde_json::from_str(&self.optional_page(path).await?).unwrap_or_default())
     }
 
@@ -70,7 +70,6 @@ impl Engine {
                 (tasks + f64::from(slot["is_processing"] != false)) * BLOCK
             }));
         } else if kind.is_sglang() {
-            // Its own warm-up takes a few.
             let page = self.optional_json("/v1/loads").await?;
             let ranks = page["loads"].as_array().filter(|it| !it.is_empty());
             let tokens = |rank: &Value| rank["total_prefill_uncached_tokens"].as_f64();
