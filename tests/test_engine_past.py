@@ -52,6 +52,22 @@ def test_an_engine_that_nobody_else_has_used_keeps_its_cache(nodes, settings):
         assert hits(router, secret, "acme")
 
 
+@pytest.mark.parametrize("user", [None, "its tenant", "a stranger"])
+def test_a_bridge_that_is_killed_after_a_rest_knows_who_has_used_llama_cpp(nodes, user):
+    router, bridge = serve(nodes, engine := nodes.engine(**LLAMA))
+    assert hits(router, secret := tokens(320), "acme") == 0
+    [path] = nodes.folder.rglob("claims.json")
+    eventually(lambda: '"used":null' not in path.read_text(), "the record of its rest")
+    if user == "its tenant":
+        assert hits(router, secret := tokens(320), "acme") == 0
+        eventually(lambda: '"used":null' in path.read_text(), "the end of its rest")
+    bridge.kill()
+    if user == "a stranger":
+        secret = use_directly(engine)
+    bridge.start(), nodes.ready()
+    assert (hits(router, secret, "acme") == 0) == (user == "a stranger")
+
+
 def test_an_engine_that_is_served_cold_leaves_no_record_that_could_vouch_for_it(nodes):
     engine = nodes.engine(**LLAMA)
     secret = use_directly(engine)

@@ -3,13 +3,13 @@
 import shutil
 
 from fleet import ask, known_bug, promise
-from test_engine_history import LLAMA, await_hits, hits, use_directly
+from test_engine_history import LEAKY, await_hits, hits, use_directly
 from test_isolation import serve
 
 
 @known_bug("killed_bridge_misses_other_users")
 def test_nobody_hits_what_an_engine_cached_after_its_bridge_was_killed(nodes):
-    engine = nodes.engine(**LLAMA)
+    engine = nodes.engine(**LEAKY)
     router, bridge = serve(nodes, engine)
     await_hits(router, "acme")
     bridge.kill()

@@ -6,15 +6,13 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::{join_all, select_ok};
 use quillpath_core::Namespace;
 use quillpath_core::catalog::Barred;
-use quillpath_core::ledger::{Claim, Claimed, Claims, Reading, Seen};
-use quillpath_core::offer::EngineKind;
+use quillpath_core::ledger::{Claim, Claimed, Claims, Seen};
 use quillpath_core::wire::{FromRouter, ToRouter};
 use quillpath_engine::SaltCheck;
 use quillpath_node::ledger::unix_time;
@@ -28,13 +26,13 @@ use super::{Args, Bridge};
 /// For an answer that may have to wait for a disk.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// For a record that is only a convenience.
-const BRIEFLY: Duration = Duration::from_secs(2);
+pub const BRIEFLY: Duration = Duration::from_secs(2);
 
 fn unrecorded(error: anyhow::Error) -> Barred {
     Barred::Unrecorded(format!("{error:#}"))
 }
 
-async fn patiently<T>(
+pub async fn patiently<T>(
     who: &str,
     work: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
@@ -45,6 +43,7 @@ impl Bridge {
     /// Must be asked just before each prompt goes to the engine. It waits for any trial that is under
     /// way, and for the record of the engine's one tenant. A prompt that `is_cold` hits nothing.
     pub(super) async fn admit(&self, namespace: &Namespace, is_cold: bool) -> Result<(), Barred> {
+        self.end_rest().await;
         let mut has_terms = self.args.group.is_none();
         loop {
             let outcome = {
@@ -102,38 +101,8 @@ impl Bridge {
         self.note_holder();
     }
 
-    /// Records how an engine is left by its `ranks`, which must send it nothing more.
-    pub(super) async fn part(ranks: &[Arc<Self>]) {
-        let is_wanted = |it: &&Arc<Self>| it.state.lock().isolation.wants_parting();
-        let ranks = Vec::from_iter(ranks.iter().filter(is_wanted));
-        let Some(first) = ranks.iter().find(|it| *it.is_up.borrow()) else { return };
-        let Ok(reading) = patiently("the engine", first.last_reading()).await else { return };
-        let save = async |rank: &&Arc<Self>| {
-            rank.state.lock().isolation.note_parting(reading, unix_time());
-            _ = timeout(BRIEFLY, rank.save_history()).await;
-        };
-        join_all(ranks.iter().map(save)).await;
-    }
-
-    /// Waits until the engine has counted the prompts that were cancelled.
-    async fn last_reading(&self) -> anyhow::Result<Reading> {
-        let kind = self.state.lock().listing.kind;
-        let mut reading = self.engine.reading(kind).await?;
-        // llama.cpp's pages queue behind prompts anyway, and a probe would take a session's slot.
-        if kind != EngineKind::LlamaCpp && reading.used.is_some() {
-            self.own_prefill(None, &[1]).await?;
-        }
-        loop {
-            sleep(TICK).await;
-            let next = self.engine.reading(kind).await?;
-            if std::mem::replace(&mut reading, next) == next {
-                return Ok(reading);
-            }
-        }
-    }
-
     /// Offers the engine's history to each router and the bridge's folder. One of them must save it.
-    async fn save_history(&self) -> anyhow::Result<()> {
+    pub(super) async fn save_history(&self) -> anyhow::Result<()> {
         self.note_holder();
         let (routers, nothing) = (self.find_routers().await.concat(), Claimed::default());
         let at_routers =

@@ -19,6 +19,7 @@ mod group;
 mod health;
 mod job;
 mod metrics;
+mod parting;
 mod pods;
 mod post;
 mod relay;

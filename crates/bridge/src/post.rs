@@ -307,6 +307,7 @@ impl Bridge {
             self.stir().boxed(),
             self.follow_ledger().boxed(),
             self.keep_deed().boxed(),
+            self.part_at_rests().boxed(),
         ];
         let chores = chores.into_iter().map(|chore| chore.map(Ok).boxed());
         let all =

@@ -26,7 +26,7 @@ impl Reading {
     }
 }
 
-/// How its last bridge knew the engine. It has a count only if that bridge has stopped cleanly.
+/// How its last bridge knew the engine. It has a count only if that bridge sent nothing more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     noted_at: u64,

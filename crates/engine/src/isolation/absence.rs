@@ -31,6 +31,11 @@ impl Isolation {
         self.history.leave_mark(reading, unix_time);
     }
 
+    /// Call before another prompt. Says whether the mark must be renewed.
+    pub fn take_parting(&mut self) -> bool {
+        std::mem::take(&mut self.has_parted)
+    }
+
     /// Until routers are heard, the mark may not be the last one, and so can show no stranger.
     pub(super) fn judge_absence(&mut self, has_heard_routers: bool) {
         let Some(found) = self.arrival.take_if(|_| has_heard_routers) else { return };
