@@ -1,11 +1,15 @@
 """Two engines share a request only if they are shown to have the same weights and adapter."""
 
+import threading
+
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask, status_of
 from pairs import Exchange, Paired
 from spelling import SECRET, SpellingEngine, encode
+from test_engine_history import LEAKY, await_hits
+from test_isolation import serve
 from test_moved_streams import CHAT, is_cut, told
 from test_split import ANSWER, weighed
 
@@ -13,13 +17,13 @@ OLD, NEW = "old " * 20, "new " * 20
 
 
 class Tuned:
-    """Every engine loads its model from one path, and its adapter from `path`."""
+    """It loads its model from `root`, and its adapter from `path`."""
 
-    adapters, path, tuning = ("sql",), "/sql", "first"
+    adapters, root, path, tuning = ("sql",), "/model", "/sql", "first"
 
     def cards(self):
         base, adapter = super().cards()
-        return [base | {"root": "/model"}, adapter | {"root": self.path}]
+        return [base | {"root": self.root}, adapter | {"root": self.path}]
 
     def weights_of(self, model):
         return self.weights and self.weights + self.tuning * (model == "sql")
@@ -35,17 +39,18 @@ class TunedSpeller(Tuned, SpellingEngine):
         return encode(self.scripts[0] + "<end>")[len(prompt) - len(encode(SECRET)) :]
 
 
-def split_fleet(nodes, sides):
-    router, shared = nodes.router(), {"exchange": Exchange()}
+def split_fleet(nodes, owner, sides, *flags):
+    router, shared = nodes.router(), {"owner": owner, "exchange": Exchange()}
     engines = [nodes.engine(TunedPair, role=role, **own, **shared) for role, own in sides]
     for engine in engines:
-        nodes.bridge(engine)
+        nodes.bridge(engine, *flags)
     nodes.ready()
-    eventually(lambda: len(weighed(router)) == len(engines), "every engine")
+    if "--model=sql" not in flags:
+        eventually(lambda: len(weighed(router)) == len(engines), "every engine")
     return router, engines
 
 
-def moved(nodes, first, second, **fields):
+def moved(nodes, first, second, *flags, **fields):
     """An answer whose engine dies, and the other engine."""
 
     def die(handler, _, tokens):
@@ -56,44 +61,147 @@ def moved(nodes, first, second, **fields):
     router = nodes.router()
     engines = [nodes.engine(TunedSpeller, on_token=die, **it) for it in (first, second)]
     for engine in engines:
-        nodes.bridge(engine)
+        nodes.bridge(engine, *flags)
     nodes.ready()
     return ask(router, **CHAT | fields), engines[0]
 
 
-def scoring(drift):
-    """As in bfloat16, logits come in sixteenths. Two in three have drifted by so many."""
-    own = [-1 - (at + drift * bool(at % 3)) / 16 for at in range(50)]
-    best = [{"own": it, "best": -0.5} for it in own]
-    return {"scores": lambda _: {"token_logprobs": own, "top_logprobs": best}}
+ROUNDED, ODDLESS = {"rounding": 0.04}, {"gives_odds": False}
+#: The settings of two engines, their bridges' flags, and the model that is asked for.
+UNLIKE = {
+    "other weights": ({}, {"weights": "tuned"}, [], "coder"),
+    "tuning that is less than rounding": (ROUNDED, {"rounding": 0.05, "drift": 0.03}, [], "coder"),
+    "another path": ({}, {"root": "/tuned"}, [], "coder"),
+    "tuning without odds": (ODDLESS, ODDLESS | {"drift": 0.01}, [], "coder"),
+    "unknown weights": ({"weights": None}, {"weights": None}, [], "coder"),
+    "another adapter": ({}, {"tuning": "second"}, [], "sql"),
+    "another adapter of one version": ({}, {"tuning": "second"}, ["--weights-version=1"], "sql"),
+    "another adapter as the model": ({}, {"tuning": "second"}, ["--model=sql"], "sql"),
+}
+ALIKE = {
+    "the same weights": ({}, {"tuning": "second"}, [], "coder"),
+    "other rounding": (ROUNDED, {"rounding": 0.05}, [], "coder"),
+    "no odds": (ODDLESS, ODDLESS, [], "coder"),
+    "one version": ({"weights": None}, {"weights": None}, ["--weights-version=1"], "coder"),
+    "one adapter from two paths": ({}, {"path": "/copy"}, [], "sql"),
+}
 
 
-def unlike(adapters_bug):
-    """The settings of two engines, and the model that is asked for."""
-    by_path, by_name = known_bug("same_path_other_weights"), adapters_bug
-    cases = [
-        pytest.param({}, {"weights": "tuned"}, "coder", marks=by_path, id="other weights"),
-        pytest.param(scoring(0), scoring(1), "coder", marks=by_path, id="a light fine-tune"),
-        pytest.param({}, {"tuning": "new", "path": "/new"}, "sql", marks=by_name, id="an adapter"),
-    ]
-    return pytest.mark.parametrize(("first", "second", "model"), cases)
+@pytest.mark.parametrize(("first", "second", "flags", "model"), UNLIKE.values(), ids=UNLIKE)
+def test_no_stream_is_finished_by_other_weights(nodes, first, second, flags, model):
+    engines = first | {"scripts": [OLD]}, second | {"scripts": [NEW]}
+    answer, _ = moved(nodes, *engines, *flags, model=model)
+    assert is_cut(answer) and answer.text in (OLD[:16], NEW[:16])
 
 
-@unlike(known_bug("moved_stream_changes_adapter"))
-def test_no_stream_is_finished_by_other_weights(nodes, first, second, model):
-    answer, _ = moved(nodes, first | {"scripts": [OLD]}, second | {"scripts": [NEW]}, model=model)
-    assert answer.text[:16] in (OLD[:16], NEW[:16])
-    promise(is_cut(answer) and len(answer.text) == 16, answer.text)
-
-
-@pytest.mark.parametrize("model", ["coder", "sql"])
-def test_the_same_weights_go_on_from_the_last_token(nodes, model):
-    answer, heir = moved(nodes, *[{"scripts": [OLD]}] * 2, model=model)
+@pytest.mark.parametrize(("first", "second", "flags", "model"), ALIKE.values(), ids=ALIKE)
+def test_the_same_weights_go_on_from_the_last_token(nodes, first, second, flags, model):
+    engines = first | {"scripts": [OLD]}, second | {"scripts": [OLD]}
+    answer, heir = moved(nodes, *engines, *flags, model=model)
     assert told(answer)["text"] == OLD and "kv_transfer_params" in heir.seen[0]
 
 
-@unlike(known_bug("split_adapters_pair_by_name"))
-def test_no_request_is_split_between_different_weights(nodes, first, second, model):
-    router, engines = split_fleet(nodes, [("prefill", first), ("decode", second)])
+def test_a_stream_that_began_before_its_adapters_print_was_taken_moves_too(nodes):
+    def weights_of(model):
+        if model == "sql":
+            has_begun.wait()
+            probes.append(model)
+        return model
+
+    def on_token(handler, _, tokens):
+        has_begun.set()
+        if tokens == 4:
+            # Any other stream shares the probe, and so begins only once that has ended.
+            engine.on_token = lambda *_: None
+            eventually(lambda: len(probes) > 16, "the print")
+            ask(router, **CHAT | {"model": "sql"})
+            engine.on_token = on_token
+        return tokens == 12
+
+    router, probes, has_begun = nodes.router(), [], threading.Event()
+    nodes.callback(has_begun.set)
+    engine = nodes.engine(TunedSpeller, scripts=[OLD], weights_of=weights_of, on_token=on_token)
+    nodes.bridge(engine)
+    nodes.ready()
+    assert told(ask(router, **CHAT | {"model": "sql"}))["text"] == OLD
+    assert "kv_transfer_params" in engine.seen[-1]
+
+
+def test_no_probe_asks_for_the_odds_of_a_prompt_which_kills_vllm_beside_adapters(nodes):
+    def show_weights(body):
+        fields.update(body)
+        return []
+
+    fields = set()
+    moved(nodes, *[{"show_weights": show_weights, "scripts": [OLD]}] * 2, model="sql")
+    assert fields and not fields & {"echo", "prompt_logprobs"}
+
+
+def test_unknown_weights_may_write_the_whole_answer_again_unforced(nodes):
+    answer, heir = moved(nodes, *[{"weights": None, "scripts": [OLD]}] * 2)
+    assert told(answer)["text"] == OLD
+    assert not {"kv_transfer_params", "structured_outputs"} & set(*heir.seen)
+
+
+@pytest.mark.parametrize("case", UNLIKE | ALIKE)
+def test_vllm_splits_a_request_only_between_the_same_weights(nodes, case):
+    first, second, flags, model = (UNLIKE | ALIKE)[case]
+    router, engines = split_fleet(nodes, "vllm", [("prefill", first), ("decode", second)], *flags)
     assert ask(router, prompt_of(0, 4000), model=model).text == ANSWER
-    promise(not engines[0].exchange.used)
+    assert len(engines[0].exchange.used) == (case in ALIKE)
+    eventually(lambda: not engines[0].exchange.pinned, "the prefiller's blocks to be freed")
+
+
+def test_an_adapter_that_is_replaced_in_place_is_not_split_with_the_old_one(nodes):
+    router, (prefiller, _) = split_fleet(nodes, "vllm", [("prefill", {}), ("decode", {})])
+    for seed, prefiller.tuning in enumerate(["first", "second"]):
+        assert ask(router, prompt_of(seed, 4000), model="sql").text == ANSWER
+        assert len(prefiller.exchange.used) == 1
+
+
+def test_an_engine_that_comes_back_with_other_weights_loses_its_partner(nodes):
+    router, (prefiller, _) = split_fleet(nodes, "vllm", [("prefill", {}), ("decode", {})])
+    prefiller.stop()
+    eventually(lambda: len(weighed(router)) == 1, "the engine's loss")
+    prefiller.weights = "tuned"
+    prefiller.start()
+    eventually(lambda: len(weighed(router)) == 2, "the engine's return")
+    assert ask(router, prompt_of(0, 4000), model="coder").text == ANSWER
+    assert not prefiller.exchange.used
+
+
+def test_sglang_pairs_engines_of_one_version_that_have_an_adapter_from_one_path(nodes):
+    sides = [("prefill", {}), ("decode", {}), ("decode", {"path": "/sql/2"})]
+    router, (prefiller, old, new) = split_fleet(nodes, "sglang", sides)
+    for seed in range(8):
+        assert ask(router, prompt_of(seed, 400), model="sql").text == ANSWER
+    assert (len(old.seen), len(new.seen)) == (8, 0)
+    # Its router cannot know of this yet.
+    prefiller.path = new.path
+    assert ask(router, prompt_of(8, 400), model="sql").text == ANSWER
+    assert (len(old.seen), len(new.seen)) == (8, 1)
+
+
+def test_a_split_sglang_without_a_version_is_not_ready_and_its_bridge_says_why(nodes):
+    class Unversioned(Paired):
+        def bridge_flags(self):
+            return super().bridge_flags()[:-1]
+
+    nodes.router()
+    bridge = nodes.bridge(nodes.engine(Unversioned, owner="sglang", role="decode"))
+    bridge.says("--weights-version")
+    assert status_of(bridge.admin + "/ready") == 503
+
+
+def test_the_probe_does_not_make_a_new_engine_look_used(nodes):
+    def count_probe(_):
+        engine.ranks[0].queries += 50
+        probed.add(engine.ranks[0])
+        return engine.weights
+
+    engine, probed = nodes.engine(weights_of=count_probe, **LEAKY), set()
+    router, bridge = serve(nodes, engine)
+    await_hits(router, "acme")
+    engine.stop(), bridge.says("takes no requests"), engine.start()
+    await_hits(router, "acme")
+    assert len(probed) == 2

@@ -6,6 +6,7 @@
 
 The command runs for two prefillers and two decoders, and at the end for one unsplit engine. {role}
 is `prefill`, `decode` and then `null`, as SGLang takes it. {side} is a free port.
+With SGLang, set QUILLPATH_WEIGHTS_VERSION to any name.
 """
 
 import argparse

@@ -6,6 +6,9 @@
 
 **Cause.** Only the base model's path was compared.
 
-**Still open.** A [probe](same_path_other_weights.md) of each request's adapter was tried, and left out.
+**Fix.** A ticket or a trail carries the [print](same_path_other_weights.md) of its request's adapter, and the other bridge compares its own. One short prompt before the request shows whether the adapter has been replaced since its print was taken.
+A split SGLang gives no prints, so its adapters need the same version and path.
 
-**Test.** An expected failure in `tests/test_weights.py`.
+**Test.** The cases for adapters in `tests/test_weights.py`.
+
+**Cost.** A streamed or split request for an adapter waits for one more step. The first at each engine waits for the print, for up to 3 s.

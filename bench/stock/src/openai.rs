@@ -18,6 +18,7 @@ use quillpath_node::admin::Failure;
 use quillpath_node::args::ModelArgs;
 use quillpath_prompt::{Body, Kind, Tokenizer};
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::events::Publisher;
 use crate::ids;
@@ -64,6 +65,8 @@ pub trait Tokens: Send + 'static {
 /// What vLLM reads from a request, and stand-ins do not.
 #[derive(serde::Deserialize)]
 struct Extras {
+    #[serde(default)]
+    logprobs: Value,
     #[serde(default)]
     kv_transfer_params: Value,
     return_token_ids: Option<bool>,
@@ -116,13 +119,23 @@ fn read(tokenizer: &Tokenizer, kind: Kind, bytes: Bytes) -> Result<(Body, Vec<u3
     Ok((body, tokens))
 }
 
+/// The answer to a request for log-probabilities, by which bridges see that engines have one model.
+fn odds(model: &str, count: u64) -> Value {
+    let odds = |token| -1.0 - f64::from(xxh3_64_with_seed(model.as_bytes(), token) as u8) / 32.0;
+    let likeliest = Value::from_iter((0..count).map(|it| (it.to_string(), odds(it))));
+    json!({"choices": [{"logprobs": {"top_logprobs": [likeliest]}}]})
+}
+
 async fn complete<B: Backend>(
     api: Arc<Api<B>>,
     kind: Kind,
     bytes: Bytes,
 ) -> Result<Response, Failure> {
-    let (body, mut tokens) = read(&api.tokenizer, kind, bytes.clone())?;
     let extras: Extras = serde_json::from_slice(&bytes).map_err(Failure::bad_request)?;
+    if let Some(count) = extras.logprobs.as_u64() {
+        return Ok(Json(odds(&api.model, count.min(20))).into_response());
+    }
+    let (body, mut tokens) = read(&api.tokenizer, kind, bytes)?;
     if let Some(given) = extras.kv_transfer_params.get("prompt_token_ids") {
         tokens = serde::Deserialize::deserialize(given).map_err(Failure::bad_request)?;
     }

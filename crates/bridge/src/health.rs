@@ -97,6 +97,11 @@ impl Bridge {
                     }
                     let known = settings.as_ref().unwrap_or(&Value::Null);
                     let mut listing = listing.refined(&self.model.name, known);
+                    ensure!(
+                        listing.role.is_none() || self.args.weights_version.is_some(),
+                        "a split SGLang cannot show which weights it has. Give --weights-version \
+                         to the bridges of both sides"
+                    );
                     if was_failing || reasoning.is_none() {
                         reasoning = self.ask_for_reasoning(&listing, settings.as_ref()).await;
                     }
@@ -162,6 +167,7 @@ impl Bridge {
     fn offer(&self, listing: Listing) {
         if self.state.lock().listing != listing {
             self.change(|state| {
+                state.scales.follow(&state.listing, &listing);
                 state.listing = listing;
                 self.heed(state, &self.uplink.ledger().get());
             });

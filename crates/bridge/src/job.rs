@@ -18,9 +18,10 @@ use quillpath_core::Time;
 use quillpath_core::catalog::Barred;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
+use quillpath_core::weights::Weights;
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use quillpath_engine::{Advice, Queue, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OnceCell, mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -81,6 +82,8 @@ pub struct RelayJob {
     pub is_cold: bool,
     pub permit: Option<Arc<Permit>>,
     pub relay: Box<Relay>,
+    /// Those that compute it, once it has been [weighed](Self::weigh).
+    pub weights: OnceCell<Weights>,
 }
 
 /// What a job is sent while it waits.
@@ -354,6 +357,10 @@ impl RelayJob {
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let send = |body| self.bridge.engine.send(Method::POST, path, &headers, body);
         let body = take(&mut request.body);
+        // A stream with no ids can only be written again whole, which any weights may do.
+        if request.tracing.is_some_and(|it| it.hiding.is_some() || it.shows_tokens) {
+            self.weigh().await;
+        }
         if !self.relay.trail.is_empty() {
             return Box::pin(self.relay_moved(&headers, body, forecast, request)).await;
         }

@@ -32,6 +32,7 @@ mod template;
 #[cfg(test)]
 mod tests;
 mod tries;
+mod weights;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -17,7 +17,6 @@ use quillpath_engine::{
     Turn,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Args;
 use super::blocks::Mover;
@@ -28,6 +27,7 @@ use super::metrics::Metrics;
 use super::relay::{CountTurns, Unused};
 use super::salt_check::{Planted, Process};
 use super::tries::Tries;
+use super::weights::Scales;
 use quillpath_node::clock::now;
 use quillpath_node::link::Network;
 use quillpath_node::uplink::{Holder, RouterId, RouterLink, Uplink};
@@ -99,6 +99,7 @@ pub struct State {
     pub keepsake_age: (Stamp, u64),
     pub pulse: Pulse,
     pub listing: Listing,
+    pub scales: Scales,
     /// The tasks that this run of the engine has turned down.
     pub unserved: Tasks,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
@@ -169,6 +170,7 @@ impl State {
             keepsake_age: Default::default(),
             pulse: Pulse::new(now(), !args.let_engine_idle),
             listing: Listing::default(),
+            scales: Scales::default(),
             unserved: Tasks::default(),
             jobs: HashMap::new(),
             own_requests: 0,
@@ -371,6 +373,7 @@ impl Bridge {
         state.isolation.record(SaltCheck::Pending);
         state.is_retried = jobs_wait;
         state.refused_tokens = None;
+        state.scales.doubt();
         state.doubt_seats(jobs_wait);
         state.unserved = Tasks::default();
         drop(state);
@@ -404,7 +407,7 @@ impl Bridge {
             kind,
             window,
             aliases,
-            adapters,
+            adapters: adapters.keys().cloned().collect(),
             cannot_force_calls,
             reasoning,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
@@ -420,7 +423,9 @@ impl Bridge {
             continues_streams: true,
             ignores_prompt_ids: self.engine.ignores_prompt_ids(),
             role,
-            weights: role.map_or(0, |_| xxh3_64(weights.as_bytes())),
+            weights: role.map_or(0, |_| state.listing.label(weights, None)),
+            print: state.scales.print.clone(),
+            adapter_paths: state.listing.role.map(|_| adapters).unwrap_or_default(),
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);
@@ -483,7 +488,7 @@ impl Bridge {
         let held = entry.cached;
         let entry = if relay.leg == Leg::Decode { entry.prefilled() } else { entry };
         let has_weights =
-            relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));
+            relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains_key(it));
         let is_open = (self.takes_jobs(&state) || state.may_wake()) && has_weights;
         let Some(ticket) = is_open.then(|| state.queue.admit(now(), entry)).flatten() else {
             drop(state);
@@ -507,7 +512,7 @@ impl Bridge {
         }
         drop(state);
         let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
-        let came = now();
+        let (came, weights) = (now(), Default::default());
         let job = RelayJob {
             bridge,
             router,
@@ -520,6 +525,7 @@ impl Bridge {
             is_cold,
             permit,
             relay,
+            weights,
         };
         tokio::spawn(async move {
             tokio::select! {

@@ -15,6 +15,7 @@ pub mod sha;
 pub mod task;
 mod tenant_id;
 mod time;
+pub mod weights;
 pub mod wire;
 
 use std::time::Duration;

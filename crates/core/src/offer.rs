@@ -1,11 +1,12 @@
 //! What an engine serves, as its bridge finds it. It can change while the bridge runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Shares;
 use crate::task::Tasks;
+use crate::weights::Print;
 use crate::{Namespace, Tenant};
 
 /// Engines turn one request into different tokens.
@@ -118,12 +119,18 @@ pub struct Offer {
     pub ignores_prompt_ids: bool,
     #[serde(default)]
     pub role: Option<EngineRole>,
-    /// With a role, a hash of its version, or else of its model's path.
+    /// With a role, a hash of its version, or else of its model's path. Only the first is evidence.
     #[serde(default)]
     pub weights: u64,
     /// It ignores salts, and has mixed tenants or has no known history. So nobody may hit its cache.
     #[serde(default)]
     pub holds_anyones: bool,
+    /// Of its model, if that has been measured. Routers steer by it, and bridges decide.
+    #[serde(default)]
+    pub print: Option<Print>,
+    /// If it needs a partner, a hash of the path that each of its adapters was loaded from.
+    #[serde(default)]
+    pub adapter_paths: BTreeMap<String, u64>,
 }
 
 /// The `only_tenant` of an engine that goes to whoever comes first.
@@ -143,8 +150,11 @@ impl Offer {
     }
 
     /// Whether both make the same blocks of a request, so that one can decode from the other's.
-    pub fn pairs_with(&self, other: &Self) -> bool {
-        (self.weights, self.manner()) == (other.weights, other.manner())
+    pub fn pairs_with(&self, other: &Self, adapter: Option<&str>) -> bool {
+        (self.weights, &self.version, self.manner())
+            == (other.weights, &other.version, other.manner())
+            && adapter.is_none_or(|it| self.adapter_paths.get(it) == other.adapter_paths.get(it))
+            && (self.version.is_some() || Print::compare(&self.print, &other.print) == Some(true))
     }
 
     /// Whether it can answer only together with an engine of the other role.

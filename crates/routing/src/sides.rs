@@ -67,6 +67,10 @@ impl<'a> Search<'a> {
         Self { scope: Some(Scope { side, suits, is_prefilled: leg == Leg::Decode }), ..self }
     }
 
+    fn adapter(&self) -> Option<&'a str> {
+        self.needs?.adapter.as_deref()
+    }
+
     pub(super) fn covers(&self, slot: Slot) -> bool {
         self.scope.is_none_or(|it| it.side.members.contains(&slot))
     }
@@ -118,7 +122,9 @@ impl Pairing<'_> {
 
     /// Places a request that this `prefiller` has a ticket for.
     pub fn decoder_for(&mut self, prefiller: &Offer) -> Result<Route, Obstacle> {
-        self.route((&self.sides.decoders, Leg::Decode), &|it| it.pairs_with(prefiller), &|_| true)
+        let adapter = self.search.adapter();
+        let pairs = |it: &Offer| it.pairs_with(prefiller, adapter);
+        self.route((&self.sides.decoders, Leg::Decode), &pairs, &|_| true)
     }
 
     /// Places a request that has no ticket. With a prefiller comes a decoder that pairs with it.
@@ -147,7 +153,8 @@ impl Pairing<'_> {
             false => Obstacle::Workers { excess_s: 0.0 },
         });
         partners.retain(|(it, _)| it.estimate.has_room && (self.is_wanted)(it));
-        let partner_of = |offer: &Offer| partners.iter().find(|it| it.1.pairs_with(offer));
+        let partner_of =
+            |offer: &Offer| partners.iter().find(|it| it.1.pairs_with(offer, search.adapter()));
         if !partners.is_empty() {
             let is_forced = partners.iter().any(|it| it.1.needs_partner());
             split = self.route(

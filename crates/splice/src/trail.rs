@@ -5,6 +5,7 @@
 //! [messages](quillpath_core::wire), since the next bridge may be of another release.
 
 use anyhow::Context;
+use quillpath_core::weights::{Print, Weights};
 use quillpath_core::wire::{codec, in_proportion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,7 +46,10 @@ pub(crate) struct Head {
     pub names: Option<[Option<String>; 2]>,
     /// The prompt's tokens that hit at the first engine.
     pub cached: u32,
+    /// A hash of the version of the weights that wrote it, or else of their path.
     pub weights: u64,
+    #[serde(default)]
+    pub shown: Option<Weights>,
 }
 
 /// A digest of an answer so far, which does not depend on how it was cut into events.
@@ -135,9 +139,9 @@ pub struct Trail {
 }
 
 impl Trail {
-    /// `weights` names the engine's.
-    pub fn new(tracing: Tracing, weights: &str) -> Self {
-        let head = Head { weights: xxh3_64(weights.as_bytes()), ..Head::default() };
+    pub fn new(tracing: Tracing, version_or_path: &str, shown: Weights) -> Self {
+        let weights = xxh3_64(version_or_path.as_bytes());
+        let head = Head { weights, shown: Some(shown), ..Head::default() };
         Self { head, tracing, ..Self::default() }
     }
 
@@ -151,8 +155,23 @@ impl Trail {
         Ok(Self { head, note, tokens, told, tracing, sent: None })
     }
 
-    pub fn has_weights(&self, weights: &str) -> bool {
-        self.head.weights == xxh3_64(weights.as_bytes())
+    pub fn is_of(&self, version_or_path: &str) -> bool {
+        self.head.weights == xxh3_64(version_or_path.as_bytes())
+    }
+
+    /// Notes the weights that are to go on. Returns whether they are shown to have written it so far.
+    pub fn pass_to(&mut self, weights: &Weights) -> bool {
+        weights.are_same_as(self.head.shown.replace(weights.clone()).as_ref())
+    }
+
+    /// Notes the print of its weights, if it has lacked that so far.
+    pub fn add_print(&mut self, find: impl FnOnce() -> Option<Print>) {
+        if let Some(Weights { print: own @ None, .. }) = &mut self.head.shown
+            && self.head.prompt.is_some()
+            && let Some(print) = find()
+        {
+            (*own, self.sent) = (Some(print), None);
+        }
     }
 
     /// Whether the client has had any event.
@@ -190,7 +209,7 @@ impl Trail {
     pub fn begin(&mut self, chunk: &Chunk, prompt: Option<Prompt>, (cached, guessed): (u32, u32)) {
         let cached = in_proportion(cached, guessed, prompt.map_or(guessed, |it| it.tokens));
         let names = [chunk.id, chunk.created].map(|it| it.map(|it| it.get().to_owned()));
-        self.head = Head { prompt, names: Some(names), cached, ..self.head };
+        self.head = Head { prompt, names: Some(names), cached, ..std::mem::take(&mut self.head) };
         self.sent = None;
     }
 

@@ -1,11 +1,12 @@
 //! What an engine says that it serves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use quillpath_core::offer::{EngineKind, EngineRole, Reasoning};
 use serde::Deserialize;
 use serde_json::Value;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::NoEngine;
 
@@ -24,12 +25,15 @@ pub struct Listing {
     pub weights: String,
     /// The model that this one is an adapter of.
     base: Option<String>,
+    /// If so, a hash of its path.
+    own_path: Option<u64>,
     pub kind: EngineKind,
     pub window: Option<u32>,
     /// If the engine may cut a long prompt and not say so, the fewest tokens that it then counts.
     pub cuts_prompts_at: Option<u32>,
     pub aliases: BTreeSet<String>,
-    pub adapters: BTreeSet<String>,
+    /// Each with a hash of its path.
+    pub adapters: BTreeMap<String, u64>,
     /// How many requests llama.cpp runs at once.
     pub slots: Option<u32>,
     pub cannot_force_calls: bool,
@@ -78,6 +82,10 @@ impl Card {
         WINDOW_FIELDS.iter().find_map(|it| self.rest.pointer(it)?.as_u64()?.try_into().ok())
     }
 
+    fn path(&self) -> u64 {
+        xxh3_64(self.rest["root"].as_str().unwrap_or(&self.id).as_bytes())
+    }
+
     /// vLLM and SGLang run one model, and `root` is its path. Servers that give another owner may
     /// list several.
     fn has_weights_of(&self, model: &Self) -> bool {
@@ -118,14 +126,15 @@ impl Listing {
         if model.parent.is_some() {
             // The engine's other names stand for other weights.
             let window = model.window().or(base.window());
-            return Ok(Self { base: model.parent.clone(), kind: base.kind(), window, ..listing });
+            let (kind, own_path) = (base.kind(), Some(model.path()));
+            return Ok(Self { base: model.parent.clone(), own_path, kind, window, ..listing });
         }
         let aliases = models.iter().filter(|it| it.has_weights_of(model)).flat_map(|it| it.names());
         let adapters = adapters.iter().filter(|it| base_of(it).has_weights_of(model));
         Ok(Self {
             window: model.window(),
             aliases: aliases.filter(|it| **it != listing.name).cloned().collect(),
-            adapters: adapters.map(|it| it.id.clone()).collect(),
+            adapters: adapters.map(|it| (it.id.clone(), it.path())).collect(),
             ..listing
         })
     }
@@ -133,6 +142,22 @@ impl Listing {
     /// A decoder of SGLang's keeps none, unless its events say so.
     pub fn keeps_prompts(&self) -> bool {
         self.role != Some(EngineRole::Decode)
+    }
+
+    pub fn is_adapter(&self) -> bool {
+        self.base.is_some()
+    }
+
+    /// A split SGLang's decoder computes no prompt, and other engines share no answer.
+    pub fn can_be_weighed(&self) -> bool {
+        self.kind == EngineKind::Vllm || self.kind.is_sglang() && self.role.is_none()
+    }
+
+    /// A hash of the model's `version`, and of the path of any adapter that a request uses.
+    pub fn label(&self, version: &str, adapter: Option<&str>) -> u64 {
+        let path_of =
+            |name| self.adapters.get(name).copied().unwrap_or(xxh3_64(str::as_bytes(name)));
+        xxh3_64_with_seed(version.as_bytes(), adapter.map(path_of).or(self.own_path).unwrap_or(0))
     }
 
     /// What to ask the engine for. The client's own word may be an alias that only routers know.

@@ -3,6 +3,7 @@
 mod endings;
 mod key;
 mod listing;
+mod printing;
 mod reasoning;
 mod rendering;
 mod sampling;
@@ -31,6 +32,7 @@ use tokio::sync::OnceCell;
 use self::endings::EndToken;
 pub use self::key::Key;
 pub use self::listing::Listing;
+pub use self::printing::{Odds, TEXTS, VARIANTS};
 pub use self::reasoning::declared_reasoning;
 pub use self::tasks::lacks_endpoint;
 pub use self::tokenising::Tokenised;

@@ -168,14 +168,18 @@ impl Caller<'_> {
 }
 
 impl RelayJob {
-    /// Engines have the same weights if their operator says so, or else if they load the same path.
-    fn weights(&self) -> String {
+    /// Engines that differ in this share no stream, whatever a probe says.
+    fn version_or_path(&self) -> String {
         let version = self.bridge.args.weights_version.clone();
         version.unwrap_or_else(|| self.bridge.state.lock().listing.weights.clone())
     }
 
     pub(super) fn new_trail(&self, tracing: Tracing) -> Trail {
-        Trail::new(tracing, &self.weights())
+        Trail::new(
+            tracing,
+            &self.version_or_path(),
+            self.weights.get().cloned().unwrap_or_default(),
+        )
     }
 
     /// Finds out ahead of any move what that will need to know.
@@ -205,7 +209,7 @@ impl RelayJob {
             Ok(refer(502, reason))
         };
         let caller = Caller { job: self, kind, headers };
-        let trail = match outgoing.tracing.map(|it| Trail::read(&self.relay.trail, it)) {
+        let mut trail = match outgoing.tracing.map(|it| Trail::read(&self.relay.trail, it)) {
             Some(Ok(trail)) if !trail.has_begun() => {
                 return match self.play_role(headers, body, &mut forecast).await? {
                     Continue(body) => {
@@ -214,12 +218,18 @@ impl RelayJob {
                     Break(last) => Ok(last),
                 };
             }
-            Some(Ok(trail)) if trail.has_weights(&self.weights()) => trail,
+            Some(Ok(trail)) if trail.is_of(&self.version_or_path()) => trail,
             Some(Ok(_)) => return give_up("it has other weights, or lacks --weights-version"),
             _ => return give_up("this release cannot read its trail"),
         };
         let mut request = work_on(body.clone(), move |it| Request::read(kind, &it)).await??;
-        let prompt = caller.prepare(&mut request, body, &trail).await?;
+        let has_same_weights = trail.pass_to(&self.weights.get().cloned().unwrap_or_default());
+        // Any others must write all of the answer again by themselves, so that it is wholly theirs.
+        request.can_force &= has_same_weights;
+        let prompt = match has_same_weights {
+            true => caller.prepare(&mut request, body, &trail).await?,
+            false => None,
+        };
         let mut planner = Planner::new(trail, request, prompt, caller);
         let mut outbox = Outbox::new(self, "text/event-stream".into(), forecast);
         while let Some((plan, body)) = planner.next().await {
@@ -255,6 +265,12 @@ impl RelayJob {
                 Trial::Wrong => {}
             }
         }
-        give_up("the engine did not repeat what the client has")
+        give_up(match has_same_weights {
+            true => "the engine did not repeat what the client has",
+            false => {
+                "the engine did not repeat what the client has, and neither a probe nor \
+                 --weights-version shows that it has the same weights"
+            }
+        })
     }
 }

@@ -155,6 +155,7 @@ impl<'a> Outbox<'a> {
         }
         let events = self.events.split().freeze();
         self.trail.take_if(|it| !it.is_movable());
+        self.trail.iter_mut().for_each(|it| it.add_print(|| job.late_print()));
         let news = self.trail.as_mut().map(Trail::take_news);
         let could_move = std::mem::replace(&mut self.can_move, news.is_some());
         let update = match news.or(could_move.then(Default::default)) {

@@ -143,6 +143,7 @@ impl RelayJob {
         forecast: Forecast,
     ) -> Result<Update> {
         let Self { bridge, relay, .. } = self;
+        let weights = Some(self.weigh().await.clone());
         let mut prefill = work_on(body, |it| vllm::Prefill::new(&it)).await??;
         let (sent, body) = (now(), std::mem::take(&mut prefill.body));
         let response = bridge.engine.send(Method::POST, &relay.path, headers, body).await?;
@@ -167,7 +168,7 @@ impl RelayJob {
             return Ok(Update::Unsplit);
         };
         let life = (issued - self.came) + life;
-        self.send_ticket(KvTicket { fields, life, is_ready: true, cached });
+        self.send_ticket(KvTicket { fields, life, is_ready: true, cached, weights });
         bridge.change(|state| state.queue.leave(now(), self.ticket));
         sleep(self.came + life + COPY_TIME - now()).await;
         Ok(Update::RelayEnd(Bytes::new()))
@@ -182,11 +183,12 @@ impl RelayJob {
         let engine = &self.bridge.engine;
         let port = self.bridge.state.lock().listing.bootstrap_port;
         let (host, port) = (engine.target.host.clone(), port.context("it has no bootstrap port")?);
+        let weights = Some(self.weigh().await.clone());
         let room = sglang::Room { host, port, rank: engine.rank, lot: fastrand::u64(..) };
         let (body, fields) = work_on(body, move |it| room.open(&it)).await??;
         let life = (now() - self.came) + sglang::TICKET_LIFE;
         let cached = self.saving(forecast)(forecast.cached);
-        self.send_ticket(KvTicket { fields, life, is_ready: false, cached });
+        self.send_ticket(KvTicket { fields, life, is_ready: false, cached, weights });
         let response = engine.send(Method::POST, &self.relay.path, headers, body).await?;
         if !response.status().is_success() {
             return self.relay_error(response).await;
@@ -206,12 +208,15 @@ impl RelayJob {
         body: Bytes,
         forecast: &mut Forecast,
     ) -> Result<ControlFlow<Update, Bytes>> {
+        let own = self.weigh().await;
+        let has_own_weights = |ticket: &KvTicket| own.are_same_as(ticket.weights.as_ref());
         let (bridge, asked, (give, given)) = (&self.bridge, now(), oneshot::channel());
         if let Some(job) = bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
             job.kv_ticket = Some(give);
         }
         self.router.send(self.id, Update::NeedTicket);
         if let Ok(Ok(mut unused)) = timeout(TICKET_WAIT, given).await
+            && unused.ticket.as_deref().is_some_and(has_own_weights)
             && let Some(fields) = unused.ticket.as_ref().map(|it| it.fields.clone())
             && let Ok(body) = work_on(body.clone(), move |it| with_ticket(&it, &fields)).await?
             && let Some(ticket) = unused.ticket.take_if(|it| now() - asked < it.life)

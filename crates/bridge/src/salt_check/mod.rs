@@ -44,7 +44,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 impl Bridge {
     /// Tries each run of the engine before it gets requests, and now and then afterwards.
     pub(super) async fn check_salts(&self) {
-        tokio::join!(self.try_each_run(), self.watch_process());
+        tokio::join!(self.try_each_run(), self.watch_process(), self.keep_weighing());
     }
 
     async fn try_each_run(&self) {
@@ -68,6 +68,7 @@ impl Bridge {
 
     async fn try_salts(&self) -> anyhow::Result<Infallible> {
         self.identify_process().await?;
+        self.weigh_ahead().await;
         let finding = self.examine().await?;
         // A full engine proves nothing, and that verdict would turn every tenant away for good.
         let waits = self.change(|state| state.is_retried && state.isolation.relies_on_pass());
@@ -184,6 +185,7 @@ impl Bridge {
 
     /// The process that passed the trial may have gone.
     pub(super) fn doubt_trial(&self) {
+        self.state.lock().scales.doubt();
         if self.state.lock().isolation.check() == SaltCheck::Honoured {
             tracing::info!("the engine may have been replaced, so its salts are tried again");
             self.try_again(true);

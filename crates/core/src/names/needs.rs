@@ -8,6 +8,7 @@ use super::{Names, Reach, Served, lots};
 use crate::ledger::{Sense, Shares, Traits};
 use crate::offer::{Manner, Offer, admits};
 use crate::task::Task;
+use crate::weights::Print;
 use crate::{Namespace, Tenant};
 
 /// Only an engine can count an image. This is the most that Qwen's models make of one.
@@ -79,6 +80,7 @@ impl Needs {
             && self.begun_on.as_ref().is_none_or(|first| {
                 offer.continues_streams
                     && (&offer.version, offer.manner()) == (&first.version, first.manner())
+                    && Print::compare(&offer.print, &first.print) != Some(false)
             })
     }
 

@@ -13,6 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::weights::Weights;
+
 /// A job's part of its request. Only a bridge that offers a role is given less than the whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Leg {
@@ -34,4 +36,7 @@ pub struct KvTicket {
     pub is_ready: bool,
     /// The prompt's tokens that were cached. Unless it is ready, that is a forecast.
     pub cached: u32,
+    /// Those that compute the prompt. Without them, only the engines' version shows them to be equal.
+    #[serde(default)]
+    pub weights: Option<Weights>,
 }

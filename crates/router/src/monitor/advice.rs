@@ -54,7 +54,9 @@ fn advise(cluster: &Cluster, engines: &[Advised]) -> Option<String> {
         HashSet::from_iter(engines.iter().map(|it| it.offer).filter(|it| it.role.is_some()));
     let is_unpaired = |it: &Advised| {
         it.offer.role.is_some()
-            && !roles.iter().any(|other| other.role != it.offer.role && other.pairs_with(it.offer))
+            && !roles
+                .iter()
+                .any(|other| other.role != it.offer.role && other.pairs_with(it.offer, None))
     };
     if let Some(Advised { name, .. }) = first(&|it| it.offer.holds_anyones) {
         Some(format!(
@@ -64,7 +66,8 @@ fn advise(cluster: &Cluster, engines: &[Advised]) -> Option<String> {
     } else if let Some(Advised { name, .. }) = first(&is_unpaired) {
         Some(format!(
             "Give the engine of {name} one of the other role, with the same parsers and the same \
-             model path or --weights-version, so that they can split requests."
+             weights from the same path, so that they can split requests. If it has one, give both bridges the same \
+             --weights-version."
         ))
     } else if is_late && !engines.is_empty() {
         Some("Give routers a longer --max-wait-s, so that requests wait for busy engines.".into())

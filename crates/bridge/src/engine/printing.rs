@@ -1,0 +1,100 @@
+//! The requests whose answers tell an engine's weights from others.
+//!
+//! They are ordinary completions. Asking for a prompt's own log-probabilities would take fewer, but
+//! that kills a vLLM on a CPU that has adapters.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use hyper::Method;
+use quillpath_engine::trial_salt;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::Engine;
+
+/// They have some of what models are tuned on. Bridges that send other prompts match no weights.
+pub const TEXTS: [&str; 8] = [
+    "User: Why does this fail?\nAssistant:",
+    "def mean(xs):\n    return",
+    "The report says that the",
+    "SELECT name FROM",
+    "Voilà, merci. Je",
+    "If the server stops, its",
+    "Sorry, but I",
+    "{\"name\": \"",
+];
+/// The variants of a text in each half of a print.
+pub const VARIANTS: usize = 12;
+/// Even the lightest tuning changes about one token of a sample in fifty.
+const SAMPLE_TOKENS: usize = 256;
+
+/// The log-probabilities of the tokens that are likeliest to follow a prompt.
+#[derive(Default, Deserialize)]
+pub struct Odds(pub BTreeMap<String, f64>);
+
+impl Odds {
+    /// Of the tokens that all have.
+    fn mean(all: &[Self]) -> Self {
+        let tokens = all.iter().take(1).flat_map(|it| it.0.keys());
+        let sum = |token| all.iter().map(|it| it.0.get(token)).sum::<Option<f64>>();
+        Self(tokens.filter_map(|it| Some((it.clone(), sum(it)? / all.len() as f64))).collect())
+    }
+
+    /// How far these are from the `other`'s, in all. A token that it lacks counts as its rarest.
+    pub fn distance(&self, other: &Self) -> f64 {
+        let rarest = other.0.values().copied().fold(0.0, f64::min);
+        self.0.iter().map(|(token, own)| (own - other.0.get(token).unwrap_or(&rarest)).abs()).sum()
+    }
+}
+
+/// Each begins with another number, which changes the rounding and little else.
+fn variant(text: &str, number: usize) -> String {
+    format!("{}\n\n{text}", 11 + 3 * number)
+}
+
+fn odds_in(choice: &Value) -> Odds {
+    Odds::deserialize(&choice["logprobs"]["top_logprobs"][0]).unwrap_or_default()
+}
+
+impl Engine {
+    /// The odds after one prompt. They are empty if the engine gives none.
+    pub async fn glance(&self, model: &str) -> Result<Odds> {
+        self.mean_odds(model, variant(TEXTS[0], 0).into()).await
+    }
+
+    /// The mean odds after one `half` of a text's variants.
+    pub async fn odds(&self, model: &str, text: &str, half: usize) -> Result<Odds> {
+        self.mean_odds(model, (0..VARIANTS).map(|it| variant(text, 2 * it + half)).collect()).await
+    }
+
+    /// The ids of a long answer with a fixed seed, if the engine gives ids.
+    pub async fn sample(&self, model: &str) -> Result<Option<Vec<u32>>> {
+        let draw = async |tokens: usize| {
+            let fields = json!({"prompt": variant(TEXTS[0], 0), "max_tokens": tokens, "seed": 1,
+                "ignore_eos": true, "return_token_ids": true});
+            let choices = self.choices(model, fields).await?;
+            let ids = Vec::deserialize(&choices[0]["token_ids"]).ok();
+            anyhow::Ok(ids.filter(|it| it.len() == tokens))
+        };
+        match draw(1).await? {
+            Some(_) => draw(SAMPLE_TOKENS).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn mean_odds(&self, model: &str, prompt: Value) -> Result<Odds> {
+        let fields = json!({"prompt": prompt, "max_tokens": 1, "logprobs": 20});
+        let choices = self.choices(model, fields).await?;
+        Ok(Odds::mean(&Vec::from_iter(choices.as_array().into_iter().flatten().map(odds_in))))
+    }
+
+    /// It overrules the engine's defaults for sampling, which some apply before they give odds.
+    async fn choices(&self, model: &str, mut body: Value) -> Result<Value> {
+        (body["temperature"], body["top_p"], body["top_k"]) = (json!(1), json!(1), json!(-1));
+        (body["model"], body["cache_salt"]) = (json!(model), json!(trial_salt(fastrand::u64(..))));
+        let reply = self.ask(Method::POST, "/v1/completions", body.to_string().into()).await?;
+        let reply: Value = serde_json::from_slice(&reply).unwrap_or_default();
+        Ok(reply["choices"].clone())
+    }
+}

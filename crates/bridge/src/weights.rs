@@ -1,0 +1,200 @@
+//! Finds out which weights compute a request, before another engine has a part in it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use quillpath_core::Time;
+use quillpath_core::task::Task;
+use quillpath_core::weights::{Print, Weights};
+use quillpath_node::clock::now;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::Bridge;
+use super::engine::{Listing, Odds, TEXTS, VARIANTS};
+use super::health::INTERVAL;
+use super::job::RelayJob;
+
+/// An engine serves after so long without its print, or after the second if requests wait for it.
+const HEAD_STARTS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(2)];
+/// A request goes on without its adapter's print after so long, or the second if it has been moved.
+const REQUESTS_PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(7)];
+/// A probe waits its turn in a full engine.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Weights can be replaced while an engine runs.
+const RECHECK: Duration = Duration::from_secs(60);
+
+/// What is known of the weights of the bridge's model, and of each of its adapters.
+#[derive(Default)]
+pub struct Scales {
+    /// The model's latest, which routers steer by, and when it was last found to hold.
+    pub print: Option<Print>,
+    checked_at: Option<Time>,
+    doubted_at: Option<Time>,
+    /// Each is locked while the engine is asked, so that all who wait for that share the next answer.
+    readings: HashMap<Option<String>, Arc<Mutex<Reading>>>,
+}
+
+#[derive(Default)]
+struct Reading {
+    checked_at: Option<Time>,
+    print: Option<Print>,
+    /// The print holds for as long as a new glance is within `slack` of this one.
+    glance: Odds,
+    slack: f64,
+}
+
+impl Scales {
+    /// The engine may have other weights now.
+    pub fn doubt(&mut self) {
+        self.doubted_at = Some(now());
+    }
+
+    pub fn follow(&mut self, old: &Listing, new: &Listing) {
+        self.readings
+            .retain(|name, _| name.as_ref().is_none_or(|it| new.adapters.contains_key(it)));
+        if old.weights != new.weights {
+            self.doubt();
+        }
+    }
+
+    fn is_current(&self) -> bool {
+        self.checked_at > self.doubted_at
+    }
+}
+
+impl Bridge {
+    /// Whether its engine is asked. A version speaks for the model, but adapters change under one.
+    fn takes_print(&self, listing: &Listing, adapter: Option<&str>) -> bool {
+        (self.args.weights_version.is_none() || adapter.is_some() || listing.is_adapter())
+            && listing.can_be_weighed()
+            && self.engine.task == Task::Generate
+    }
+
+    /// Call before an engine serves, so that its first streams can move too.
+    pub(super) async fn weigh_ahead(&self) {
+        let is_awaited = self.state.lock().is_retried;
+        _ = timeout(HEAD_STARTS[usize::from(is_awaited)], self.check_print(None)).await;
+    }
+
+    pub(super) async fn keep_weighing(&self) {
+        let mut pause = INTERVAL;
+        loop {
+            sleep(pause).await;
+            let is_due = {
+                let state = self.state.lock();
+                let may_rest = self.args.let_engine_idle && state.jobs.is_empty();
+                let is_old = state.scales.checked_at.is_some_and(|at| now() - at > RECHECK);
+                self.takes_jobs(&state) && (!state.scales.is_current() || is_old && !may_rest)
+            };
+            let has_failed = is_due && self.check_print(None).await.is_err();
+            pause = if has_failed { RECHECK.min(2 * pause) } else { INTERVAL };
+        }
+    }
+
+    /// The print of the weights that the engine has now.
+    async fn check_print(&self, adapter: Option<&str>) -> Result<Option<Print>> {
+        let (due, model, reading) = {
+            let mut state = self.state.lock();
+            if !self.takes_print(&state.listing, adapter) {
+                return Ok(None);
+            }
+            let reading = state.scales.readings.entry(adapter.map(str::to_owned)).or_default();
+            let reading = reading.clone();
+            (now(), state.listing.name_for(&self.model.name, adapter), reading)
+        };
+        let mut reading = reading.lock().await;
+        if reading.checked_at <= Some(due) {
+            self.renew(&mut reading, &model).await?;
+        }
+        if adapter.is_none() {
+            self.change(|state| {
+                state.scales.print.clone_from(&reading.print);
+                state.scales.checked_at = reading.checked_at;
+            });
+        }
+        Ok(reading.print.clone())
+    }
+
+    async fn renew(&self, reading: &mut Reading, model: &str) -> Result<()> {
+        // It stays unchecked if this fails.
+        let (asked, is_doubted) =
+            (now(), reading.checked_at.take() <= self.state.lock().scales.doubted_at);
+        if is_doubted {
+            reading.slack = 0.0;
+        }
+        let glance = self.counted(1, self.engine.glance(model)).await?;
+        let distance = glance.distance(&reading.glance);
+        if glance.0.is_empty() && (is_doubted || !reading.glance.0.is_empty()) {
+            let sample = self.counted(1, self.engine.sample(model)).await?;
+            (reading.print, reading.glance) = (sample.as_deref().map(Print::of_sample), glance);
+        } else if distance > reading.slack {
+            let print = self.take_print(model).await?;
+            match Print::compare(&print, &reading.print) {
+                // That much was only this engine's rounding, which changes with its batches.
+                Some(true) => reading.slack = 2.0 * distance,
+                _ => *reading = Reading { print, glance, ..Reading::default() },
+            }
+        }
+        reading.checked_at = Some(asked);
+        Ok(())
+    }
+
+    async fn take_print(&self, model: &str) -> Result<Option<Print>> {
+        let mut texts = Vec::new();
+        for text in TEXTS {
+            let half = |half| self.counted(VARIANTS, self.engine.odds(model, text, half));
+            texts.push((half(0).await?, half(1).await?));
+        }
+        Ok(Print::of_odds(texts.iter().enumerate().flat_map(|(at, (first, second))| {
+            (first.0.iter())
+                .filter_map(move |(token, &own)| Some((at, &**token, [own, *second.0.get(token)?])))
+        })))
+    }
+
+    async fn counted<T>(&self, prompts: usize, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let _counted = self.count_own(prompts as u32);
+        timeout(PATIENCE, call).await.context("no answer")?
+    }
+}
+
+impl RelayJob {
+    /// Call it in the job's turn, just before the engine gets the request.
+    pub(super) async fn weigh(&self) -> &Weights {
+        // Boxed, so that no other job carries room for it.
+        Box::pin(self.weights.get_or_init(|| self.find_weights())).await
+    }
+
+    /// The print that it could not wait for, once that has been taken.
+    pub(super) fn late_print(&self) -> Option<Print> {
+        let scales = &self.bridge.state.lock().scales;
+        let reading = scales.readings.get(&self.relay.adapter)?.try_lock().ok()?;
+        reading.print.clone().filter(|_| reading.checked_at > scales.doubted_at)
+    }
+
+    async fn find_weights(&self) -> Weights {
+        let (bridge, adapter) = (self.bridge.clone(), self.relay.adapter.clone());
+        let version = self.bridge.args.weights_version.as_deref();
+        let label = |it: &Listing| Some(it.label(version?, self.relay.adapter.as_deref()));
+        {
+            let state = bridge.state.lock();
+            if adapter.is_none() && !state.listing.is_adapter() {
+                let print = state.scales.print.clone().filter(|_| state.scales.is_current());
+                return Weights { label: label(&state.listing), print };
+            }
+        }
+        // An adapter can be replaced at any time, and vLLM reads its files again after evicting it.
+        // The check outlasts a request that cannot wait for it, and so serves later ones.
+        let checking = tokio::spawn(async move { bridge.check_print(adapter.as_deref()).await });
+        let patience = REQUESTS_PATIENCE[usize::from(!self.relay.trail.is_empty())];
+        let print = async { timeout(patience, checking).await.ok()?.ok()?.ok()? };
+        let label = async {
+            version?;
+            label(&self.bridge.engine.listing(Some(&self.bridge.model.name)).await.ok()?)
+        };
+        let (label, print) = tokio::join!(label, print);
+        Weights { label, print }
+    }
+}
