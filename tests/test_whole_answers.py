@@ -37,6 +37,20 @@ def test_a_template_that_differs_from_the_routers_drops_nothing_unseen(nodes, py
     assert answer.status == 400 and "Never delete a file." in answer.body
 
 
+def test_tools_that_the_router_has_written_into_a_message_are_not_missed(
+    nodes, pytestconfig, tmp_path
+):
+    shutil.copy(pytestconfig.rootpath / "crates/prompt/vocabulary/tokenizer.json", tmp_path)
+    template = "{% for it in messages if it.role != 'system' %}{{ it.content }}{% endfor %}"
+    (tmp_path / "chat_template.jinja").write_text(template)
+    router, engine = nodes.router("--tokenizer", tmp_path), nodes.engine(Systemless)
+    nodes.bridge(engine)
+    nodes.ready()
+    tools = [{"name": "read_file", "input_schema": {"type": "object"}}]
+    assert ask(router, path="/v1/messages", max_tokens=2, tools=tools, **CHAT).status == 200
+    assert "read_file" in json.dumps(engine.seen[-1]["messages"])
+
+
 @known_bug("wrong_template_drops_text")
 def test_an_engine_that_renders_no_chats_drops_nothing_unseen(nodes, pytestconfig):
     def repeat_prompt(handler, body):

@@ -10,7 +10,8 @@ use memchr::memmem;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::{Relay, Update};
 use quillpath_prompt::{
-    mark, marked_instructions, marked_text, marks_in, opens_thought, with_schemas_described,
+    TOOLS_LABEL, mark, marked_instructions, marked_text, marks_in, opens_thought,
+    with_schemas_described,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -126,7 +127,9 @@ impl Marked {
         }
         let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
             let is_forbidden = chat.tool_choice.is_some_and(|it| it == "none");
-            let description = match is_forbidden {
+            // Its router has written them into a message, which has a mark of its own.
+            let are_described = memmem::find(body, TOOLS_LABEL.as_bytes()).is_some();
+            let description = match is_forbidden || are_described {
                 true => "A tool.".into(),
                 false => marker.add("the tools".into(), None, false),
             };

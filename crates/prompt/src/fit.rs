@@ -24,7 +24,7 @@ const EFFORTS: [&str; 7] = ["minimal", "low", "medium", "high", "xhigh", "ultra"
 pub(crate) const NO_EFFORT: &str = "none";
 pub(crate) const SWITCHES: [&str; 2] = ["enable_thinking", "thinking"];
 /// These label text that a template takes only in another role.
-const TOOLS: &str = "[The tools that you can call]";
+pub const TOOLS: &str = "[The tools that you can call]";
 const RESULT: &str = "[The tool's result]";
 const PREAMBLE: &str = "[What you wrote before the call]";
 

@@ -58,6 +58,7 @@ pub use digits::write_ids;
 pub use encoder::{Encoder, Pending};
 pub use error::BadRequest;
 pub use final_answer::FinalAnswer;
+pub use fit::TOOLS as TOOLS_LABEL;
 pub use formats::echoes::{pack_reasoning, unique_call_id};
 pub use formats::responses::{ToolAlias, ToolKind};
 pub use history::Histories;
