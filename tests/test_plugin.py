@@ -16,7 +16,6 @@ import next_release
 import pytest
 from cluster import binary, eventually, request
 from engines import Answer, ask, await_plugins, await_saves, holders, metric, running, token_ids
-from fleet import known_bug, promise
 from hazards import ENGINE_TOKENS, HAZARDS, Trial
 
 TOKENS, LOADED = 3000, 2944
@@ -135,13 +134,12 @@ def test_blocks_move_between_bridges_and_stores_of_this_release_and_the_next(sta
                 assert (read.sources, read.text) == (sources(store=LOADED), right(fleet, prompt))
 
 
-@known_bug("cpu_flags_hide_stored_blocks")
-def test_blocks_serve_a_processor_whose_kernel_lists_another_mitigation(start):
-    with start(["--cpu-flags=avx2"], ["--cpu-flags=avx2 ibpb"]) as fleet:
+@pytest.mark.parametrize(("flag", "copied"), [("ibpb", LOADED), ("smep", LOADED), ("amx_bf16", 0)])
+def test_only_instruction_sets_keep_two_processors_blocks_apart(start, flag, copied):
+    with start(["--cpu-flags=avx2"], [f"--cpu-flags=avx2 {flag}"]) as fleet:
         prompt = stored(fleet)
         answer = ask(fleet.url, "engine-1", prompt)
-        assert answer.text == right(fleet, prompt)
-        promise(answer.sources == sources(peer=LOADED), answer.sources)
+        assert (answer.sources, answer.text) == (sources(peer=copied), right(fleet, prompt))
 
 
 def test_notice_of_a_turn_brings_it_into_an_engine(start):

@@ -6,10 +6,9 @@
 
 **Cause.** On a CPU, the plug-in puts the whole `flags` line of `/proc/cpuinfo` into a block's identity. That line also has the kernel's mitigations.
 
-**Fix.** The fake engine now has the same flags everywhere, and 92908b1b recorded the archive again, with that release's own plug-in. The test's assertions are unchanged.
+**Fix.** Blocks are named by the flags of vector and matrix instructions alone. The plug-in gives the bridge both identities, and that also reads and lends blocks under the former name.
+So what 0.2.0 stored still loads, for as long as the flags stay as they were. The fake engine has the same flags everywhere, and 92908b1b recorded the archive again with that release's own plug-in.
 
-**Still open.** A new kernel turns a CPU engine's stored blocks cold. Naming them by the instruction sets alone would do the same once, to every block that is stored today, so the fix needs bridges to read under both names.
+**Tests.** That test, and `test_only_instruction_sets_keep_two_processors_blocks_apart`.
 
-**Test.** That test, and `test_blocks_serve_a_processor_whose_kernel_lists_another_mitigation`, which is expected to fail.
-
-**Cost.** None.
+**Cost.** On a CPU, each load from the store takes a second lookup. A bridge of 0.2.0 there does not find what a later one has stored, though it can copy from it. GPUs have one name as before.

@@ -1,6 +1,7 @@
 //! Loading a prompt's blocks. Each piece goes to the engine once it is verified, so the engine's
 //! copies overlap the reads, and the same slots can serve a prompt of any length.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -63,10 +64,13 @@ impl Running<'_> {
     fn fetch(&mut self, chain: &Chain, hit: usize, Range { mut start, end }: Range<usize>) {
         let Load { mover, plugin, permit, .. } = self.load;
         let reaches = &plugin.hello.reaches;
+        let former = plugin.former_layout.map(|layout| Chain { layout, ..chain.clone() });
+        let chains = || [chain].into_iter().chain(&former);
         if let Some(peer) = permit.plan.peer.as_ref().filter(|_| reaches.is_empty())
             && mover.peers_record.admits(Instant::now())
         {
-            start += self.read(Holder::Peer(peer), (chain, 0), start..end);
+            let mut reads = chains().map(|it| self.read(Holder::Peer(peer), (it, 0), start..end));
+            start += reads.find(|&blocks| blocks > 0).unwrap_or(0);
             if start == end {
                 return;
             }
@@ -76,10 +80,18 @@ impl Running<'_> {
         }
         let credited = permit.plan.store_to as usize * BLOCK_TOKENS / chain.layout.block_tokens();
         let soon = || halfway_to(self.offer_by).min(Instant::now() + LOOKUP_TIME);
-        let stored = end.min(start + mover.transfer.held(chain, start, credited, soon()));
-        let sides = hybrid::sides(chain, reaches);
-        let end = hybrid::last_end(&mover.transfer, &sides, hit + 1..stored + 1, soon());
-        let Some(end) = end.filter(|_| mover.stores_record.admits(Instant::now())) else { return };
+        let found = chains().filter_map(|chain| {
+            let stored = end.min(start + mover.transfer.held(chain, start, credited, soon()));
+            let sides = hybrid::sides(chain, reaches);
+            let end = hybrid::last_end(&mover.transfer, &sides, hit + 1..stored + 1, soon())?;
+            Some((end, chain, sides))
+        });
+        let longest = found.min_by_key(|it| Reverse(it.0));
+        let Some((end, chain, sides)) =
+            longest.filter(|_| mover.stores_record.admits(Instant::now()))
+        else {
+            return;
+        };
         let is_read = |side: &hybrid::Side| {
             let pages = side.before(end);
             self.read(Holder::Stores, (&side.chain, side.group), pages.clone()) == pages.len()

@@ -20,6 +20,8 @@ const WAKE_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Plugin {
     pub hello: Hello,
     pub layout: Layout,
+    /// The name that releases up to 0.2.0 give the same blocks, if that is another.
+    pub former_layout: Option<Layout>,
     pub staging: Arc<Staging>,
     /// The requests that the engine has open. It takes steps for as long as there are any.
     pub requests: AtomicUsize,
@@ -48,15 +50,20 @@ impl Plugin {
         staging: Arc<Staging>,
         outbox: mpsc::UnboundedSender<ToEngine>,
     ) -> Result<Self, UnsupportedLayout> {
-        let Hello { identity, weights, block_tokens, block_bytes, .. } = &hello;
-        // Another number here would put every stored block out of reach.
-        let identity = serde_json::json!([2, identity, weights, version]).to_string();
-        let layout = Layout::new(identity.as_bytes(), *block_tokens, *block_bytes)?;
+        let Hello { identity, lasting_identity, weights, block_tokens, block_bytes, .. } = &hello;
+        let layout_of = |identity: &String| {
+            // Another number here would put every stored block out of reach.
+            let identity = serde_json::json!([2, identity, weights, version]).to_string();
+            Layout::new(identity.as_bytes(), *block_tokens, *block_bytes)
+        };
+        let layout = layout_of(lasting_identity.as_ref().unwrap_or(identity))?;
+        let former_layout = Some(layout_of(identity)?).filter(|&it| it != layout);
         let (requests, needs_step, last_lease, copies, hashes) = Default::default();
         let leases = Mutex::new(Some(HashMap::default()));
         Ok(Self {
             hello,
             layout,
+            former_layout,
             staging,
             requests,
             needs_step,
@@ -82,6 +89,7 @@ impl Plugin {
 
     /// The engine's hashes of as many leading `keys` as are remembered.
     pub fn hashes_of(&self, layout: Layout, keys: &[BlockKey]) -> Vec<EngineHash> {
+        let layout = if Some(layout) == self.former_layout { self.layout } else { layout };
         let known = self.hashes.lock();
         let hash = |&key| known.iter().find_map(|it| it.get(&(layout, key))).cloned();
         keys.iter().map_while(hash).collect()

@@ -80,6 +80,8 @@ pub struct Hello {
     pub release: Option<String>,
     /// The data type, page layout, rank and all else that decides a block's bytes.
     pub identity: String,
+    /// The same without a processor's flags that decide nothing. Those up to 0.2.0 do not say.
+    pub lasting_identity: Option<String>,
     /// A digest of the files of weights.
     pub weights: String,
     pub block_tokens: usize,

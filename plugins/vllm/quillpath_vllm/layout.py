@@ -19,6 +19,11 @@ LAYERS = ("Attention", "MLAAttention", "GDN_ATTN")
 SCALES = ("_q_scale", "_k_scale", "_v_scale")
 # Other loaders make weights up, or get them from somewhere else.
 FILE_LOADERS = ("auto", "hf", "safetensors", "fastsafetensors", "pt", "mistral")
+# How the flags of vector and matrix instructions begin, in x86's and Arm's lines of /proc/cpuinfo.
+INSTRUCTION_SETS = {
+    "flags": ("sse", "ssse", "avx", "amx", "fma", "f16c"),
+    "Features": ("fp", "asimd", "sve", "sme", "bf16", "ebf16", "i8mm", "f8"),
+}
 
 
 @dataclass
@@ -28,6 +33,8 @@ class Layout:
     views: list[list[Any]]
     block_tokens: int
     identity: str
+    # The same, but for what a new kernel may change.
+    lasting_identity: str
 
 
 def describe(config: Any, cache: Any, layers: dict[str, Any]) -> Layout:
@@ -40,7 +47,9 @@ def describe(config: Any, cache: Any, layers: dict[str, Any]) -> Layout:
         views, facts = [it[0] for it in pages], _first_facts(config, cache, groups[0], layers)
         if not _is_plain(config, groups, views):
             facts |= _further_facts(config, groups, [it[1] for it in pages])
-        return Layout(groups, views, cache.hash_block_size, json.dumps(facts, default=str))
+        lasting = facts | {"hardware": _instruction_sets(facts["hardware"])}
+        identities = (json.dumps(it, default=str) for it in (facts, lasting))
+        return Layout(groups, views, cache.hash_block_size, *identities)
     except AttributeError as error:
         raise Untested(f"vLLM {vllm.__version__} ({error})") from error
 
@@ -154,3 +163,11 @@ def _hardware(device: Any) -> Any:
         return torch.cuda.get_device_capability(device)
     lines = Path("/proc/cpuinfo").read_text().splitlines()
     return next((line for line in lines if line.startswith(("flags", "Features"))), "")
+
+
+def _instruction_sets(hardware: Any) -> Any:
+    """A processor's other flags, such as its kernel's mitigations, decide no byte."""
+    if not isinstance(hardware, str) or not hardware:
+        return hardware
+    name, _, flags = hardware.partition(":")
+    return sorted(it for it in flags.split() if it.startswith(INSTRUCTION_SETS[name.strip()]))

@@ -27,6 +27,7 @@ class Description:
 
     memory: str
     identity: str
+    lasting_identity: str
     block_tokens: int
     block_bytes: int
     slots: int
@@ -43,7 +44,11 @@ def joined(ranks: list[Description | str]) -> Description | str:
         return reasons[0]
     if len({(it.block_tokens, it.block_bytes, it.slots) for it in described}) > 1:
         return "ranks whose caches differ in size"
-    return replace(described[0], identity="\n".join(it.identity for it in described))
+    return replace(
+        described[0],
+        identity="\n".join(it.identity for it in described),
+        lasting_identity="\n".join(it.lasting_identity for it in described),
+    )
 
 
 def allocate(layout: Layout, ranks: int, most_bytes: int) -> str:
@@ -83,6 +88,7 @@ class Staging:
         return Description(
             memory=self.path,
             identity=layout.identity,
+            lasting_identity=layout.lasting_identity,
             block_tokens=layout.block_tokens,
             block_bytes=self.ranks * self.part_bytes,
             slots=len(self.parts),
