@@ -200,15 +200,51 @@ def test_a_converted_stream_goes_on_too(nodes, path):
         assert "".join(outline()) == unbroken and not rig.cuts, tokens
 
 
+GRAMMARS = [
+    {"response_format": {"type": "json_object"}},
+    {"structured_outputs": {"regex": ".*"}},
+    {"bad_words": ["a b"]},
+    {"tool_choice": "required", "tools": [{"type": "function", "function": {"name": "find"}}]},
+]
+
+
+@pytest.mark.parametrize("owner", ["vllm", "sglang", "llamacpp"])
+def test_a_greedy_or_seeded_stream_with_a_state_is_written_again_by_the_same_request(nodes, owner):
+    rig = fleet(nodes, "so" + CALLS, owner=owner)
+    for fields in [*GRAMMARS, {"frequency_penalty": 0.1}]:
+        for sampling in {"seed": 0}, {"temperature": 0}:
+            body = CHAT | USAGE | fields | sampling
+            whole = told(direct(rig, **body))
+            rig.cuts.append(9)
+            assert told(ask(rig.router, **body)) == whole and not rig.cuts, body
+    seen = json.dumps([it.seen for it in rig.engines])
+    assert "structural_tag" not in seen and "prompt_token_ids" not in seen
+
+
+def test_a_seeded_stream_that_comes_out_otherwise_ends_in_an_error(nodes):
+    def on_token(_, __, tokens):
+        if tokens == 9 and not rig.cut:
+            for engine in rig.engines:
+                engine.scripts = [LONG]
+                rig.cut.append(engine)
+            return True
+
+    rig = fleet(nodes, TEXT, on_token=on_token)
+    answer = ask(rig.router, **CHAT, seed=1)
+    assert is_cut(answer) and answer.text and TEXT.startswith(answer.text)
+    assert not any("structured_outputs" in body for it in rig.engines for body in it.seen)
+
+
+def test_a_sampled_stream_with_a_penalty_is_forced_from_its_start(nodes):
+    rig = fleet(nodes, *(scripts := [f"{it} {LONG} {it}" for it in range(100, 1000)]))
+    rig.cuts.append(20)
+    assert told(ask(rig.router, **CHAT, frequency_penalty=0.5))["text"] in scripts
+    assert not any("kv_transfer_params" in body for it in rig.engines for body in it.seen)
+
+
 def test_what_cannot_be_continued_rightly_ends_in_an_error(nodes):
     rig = fleet(nodes, TEXT)
-    for fields in [
-        {"seed": 0},
-        {"frequency_penalty": 0.1},
-        {"response_format": {"type": "json_object"}},
-        {"structured_outputs": {"regex": ".*"}},
-        {"bad_words": ["a b"]},
-    ]:
+    for fields in [*GRAMMARS, {"seed": -1}, {"n": 2, "seed": 0}, {"echo": True, "seed": 0}]:
         rig.cuts.append(9)
         answer = ask(rig.router, **CHAT | fields)
         assert is_cut(answer) and answer.text and TEXT.startswith(answer.text), fields
@@ -389,7 +425,7 @@ def test_a_drain_does_not_hold_a_stream_up_behind_a_full_engine(nodes):
     is_over.set()
 
 
-@pytest.mark.parametrize(("count", "seed"), [(1, None), (2, 1)])
+@pytest.mark.parametrize(("count", "seed"), [(1, None), (2, -1)])
 def test_a_stream_with_nowhere_to_go_waits_for_its_paused_engine(nodes, count, seed):
     def pause(engine, *_):
         with cleared(engine.thawed):

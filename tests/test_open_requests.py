@@ -27,8 +27,8 @@ def held_stream(nodes, pool, **fields):
 
 
 @known_bug("bound_streams_cannot_move")
-def test_a_stream_with_a_penalty_outlives_its_bridge(nodes, pool):
-    rig, stream = held_stream(nodes, pool, frequency_penalty=0.5)
+def test_a_sampled_stream_with_a_grammar_outlives_its_bridge(nodes, pool):
+    rig, stream = held_stream(nodes, pool, response_format={"type": "json_object"})
     rig.bridges[rig.engines.index(rig.cut[0])].kill()
     assert stream.result().is_whole or "event: error" in stream.result().body
     promise(stream.result().is_whole)

@@ -85,14 +85,14 @@ impl<V: Vocabulary> Planner<V> {
         let can_force = request.can_force && trail.prompt().is_some() && !tracing.shows_tokens;
         let places: &[Place] = match note.said.calls {
             _ if prompt.is_none() || note.said.bytes == 0 => &[Start],
-            0 if tracing.is_greedy => &[Break, LastWord, FirstWord, Start],
+            0 if tracing.is_repeatable => &[Break, LastWord, FirstWord, Start],
             // Reasoning cannot be forced, but another draw may fall better.
             0 => &[Break, LastWord, Break, LastWord, LastWord, LastWord, FirstWord, Start],
             1 => &[FirstCall, Start],
             _ => &[LastCall, FirstCall, Start],
         };
         let ways = (places.iter())
-            .flat_map(|&place| [(place, !tracing.is_greedy), (place, tracing.is_greedy)])
+            .flat_map(|&place| [(place, !tracing.is_repeatable), (place, tracing.is_repeatable)])
             .filter(|&(place, is_forced)| !is_forced || can_force && place != Break)
             .collect();
         let mut ids = prompt.unwrap_or_default();

@@ -11,11 +11,11 @@ use serde_json::{Map, Value, json};
 
 use crate::Hiding;
 
-/// A field with one of these in its name gives the sampler a state that tokens alone do not restore,
-/// or gives the answer more than its text.
-const BINDING: &str = "penalty guided grammar regex ebnf schema structur bad_words beam \
-    repetition_detection xargs custom_params watermark mirostat dry_ function_call suffix echo \
-    prompt_logprob return_";
+/// A field with one of these in its name gives the answer more than one text.
+const BEYOND_TEXT: &str = "beam function_call suffix echo prompt_logprob return_";
+/// One with these gives the sampler a state that a longer prompt does not restore.
+const STATEFUL: &str = "penalty guided grammar regex ebnf schema structur bad_words \
+    repetition_detection xargs custom_params watermark mirostat dry_";
 /// vLLM's and SGLang's limit for a completion that names none.
 const COMPLETION_TOKENS: u32 = 16;
 
@@ -24,22 +24,45 @@ fn is_off(json: &str) -> bool {
     matches!(inside, "" | "null" | "false") || inside.parse() == Ok(0.0)
 }
 
-/// Whether an answer with this field must stay on the engine that began it.
-fn binds(kind: EngineKind, name: &str, json: &str) -> bool {
-    let is_one = || json.parse() == Ok(1.0);
-    match name {
-        _ if json == "null" => false,
-        "messages" | "prompt" | "tools" | "model" | "stream" | "max_tokens" | "cache_salt" => false,
-        "return_token_ids" | "return_tokens_as_token_ids" => false,
-        // vLLM's treat the prompt and the answer alike.
-        "repetition_penalty" | "thinking_token_budget" if kind == EngineKind::Vllm => false,
-        "n" | "best_of" | "repetition_penalty" | "repeat_penalty" | "length_penalty" => !is_one(),
-        "tool_choice" => !matches!(json, r#""auto""# | r#""none""#),
-        "response_format" => {
-            !serde_json::from_str::<Value>(json).is_ok_and(|it| it["type"] == "text")
+/// What another engine must do to finish an answer, from the least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bond {
+    /// Go on from any token.
+    #[default]
+    Free,
+    /// Write it again from its start, which it may be made to do.
+    Rewritten,
+    /// Do so by itself.
+    Unforced,
+    /// Nothing could show that it has.
+    Fixed,
+}
+
+impl Bond {
+    fn of(kind: EngineKind, name: &str, json: &str) -> Self {
+        let (is_one, is_vllm) = (json.parse() == Ok(1.0), kind == EngineKind::Vllm);
+        let is_among = |words: &str| words.split(' ').any(|it| name.contains(it)) && !is_off(json);
+        let is_text = || serde_json::from_str::<Value>(json).is_ok_and(|it| it["type"] == "text");
+        match name {
+            _ if json == "null" => Self::Free,
+            "return_token_ids" | "return_tokens_as_token_ids" => Self::Free,
+            // vLLM's treat the prompt and the answer alike.
+            "repetition_penalty" | "thinking_token_budget" if is_vllm => Self::Free,
+            "frequency_penalty" | "presence_penalty" if is_vllm && !is_off(json) => Self::Rewritten,
+            "n" | "best_of" | "repetition_penalty" | "repeat_penalty" | "length_penalty"
+                if is_one =>
+            {
+                Self::Free
+            }
+            "n" | "best_of" => Self::Fixed,
+            "tool_choice" if !matches!(json, r#""auto""# | r#""none""#) => Self::Unforced,
+            "response_format" if !is_text() => Self::Unforced,
+            _ if is_among(BEYOND_TEXT) => Self::Fixed,
+            _ if is_among(STATEFUL) || name.contains("seed") || name.contains("budget") => {
+                Self::Unforced
+            }
+            _ => Self::Free,
         }
-        _ if name.contains("seed") || name.contains("budget") => true,
-        _ => BINDING.split(' ').any(|it| name.contains(it)) && !is_off(json),
     }
 }
 
@@ -51,7 +74,8 @@ pub struct Tracing {
     /// The client sees each token, by its id or its probability.
     pub shows_tokens: bool,
     /// Another engine is likely to write the same answer again.
-    pub is_greedy: bool,
+    pub is_repeatable: bool,
+    pub bond: Bond,
 }
 
 impl Tracing {
@@ -68,21 +92,25 @@ impl Tracing {
             .is_some_and(|it| it.trim_start().starts_with(['[', '"']));
         // A completion's probabilities come with offsets into its text.
         let has_offsets = !is_chat && get("logprobs").is_some();
-        if is_batch || has_offsets || fields.clone().any(|(name, json)| binds(kind, name, json)) {
+        let bond = fields.clone().map(|(name, json)| Bond::of(kind, name, json)).max()?;
+        if is_batch || has_offsets || bond == Bond::Fixed {
             return None;
         }
         let hiding = match kind {
-            _ if is_on("return_token_ids") => None,
+            _ if is_on("return_token_ids") || bond == Bond::Unforced => None,
             EngineKind::Vllm => Some(Hiding::Null),
             // It refuses the field in a streamed chat.
             EngineKind::Sglang if !is_chat => Some(Hiding::NoField),
             _ => None,
         };
         let is_greedy = get("temperature").is_some_and(is_off) || get("top_k") == Some("1");
+        // Engines draw a seed of their own for -1.
+        let is_seeded = get("seed").is_some_and(|it| it != "-1");
         Some(Self {
             hiding,
             shows_tokens: is_on("return_token_ids") || is_on("logprobs"),
-            is_greedy,
+            is_repeatable: is_greedy || is_seeded,
+            bond,
         })
     }
 }

@@ -10,8 +10,8 @@ use quillpath_core::wire::{codec, in_proportion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Tracing;
 use crate::chunk::{Chunk, Part};
+use crate::{Bond, Tracing};
 
 /// So much of the latest text is kept, to find the place in the tokens' text where the client is.
 pub(crate) const TAIL_BYTES: usize = 32;
@@ -174,6 +174,10 @@ impl Trail {
         }
     }
 
+    pub fn bond(&self) -> Bond {
+        self.tracing.bond
+    }
+
     /// Whether the client has had any event.
     pub fn has_begun(&self) -> bool {
         self.head.names.is_some()
@@ -190,15 +194,19 @@ impl Trail {
 
     /// Without ids, another engine would have to write the same answer again by itself.
     pub fn is_movable(&self) -> bool {
-        let Tracing { is_greedy, shows_tokens, .. } = self.tracing;
-        self.prompt().is_some() || !shows_tokens && (is_greedy || self.note.said.bytes == 0)
+        let Tracing { is_repeatable, shows_tokens, bond, .. } = self.tracing;
+        let may_repeat = is_repeatable || self.note.said.bytes == 0;
+        match self.prompt() {
+            Some(_) => may_repeat || bond < Bond::Unforced,
+            None => may_repeat && !shows_tokens,
+        }
     }
 
     /// About how many tokens another engine would have to write again, if it `takes_ids`.
     pub fn tokens_to_repeat(&self, takes_ids: bool) -> usize {
         match self.note.openings {
             _ if self.prompt().is_none() => self.note.said.bytes as usize / 4,
-            _ if !takes_ids => self.told,
+            _ if !takes_ids || self.tracing.bond > Bond::Free => self.told,
             Some([_, last]) => self.told.saturating_sub(last.earliest as usize),
             None => 0,
         }

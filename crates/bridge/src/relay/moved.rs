@@ -11,7 +11,8 @@ use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::Update;
 use quillpath_node::clock::now;
 use quillpath_splice::{
-    Hiding, Planner, Prompt, Request, Seam, Splice, Tracing, Trail, Verdict, Vocabulary, prompt_ids,
+    Bond, Hiding, Planner, Prompt, Request, Seam, Splice, Tracing, Trail, Verdict, Vocabulary,
+    prompt_ids,
 };
 
 use super::outbox::Outbox;
@@ -107,12 +108,17 @@ impl Caller<'_> {
         request: &mut Request,
         body: Bytes,
         trail: &Trail,
+        bond: Bond,
     ) -> Result<Option<Vec<u32>>> {
         let bridge = &self.job.bridge;
+        request.can_force &= bond < Bond::Unforced;
         if request.can_force && request.may_call() {
             request.can_force = bridge.engine.leaves_calls_free(&bridge.name_at_engine()).await?;
         }
-        let Some(first) = trail.prompt().filter(|_| !request.has_media()) else { return Ok(None) };
+        let Some(first) = trail.prompt().filter(|_| bond == Bond::Free && !request.has_media())
+        else {
+            return Ok(None);
+        };
         if self.kind == EngineKind::Vllm {
             let (model, window) = (bridge.name_at_engine(), bridge.state.lock().listing.window);
             let sampling = bridge.engine.sampling(&model, window).await;
@@ -225,11 +231,8 @@ impl RelayJob {
         let mut request = work_on(body.clone(), move |it| Request::read(kind, &it)).await??;
         let has_same_weights = trail.pass_to(&self.weights.get().cloned().unwrap_or_default());
         // Any others must write all of the answer again by themselves, so that it is wholly theirs.
-        request.can_force &= has_same_weights;
-        let prompt = match has_same_weights {
-            true => caller.prepare(&mut request, body, &trail).await?,
-            false => None,
-        };
+        let bond = if has_same_weights { trail.bond() } else { Bond::Unforced };
+        let prompt = caller.prepare(&mut request, body, &trail, bond).await?;
         let mut planner = Planner::new(trail, request, prompt, caller);
         let mut outbox = Outbox::new(self, "text/event-stream".into(), forecast);
         while let Some((plan, body)) = planner.next().await {
