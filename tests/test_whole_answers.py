@@ -107,8 +107,31 @@ def test_a_founder_that_loses_its_folder_serves_no_other_model_under_the_name(no
     promise(ask(router, [1, 2, 3], max_tokens=4).text == right.text)
 
 
-@known_bug("adapter_taints_stored_blocks")
-def test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one(nodes):
+@pytest.mark.parametrize(("block", "mixes"), [(128, False), (16, True)])
+def test_only_an_engine_on_a_cpu_has_adapters_and_their_model_take_turns(nodes, pool, block, mixes):
+    def on_request(handler, body):
+        running.append(body["model"])
+        if len(set(running)) > 1:
+            has_mixed.set()
+        has_mixed.wait(None if mixes else 0.05)
+        running.remove(body["model"])
+
+    running, has_mixed, router = [], threading.Event(), nodes.router()
+    nodes.callback(has_mixed.set)
+    settings = {"block": block, "was_given_block": False, "on_request": on_request}
+    nodes.bridge(nodes.engine(adapters=["sql"], **settings))
+    nodes.ready()
+    models = ["coder", "sql", "sql"] * 2
+    answers = pool.map(lambda it: ask(router, **CHAT | {"model": it}, stream=True), models)
+    assert all(it.is_whole for it in answers) and has_mixed.is_set() == mixes
+
+
+@pytest.mark.parametrize(
+    "was_given_block", [False, pytest.param(True, marks=known_bug("adapter_taints_stored_blocks"))]
+)
+def test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one(
+    nodes, was_given_block
+):
     def on_request(handler, body):
         handler.open_stream()
         handler.say("tuned" if body["model"] == "sql" or not has_left.is_set() else "base")
@@ -120,7 +143,8 @@ def test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one(
 
     may_leave, has_left = threading.Event(), threading.Event()
     nodes.callback(may_leave.set)
-    router, engine = nodes.router(), nodes.engine(adapters=["sql"], on_request=on_request)
+    settings = {"block": 128, "was_given_block": was_given_block, "on_request": on_request}
+    router, engine = nodes.router(), nodes.engine(adapters=["sql"], **settings)
     nodes.bridge(engine)
     nodes.ready()
     tuned = in_background(lambda: ask(router, stream=True, **CHAT | {"model": "sql"}))

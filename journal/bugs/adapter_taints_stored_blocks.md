@@ -14,6 +14,10 @@ The plug-in left out only requests that name an adapter. It sealed the others' b
 
 **Cost.** Such an engine moves no blocks. No request's path in the router or bridge is touched.
 
-**Left.** That engine's own answers are wrong in the same way when it is asked directly. The kernels for GPUs were read, and not run.
+**The engine's own answers** were wrong in the same way. Its bridge now has the two kinds take turns, in the order of their arrival, with two steps between them for cancelled requests to leave.
+So a request waits for the other kind's answers to end, and is handed back to its router after three quarters of its time. The kernels for GPUs were read, and not run.
 
-**Test.** The case `--enable-lora` of `test_an_untested_engine_is_declined_by_name_and_serves_as_before` in `tests/test_plugin.py`.
+**Still open.** Nothing that vLLM serves names its device, so the bridge goes by the CPU's default block size. With `--block-size` or MLA it sees no CPU. Turns on every engine would make GPUs refuse work that they do rightly.
+No probe at the start can tell either: the index -1 is the last slot for adapters, which may stay empty and harmless until any later request.
+
+**Test.** The case `--enable-lora` of `test_an_untested_engine_is_declined_by_name_and_serves_as_before` in `tests/test_plugin.py`, and `test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one`, whose case with a block size is expected to fail.

@@ -29,7 +29,7 @@ const REASONING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request of the bridge's own may have to wait for a seat. One that is withdrawn could never get to the front.
 pub const SEAT_TIMEOUT: Duration = Duration::from_secs(60);
 /// SGLang takes the prompt `[0]` for an empty one.
-const PROBE: &[u32] = &[1];
+pub const PROBE: &[u32] = &[1];
 /// Adapters come and go while an engine runs.
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -191,6 +191,7 @@ impl Bridge {
                 self.change(|state| {
                     let mut gauges = state.with_slots(gauges);
                     if let Some(gauges) = &mut gauges {
+                        state.is_on_cpu = gauges.is_on_cpu;
                         gauges.waiting =
                             gauges.waiting.saturating_sub(loading + state.own_requests);
                         gauges.deferred = gauges.deferred.saturating_sub(loading);

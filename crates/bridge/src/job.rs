@@ -32,6 +32,7 @@ use super::bulk::Bulk;
 use super::engine::read_whole;
 use super::health::TICK;
 use super::relay::{Forecast, JSON, is_event_stream, next_multiple, refer};
+use super::shifts::Place;
 use super::state::State;
 use quillpath_node::clock::now;
 use quillpath_node::uplink::RouterLink;
@@ -84,6 +85,7 @@ pub struct RelayJob {
     pub relay: Box<Relay>,
     /// Those that compute it, once it has been [weighed](Self::weigh).
     pub weights: OnceCell<Weights>,
+    pub shift: OnceCell<Place>,
 }
 
 /// What a job is sent while it waits.
@@ -350,6 +352,12 @@ impl RelayJob {
             let message = "SGLang ranks without a salt; reserve this engine with --tenant";
             return Ok(self.reject(403, message));
         }
+        // Another engine may have room in the rest of its time.
+        let joining = Box::pin(self.bridge.join_shift(adapter.is_some()));
+        let Ok(place) = timeout(self.relay.time_left * 3 / 4, joining).await else {
+            return Ok(self.hand_back());
+        };
+        place?.and_then(|it| self.shift.set(it).ok());
         let mut forecast = match task {
             Some(Task::Detokenize) => Forecast::default(),
             _ => self.take_turns(inbox, salt.as_deref(), &request).await?,

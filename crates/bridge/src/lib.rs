@@ -26,6 +26,7 @@ mod relay;
 mod salt_check;
 mod scrub;
 mod seats;
+mod shifts;
 mod sources;
 mod state;
 mod template;

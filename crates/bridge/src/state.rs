@@ -26,6 +26,7 @@ use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
 use super::relay::{CountTurns, Unused};
 use super::salt_check::{Planted, Process};
+use super::shifts::Shifts;
 use super::tries::Tries;
 use super::weights::Scales;
 use quillpath_node::clock::now;
@@ -52,6 +53,7 @@ pub struct Bridge {
     pub has_terms: tokio::sync::OnceCell<()>,
     pub counts: CountTurns,
     pub process: Process,
+    pub shifts: Shifts,
     pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
     pub is_up: watch::Sender<bool>,
@@ -100,6 +102,8 @@ pub struct State {
     pub pulse: Pulse,
     pub listing: Listing,
     pub scales: Scales,
+    /// By the latest gauges that could be read.
+    pub is_on_cpu: bool,
     /// The tasks that this run of the engine has turned down.
     pub unserved: Tasks,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
@@ -171,6 +175,7 @@ impl State {
             pulse: Pulse::new(now(), !args.let_engine_idle),
             listing: Listing::default(),
             scales: Scales::default(),
+            is_on_cpu: false,
             unserved: Tasks::default(),
             jobs: HashMap::new(),
             own_requests: 0,
@@ -278,6 +283,7 @@ impl Bridge {
             has_terms: Default::default(),
             counts: Default::default(),
             process: Default::default(),
+            shifts: Default::default(),
             mover,
             metrics,
         })
@@ -512,7 +518,7 @@ impl Bridge {
         }
         drop(state);
         let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
-        let (came, weights) = (now(), Default::default());
+        let (came, (weights, shift)) = (now(), Default::default());
         let job = RelayJob {
             bridge,
             router,
@@ -526,6 +532,7 @@ impl Bridge {
             permit,
             relay,
             weights,
+            shift,
         };
         tokio::spawn(async move {
             tokio::select! {

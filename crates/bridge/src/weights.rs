@@ -76,7 +76,7 @@ impl Bridge {
     /// Call before an engine serves, so that its first streams can move too.
     pub(super) async fn weigh_ahead(&self) {
         let is_awaited = self.state.lock().is_retried;
-        _ = timeout(HEAD_STARTS[usize::from(is_awaited)], self.check_print(None)).await;
+        _ = timeout(HEAD_STARTS[usize::from(is_awaited)], self.check_model()).await;
     }
 
     pub(super) async fn keep_weighing(&self) {
@@ -89,9 +89,14 @@ impl Bridge {
                 let is_old = state.scales.checked_at.is_some_and(|at| now() - at > RECHECK);
                 self.takes_jobs(&state) && (!state.scales.is_current() || is_old && !may_rest)
             };
-            let has_failed = is_due && self.check_print(None).await.is_err();
+            let has_failed = is_due && self.check_model().await.is_err();
             pause = if has_failed { RECHECK.min(2 * pause) } else { INTERVAL };
         }
+    }
+
+    async fn check_model(&self) -> Result<()> {
+        let _place = self.shifts.spare_place().context("adapters are in use")?;
+        self.check_print(None).await.map(drop)
     }
 
     /// The print of the weights that the engine has now.
@@ -187,7 +192,11 @@ impl RelayJob {
         }
         // An adapter can be replaced at any time, and vLLM reads its files again after evicting it.
         // The check outlasts a request that cannot wait for it, and so serves later ones.
-        let checking = tokio::spawn(async move { bridge.check_print(adapter.as_deref()).await });
+        let place = self.shift.get().cloned();
+        let checking = tokio::spawn(async move {
+            let _place = place;
+            bridge.check_print(adapter.as_deref()).await
+        });
         let patience = REQUESTS_PATIENCE[usize::from(!self.relay.trail.is_empty())];
         let print = async { timeout(patience, checking).await.ok()?.ok()?.ok()? };
         let label = async {
