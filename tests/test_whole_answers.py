@@ -51,19 +51,48 @@ def test_tools_that_the_router_has_written_into_a_message_are_not_missed(
     assert "read_file" in json.dumps(engine.seen[-1]["messages"])
 
 
-@known_bug("wrong_template_drops_text")
-def test_an_engine_that_renders_no_chats_drops_nothing_unseen(nodes, pytestconfig):
-    def repeat_prompt(handler, body):
-        shown = json.dumps([it for it in body["messages"] if it["role"] != "system"])
-        handler.engine.words = lambda _: [shown]
+class Counting(Engine):
+    """It renders no chats, and its template prints no message of the role that it `drops`."""
 
+    drops = None
+
+    def tokens(self, body):
+        shown = [it for it in body.get("messages", []) if it["role"] != self.drops]
+        return list(json.dumps(shown).encode()) if shown else super().tokens(body)
+
+
+class Harmonious(Counting):
+    """As for gpt-oss, `/tokenize` uses a template that prints all, and answers do not."""
+
+    on_get, has_render = Systemless.on_get, True
+
+    def on_probe(self, handler, body):
+        if handler.path == "/tokenize":
+            return handler.reply({"tokens": list(f"<|channel|><|message|>{body}".encode())})
+        if handler.path.endswith("/render"):
+            return handler.reply({"token_ids": self.tokens(body)}, 200 if self.has_render else 404)
+        if body.get("reasoning_effort") == "none":
+            return handler.reply({"message": "Harmony has no such effort"}, 400)
+        return Systemless.on_probe(self, handler, body)
+
+
+@pytest.mark.parametrize("drops", ["system", "tool"])
+@pytest.mark.parametrize(
+    ("kind", "settings"), [(Counting, {}), (Harmonious, {}), (Harmonious, {"has_render": False})]
+)
+def test_an_engine_that_does_not_render_its_prompts_drops_nothing_unseen(
+    nodes, pytestconfig, monkeypatch, kind, settings, drops
+):
+    monkeypatch.setenv("QUILLPATH_TRUST_TEMPLATE", "false")
     router = nodes.router("--tokenizer", pytestconfig.rootpath / "crates/prompt/vocabulary")
-    nodes.bridge(nodes.engine(on_request=repeat_prompt))
+    nodes.bridge(nodes.engine(kind, drops=drops, **settings))
     nodes.ready()
     chat = CHAT | {"path": "/v1/messages", "max_tokens": 1}
-    assert "user" in ask(router, **chat).body
-    answer = ask(router, system="Never delete a file.", **chat)
-    promise(answer.status != 200 or "Never delete a file." in answer.body)
+    assert ask(router, **chat).status == 200
+    for _ in range(2):
+        answer = ask(router, system="Never delete a file.", **chat)
+        is_named = "Never delete a file." in answer.body
+        assert (answer.status, is_named) == ((400, True) if drops == "system" else (200, False))
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

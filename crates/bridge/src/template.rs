@@ -1,7 +1,7 @@
 //! Checks that an engine's template prints all of a converted chat.
 //!
 //! The engine renders the same chat with a numbered mark in place of each piece. That is short, and
-//! takes no step of its model.
+//! takes no step of its model. One that renders no chats shows by its counts which marks it prints.
 
 use std::collections::BTreeMap;
 
@@ -17,9 +17,10 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::body::without_no_thinking;
-use super::engine::Unsuccessful;
+use super::engine::{Tokenised, Unsuccessful};
 use super::job::{RelayJob, work_on};
 use super::relay::{JSON, error_body};
 
@@ -42,6 +43,8 @@ struct Piece {
     beside_call: Option<usize>,
     /// It is a question or an answer, which every template prints.
     is_plain: bool,
+    /// A hash of what a template may go by when it decides whether to print it.
+    place: u64,
 }
 
 /// A chat with marks, and the piece of each mark's number.
@@ -52,12 +55,20 @@ struct Marked {
 }
 
 #[derive(Default)]
-struct Marker(Vec<Piece>);
+struct Marker {
+    pieces: Vec<Piece>,
+    /// Where the message that is being marked stands in its chat, and whether it has a mark yet.
+    setting: String,
+    has_begun: bool,
+}
 
 impl Marker {
     fn add(&mut self, description: String, beside_call: Option<usize>, is_plain: bool) -> String {
-        self.0.push(Piece { description, beside_call, is_plain });
-        mark(self.0.len() - 1)
+        let is_later = std::mem::replace(&mut self.has_begun, true);
+        let place = format!("{} {is_later} {}", self.setting, beside_call.is_some());
+        let place = xxh3_64(place.as_bytes());
+        self.pieces.push(Piece { description, beside_call, is_plain, place });
+        mark(self.pieces.len() - 1)
     }
 
     fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool) {
@@ -122,9 +133,15 @@ impl Marked {
             (chat.add_generation_prompt, chat.continue_final_message) = (None, None);
         }
         let has_tools = chat.tools.as_ref().is_some_and(|it| !it.is_empty());
+        let roles = Vec::from_iter(chat.messages.iter().map(|it| it["role"].to_string()));
+        let last_question = chat.messages.iter().rposition(|it| it["role"] == "user");
         for (at, message) in chat.messages.iter_mut().enumerate() {
+            let (own, is_past) = (&roles[at.saturating_sub(1)..=at], Some(at) < last_question);
+            let setting = format!("{own:?} {is_past} {has_tools} {:?}", roles.last());
+            (marker.setting, marker.has_begun) = (setting, false);
             marker.mark_message(message, at, has_tools);
         }
+        marker.setting = format!("tools {:?}", roles.last());
         let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
             let is_forbidden = chat.tool_choice.is_some_and(|it| it == "none");
             // Its router has written them into a message, which has a mark of its own.
@@ -154,7 +171,7 @@ impl Marked {
         ];
         let request =
             Value::from_iter(fields.into_iter().filter_map(|(name, it)| Some((name, it?))));
-        Ok(Self { request: request.to_string().into(), pieces: marker.0, has_tools })
+        Ok(Self { request: request.to_string().into(), pieces: marker.pieces, has_tools })
     }
 
     fn missing(&self, prompt: &str) -> Vec<&Piece> {
@@ -168,6 +185,8 @@ fn fields(body: &[u8]) -> Option<BTreeMap<String, &RawValue>> {
     serde_json::from_slice(body).ok()
 }
 
+/// Every turn of a prompt in Harmony's format has this.
+const HARMONY_TURN: &str = "<|message|>";
 const CONTINUES: &str = "continue_final_message";
 
 fn is_continued(body: Bytes) -> bool {
@@ -212,18 +231,18 @@ impl RelayJob {
             return Ok(Some(message.into()));
         }
         // A count is true whatever the prompt lacks.
-        let only_counts = matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH);
+        let only_counts = self.only_counts();
         // Its router has fitted it to a copy of the template, which the engine's may not equal.
         let is_fitted = !self.relay.is_unchecked;
-        let is_vouched = is_fitted || self.bridge.args.trust_template;
+        let is_trusted = self.bridge.args.trust_template;
         if is_fitted && (only_counts || !self.relay.is_converted)
-            || is_vouched && matches!(engine.renders(kind).await, Ok(false))
+            || is_trusted && matches!(engine.renders(kind).await, Ok(false))
         {
             return Ok(None);
         }
         let model = self.bridge.name_at_engine();
         let (marked, prompt) = self.render_marked(None).await?;
-        let is_excused = is_vouched || only_counts;
+        let is_excused = is_fitted || is_trusted || only_counts;
         let doubt = marked.pieces.iter().find(|it| !it.is_plain && !is_excused);
         let prompt = match prompt {
             Ok(Some(prompt)) => prompt,
@@ -242,10 +261,7 @@ impl RelayJob {
             }
         };
         let missing = self.omission(&marked, &prompt).await?;
-        // Harmony's library makes the prompt without the template.
-        let is_moot =
-            missing.is_some() && kind == EngineKind::Vllm && engine.uses_harmony(&model).await?;
-        if let Some(Piece { description, .. }) = missing.filter(|_| !is_moot && !only_counts) {
+        if let Some(Piece { description, .. }) = missing.filter(|_| !only_counts) {
             let advice = match is_fitted {
                 true => "The routers' --tokenizer has another template than the engine",
                 false => "A router that has the model's --tokenizer fits most requests to it",
@@ -292,12 +308,48 @@ impl RelayJob {
         &self,
         last_call: Option<usize>,
     ) -> anyhow::Result<(Marked, anyhow::Result<Option<String>>)> {
-        let kind = self.bridge.state.lock().listing.kind;
         let model = self.bridge.name_at_engine();
         let name = model.clone();
         let marked = work_on(self.relay.body.clone(), move |it| Marked::new(&it, &name, last_call));
         let marked = marked.await??;
-        let prompt = self.bridge.engine.render(kind, &model, marked.request.clone()).await;
+        let prompt = self.prompt_of(&marked, &model).await;
         Ok((marked, prompt))
+    }
+
+    async fn prompt_of(&self, marked: &Marked, model: &str) -> anyhow::Result<Option<String>> {
+        let (kind, engine) = (self.bridge.state.lock().listing.kind, &self.bridge.engine);
+        let mut prompt = engine.render(kind, model, marked.request.clone()).await?;
+        // Harmony's library makes the prompt without the template.
+        let is_harmony = kind == EngineKind::Vllm
+            && prompt
+                .as_ref()
+                .is_some_and(|it| it.contains(HARMONY_TURN) || !marked.missing(it).is_empty())
+            && engine.uses_harmony(model).await?;
+        if is_harmony {
+            prompt = match engine.tokenise(kind, model, marked.request.clone(), true).await? {
+                Tokenised::Tokens(tokens) => engine.detokenize(model, tokens).await?,
+                _ => None,
+            };
+        }
+        // A count has not been admitted to the engine's cache.
+        let may_ask = !self.bridge.args.trust_template && !self.only_counts();
+        if prompt.is_some() || !is_harmony && (self.relay.is_unchecked || !may_ask) {
+            return Ok(prompt);
+        }
+        // The marks that it counts stand in for the prompt.
+        let mut shown = String::new();
+        for (number, piece) in marked.pieces.iter().enumerate() {
+            let is_counted = match piece.is_plain || !may_ask {
+                true => Some(true),
+                false => engine.counts_mark(&marked.request, number, piece.place).await?,
+            };
+            let Some(is_counted) = is_counted else { return Ok(None) };
+            shown.extend(is_counted.then(|| mark(number)));
+        }
+        Ok(Some(shown))
+    }
+
+    fn only_counts(&self) -> bool {
+        matches!(&*self.relay.path, Relay::COUNT_PATH | Relay::TOKENS_PATH)
     }
 }

@@ -2,6 +2,7 @@
 
 mod endings;
 mod key;
+mod lengths;
 mod listing;
 mod printing;
 mod reasoning;
@@ -321,12 +322,17 @@ impl Engine {
         .await
     }
 
+    /// A request of the bridge's own, as an engine takes it that would otherwise need a partner.
+    fn unsplit(&self, body: Vec<u8>) -> anyhow::Result<Bytes> {
+        match self.needs_room.load(Relaxed) {
+            true => quillpath_split::sglang::alone(&body),
+            false => Ok(body.into()),
+        }
+    }
+
     async fn complete(&self, client: &Client, body: Prefill<'_>) -> anyhow::Result<Option<u32>> {
         let body = match self.task {
-            Task::Generate if self.needs_room.load(Relaxed) => {
-                quillpath_split::sglang::alone(&serde_json::to_vec(&body)?)?
-            }
-            Task::Generate => serde_json::to_vec(&body)?.into(),
+            Task::Generate => self.unsplit(serde_json::to_vec(&body)?)?,
             task => tasks::request(task, body.model, body.cache_salt, body.prompt),
         };
         let path = self.task.path();

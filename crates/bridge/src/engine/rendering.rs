@@ -1,5 +1,6 @@
 //! Has an engine render a chat without answering it.
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
@@ -21,6 +22,8 @@ const HARMONY: &str = "<|channel|>";
 pub(super) struct Habits {
     prints_schemas: Option<bool>,
     uses_harmony: Option<bool>,
+    /// Whether a piece of a chat in each kind of place adds to the prompt.
+    pub counted_places: HashMap<u64, bool>,
 }
 
 impl Engine {
