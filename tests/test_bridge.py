@@ -178,9 +178,10 @@ def test_a_request_leaves_a_frozen_engine_whose_credit_returns_with_it(fleet):
     ("signals", "seed", "ending"),
     [
         ([signal.SIGKILL], None, "data: [DONE]"),
-        ([signal.SIGKILL], 1, "event: error"),
+        ([signal.SIGKILL], 1, "data: [DONE]"),
+        ([signal.SIGKILL], -1, "event: error"),
         ([signal.SIGSTOP, signal.SIGCONT], None, "data: [DONE]"),
-        ([signal.SIGSTOP, signal.SIGCONT], 1, "data: [DONE]"),
+        ([signal.SIGSTOP, signal.SIGCONT], -1, "data: [DONE]"),
     ],
 )
 def test_only_a_stream_that_cannot_move_ends_with_its_engine(fleet, signals, seed, ending):

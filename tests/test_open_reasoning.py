@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 from fleet import ask, known_bug, promise
+from test_moved_streams import CHAT, USAGE, direct, fleet, told
 from test_translation import CALL, MODEL, QUESTION, RESULT, answering, messages_of, rendering
 
 
@@ -135,3 +136,21 @@ def test_a_continuation_that_a_parser_takes_for_reasoning_is_streamed(nodes):
         pieces = list(stream.text_stream)
     assert "".join(pieces) == " so" * 300
     promise(len(pieces) > 1, "the text came in one piece")
+
+
+@known_bug("inline_reasoning_leaks_into_answer")
+def test_reasoning_that_quotes_its_closing_tag_stays_out_of_the_answer(nodes):
+    after = reasoning_engine(nodes, "vllm", False, False)
+    shown = kept(after("<think>\nStrip `</think>`. One.\n</think>\n\nTwo."))
+    assert "Two" in shown
+    promise("One" not in shown)
+
+
+@known_bug("moved_reasoning_count")
+def test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken_one_does(nodes):
+    rig = fleet(nodes, "<think>so <pad>it is, or not</think>yes")
+    whole = told(direct(rig, **CHAT | USAGE))
+    rig.cuts.append(15)
+    moved = told(ask(rig.router, **CHAT | USAGE))
+    assert moved | {"usage": whole["usage"]} == whole
+    promise(moved == whole, (moved["usage"], whole["usage"]))

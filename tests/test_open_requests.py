@@ -7,7 +7,7 @@ from cluster import eventually
 from fleet import ask, known_bug, promise
 from test_moved_streams import CHAT, LONG, fleet
 from test_stalls import bridged, has_answered, ids
-from test_translation import answering
+from test_translation import answering, calling, endings
 
 
 def held_stream(nodes, pool, **fields):
@@ -32,6 +32,14 @@ def test_a_sampled_stream_with_a_grammar_outlives_its_bridge(nodes, pool):
     rig.bridges[rig.engines.index(rig.cut[0])].kill()
     assert stream.result().is_whole or "event: error" in stream.result().body
     promise(stream.result().is_whole)
+
+
+@known_bug("whole_call_before_stop_looks_cut")
+def test_a_whole_call_before_a_stop_string_is_finished_on_an_engine_without_ids(nodes):
+    call = calling('{"path": "a"}')
+    router = answering(nodes, call, finish="tool_calls", owner="sglang", matched_stop="END")
+    assert endings(router, ["OTHER"]) == ("tool_use", "completed")
+    promise(endings(router, ["END"]) == ("tool_use", "completed"))
 
 
 @known_bug("engine_stream_dies_with_router")

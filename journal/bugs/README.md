@@ -754,6 +754,10 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [rotate_prints_dead_key](rotate_prints_dead_key.md)
 - [rotate_succeeds_but_mount_keeps_key](rotate_succeeds_but_mount_keeps_key.md)
 - [A moved stream came from two sets of weights](same_path_other_weights.md)
+- [Streams with a seed, a penalty or a grammar ended with their engine](bound_streams_cannot_move.md)
+- [An engine's stream ends with its router](engine_stream_dies_with_router.md)
+- [Chats with tools got a 400 on templates that print none](fitted_tools_are_refused.md)
+- [A moved answer's count of reasoning can be off](moved_reasoning_count.md)
 - [Saves made an absent folder anew, and its blocks were lost](saves_lose_blocks_of_absent_folder.md)
 - [One schema held a router's thread for minutes](schema_check_holds_router.md)
 - [A streamed batch closed its link](scored_batch_breaks_link.md)

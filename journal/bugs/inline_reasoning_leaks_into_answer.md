@@ -11,4 +11,7 @@ reasoning as the answer's text, with a backslash in its real closing tag. Before
 
 **Fix.** The guess is [gone](../inline-reasoning.md). Reasoning in the text ends at its first closing tag, as with an engine's parser. So reasoning that quotes that tag still has its rest shown as text, as it would with a parser.
 
+**Given up.** `<think>A </think> B </think> C` is both a thought that quotes the tag and an answer that does, down to its tokens. So no rule reads both rightly.
+`test_reasoning_that_quotes_its_closing_tag_stays_out_of_the_answer` is expected to fail.
+
 **Test.** `test_on_another_the_first_closing_tag_ends_reasoning_that_was_opened` and `a_closing_tag_ends_reasoning_only_if_that_was_opened`.

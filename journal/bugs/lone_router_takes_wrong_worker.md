@@ -19,3 +19,7 @@ Asking only whether the ledger was empty would not do, since one engine's arriva
 and `test_a_router_needs_to_be_a_founder_only_once_and_only_for_stand_ins`.
 
 **Cost.** One flag at a first start by hand. An operator who leaves it on a router that later loses its folder has the old risk, unless it has `--expect-model`.
+
+**Given up.** A `--founder` whose folder is lost, beside workers that have all restarted, has the same flags, the same empty folder and the same messages as a new cluster's first router.
+Whatever it does in the one case, it does in the other, and 0.2.0 promises that the second serves. A second record outside the folder would be lost with the same container, and would bar an operator who empties the folder to begin afresh.
+`--expect-model` gives it the missing fact. `test_a_founder_that_loses_its_folder_serves_no_other_model_under_the_name` is expected to fail.

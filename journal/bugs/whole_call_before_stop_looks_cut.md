@@ -25,5 +25,6 @@ and `#include <functional>` left a whole call open (`whole_call_with_tag_like_te
 The bridge turns that event into the text, and the router, which decides only at the stream's end, judges it then. That also catches a stop token within a call. It was read in the source and tried on a scripted engine only:
 `test_sglangs_ids_show_whether_a_stop_that_it_names_was_within_a_call`.
 
-**The limit.** From an engine that gives no ids, a whole call before the sequence and a call that its parser has closed at the sequence can be the same bytes, so no rule reports both rightly. The same goes for a form of calls
+**Given up.** From an engine that gives no ids, a whole call before the sequence and a call that its parser has closed at the sequence can be the same bytes, so no rule reports both rightly. The same goes for a form of calls
 that the router cannot read. The doubt is the safe side, since a cut call would be run. docs/engines.md says so, and `test_without_ids_a_call_before_a_stop_string_is_doubted_on_sglang_too` asserts it.
+`test_a_whole_call_before_a_stop_string_is_finished_on_an_engine_without_ids` is expected to fail.
