@@ -1,6 +1,7 @@
 """Judging a new version of the weights: who answered, how well, and changing its share."""
 
 import itertools
+import shutil
 
 import pytest
 from clients import prompt_of, quillpath
@@ -158,3 +159,23 @@ def test_status_shows_a_version_that_keeps_its_clients_waiting(nodes):
     assert versions(router)["v1"]["abandoned"] == 0
     waits = [versions(router)[it]["unstreamed_seconds"]["p99"] for it in ("v1", "v2")]
     assert waits[0] < 5 < waits[1]
+
+
+def test_a_canary_keeps_its_sessions_when_the_routers_lose_their_folders(nodes):
+    def sessions_of_v3():
+        answers = [ask(router, [1], headers={"session-id": f"s{it}"}) for it in range(40)]
+        return [it.headers.get(HEADER) == "v3" for it in answers]
+
+    router, _ = nodes.router(), nodes.store()
+    nodes.bridge(nodes.engine(), "--weights-version=v3", "--session-percent=0")
+    canary(nodes)
+    for order in ("v2=20", "v3=20", "v2=0"):
+        assert share(router, order).returncode == 0
+    assert any(before := sessions_of_v3())
+    for node in nodes.nodes:
+        node.stop()
+    shutil.rmtree(nodes.folder / router.name)
+    for node in nodes.nodes:
+        node.start()
+    nodes.ready()
+    eventually(lambda: sessions_of_v3() == before, "the same sessions")

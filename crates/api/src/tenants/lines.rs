@@ -26,23 +26,37 @@ pub fn uncommented(bytes: &[u8]) -> String {
         let (start, opening, closing) = block_comment(line).unwrap_or((line.len(), "", ""));
         kept += &line[..start];
         rest = &rest[start + opening.len()..];
-        rest = match (!unclosed.contains(&closing)).then(|| rest.split_once(closing)).flatten() {
-            Some((_, after)) => after,
+        rest = match (!unclosed.contains(&closing)).then(|| after_mark(rest, closing)).flatten() {
+            Some(after) => after,
             None => {
                 unclosed.insert(closing);
                 kept.push('\n');
-                from_next_heading(rest)
+                from_next_entry(rest)
             }
         };
     }
     kept
 }
 
+/// A pattern such as `"*/coder"` closes nothing.
+fn after_mark<'a>(text: &'a str, mark: &str) -> Option<&'a str> {
+    let is_pattern = |before: &str, after: &str| {
+        before.ends_with(['"', '\''])
+            && after.starts_with(|it: char| it.is_alphanumeric() || it == '*')
+    };
+    let mut sides = text.match_indices(mark).map(|(at, _)| (&text[..at], &text[at + mark.len()..]));
+    sides.find(|(before, after)| !is_pattern(before, after)).map(|(_, after)| after)
+}
+
 /// A mark with no end may be a slip, which must not shut the later tenants out.
-fn from_next_heading(text: &str) -> &str {
-    let is_heading = |line: &str| line.trim_start().starts_with('[') && line.contains("tenants");
+fn from_next_entry(text: &str) -> &str {
+    let begins_entry = |line: &str| match &tokens(line)[..] {
+        [Token::Mark('['), ..] => line.contains("tenants"),
+        [Token::Word(name), Token::Mark('='), Token::Mark('{'), ..] => !spells(name, "keys"),
+        _ => false,
+    };
     let lines = text.split_inclusive(['\n', '\r']).enumerate();
-    let skipped = lines.take_while(|(at, line)| *at == 0 || !is_heading(line));
+    let skipped = lines.take_while(|(at, line)| *at == 0 || !begins_entry(line));
     &text[skipped.map(|(_, line)| line.len()).sum()..]
 }
 
@@ -56,7 +70,8 @@ fn block_comment(line: &str) -> Option<(usize, &'static str, &'static str)> {
     for span in atoms.map(|it| it.span()) {
         let atom = &line[span.start()..span.end()];
         // After a name or a dot, the mark is part of a pattern such as `org/*`.
-        let mark = atom.trim_start_matches(|it: char| it.is_ascii_digit() || !it.is_ascii());
+        let mark =
+            atom.trim_start_matches(|it: char| matches!(it, '0'..='9' | '_') || !it.is_ascii());
         let found = BLOCK_COMMENTS.into_iter().find(|(opening, _)| mark.starts_with(opening));
         match found.filter(|_| mark != atom || !line[..span.start()].ends_with('.')) {
             Some((opening, closing)) => return Some((span.end() - mark.len(), opening, closing)),

@@ -175,6 +175,12 @@ mod tests {
     }
 
     #[test]
+    fn a_comment_may_follow_a_number_at_once() {
+        let acme = "[tenants.acme]\nrequests_per_minute = 1_000/*\nkeys = ['a1', 'a.2'] */";
+        assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), ["a1", "a.2"]);
+    }
+
+    #[test]
     fn a_slip_revokes_no_key_that_is_still_there() {
         for acme in [
             "[tenants.acme]\nkeys = ['a1', 'a.2'",
@@ -200,6 +206,8 @@ mod tests {
             "[tenants.acme]\n// see /*.md\nkeys = ['a1', 'a.2']",
             "[tenants.acme]\nkeys = ['a1', 'a.2']\n\"\"\"",
             "[tenants.acme]\nkeys = ['a1', 'a.2'] /* a note",
+            "[tenants]\ny = { keys = [] } /* a note\nacme = { keys = ['a1', 'a.2'] }",
+            "/* a note\n[tenants.acme]\nkeys = ['a1', 'a.2']\nmodels = ['*/coder']",
             "tenants.y.keys = []\ntenants.acme.keys = ['a1', 'a.2']",
         ] {
             assert_eq!(revoked_by((acme.to_owned() + Z).as_bytes()), [""; 0], "{acme}");

@@ -474,8 +474,10 @@ impl Census {
             if sightings != old.sightings {
                 let next_place = || last_places.get(name).map_or(0, |last| last + 1);
                 let place = if keeps_place { old.place } else { next_place() };
-                let lots =
-                    if name == model { lots::deal(&old.lots, &sightings) } else { Lots::new() };
+                let lots = match name == model {
+                    true => lots::deal(&lots::recall(&old.lots, ledger.lots(model)), &sightings),
+                    false => Lots::new(),
+                };
                 let listing = Listing { edition: old.edition + 1, place, sightings, lots };
                 changes.push(Relisting { model: model.into(), name: name.into(), listing });
             }

@@ -121,10 +121,7 @@ impl Names {
 impl Served {
     /// The lots of a model [in its fleet](Names::in_fleet), if the ledger should have them and does not.
     pub fn unrecorded_lots(&self) -> Option<&Lots> {
-        let is_new = match &self.fleet_lots {
-            Some(recorded) => *recorded != *self.lots,
-            None => !self.abroad.is_empty(),
-        };
+        let is_new = self.fleet_lots.as_ref() != Some(&self.lots);
         (is_new && !self.lots.is_empty()).then_some(&self.lots)
     }
 

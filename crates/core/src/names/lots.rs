@@ -51,6 +51,14 @@ pub(super) fn deal(old: &Lots, sightings: &BTreeSet<Sighting>) -> Lots {
     dealt.collect()
 }
 
+/// Gives versions that `held` does not name their `recorded` lots, where those are free. A router
+/// that has lost its folder gets only those back from the stores.
+pub(super) fn recall(held: &Lots, recorded: Option<&Lots>) -> Lots {
+    let taken = held.values().fold(0, |taken, it| taken | it);
+    let recalled = recorded.into_iter().flatten().map(|(name, it)| (name.clone(), it & !taken));
+    recalled.chain(held.clone()).collect()
+}
+
 /// A session's own version, if versions take shares. `Some(None)` is whichever takes the rest.
 pub(super) fn draw<'a>(
     shares: BTreeMap<&'a str, u64>,

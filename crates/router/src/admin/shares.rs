@@ -109,6 +109,10 @@ impl Parts {
         });
         // This deals the sessions out, so that the receipt covers that too.
         let mut served = self.now_in_fleet(&model);
+        if let Some(lots) = served.as_ref().filter(|_| is_order).and_then(|it| it.unrecorded_lots())
+        {
+            self.directory.ledger().change(|it| it.set_lots(&model, lots.clone(), unix_time()));
+        }
         let receipt = match is_order {
             true => self.directory.confirm(&before, Vec::new(), false, &[]).await.receipt,
             false => Receipt::default(),

@@ -13,7 +13,7 @@ use crate::ledger::{Ledger, after, millis};
 /// Percentages by version. They overrule those of the versions' bridges.
 pub type Shares = BTreeMap<Arc<str>, u8>;
 
-/// No version has this name. Its entry has the lots of a fleet of cells.
+/// No version has this name. Its entry has the lots of the whole fleet.
 const FLEET: &str = "";
 
 /// The later one wins.
