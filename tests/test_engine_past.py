@@ -156,7 +156,8 @@ def test_reports_name_an_engine_whose_cache_nobody_may_use(nodes, settings, stat
     assert listed["state"] == state and "/emptied" in listed["problem"]
 
 
-def test_another_clusters_backup_takes_no_engine_from_its_tenant(nodes):
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_another_clusters_backup_takes_no_engine_from_its_tenant(nodes, is_dated):
     def start(tenant):
         """Starts a cluster with a secret, folders and an engine of its own."""
         (secret := nodes.folder / tenant).write_text(f"the secret of the cluster that has {tenant}")
@@ -164,7 +165,8 @@ def test_another_clusters_backup_takes_no_engine_from_its_tenant(nodes):
         router = nodes.router(*flags)
         flags += ["--routers", router.listen]
         store, worker = nodes.store(*flags), nodes.worker(*flags)
-        bridge = nodes.bridge(nodes.engine(owner="llamacpp", model="one"), *flags).answers("/ready")
+        engine = nodes.engine(owner="llamacpp", model="one", is_dated=is_dated)
+        bridge = nodes.bridge(engine, *flags).answers("/ready")
         store.answers("/ready"), worker.answers("/ready")
         eventually(lambda: ask(router, [1], tenant, model="one").status == 200, "the claim")
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::after;
 use super::roster::Note;
+use super::{ClusterId, after};
 use crate::BLOCK_TOKENS;
 
 /// A rise in [`Reading::used`] that may have left something in a cache.
@@ -70,6 +70,13 @@ pub struct History {
     /// The least and the greatest digest of those who have been its one tenant.
     #[serde(default)]
     tenants: Option<[u64; 2]>,
+    /// The same of the secrets under which they were.
+    #[serde(default)]
+    secrets: Option<[ClusterId; 2]>,
+}
+
+fn span<T: Copy + Ord>(one: Option<[T; 2]>, other: Option<[T; 2]>) -> Option<[T; 2]> {
+    one.into_iter().chain(other).reduce(|one, other| [one[0].min(other[0]), one[1].max(other[1])])
 }
 
 impl Note for History {
@@ -93,8 +100,8 @@ impl Note for History {
             leased_to: self.leased_to.max(other.leased_to),
             mark: self.mark.max(other.mark),
             strayed_at: self.strayed_at.max(other.strayed_at),
-            tenants: (self.tenants.into_iter().chain(other.tenants))
-                .reduce(|one, other| [one[0].min(other[0]), one[1].max(other[1])]),
+            tenants: span(self.tenants, other.tenants),
+            secrets: span(self.secrets, other.secrets),
         }
     }
 }
@@ -142,8 +149,12 @@ impl History {
         self.strayed_at = self.noted_at();
     }
 
-    pub fn note_tenant(&mut self, digest: u64) {
-        *self = self.and(Self { tenants: Some([digest; 2]), ..Self::default() });
+    pub fn note_tenant(&mut self, digest: u64, secret: ClusterId) {
+        *self = self.and(Self {
+            tenants: Some([digest; 2]),
+            secrets: Some([secret; 2]),
+            ..Self::default()
+        });
     }
 
     fn has_had_only(&self, tenant: u64) -> bool {
@@ -151,17 +162,25 @@ impl History {
     }
 
     /// Whether no other tenant can have reached its caches, even by way of one of the `others`.
+    /// Bridges with different secrets can only have had an engine in turn, which its mark would show.
     pub(super) fn is_left_to<'a>(
         &self,
         tenant: u64,
-        mut others: impl Iterator<Item = &'a Self>,
+        others: impl Iterator<Item = &'a Self>,
     ) -> bool {
-        let Some(own) = self.mark.reading.process else { return false };
-        let is_apart = |it: &Self| it.mark.reading.process.is_some_and(|it| it != own);
+        let process = self.mark.reading.process;
+        let secret = |it: &Self| it.secrets.filter(|it| it[0] == it[1]);
+        let is_apart = |it: &Self| {
+            process.zip(it.mark.reading.process).is_some_and(|(own, its)| own != its)
+                || secret(self).zip(secret(it)).is_some_and(|(own, its)| own != its)
+                    && it.is_whole()
+        };
+        let mut rivals = others.filter(|it| !it.has_had_only(tenant)).peekable();
         self.is_whole()
             && !self.is_backed()
             && self.has_had_only(tenant)
-            && others.all(|it| it.has_had_only(tenant) || is_apart(it))
+            && (process.is_some() || rivals.peek().is_some())
+            && rivals.all(is_apart)
     }
 
     /// The same, without what would let anyone hit the engine's cache.

@@ -225,7 +225,7 @@ impl Isolation {
             self.history.note(Seen::Mixed, unix_time);
         }
         if let Some(holder) = self.holder.as_ref().filter(|_| self.ignores_salts()) {
-            self.history.note_tenant(digest(holder));
+            self.history.note_tenant(digest(holder), ledger.cluster);
         }
         self.renew_mark(unix_time);
         let (saved, history) = (ledger.history_of(self.engine), self.history);
