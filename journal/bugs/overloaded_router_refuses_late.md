@@ -19,11 +19,27 @@ Every request now had its first token or its refusal within 9.2 s. At 12,000 a s
 
 **Cost.** HAProxy drops a client whose upload is reset, so in such an overload some clients get no 429. A tenant that is being shed also loses its slow uploads. At 12,000 a second the router answers only about 110, since refusing takes most of its core.
 
-**What is left.** Over HTTP/1.1 a body cannot be declined. At 6,000 a second the slowest response took 11 to 18 s before this fix, and 14 to 15 s with a draft of it. At 12,000 the client also ran out of its 20,000 files. No test shows that, since it takes four cores and depends on their speed.
-
 **Tried.**
 
 - Bounding the refused bodies alone gave every request a response, but some after 21 s.
 - Counting an upload's time only while the router was 20 ms late missed most of it. A router that is saturated by reading is only 10 to 30 ms late.
 - Bounding the admitted uploads changed little, probably because requests in line hold their connection's window.
 - Applying the 3 s only to tenants over their share left a tail of 15 s, in which the smaller tenants were slowest.
+
+## Over HTTP/1.1
+
+**Cause.** Each request has a connection, so 15,000 of them stood in the threads' queues of tasks. Every piece of a body, every batch of tokens and every worker's message waited for all of those.
+With all connections taken, each newcomer also cost a sort of all of them, which took a sixth of the core. A flood's connections are never idle for long, so newcomers waited in the kernel.
+
+**Fix.**
+
+- A thread that is behind reads 512 new requests at a time, in order, and a body in one go. That wait counts towards the deadline, and such a connection is not closed as idle.
+- While all connections are taken, a 429 closes its own, and the search for idle ones is spaced out.
+
+At 6,000 a second on a crowded machine, 3,391 and 7,385 of 71,504 requests had no response before. Afterwards all had one.
+
+**Tests.** `tests/test_http1_floods.py`, `a_backlog_passes_in_its_order_and_other_tasks_run_between_its_parts` and `a_request_that_awaits_its_turn_keeps_its_connection_and_counts_the_wait`.
+
+**Cost.** A request at a busy router waits for one more round of its thread's tasks.
+
+**Given up** beyond that. A refusal has to read its request, so some rate always outruns it. The test of that is expected to fail. For the same reason, HTTP/2 uploads are still reset: reading them is what made responses late.

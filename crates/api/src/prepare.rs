@@ -124,8 +124,11 @@ impl<B: Backend> Service<B> {
         if let Some(received) = body.received.take() {
             return Ok(*received);
         }
-        let patience = self.patience(head, body.declared_bytes())?;
-        let unread = room.claim.unread().unwrap_or(FLOOD_INTAKE).min(PROMISED_WAIT);
+        let (mut patience, waited) =
+            (self.patience(head, body.declared_bytes())?, room.claim.waited());
+        patience.since -= waited;
+        let unread =
+            room.claim.unread().unwrap_or(FLOOD_INTAKE).min(PROMISED_WAIT).saturating_sub(waited);
         if let Err(refusal) = self.enter(head, room, patience).await {
             body.discard(room, patience, self.api.body_time).await;
             return Err(refusal);

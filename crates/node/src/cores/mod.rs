@@ -5,6 +5,7 @@
 //! A process that has not [started](start) these runs everything on its one runtime.
 
 mod rounds;
+mod turnstile;
 
 use std::cell::Cell;
 use std::io;
@@ -17,6 +18,9 @@ use tokio::runtime::{Builder, Handle};
 
 use self::rounds::Rounds;
 pub use self::rounds::Seat;
+pub(crate) use self::turnstile::Turn;
+use self::turnstile::Turnstile;
+use crate::lateness::BUSY;
 
 /// A thread that is later than another by this much passes new work on.
 const IMBALANCE: Duration = Duration::from_millis(3);
@@ -35,6 +39,7 @@ tokio::task_local! {
 struct Core {
     runtime: Handle,
     rounds: Rounds,
+    turnstile: Turnstile,
     connections: AtomicUsize,
 }
 
@@ -44,9 +49,11 @@ pub fn start(on_idle: fn()) -> io::Result<()> {
     let start = |_| {
         let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build()?;
         let (rounds, connections) = Default::default();
-        let core = Core { runtime: runtime.handle().clone(), rounds, connections };
+        let (turnstile, turning) = Turnstile::new();
+        let core = Core { runtime: runtime.handle().clone(), rounds, turnstile, connections };
         let core = &*Box::leak(Box::new(core));
         runtime.spawn(core.rounds.run());
+        runtime.spawn(turning);
         std::thread::Builder::new().name("clients".into()).spawn(move || {
             HERE.set(Some(core));
             runtime.block_on(std::future::pending::<()>())
@@ -70,6 +77,11 @@ fn rounds() -> Option<&'static Rounds> {
 /// The current task's.
 pub fn seat() -> Option<Seat<'static>> {
     Some(Seat { rounds: rounds()?, connection: CONNECTION.try_get().unwrap_or(0) })
+}
+
+/// A turn at which to read a new request, unless this thread has time for it now.
+pub(crate) fn turn_to_read() -> Option<Turn> {
+    HERE.get().filter(|it| it.rounds.lateness() > BUSY).map(|it| it.turnstile.join())
 }
 
 pub(crate) fn mean_lateness() -> Duration {

@@ -5,25 +5,31 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use quillpath_core::Tenant;
 use slab::Slab;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::cores::{self, Turn};
 use crate::share::{Room, Share};
 
 /// A connection is left this long to send a request, or to take the end of a response.
 const GRACE: Duration = Duration::from_millis(100);
 /// Finding the idlest takes a pass over all connections, so one in this many is closed at a time.
 const CLOSED_AT_ONCE: usize = 32;
+/// Passes are so far apart for each connection, which gives them a few hundredths of a core.
+const PASS_INTERVAL: Duration = Duration::from_micros(5);
 
 pub(super) struct Connections {
     limit: usize,
     vacancies: Arc<Semaphore>,
     open: Mutex<Slab<Arc<Connection>>>,
+    next_pass: Mutex<Instant>,
 }
 
 /// A connection's place among them, given up when dropped.
@@ -57,6 +63,21 @@ struct State {
     read_at: Instant,
     /// When it last had nothing unread, if that is known.
     emptied: Option<Instant>,
+    next: NextRequest,
+    bytes_read: usize,
+}
+
+/// Whether an HTTP/1 connection has had a [turn](cores::turn_to_read) to read its next request.
+enum NextRequest {
+    NeedsTurn,
+    Waits(Turn, Instant),
+    HasWaited(Duration),
+}
+
+impl State {
+    fn is_idle(&self) -> bool {
+        self.claims == 0 && !matches!(self.next, NextRequest::Waits(..))
+    }
 }
 
 tokio::task_local! {
@@ -69,15 +90,23 @@ pub struct Claim(Arc<Connection>);
 
 impl Connections {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, vacancies: Semaphore::new(limit).into(), open: Mutex::default() })
+        let (vacancies, next_pass) = (Semaphore::new(limit).into(), Instant::now().into());
+        Arc::new(Self { limit, vacancies, open: Mutex::default(), next_pass })
+    }
+
+    pub fn are_full(&self) -> bool {
+        self.vacancies.available_permits() == 0
     }
 
     pub async fn enter(self: &Arc<Self>) -> Entry {
         let vacancy = loop {
-            if self.vacancies.available_permits() == 0 {
+            let (now, mut until) = (Instant::now(), *self.next_pass.lock());
+            if self.are_full() && now >= until {
                 self.evict();
+                *self.next_pass.lock() = now + PASS_INTERVAL * self.limit as u32;
+                until = now + GRACE / 4;
             }
-            if let Ok(vacancy) = timeout(GRACE / 4, self.vacancies.clone().acquire_owned()).await {
+            if let Ok(vacancy) = timeout_at(until, self.vacancies.clone().acquire_owned()).await {
                 break vacancy.expect("the semaphore is never closed");
             }
         };
@@ -92,7 +121,7 @@ impl Connections {
         let mut idle = Vec::new();
         for (_, connection) in self.open.lock().iter() {
             let state = connection.state.lock();
-            if state.claims == 0 {
+            if state.is_idle() {
                 idle.push((state.tenant.clone(), state.used_at, connection.clone()));
             }
         }
@@ -136,6 +165,8 @@ impl Connection {
             unread,
             read_at: Instant::now(),
             emptied: None,
+            next: NextRequest::NeedsTurn,
+            bytes_read: 0,
         };
         Arc::new(Connection { state: state.into(), evicted: Notify::new() })
     }
@@ -200,9 +231,34 @@ impl Connection {
         self.state.lock().emptied = Some(at);
     }
 
+    /// Whether the bytes in its socket may be read now.
+    pub(super) fn poll_turn(&self, cx: &mut Context<'_>) -> Poll<()> {
+        let State { next, claims, unread, used_at, .. } = &mut *self.state.lock();
+        if matches!((&*next, *claims, *unread), (NextRequest::NeedsTurn, 0, Some(_)))
+            && let Some(turn) = cores::turn_to_read()
+        {
+            *next = NextRequest::Waits(turn, Instant::now());
+        }
+        if let NextRequest::Waits(turn, since) = next {
+            _ = ready!(turn.poll_unpin(cx));
+            (*next, *used_at) = (NextRequest::HasWaited(since.elapsed()), Instant::now());
+        }
+        Poll::Ready(())
+    }
+
+    /// It will bring no further request.
+    pub(super) fn waive_turn(&self) {
+        self.state.lock().next = NextRequest::HasWaited(Duration::ZERO);
+    }
+
+    pub(super) fn take_bytes_read(&self) -> usize {
+        std::mem::take(&mut self.state.lock().bytes_read)
+    }
+
     /// A read that began `at` that time has brought bytes, which had lain there for so long.
-    pub(super) fn note_read(&self, at: Instant, unread: Duration) {
+    pub(super) fn note_read(&self, at: Instant, bytes: usize, unread: Duration) {
         let mut state = self.state.lock();
+        state.bytes_read += bytes;
         state.read_at = at;
         state.unread.iter_mut().for_each(|it| *it = unread.max(*it));
     }
@@ -235,7 +291,7 @@ impl Connection {
     pub(super) async fn expired(&self, limit: Duration) {
         let idle_since = || {
             let state = self.state.lock();
-            if state.claims == 0 { state.used_at } else { Instant::now() }
+            if state.is_idle() { state.used_at } else { Instant::now() }
         };
         loop {
             let allowed = tokio::select! {
@@ -255,6 +311,16 @@ impl Claim {
         self.0.state.lock().unread
     }
 
+    /// The part of that for which it waited for its turn to be read.
+    pub fn waited(&self) -> Duration {
+        match *self.0.state.lock() {
+            State { next: NextRequest::HasWaited(time), unread: Some(unread), .. } => {
+                time.min(unread)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Whether its connection has more requests in flight than curl or Python's clients put on one.
     pub fn is_a_gateways(&self) -> bool {
         self.0.state.lock().claims > 100
@@ -266,7 +332,7 @@ impl Drop for Claim {
         let mut state = self.0.state.lock();
         state.claims -= 1;
         if state.claims == 0 {
-            state.seat = None;
+            (state.seat, state.next) = (None, NextRequest::NeedsTurn);
         }
         state.used_at = Instant::now();
         state.served_at = Some(state.used_at);
@@ -281,9 +347,23 @@ mod tests {
     async fn a_stall_just_after_a_request_was_read_counts_as_its_wait() {
         let entry = Connections::new(1).enter().await;
         let (unread, stall) = (Duration::from_millis(5), Duration::from_millis(780));
-        entry.connection().note_read(Instant::now(), unread);
+        entry.connection().note_read(Instant::now(), 1, unread);
         tokio::time::advance(stall).await;
         assert_eq!(entry.connection().take_unread(), Some(unread + stall));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_awaits_its_turn_keeps_its_connection_and_counts_the_wait() {
+        let (connections, (call, turn)) = (Connections::new(1), tokio::sync::oneshot::channel());
+        let (entry, wait) = (connections.enter().await, Duration::from_secs(3));
+        let connection = entry.connection();
+        connection.state.lock().next = NextRequest::Waits(turn, Instant::now());
+        tokio::spawn(async move { connections.enter().await });
+        assert!(timeout_at(Instant::now() + wait, connection.expired(2 * wait)).await.is_err());
+        drop(call);
+        std::future::poll_fn(|cx| connection.poll_turn(cx)).await;
+        connection.note_read(Instant::now(), 1, 2 * wait);
+        assert_eq!(connection.claim(&Tenant::new("acme")).waited(), wait);
     }
 
     #[tokio::test]

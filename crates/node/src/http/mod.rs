@@ -26,10 +26,10 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::{Body, Incoming};
-use hyper::header::EXPECT;
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
-use hyper::{Request, Response, Version};
+use hyper::{Request, Response, StatusCode, Version};
 use hyper_util::rt::TokioIo;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -65,6 +65,8 @@ pub const BUFFER_BYTES: usize = 32 * 1024;
 /// What the kernel queues for a client that does not read. Left alone, it takes up to 4 MB, which
 /// counts against a container's memory.
 pub const UNSENT_BYTES: usize = 32 * 1024;
+/// An HTTP/1 connection reads so many times before other tasks run, while each read brings so much.
+const READS_IN_A_ROW: (usize, usize) = (10, 4096);
 /// Requests in flight on one HTTP/2 connection.
 const STREAMS: u32 = 256;
 /// How long the rest of a refused request is read and discarded.
@@ -279,7 +281,13 @@ impl<H: Handler> Server<H> {
             let response = self.handler.clone().handle(request, connection.clone());
             let watched = is_http2.then(|| connection.clone());
             let places = self.places.clone();
-            response.map(move |response| {
+            let connections = self.connections.clone();
+            response.map(move |mut response| {
+                // A flood's connections are never idle, so they would keep all newcomers waiting.
+                let is_refusal = response.status() == StatusCode::TOO_MANY_REQUESTS;
+                if is_refusal && !is_http2 && connections.are_full() {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
                 // HTTP/1.0 ends a stream by closing, so only a reset tells a cut one from a whole one.
                 if let Some(ending) = unframed
                     && response.body().size_hint().exact().is_none()
@@ -384,7 +392,15 @@ impl<H: Handler> Server<H> {
                         if is_closing {
                             protocol.as_mut().graceful_shutdown();
                         }
-                        protocol.as_mut().poll(cx)
+                        // hyper would queue behind every other task for each piece of a body.
+                        for _ in 0..READS_IN_A_ROW.0 {
+                            let polled = protocol.as_mut().poll(cx);
+                            if polled.is_ready() || connection.take_bytes_read() < READS_IN_A_ROW.1
+                            {
+                                return polled;
+                            }
+                        }
+                        Poll::Pending
                     };
                     let departed = async {
                         ending.reset().await;
@@ -409,6 +425,7 @@ impl<H: Handler> Server<H> {
         // before it reads would then see the reset, and not the 401 or 413 that explains it.
         if may_linger {
             ending.reset_on_close(false);
+            connection.waive_turn();
             connection.touch();
             let discard = async {
                 _ = socket.shutdown().await;

@@ -135,11 +135,15 @@ impl AsyncRead for Socket {
             let began = Instant::now();
             let unread = read_at.is_none_or(|it| began - it > BRIEF).then(|| unread_for(tcp));
             let bytes = tcp.try_read_buf(buffer)?;
-            connection.note_read(began, unread.unwrap_or_default());
+            connection.note_read(began, bytes, unread.unwrap_or_default());
             *read_at = Some(began);
             Ok(bytes)
         };
-        attempt(|| tcp.poll_read_ready(cx), read).map_ok(drop)
+        let is_ready = || {
+            ready!(tcp.poll_read_ready(cx))?;
+            connection.poll_turn(cx).map(Ok)
+        };
+        attempt(is_ready, read).map_ok(drop)
     }
 }
 
