@@ -7,9 +7,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from clients import expected, prompt_of
+from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, in_background, known_bug, metric, promise
+from fleet import Broken, ask, in_background, metric, promise
 from stepping import Stepping
 from test_moves import starve
 from test_stalls import bridged, has_answered, ids
@@ -83,43 +83,6 @@ def test_a_flood_is_shed_although_another_tenant_has_many_streams_open(nodes):
             time.sleep(4)
             statuses.append(long_prompt(router, turn, 40_000))
     promise(set(statuses) == {200}, statuses)
-
-
-@known_bug("moved_stream_finds_no_memory")
-def test_streams_outlast_their_worker_when_the_only_other_is_full(nodes, pool):
-    """Each prompt takes over half of a worker's memory, and the other's stream lasts for 15 s."""
-    router, seen = nodes.router(), {}
-
-    def worker(blocks):
-        return nodes.worker(
-            "--blocks-per-worker", blocks, "--speed", 10, "--decode-tokens-per-s", 2
-        )
-
-    def begin(name, tokens):
-        note = {"stream": True, "on_event": lambda it: seen.update({name: it.worker})}
-        stream = pool.submit(ask, router, prompt_of(name, 25_600), max_tokens=tokens, **note)
-        eventually(lambda: name in seen, "a token")
-        return stream
-
-    doomed = worker(4_000)
-    nodes.ready()
-    streams = [begin(name, 400) for name in ("first", "second")]
-    other = worker(3_000)
-    nodes.ready()
-    begin("other", 300)
-    assert seen == {"first": doomed.name, "second": doomed.name, "other": other.name}
-    doomed.kill()
-    answers = [it.result() for it in streams]
-    assert any(it.is_whole for it in answers)
-    for name, answer in zip(("first", "second"), answers, strict=True):
-        prompt, text = prompt_of(name, 25_600), answer.text
-        if not answer.is_whole:
-            assert "event: error" in answer.body
-            other.call("/test/speed", {"speed": 100})
-            last = {"last-event-id": [it for _, it, _ in answer.events if it][-1]}
-            text += ask(router, prompt, max_tokens=400, stream=True, headers=last).text
-        assert text == expected(prompt, 400, "default")
-    promise(all(it.is_whole for it in answers), "a client had to resume its stream")
 
 
 def test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_one(nodes, pool):

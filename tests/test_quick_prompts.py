@@ -34,9 +34,10 @@ def test_an_unstreamed_answer_is_kept_though_its_first_token_was_predicted_late(
     ],
 )
 def test_a_request_is_not_refused_for_a_long_prompt_that_has_ended_unseen(nodes, owner, tokens):
+    """It is text that the engine cannot count, since slices would show the new pace."""
     router, [engine] = bridged(nodes, 1, owner=owner, has_events=False, pace=5000)
     engine.pace = 1_000_000
-    in_background(lambda: ask(router, ids(0, 120_000), max_tokens=1000))
+    in_background(lambda: ask(router, " one" * 120_000, max_tokens=1000))
     eventually(lambda: engine.seen, "the long prompt to be sent")
     answer = ask(router, ids(1, tokens))
     promise(has_answered(answer, 4), answer.body)

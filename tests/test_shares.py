@@ -5,7 +5,7 @@ import time
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, credit, known_bug, promise
+from fleet import ask, credit, known_bug, promise
 
 TOKENS = 4_096
 FLOODS = [f"flood-{number}" for number in range(5)]
@@ -49,9 +49,8 @@ def test_floods_take_nothing_from_a_tenant_that_holds_less_than_its_share(
     promise(kept >= 0.9 * held * TOKENS, f"{kept} of {held * TOKENS} tokens are left")
 
 
-@pytest.mark.xfail(reason="lone_request_refused_beside_long_flood", raises=Broken, strict=False)
 def test_a_tenants_only_request_is_answered_as_a_flood_of_long_prompts_begins(nodes, pool):
-    """The flood asks twice what four workers compute. Its timing decides, so this may pass."""
+    """The flood asks twice what four workers compute."""
     nodes.list_tenants("flood", "a", "b")
     router = nodes.router()
     for _ in range(4):

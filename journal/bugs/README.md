@@ -628,6 +628,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A backup succeeded without the engines' blocks](backup_leaves_out_absent_disk.md)
 - [bad_file_keeps_renamed_keys](bad_file_keeps_renamed_keys.md)
 - [bad_file_keeps_router_down](bad_file_keeps_router_down.md)
+- [Batch work took memory that interactive work awaited at another router](batch_takes_memory_from_other_router.md)
 - [block_comment_keeps_key](block_comment_keeps_key.md)
 - [Three blurred trials barred a sound engine](blurred_trials_bar_sound_engine.md)
 - [A moved stream doubled a budget's closing phrase](budget_phrase_written_twice.md)
@@ -717,6 +718,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router of 0.2.0 was referred to cells that it never asked](old_router_cannot_follow_referral.md)
 - [An omitted model was judged again at the home](omitted_model_is_judged_at_home.md)
 - [Another cell's lost name got 404](other_cells_lost_name_gives_404.md)
+- [Refusals go on after an overload of conversations](overload_hurts_begun_sessions.md)
 - [An overloaded router neither answered nor refused](overloaded_router_refuses_late.md)
 - [pasted_space_revokes_listed_keys](pasted_space_revokes_listed_keys.md)
 - [A tenant could plant a vector under another's image](planted_vector_answers_unlabelled_image.md)
@@ -729,6 +731,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A store confirmed a purge before its disk was mounted](purge_misses_unmounted_disk.md)
 - [A purge was confirmed while a leaky engine held the prompts](purge_spares_mixed_engine.md)
 - [A purged stream was logged as cancelled](purged_stream_is_logged_as_cancelled.md)
+- [A quiet tenant was refused as a flood reached a new bridge](quiet_refused_as_engine_flood_begins.md)
+- [A quiet tenant was refused while the reserved memory was free](quiet_tenant_barred_from_reserve.md)
 - [A failed read made a restore drop the folder's purges](read_error_drops_folders_purges.md)
 - [A moved stream gave reasoning as its answer](reasoning_comes_as_answer.md)
 - [A tenant got a 403 just after an engine for it had joined](refused_while_engine_joins.md)
@@ -777,6 +781,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router that slept through a purge went on with its stream](stream_outlives_confirmed_purge.md)
 - [Stuttering workers cut accepted streams](stuttering_workers_cut_streams.md)
 - [Part of a tag joined the reasoning](tag_name_joins_reasoning.md)
+- [A tenant that kept to one router lost its share](tenant_at_one_router_loses_share.md)
 - [The third cell was not asked](third_cell_is_not_asked.md)
 - [A store is credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)

@@ -1,7 +1,5 @@
 # Requests that were sent after a router's pause were refused after 4.3 s
 
-**Now a limit**, in [docs/promises.md](../../docs/promises.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
-
 **Found by** an earlier check of the promises (by a model).
 
 **How it showed.** Two seconds after a pause of 13 s, four new prompts came. The router took them to have waited 5 s
@@ -27,4 +25,4 @@ No request is aged by more than the time since the last such moment before it wa
 **Cost.** A system call for each connection and for each request on one that was idle, several a second for each HTTP/2 connection, and an unsafe block. A body that was sent during
 the pause, and is still arriving after the router has caught up, is dated from its last byte. 
 
-**Still open** on an HTTP/2 connection that has not been quiet since the router woke. `a_request_that_is_sent_just_after_a_pause_is_not_aged` in `routing/stalls.rs` is expected to fail.
+**Given up** on an HTTP/2 connection that has not been quiet since the router woke. A request that lay in its client's kernel behind a full window arrives at the same moment, and with the same bytes, as one that was sent just then. Ageing neither would break the ten seconds for the first. `a_request_that_is_sent_just_after_a_pause_is_not_aged` in `routing/stalls.rs` is expected to fail.

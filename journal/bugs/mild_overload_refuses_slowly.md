@@ -20,3 +20,6 @@ Refusals then took under a second at p90 on all of twelve simulated seeds, and 0
 Builds shared the cores in both runs. See [the other attempts](shedding_outlasts_shortage.md).
 
 **Fixed** by [the new admission](../admission.md). A held request gains patience more slowly, so the backlog stays at the door, and the line's tail is refused at once. The simulator's test passes unchanged.
+
+**Again.** That test held by luck, and failed once [routers shared their usage](tenant_at_one_router_loses_share.md): six of twelve seeds took a second or more at p90. A request that has waited for 0.875 s now stays if only a second's work is before it, and all twelve take 0.75 s at most.
+In 30 simulated overloads, refusals then went on for 3.2 s afterwards on average, against 2.8 s.

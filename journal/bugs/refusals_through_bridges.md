@@ -49,3 +49,4 @@ One with the first form refused nothing while there was room. It had one refusal
 - On stand-ins, with round trips of up to 400 ms at a light load, one of 1,994 requests was refused at its deadline. It was unstreamed, with 36,620 tokens.
 
 **Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` keeps its mark, and may pass or fail.
+`test_an_engine_that_a_flood_has_left_takes_a_burst_that_it_has_time_for` in `tests/test_open_fairness.py` is expected to fail, since an overload takes seconds to fade once its flood has gone.

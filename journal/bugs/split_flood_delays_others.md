@@ -11,6 +11,8 @@ It had 1 of 48 requests refused, and 19 of 60 when it asked for half.
 
 **What holds.** Bridges do not ration copies. Over a link that is slower than the prefillers' compute, copies queue in the engine in order of arrival. Splitting does not pay there anyway.
 
-**What is left.** A bridge slices prompts only once it has seen hits or a second tenant. So in a flood's first seconds a request can wait for a whole prompt at the prefiller, and for another that the decoder computes alone.
+**Fix, in part.** In a flood's first seconds a request also waited for a whole prompt, since [a new bridge sliced none](quiet_refused_as_engine_flood_begins.md). On vLLM it now does.
 
-**Test.** `tests/test_split_overload.py` keeps its mark, and may pass or fail. With twelve runs at once on four cores, the longest wait passed its 3 s in 2 of 36. In the worse, the scripted decoder's lock let two later prompts go first.
+**What is left.** An SGLang that has a role is never given slices, and slow copies still queue in order of arrival.
+
+**Tests.** `tests/test_split_overload.py` has slow copies, and may pass or fail. `test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair` in `tests/test_fairness.py`, on SGLang, is expected to fail.

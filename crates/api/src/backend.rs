@@ -72,6 +72,8 @@ pub struct Request {
     pub is_streamed: bool,
     /// How long a stand-in may hold a token back, to send it with others.
     pub batch: Duration,
+    /// Its client says that it has had a part of the answer.
+    pub is_resumed: bool,
     /// When the body's last byte was read.
     pub arrived: Time,
     /// For how long it lay in its socket, if that is known.

@@ -123,6 +123,7 @@ impl<B: Backend> Service<B> {
                     is_streamed: false,
                     batch: Duration::ZERO,
                     arrived,
+                    is_resumed: false,
                     in_socket: None,
                     path: if kind == Kind::Tokenize {
                         Relay::TOKENS_PATH

@@ -297,6 +297,7 @@ impl<B: Backend> Service<B> {
             max_tokens: asked.max_tokens,
             is_streamed: asked.is_streamed,
             batch: self.api.batching.interval(),
+            is_resumed: head.last_event_id.is_some(),
             arrived: *arrived,
             in_socket: *in_socket,
             path: shape.at_engine().path(),

@@ -175,6 +175,7 @@ impl<B: Backend> Service<B> {
             is_streamed,
             batch: Duration::ZERO,
             arrived,
+            is_resumed: false,
             in_socket: connection.take_unread(),
             path: task.path(),
             headers: head.engine_headers(),

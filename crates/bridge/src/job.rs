@@ -424,7 +424,11 @@ impl RelayJob {
         // A prefiller's reply shows its first token, as a stream would.
         let is_streamed = request.stream && self.relay.client_streams || self.is_prefill();
         let is_truncated = request.truncates(self.relay.prompt_tokens, window);
-        let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
+        let tokens = if is_truncated {
+            None
+        } else {
+            self.tokens_to_slice(inbox.tokens, &request.body).await
+        };
         let (bridge, mut sliced, mut earlier) = (&self.bridge, 0, None);
         bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
         loop {
@@ -500,19 +504,32 @@ impl RelayJob {
         behind.await
     }
 
-    async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {
-        let Relay { prompt_tokens, adapter, .. } = &*self.relay;
+    async fn tokens_to_slice(
+        &self,
+        tokens: oneshot::Receiver<Vec<u32>>,
+        body: &Bytes,
+    ) -> Option<Vec<u32>> {
+        let Relay { prompt_tokens, adapter, path, is_rendered, .. } = &*self.relay;
+        let is_untried;
         let is_worthwhile = {
             let state = self.bridge.state.lock();
+            is_untried = *is_rendered && !state.agreements.contains_key(path);
             // Slices would be wasted on the wrong tokens, or on a prompt that cannot hit them or is
             // to be rejected.
-            let agrees =
-                state.agrees_on(&self.relay) && self.relay.can_hit && state.listing.role.is_none();
+            let agrees = (is_untried || state.agrees_on(&self.relay))
+                && self.relay.can_hit
+                && state.listing.role.is_none();
             let fits = state.listing.window.is_none_or(|most| *prompt_tokens < most);
             agrees && fits && adapter.is_none() && state.queue.would_slice(now(), self.ticket)
         };
         is_worthwhile.then(|| self.router.send(self.id, Update::NeedTokens))?;
         let tokens = timeout(TOKENS_WAIT, tokens).await.ok()?.ok()?;
+        // No answer has shown yet whether the two agree, and a flood's first would take too long.
+        if is_untried
+            && timeout(TOKENS_WAIT, Box::pin(self.engines_tokens(body))).await.ok()?? != tokens
+        {
+            return None;
+        }
         (tokens.len() == *prompt_tokens as usize).then_some(tokens)
     }
 }

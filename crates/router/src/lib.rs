@@ -106,12 +106,8 @@ pub async fn run(args: Args) -> Result<()> {
         api.belong_to(cells);
         cells.start(move || dispatcher.survey(), &mut registry);
     }
-    // The file may get a limit at any moment, and the links must be there by then.
-    let (may_have_limits, members) = (args.api.tenants.is_some(), directory.clone());
-    let peers = move || match may_have_limits {
-        true => (members.routers(), members.is_ready()),
-        false => (Vec::new(), true),
-    };
+    let members = directory.clone();
+    let peers = move || (members.routers(), members.is_ready());
     let quotas = directory.quotas.clone();
     let named = |name: &str| api.tenants().named(name);
     let usage_file = data.as_deref().map(|folder| quotas.restore(folder, named)).transpose()?;

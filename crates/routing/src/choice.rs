@@ -42,6 +42,10 @@ const SURPRISE_S: f32 = 0.4;
 /// It is 45,000 tokens, at a measured pace that is a little below the nominal one.
 const SMALL_PROMPT_S: f32 = 3.3;
 
+/// An accepted answer that has waited for so long takes the memory of running ones, if it has to. The
+/// rest of its time is for the others that do the same.
+const DISPLACING_AFTER: Duration = Duration::from_secs(3);
+
 /// Why a request is not placed now.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Obstacle {
@@ -106,6 +110,10 @@ impl Search<'_> {
         !self.is_placed && self.standing.priority >= Priority::Interactive
     }
 
+    fn may_displace(&self) -> bool {
+        self.standing.priority == Priority::Accepted && self.waited >= DISPLACING_AFTER
+    }
+
     fn is_paced(&self) -> bool {
         self.standing.is_overloaded && self.is_new()
     }
@@ -139,6 +147,8 @@ struct Choice<'a> {
     rng: fastrand::Rng,
     /// This router's own, which its worker may not have reported yet.
     claim: Option<(Slot, Claim)>,
+    /// The memory that the request must leave free.
+    awaited_blocks: u64,
 }
 
 impl Pool {
@@ -152,7 +162,7 @@ impl Pool {
         if !search.failed.is_empty() && !survey.is_of_engines {
             survey.shun(query, |slot| search.failed.contains(&slot) && search.lender != Some(slot));
         }
-        Choice { pool: self, query, survey, search, slots, rng, claim }
+        Choice { pool: self, query, survey, search, slots, rng, claim, awaited_blocks: 0 }
     }
 
     /// The workers that a search would begin with.
@@ -188,13 +198,14 @@ impl Pool {
         let network;
         (choice.search.standing, network) = ticket.look(query.now, search.standing.priority);
         choice.search.is_shedding = network.is_shedding;
+        choice.awaited_blocks = network.awaited_blocks;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
         let keeps_order = choice.search.is_paced();
         if keeps_order {
             choice.search.offered_s = ticket.offered_s();
         }
-        let best = choice.best(&network, &is_wanted)?;
+        let best = choice.best(ticket, &network, &is_wanted)?;
         choice.check_pace(&best)?;
         if keeps_order && ticket.gives_way(query.now) {
             return Err(Obstacle::Workers { excess_s: f32::EPSILON });
@@ -258,6 +269,7 @@ impl Choice<'_> {
     /// instead, since waiting for the best costs less, unless that would miss the deadline. A suspect one is the last resort.
     fn best(
         &mut self,
+        ticket: &Ticket,
         network: &Network,
         is_wanted: &impl Fn(&Candidate) -> bool,
     ) -> Result<Candidate, Obstacle> {
@@ -285,6 +297,7 @@ impl Choice<'_> {
             && !candidates.iter().any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))
         {
             self.claim_memory(&candidates);
+            ticket.await_memory(query.now, query.keys.len() as u64);
         }
         candidates.retain(|it| it.estimate.has_room && is_wanted(it));
         // Such a wait is short, and no sign of an overload.
@@ -445,6 +458,13 @@ impl Choice<'_> {
             let mut demand = demand(load);
             demand.tokens = search.work(demand.tokens);
             let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
+            if search.may_displace() && load.offer.is_none() && !candidate.can_pin_all {
+                (candidate.estimate.has_room, candidate.can_pin_all) = (true, true);
+                candidate.score += DISPLACING_AFTER.as_secs_f32();
+            } else if self.awaited_blocks > 0 {
+                candidate.estimate.has_room &=
+                    load.memory.leaves(demand.blocks(), self.awaited_blocks);
+            }
             let own = self.claim.filter(|&(claimed, _)| claimed == slot).map(|(_, claim)| claim);
             // Once the worker reports it, the worker has judged whether a drain can meet it.
             let own = own.filter(|own| load.claim.is_none_or(|it| it.rank != own.rank));
@@ -493,7 +513,8 @@ impl Choice<'_> {
         let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
         let max_wait = seconds(max_wait_s + SURPRISE_S);
         let patience_s = estimate.compute.is_long.then(|| search.left_s(&estimate));
-        let terms = Terms { rank, max_wait, standing, patience_s };
+        let terms =
+            Terms { rank, max_wait, standing, patience_s, may_displace: search.may_displace() };
         {
             let Common { memory, claim, .. } = &mut *pool.common.lock();
             memory.observe(paces.copy_s(0, tokens.store as usize));

@@ -132,7 +132,8 @@ impl Cluster {
     }
 
     fn start_router_with(&mut self, id: NodeId, view: View, follows: bool, pools: usize) {
-        let router = Router::new(view, follows, pools, self.stores.clone(), self.rng.u64(..));
+        let mut router = Router::new(view, follows, pools, self.stores.clone(), self.rng.u64(..));
+        router.requests.routers = self.routers.clone();
         self.world.start(id, Node::Router(router.into()));
     }
 

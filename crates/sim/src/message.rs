@@ -8,7 +8,7 @@ use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{
     Fleet, FromPeer, FromStore, Incarnation, JobId, Member, Order, Repair, ToPeer, ToRouter,
-    ToStore, TokenSources, Update,
+    ToStore, TokenSources, Traffic, Update,
 };
 use quillpath_load::Request;
 
@@ -56,6 +56,9 @@ pub enum Message {
         order: Order,
     },
 
+    // Between routers, with one report for each pool.
+    Traffic(Arc<[Traffic]>),
+
     // Between workers and stores.
     ToPeer(ToPeer),
     FromPeer(FromPeer),
@@ -83,6 +86,7 @@ pub enum Message {
     ReportDue,
     ProbeDue(NodeId),
     StallTick,
+    TrafficDue,
     Place(AskId),
     Resend(usize),
     /// A connection has had its turn at one of this host's resources.
@@ -107,6 +111,7 @@ impl Message {
         };
         let bytes = match self {
             Self::Reports(_, frames) => frames.iter().map(framed).sum(),
+            Self::Traffic(reports) => reports.iter().map(framed).sum(),
             Self::Update(_, update) => framed(update),
             Self::Order { order, .. } => framed(order),
             Self::ToPeer(request) => framed(request),

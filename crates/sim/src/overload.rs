@@ -10,6 +10,7 @@ use quillpath_load::measure::{Outcome, Quantiles};
 use quillpath_load::workload::{Kind, Workload};
 use quillpath_load::{Fleet, Request, Segment};
 use quillpath_stand_in::Tactics;
+use rayon::prelude::*;
 
 use crate::nodes::Exchange;
 use crate::{Cluster, Setup};
@@ -193,18 +194,11 @@ fn refused_beside_long_floods(seeds: Range<u64>) -> impl Iterator<Item = usize> 
     )
 }
 
+/// Two of them may meet at one worker, where neither has time to let the flood's job go first.
 #[test]
-fn tenants_only_requests_are_seldom_refused_as_a_flood_of_long_prompts_begins() {
-    let refused: usize = refused_beside_long_floods(0..10).sum();
-    assert!(refused <= 4, "{refused} in 40 runs");
-}
-
-/// Two of them may meet at one worker, where each lets the flood's job go first for a while.
-#[test]
-#[should_panic(expected = "lone_request_refused_beside_long_flood")]
 fn tenants_only_requests_are_never_refused_as_a_flood_of_long_prompts_begins() {
-    let is_none = refused_beside_long_floods(0..100).all(|refused| refused == 0);
-    assert!(is_none, "lone_request_refused_beside_long_flood");
+    let refuses = |&seed: &u64| refused_beside_long_floods(seed..seed + 1).any(|it| it > 0);
+    assert_eq!((0..100).into_par_iter().find_first(refuses), None);
 }
 
 #[test]

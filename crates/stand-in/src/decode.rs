@@ -35,6 +35,7 @@ pub struct Answer {
 
 /// When one answer's tokens leave.
 pub struct Timing {
+    began: Time,
     /// When the next token is made.
     next_at: Time,
     gap: Duration,
@@ -49,7 +50,7 @@ impl Timing {
     pub fn new(now: Time, tokens_per_s: Option<f32>, batch: Duration) -> Self {
         let gap = tokens_per_s.map_or(Duration::ZERO, |pace| time_for(1, pace));
         let (held, slip) = Default::default();
-        Self { next_at: now, gap, batch: batch.min(PROGRESS_INTERVAL), held, slip }
+        Self { began: now, next_at: now, gap, batch: batch.min(PROGRESS_INTERVAL), held, slip }
     }
 
     pub fn gap(&self) -> Duration {
@@ -124,6 +125,11 @@ impl Decoder {
 
     pub fn has(&self, ticket: Ticket) -> bool {
         self.answers.contains_key(&ticket)
+    }
+
+    /// The answer that has run here for longest.
+    pub fn eldest(&self) -> Option<Ticket> {
+        self.answers.iter().min_by_key(|(_, (_, it))| it.timing.began).map(|(&ticket, _)| ticket)
     }
 
     /// Keeps `answer` and its pin until its last token is sent.

@@ -63,7 +63,7 @@ impl<K: Kernel> Worker<K> {
         )
     }
 
-    fn memory(&self) -> Occupancy {
+    pub(super) fn memory(&self) -> Occupancy {
         let jobs = || self.jobs.iter();
         let coming = jobs().map(|job| job.end().saturating_sub(job.position().max(job.shared_to)));
         let (pinned, limit) = (self.cache.pinned() + coming.sum::<usize>(), self.cache.capacity());

@@ -9,7 +9,7 @@ use super::job::PrefillJob;
 use super::pace::time_for;
 use super::{Caller, Kernel, Ticket, Worker};
 use quillpath_core::DEADLINE;
-use quillpath_core::scheduler::{Priority, SMALL_PROMPT_TOKENS};
+use quillpath_core::scheduler::{Occupancy, Priority, SMALL_PROMPT_TOKENS};
 use quillpath_core::wire::{self, JobId, Order, PROGRESS_INTERVAL, Paces, Update};
 use quillpath_core::{BLOCK_TOKENS, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
 
@@ -48,7 +48,7 @@ impl<K: Kernel> Worker<K> {
         }
         let mut job = PrefillJob::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
         // Before its own pin counts, so that a prompt which fills the memory can run alone.
-        let load = self.load(now);
+        let mut load = self.load(now);
         let pinned = self.cache.pinned();
         job.advance(&mut self.cache);
         if !job.is_located() && self.jobs.iter().any(|other| job.follow(other)) {
@@ -56,6 +56,10 @@ impl<K: Kernel> Worker<K> {
         }
         let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
         job.shared_to = others.map(|other| job.common_blocks(other)).max().unwrap_or(0);
+        let may_displace = job.terms.may_displace && self.has_room_without_answers(&job);
+        if may_displace {
+            load.memory = Occupancy::default();
+        }
         let estimate = load.estimate_pinning(&job.demand(), (self.cache.pinned() - pinned) as u64);
         if self.is_draining || !estimate.is_within(job.terms.max_wait.as_secs_f32()) {
             self.cache.release(job.pin);
@@ -74,6 +78,28 @@ impl<K: Kernel> Worker<K> {
         }
         let place = self.jobs.partition_point(|other| other.terms.rank <= job.terms.rank);
         self.jobs.insert(place, job);
+        if may_displace {
+            self.displace_answers(now);
+        }
+    }
+
+    fn has_room_without_answers(&self, job: &PrefillJob) -> bool {
+        let prompts = self.jobs.iter().map(PrefillJob::end);
+        let largest = prompts.clone().max().unwrap_or(0) as u64;
+        let used = (prompts.sum::<usize>() as u64).min(self.memory().used);
+        let memory = Occupancy { used, largest, limit: self.cache.capacity() as u64 };
+        memory.has_room(Priority::Accepted, false, job.end() as u64)
+    }
+
+    /// Hands answers back, until the worker is past its memory by no more than its longest prompt.
+    fn displace_answers(&mut self, now: Time) {
+        let is_past = |it: Occupancy| it.used.saturating_sub(it.largest) >= it.limit;
+        while is_past(self.memory())
+            && let Some(ticket) = self.decoder.eldest()
+        {
+            self.abandon(now, ticket..=ticket);
+            self.out.update(ticket, Update::Refused(Box::new(self.load(now))));
+        }
     }
 
     pub(super) fn fail(&mut self, now: Time, ticket: Ticket) {

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quillpath_core::wire::{Relay, Update};
+use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
 
 use super::JSON;
 use crate::engine::{Tokenised, TooLong};
-use crate::job::RelayJob;
+use crate::job::{RelayJob, work_on};
 
 /// A count that takes longer gives up its turn.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -43,6 +44,21 @@ impl RelayJob {
             _ = reply.send(timeout(PATIENCE, counting).await);
         });
         outcome.await??
+    }
+
+    /// The tokens that the engine would make of a request, if it can say.
+    pub(crate) async fn engines_tokens(&self, body: &Bytes) -> Option<Vec<u32>> {
+        #[derive(Deserialize)]
+        struct Given {
+            prompt: Vec<u32>,
+        }
+        match work_on(body.clone(), |it| serde_json::from_slice(&it)).await.ok()? {
+            Ok(Given { prompt }) => Some(prompt),
+            Err(_) => match self.tokenise_in_turn(body.clone()).await.ok()? {
+                Tokenised::Tokens(tokens) => Some(tokens),
+                Tokenised::Refused(..) | Tokenised::Unknown => None,
+            },
+        }
     }
 
     /// Returns the job's last update, which it has not sent.

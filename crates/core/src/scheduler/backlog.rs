@@ -11,6 +11,8 @@ use crate::TenantTag;
 const AGEING_AFTER_S: [f32; 2] = [2.0, 1.0];
 /// After so much longer it counts as nothing, and such jobs go in the order of their arrival.
 const AGEING_S: f32 = 2.0;
+/// A lighter tenant's job never gives way to longer work of over so many seconds, however that has aged.
+const BULKY_S: f32 = 3.0;
 
 /// Short work or long work with so many times a job's usage does not keep it out in an overload.
 /// Long jobs move usage in larger steps.
@@ -104,6 +106,7 @@ impl Flow {
         // Passing sooner would cost a healthy fleet the gain of serving the shortest first.
         let slack = match (self.is_long, other.is_long) {
             (false, true) => 0.0,
+            (true, true) if other.seconds > self.seconds.max(BULKY_S) => 0.0,
             _ if is_overloaded => self.slack * part,
             _ => self.slack,
         };

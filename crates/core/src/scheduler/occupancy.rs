@@ -30,6 +30,11 @@ impl Occupancy {
         if self.limit == 0 { 0.0 } else { self.used as f32 / self.limit as f32 }
     }
 
+    /// Whether a job that takes so much more leaves the `awaited` amount, even to heavy tenants.
+    pub fn leaves(&self, amount: u64, awaited: u64) -> bool {
+        self.has_room(Priority::Batch, true, amount.saturating_add(awaited))
+    }
+
     /// Whether a job may take so much more.
     pub fn has_room(&self, priority: Priority, is_heavy: bool, amount: u64) -> bool {
         // What could never fit is served alone, rather than refused for ever.

@@ -237,6 +237,10 @@ pub struct Terms {
     /// The seconds of waiting after which the job would miss its deadline, if it is a long one.
     #[serde(default)]
     pub patience_s: Option<f32>,
+    /// It is an accepted answer that has long found no memory. A stand-in hands running answers back
+    /// to make room, so that they take turns.
+    #[serde(default)]
+    pub may_displace: bool,
 }
 
 /// A client's request, whole, for a real engine.

@@ -44,6 +44,7 @@ mod load;
 pub mod packed;
 mod split;
 mod stream;
+mod traffic;
 mod tries;
 
 pub use blocks::*;
@@ -57,6 +58,7 @@ pub use job::*;
 pub use load::*;
 pub use split::*;
 pub use stream::*;
+pub use traffic::*;
 pub use tries::*;
 
 /// Names the encoding and the handshake. Nodes that differ in it refuse each other, so it is not for

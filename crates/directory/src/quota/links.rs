@@ -135,9 +135,13 @@ impl Quotas {
             // Nobody knows this router's usage better than it does.
             Call::Replica(replica) if replica.router == state.me => return Some(None),
             &Call::Informed(informed_to) => {
-                state.callers.insert(from, Caller { link, informed_to });
+                state.callers.get_mut(&from)?.informed_to = informed_to;
                 state.review_informing();
                 (None, None)
+            }
+            Call::Traffic(traffic) => {
+                state.callers.get_mut(&from)?.traffic = traffic[..].into();
+                return Some(None);
             }
             Call::Replica(_) | Call::Change(..) => (None, None),
         };
@@ -173,7 +177,8 @@ impl State {
         // A `Close` may be lost with an earlier link. The replicas say what is still open.
         self.arbiter.left(router);
         let link = LinkId(self.next_id());
-        self.callers.insert(router, Caller { link, informed_to: Time::ZERO });
+        self.callers
+            .insert(router, Caller { link, informed_to: Time::ZERO, traffic: Arc::default() });
         link
     }
 

@@ -137,7 +137,9 @@ impl Driver {
             needs: Some(request.needs.clone()),
         };
         let spent = request.pass.visit.as_ref().map(|it| it.past.spent).unwrap_or_default();
-        let state = routing::Request::new(arrived, demands).after_faults(spent.faults.into());
+        let state = routing::Request::new(arrived, demands)
+            .after_faults(spent.faults.into())
+            .resuming(request.is_resumed);
         let (worker, credit, first, was_delivered) = Default::default();
         let stalled = shared.stalls.total();
         let context = Context {

@@ -25,7 +25,7 @@ use quillpath_core::wire::Load;
 use quillpath_core::wire::Slot;
 use quillpath_core::{BlockKey, Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
-use quillpath_routing::admission::Line;
+use quillpath_routing::admission::{Door, Line};
 use quillpath_routing::{AttemptError, Query, Stalls};
 use tokio::runtime::Handle;
 
@@ -119,6 +119,7 @@ impl Dispatcher {
         registry.register("requests_held", "Requests that are waiting at the door", held.clone());
         // In a queue with requests, so that it is late when they are.
         cores::next().unwrap_or_else(Handle::current).spawn(keep_watch(shared.clone(), held));
+        tokio::spawn(exchange_traffic(shared.clone()));
         let watched = shared.clone();
         tokio::spawn(
             async move { watched.workers.naming.keep_watch(watched.directory.leases()).await },
@@ -144,6 +145,20 @@ async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
             .iter()
             .for_each(|it| it.newcomers.review(clock::now(), &it.pool));
         held.set(shared.held() as i64);
+    }
+}
+
+async fn exchange_traffic(shared: Arc<Shared>) {
+    loop {
+        tokio::time::sleep(Door::TELLING).await;
+        let models = shared.workers.models.all();
+        let served = models.iter().filter(|it| shared.directory.ledger().get().serves(&it.spec));
+        let own = served.map(|it| (it.spec.name.clone(), it.pool.door.traffic(clock::now())));
+        let heard = shared.directory.quotas.exchange_traffic(own.collect());
+        for model in &models {
+            let reports = heard.iter().flat_map(|it| it.iter().find(|it| it.0 == model.spec.name));
+            model.pool.door.hear(reports.map(|(_, traffic)| traffic));
+        }
     }
 }
 

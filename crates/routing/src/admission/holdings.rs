@@ -56,9 +56,30 @@ pub(super) struct Holdings {
     accounts: HashMap<TenantTag, Account>,
     /// Of all tenants.
     ages: [Ages; 2],
+    /// Each tenant's at other routers.
+    elsewhere: HashMap<TenantTag, [f32; 2]>,
+    /// The sum of those, and how many tenants had such requests only there.
+    all_elsewhere: [(f64, u32); 2],
 }
 
 impl Holdings {
+    /// Those of each tenant that has a request open at this router.
+    pub fn ages(&self, now: Time) -> Vec<(TenantTag, [f32; 2])> {
+        let open = self.accounts.iter().filter(|(_, it)| it.ages[0].count > 0);
+        open.map(|(&tenant, it)| (tenant, it.ages.map(|it| it.at(now).max(0.0) as f32))).collect()
+    }
+
+    pub fn hear(&mut self, elsewhere: HashMap<TenantTag, [f32; 2]>) {
+        self.all_elsewhere = [0, 1].map(|kind| {
+            let is_here = |it| self.accounts.get(it).is_some_and(|it| it.ages[kind].count > 0);
+            let open = elsewhere.iter().filter(|(_, ages)| ages[kind] > 0.0);
+            open.fold((0.0, 0), |(sum, count), (tenant, ages)| {
+                (sum + f64::from(ages[kind]), count + u32::from(!is_here(tenant)))
+            })
+        });
+        self.elsewhere = elsewhere;
+    }
+
     /// Returns how many such requests the tenant now has.
     pub fn begin(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since) -> u32 {
         // Without a tenants file there is no end to their number.
@@ -96,18 +117,23 @@ impl Holdings {
 
     /// Whether a tenant with a request open is heavy, and how long its answers last.
     ///
-    /// Heavy is half of the mean in open requests, weighed by their ages. So a lone tenant is
-    /// heavy, as are fifty that are alike, and one whose requests soon end is not. Answers last by the
+    /// Heavy is half of the mean in open requests at all routers, weighed by their ages. So a lone
+    /// tenant is heavy, as are fifty that are alike, and one whose requests soon end is not. Answers last by the
     /// same measure, taken from their first tokens, if that comes to a second.
     pub fn judge(&self, now: Time, tenant: TenantTag, weight: f32) -> (bool, Answers) {
-        let half_mean = self.ages.map(|all| all.at(now) / f64::from(2 * all.count.max(1)) - 1e-6);
+        let half_mean = [0, 1].map(|kind| {
+            let (here, (sum, count)) = (self.ages[kind], self.all_elsewhere[kind]);
+            (here.at(now) + sum) / f64::from(2 * (here.count + count).max(1)) - 1e-6
+        });
         let account = &self.accounts[&tenant];
-        let seated_s = |each: f32| account.ages[1].at(now) + f64::from(each / weight);
+        let elsewhere = self.elsewhere.get(&tenant).copied().unwrap_or_default();
+        let ages = [0, 1].map(|kind| account.ages[kind].at(now) + f64::from(elsewhere[kind]));
+        let seated_s = |each: f32| ages[1] + f64::from(each / weight);
         let answers = match account.answer_s {
             Some(each) if seated_s(each) < half_mean[1].max(1.0) => Answers::Brief,
             None if account.ages[0].count <= 1 => Answers::Unknown,
             _ => Answers::Lasting,
         };
-        (account.ages[0].at(now) >= half_mean[0], answers)
+        (ages[0] >= half_mean[0], answers)
     }
 }

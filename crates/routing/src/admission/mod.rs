@@ -5,6 +5,7 @@
 //! still go anywhere. It is refused at its deadline, or when an overload sheds it from the [`Line`].
 
 mod calls;
+mod elsewhere;
 mod holdings;
 mod line;
 mod link;
@@ -88,6 +89,7 @@ struct Entry {
     charged: Option<Time>,
     /// Its key in the line.
     held: Option<usize>,
+    is_resumed: bool,
 }
 
 #[derive(Default)]
@@ -101,6 +103,9 @@ struct State {
     calls: Calls,
     /// The entries of answers that had no worker within reach, and their deadlines.
     stranded: BTreeMap<usize, Time>,
+    /// The entries of interactive requests that found no worker with room, their blocks, and when.
+    awaited: BTreeMap<usize, (u64, Time)>,
+    awaited_elsewhere: u64,
 }
 
 #[derive(Clone, Default)]
@@ -214,9 +219,18 @@ impl State {
 impl Ticket {
     /// Notes what the request would cost now.
     pub fn price(&self, cost: Cost) {
-        let ask = &mut self.door.0.lock().entries[self.key].ask;
+        let Entry { ask, is_resumed, .. } = &mut self.door.0.lock().entries[self.key];
         ask.cost = (1.0 + cost.computed as f32 + cost.stored as f32 / READS_A_TOKEN) / cost.pace;
-        ask.is_turn = cost.is_turn();
+        ask.is_turn = cost.is_turn() || *is_resumed;
+    }
+
+    /// A stream that its client resumes is a turn, however little of it is cached. Only the client
+    /// vouches for that, so it gets no more than any conversation would, within its tenant's share.
+    pub fn resuming(self, is_resumed: bool) -> Self {
+        if is_resumed {
+            self.door.0.lock().entries[self.key].is_resumed = true;
+        }
+        self
     }
 
     /// What a decision is to go by: where the request stands, and the state of the network.
@@ -230,8 +244,24 @@ impl Ticket {
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
             let is_shedding = standing.is_overloaded && state.line.may_refuse(now, &ask, held);
-            (standing, Network { must_yield, is_shedding, ..state.window.network(now) })
+            let awaited = state.awaited.values().map(|it| it.0);
+            let awaited_blocks = match priority {
+                Priority::Batch => awaited.fold(state.awaited_elsewhere, u64::saturating_add),
+                _ => 0,
+            };
+            (
+                standing,
+                Network { must_yield, is_shedding, awaited_blocks, ..state.window.network(now) },
+            )
         })
+    }
+
+    /// Notes that no worker has room for the request's prompt of so many blocks.
+    pub fn await_memory(&self, now: Time, blocks: u64) {
+        let State { entries, awaited, .. } = &mut *self.door.0.lock();
+        if entries[self.key].ask.priority != Priority::Batch {
+            awaited.insert(self.key, (blocks, now));
+        }
     }
 
     /// The seconds of service for which another request has found room, and offers it to this one.

@@ -58,6 +58,11 @@ pub(super) struct Account {
 }
 
 impl Account {
+    fn is_live(&self, now: Time) -> bool {
+        let Self { served, waiting, .. } = *self;
+        waiting > 0 || served.per_s > 0.0 || served.at(now) > served.amount / 1000.0
+    }
+
     /// So many more of its requests wait, in line or at a worker.
     pub fn add_waiting(&mut self, now: Time, count: i32) {
         self.waiting = self.waiting.strict_add_signed(count);
@@ -77,12 +82,15 @@ impl Usage {
         self.0.get(&tenant).map_or(0.0, |it| it.served.at(now))
     }
 
+    pub fn all(&self, now: Time) -> Vec<(TenantTag, f32)> {
+        let live = self.0.iter().filter(|(_, it)| it.is_live(now));
+        live.map(|(&tenant, it)| (tenant, it.served.at(now))).collect()
+    }
+
     pub fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Account {
         // Without a tenants file there is no end to their number.
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, Account { served, waiting, .. }| {
-                *waiting > 0 || served.per_s > 0.0 || served.at(now) > served.amount / 1000.0
-            });
+            self.0.retain(|_, it| it.is_live(now));
             self.0.reserve(self.0.len());
         }
         self.0.entry(tenant).or_default()

@@ -181,6 +181,10 @@ pub struct Request {
     waiting_since: Time,
     /// When the router last woke from a stall.
     woke: Time,
+    /// The same for a stall in which workers may have been given up.
+    slept_until: Option<Time>,
+    /// Its client has had a part of the answer before.
+    is_resumed: bool,
     /// When its lead's bridge last linked again.
     relinked: Time,
     /// Its deadline was put off for a stall, and no worker has reported time of its own since.
@@ -220,6 +224,8 @@ impl Request {
             excuse: None,
             waiting_since,
             woke,
+            slept_until: None,
+            is_resumed: false,
             relinked: Time::ZERO,
             was_spared: false,
             is_belated: false,
@@ -240,6 +246,11 @@ impl Request {
     /// For a request at which so many engines have failed in other cells. It gets at least one more.
     pub fn after_faults(self, count: usize) -> Self {
         Self { faults_elsewhere: count.min(MAX_FAULTS - 1), ..self }
+    }
+
+    /// For a stream that its client may be resuming.
+    pub fn resuming(self, is_resumed: bool) -> Self {
+        Self { is_resumed, ..self }
     }
 
     /// How many engines have failed at it.

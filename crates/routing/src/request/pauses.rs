@@ -25,6 +25,11 @@ impl Request {
         };
     }
 
+    /// Whatever stopped the router may have stopped its workers too, and they may wake later.
+    pub(super) fn may_workers_be_waking(&self, now: Time) -> bool {
+        self.slept_until.is_some_and(|woke| now < woke + DEADLINE)
+    }
+
     /// A stall is no silence of a worker, and does not break an answer that has begun.
     pub(super) fn note_stall(&mut self, stall: Range<Time>, router: &mut impl Surroundings) {
         if stall.end <= self.woke {
@@ -34,6 +39,7 @@ impl Request {
         let stall = stall.start.max(self.woke)..stall.end;
         let is_long = stall.end - stall.start >= LONG;
         self.woke = stall.end;
+        self.slept_until = is_long.then_some(stall.end).or(self.slept_until);
         let part_since = |time: Time| stall.end - stall.start.max(time);
         for attempt in self.attempts.iter_mut() {
             attempt.heard += part_since(attempt.heard);

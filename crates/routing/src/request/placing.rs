@@ -128,6 +128,7 @@ impl Request {
         let route = router.query(|pool, query| {
             let is_patient = share.priority == Priority::Batch || !extra_wait.is_zero();
             let enter = || pool.door.enter(now, query.tenant.tag(), share.weight, is_patient);
+            let enter = || enter().resuming(self.is_resumed);
             let (ticket, is_wanted) = (&*self.ticket.get_or_insert_with(enter), &is_wanted);
             let route = match pool.offers.sides().as_deref() {
                 None => pool.route(query, search, ticket, is_wanted)?,
@@ -191,6 +192,7 @@ impl Request {
         let grace_ends = self.waiting_since.max(self.woke).max(self.relinked) + WORKER_GRACE;
         let pause_s = match obstacle {
             Obstacle::NoWorker if has_fallback => f32::MAX,
+            Obstacle::NoWorker if self.may_workers_be_waking(now) => 0.0,
             // This router may be cut off, and the client is better off at another.
             Obstacle::NoWorker if is_new && now >= grace_ends.max(router.bridge_due()) => {
                 return Some(Output::Refuse(Refusal::Held(obstacle)));

@@ -1,5 +1,6 @@
 //! Drives each request's [state machine](Request) on the virtual network.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::task::{Wake, Waker};
@@ -8,10 +9,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use foldhash::HashMap;
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
+use quillpath_core::wire::{Job, JobId, Order, Rank, Traffic, Update};
 use quillpath_core::{Tenant, Time};
 use quillpath_index::Lookup;
-use quillpath_routing::admission::Share;
+use quillpath_routing::admission::{Door, Share};
 use quillpath_routing::{
     AttemptId, Command, Demands, Errand, Input, Output, Pool, Query, Request, Stalls, Surroundings,
 };
@@ -84,6 +85,9 @@ pub struct Requests {
     pub attempt_errors: u64,
     /// The tenants that have a share of their own, or may wait so much longer.
     pub tenants: HashMap<Tenant, (Share, Duration)>,
+    pub routers: Range<NodeId>,
+    /// What each of those last told of its pools, and when.
+    heard: BTreeMap<NodeId, (Time, Arc<[Traffic]>)>,
     view: View,
     stalls: Stalls,
     requests: HashMap<AskId, OpenRequest>,
@@ -110,6 +114,8 @@ impl Requests {
             skew: 0,
             attempt_errors: 0,
             tenants: HashMap::default(),
+            routers: 0..0,
+            heard: BTreeMap::new(),
             view,
             stalls: Stalls::new(Time::ZERO),
             requests,
@@ -128,7 +134,10 @@ impl Requests {
             Message::Start => {
                 self.stalls = Stalls::new(post.now);
                 post.remind(post.now, Message::StallTick);
+                post.remind(post.now, Message::TrafficDue);
             }
+            Message::TrafficDue => self.exchange_traffic(post),
+            Message::Traffic(reports) => _ = self.heard.insert(from, (post.now, reports)),
             Message::StallTick => {
                 self.stalls.tick(post.now);
                 self.run_errands(post);
@@ -183,6 +192,21 @@ impl Requests {
                 self.step(ask, Input::Timer, post);
             }
         }
+    }
+
+    fn exchange_traffic(&mut self, post: &mut Post<'_>) {
+        const SILENCE: Duration = Duration::from_secs(2);
+        let (now, me, pools) = (post.now, post.me, &self.pools[..self.pools_in_use]);
+        let own = Arc::from_iter(pools.iter().map(|it| it.door.traffic(now)));
+        for other in self.routers.clone().filter(|&it| it != me) {
+            post.send(other, Message::Traffic(own.clone()));
+        }
+        self.heard.retain(|_, (heard, _)| now - *heard < SILENCE);
+        for (at, pool) in pools.iter().enumerate() {
+            let others = self.heard.values().flat_map(|(_, reports)| reports.iter());
+            pool.door.hear(others.chain(&own[..at]).chain(&own[at + 1..]));
+        }
+        post.remind(now + Door::TELLING, Message::TrafficDue);
     }
 
     fn run_errands(&self, post: &mut Post<'_>) {

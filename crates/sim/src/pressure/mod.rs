@@ -161,6 +161,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "overload_hurts_begun_sessions")]
+    fn refusals_end_within_five_seconds_of_an_overload_of_agents() {
+        let trials = Trials { only: vec!["agents-500-from-600".into()], seeds: vec![1, 4] };
+        for finding in trials.run() {
+            assert!(finding.holds(), "overload_hurts_begun_sessions: {finding}");
+        }
+    }
+
+    #[test]
     fn a_quiet_tenants_cold_prompts_keep_their_limits_beside_five_floods() {
         let finding = find("flood-long-from-5");
         assert!(finding.holds(), "{finding}");
@@ -175,7 +184,9 @@ mod tests {
     #[test]
     #[should_panic(expected = "cold_prompt_beside_several_floods")]
     fn a_quiet_tenants_turns_keep_their_limits_as_five_floods_of_turns_begin() {
-        let finding = find("flood-turns-from-5");
-        assert!(finding.holds(), "cold_prompt_beside_several_floods: {finding}");
+        let trials = Trials { only: vec!["flood-turns-from-5$".into()], seeds: vec![11, 13] };
+        for finding in trials.run() {
+            assert!(finding.holds(), "cold_prompt_beside_several_floods: {finding}");
+        }
     }
 }

@@ -8,15 +8,19 @@ use std::time::Duration;
 
 use slab::Slab;
 
+use super::elsewhere::Elsewhere;
 use super::overload::{Beyond, Overload};
 use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
+use quillpath_core::wire::Traffic;
 use quillpath_core::{DEADLINE, TenantTag, Time};
 
 /// A tenant has had its share at this part of the mean usage of those that are kept waiting.
 const NEAR_SHARE: f32 = 0.8;
 /// For one that has not, the line may be so many seconds longer.
 const UNDER_SHARE_S: f32 = 2.0;
+/// After so long it is too late for a quick refusal, so a request with only so many seconds to go stays.
+const SETTLED: (Duration, f32) = (Duration::from_millis(875), 1.0);
 /// A line with fewer requests and less work than this is no overload, however little is being served.
 /// It gathers behind any slow step of an idle fleet.
 const SLIGHT: (u32, f32) = (24, 1.0);
@@ -72,16 +76,19 @@ struct Waiter {
 
 /// The usage behind the last few seconds' requests, weighed by their costs.
 #[derive(Default)]
-struct MeanUsage([Meter; 2]);
+struct MeanUsage {
+    here: [Meter; 2],
+    elsewhere: [f32; 2],
+}
 
 impl MeanUsage {
     fn add(&mut self, now: Time, cost: f32, usage: f32) {
-        self.0[0].add(now, cost);
-        self.0[1].add(now, cost * usage);
+        self.here[0].add(now, cost);
+        self.here[1].add(now, cost * usage);
     }
 
     fn get(&self, now: Time) -> Option<f32> {
-        let [costs, weighed] = self.0.map(|it| it.share(now));
+        let [costs, weighed] = [0, 1].map(|at| self.here[at].share(now) + self.elsewhere[at]);
         (costs > f32::EPSILON).then(|| weighed / costs)
     }
 }
@@ -111,6 +118,7 @@ pub struct Line {
     usage: Usage,
     /// The part of all tenants' usage that was not turns.
     new_work: Fading,
+    elsewhere: Elsewhere,
     served: Meter,
     usual: MeanUsage,
     /// On other requests, and on patient ones.
@@ -130,7 +138,23 @@ impl Line {
     pub const PATIENCE: Duration = Duration::from_millis(250);
 
     pub fn usage(&self, now: Time, tenant: TenantTag) -> f32 {
-        self.usage.of(now, tenant)
+        let others = self.elsewhere.usage.get(&tenant).unwrap_or(&0.0);
+        self.elsewhere.mean(self.usage.of(now, tenant) + others)
+    }
+
+    fn all_new_work(&self, now: Time) -> f32 {
+        self.elsewhere.mean(self.new_work.at(now) + self.elsewhere.new_work)
+    }
+
+    pub(super) fn traffic(&self, now: Time) -> Traffic {
+        let (usage, new_work) = (self.usage.all(now), self.new_work.at(now));
+        let held = self.pressures[0].held.here.map(|it| it.share(now));
+        Traffic { usage, new_work, held, ..Traffic::default() }
+    }
+
+    pub(super) fn hear(&mut self, elsewhere: Elsewhere) {
+        self.pressures[0].held.elsewhere = elsewhere.held;
+        self.elsewhere = elsewhere;
     }
 
     /// Its tenant's usage halfway through the request, which favours neither long ones nor short ones.
@@ -145,7 +169,7 @@ impl Line {
         Standing {
             priority: ask.priority,
             usage: self.usage_with(now, ask),
-            new_work: self.new_work.at(now),
+            new_work: self.all_new_work(now),
             is_turn: ask.is_turn,
             is_overloaded: self.pressures[usize::from(ask.is_patient)].overload.is_full(now)
                 || self.beyond.seconds > DEEP_S,
@@ -190,10 +214,10 @@ impl Line {
 
     /// Returns the key by which the request must [leave](Self::leave).
     pub fn join(&mut self, now: Time, ask: Ask) -> usize {
-        let usage = self.usage_with(now, &ask);
+        let (usage, new_work) = (self.usage_with(now, &ask), self.all_new_work(now));
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
         pressure.held.add(now, ask.cost, usage);
-        pressure.borne.add(now, ask.cost, if ask.is_turn { 0.0 } else { self.new_work.at(now) });
+        pressure.borne.add(now, ask.cost, if ask.is_turn { 0.0 } else { new_work });
         pressure.work += ask.cost;
         let account = self.usage.account(now, ask.tenant);
         account.add_waiting(now, 1);
@@ -210,7 +234,7 @@ impl Line {
 
     /// Gives a tenant's request its place, from the charges of its own before it, its arrival and its key.
     fn places(&self, now: Time, tenant: TenantTag) -> impl Fn(&Ask, f32, Time, usize) -> Place {
-        let (usage, new_work) = (self.usage(now, tenant), self.new_work.at(now));
+        let (usage, new_work) = (self.usage(now, tenant), self.all_new_work(now));
         // A refused turn's bytes come back with the next. So a shortage of network is spread over large
         // tenants and all costs, and the newest go first while none is shed. Both shorten the recovery.
         let congestion = self.is_congested.then(|| {
@@ -306,6 +330,7 @@ impl Line {
         let lead = pressure.borne.get(now).filter(|_| ask.is_turn && !self.is_congested);
         let usage = usage - NEAR_SHARE * lead.unwrap_or(0.0);
         let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
+        let kept_s = if now - since > SETTLED.0 { kept_s.max(SETTLED.1) } else { kept_s };
         let per_s = self.served.share(now);
         let is_shed = ahead > kept_s * (per_s + pressure.chance) && now - since >= Self::PATIENCE;
         if is_shed {

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import wait
 
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 from test_places import frozen
 from test_stalls import bridged, has_answered, ids
 
@@ -26,7 +26,6 @@ def test_an_unstreamed_answer_that_has_just_begun_outlives_a_pause_of_all_nodes(
     promise(has_answered(answer.result(), 30), answer.result().body)
 
 
-@known_bug("new_request_before_bridges_wake")
 def test_a_new_request_waits_for_a_bridge_that_wakes_after_its_router(nodes, pool):
     router, _ = bridged(nodes, 1)
     with nodes["bridge-0"].paused():
