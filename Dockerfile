@@ -7,6 +7,8 @@ RUN mkdir -p .git/objects && cargo install --locked --path crates/quillpath --ro
 
 FROM debian:bookworm-slim
 COPY --from=build /out/bin/quillpath /usr/local/bin/quillpath
+# For a receiver of spans that speaks TLS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY LICENSE /usr/share/doc/quillpath/LICENSE
 # The Helm chart copies the plug-in from here into vLLM's container.
 COPY plugins/vllm/quillpath_vllm/*.py /opt/quillpath/python/quillpath_vllm/

@@ -548,7 +548,7 @@ def test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one(nodes, s
         assert Counter(itertools.chain(*pool.map(in_turn, TENANTS))) == {200: 4 * len(TENANTS)}
 
 
-@pytest.mark.parametrize("tokens", [1, pytest.param(500, marks=known_bug("receipt_wait"))])
+@pytest.mark.parametrize("tokens", [1, 500])
 def test_so_it_does_if_the_routers_are_far_apart(nodes, tokens):
     routers, proxies = proxied(nodes, 2, "open_requests = 1")
     delay(proxies, 0.4)

@@ -1,9 +1,11 @@
 """A request log whose disk fails loses no line of a request that was answered."""
 
+import os
 import shutil
 
+import pytest
 from cluster import eventually
-from fleet import ask
+from fleet import ask, known_bug, promise_soon
 
 #: So that about a thousand lines fill the log's memory.
 TENANT = "t" * 60_000
@@ -25,3 +27,31 @@ def test_requests_are_refused_while_too_many_lines_wait(nodes):
     disk.mkdir()
     eventually(lambda: send().status == 200, "the recovery")
     eventually(lambda: (disk / "log").read_text().count('"answered"') == answered + 1, "the lines")
+
+
+@pytest.mark.parametrize(
+    "fault", ["fails", "hangs", pytest.param("both fail", marks=known_bug("log_loses_lines"))]
+)
+def test_lines_that_waited_for_the_disk_are_written_once_after_a_kill(nodes, fault):
+    log, spool = nodes.folder / "log", nodes.folder / "own" / "unlogged.jsonl"
+    router, _ = nodes.router("--request-log", log, "--data", spool.parent), nodes.worker()
+    nodes.ready()
+    log.unlink()
+    os.mkfifo(log) if fault == "hangs" else log.symlink_to("gone/log")
+    if fault == "both fail":
+        spool.symlink_to("gone/spool")
+    assert {ask(router, [1], max_tokens=1).status for _ in range(3)} == {200}
+    if fault == "both fail":
+        router.kill()
+        assert spool.is_symlink()
+        spool.unlink()
+        first = ""
+    else:
+        eventually(lambda: spool.exists() and spool.read_text().count("answered") == 3, "copies")
+        router.kill()
+        first = spool.read_text().split()[0] + "\n"
+    log.unlink()
+    log.write_text(first)
+    router.start()
+    eventually(lambda: not spool.exists(), "the copies to go")
+    promise_soon(lambda: log.read_text().count('"answered"') == 3, "three lines")

@@ -126,10 +126,11 @@ def test_so_is_a_notice_that_comes_with_the_end_of_an_http2_connection(tmp_path)
         assert eventually(lambda: log()[1:], "a second line")[0]["outcome"] == "answered"
 
 
-def test_a_log_that_hangs_is_reported_at_once_and_again_when_its_lines_are_lost(tmp_path):
+def test_a_log_that_hangs_is_reported_at_once_and_its_lines_are_kept_at_a_stop(tmp_path):
     os.mkfifo(tmp_path / "requests.log")
     with contextlib.ExitStack() as stack:
-        stack.callback(os.close, os.open(tmp_path / "requests.log", os.O_RDONLY | os.O_NONBLOCK))
+        pipe = os.open(tmp_path / "requests.log", os.O_RDONLY | os.O_NONBLOCK)
+        stack.callback(os.close, pipe)
         cluster, _ = stack.enter_context(metered(tmp_path))
         (router,) = cluster.routers
         # A pipe takes 64 KiB.
@@ -138,4 +139,7 @@ def test_a_log_that_hangs_is_reported_at_once_and_again_when_its_lines_are_lost(
         said = (cluster.folder / "logs" / f"{router.name}.log").read_text
         eventually(lambda: "a write hangs" in said(), "the router to say that its log hangs")
         os.kill(router.pid, signal.SIGTERM)
-        eventually(lambda: "the lines that wait are lost" in said(), "it to say what it loses")
+        eventually(lambda: "the lines that wait are kept" in said(), "it to say what it keeps")
+        (spool,) = cluster.folder.rglob("unlogged.jsonl")
+        piped = os.read(pipe, 1 << 16).decode().split("\n")[:-1]
+        assert len({*piped, *spool.read_text().split()}) == 100

@@ -491,3 +491,63 @@ def test_it_lists_the_cells_and_marks_a_lost_one(page, world):
     expect(page.locator("#cells")).to_contain_text("a (this one)")
     world.kill("b")
     expect(page.locator("#cells .bad")).to_have_text("lost")
+
+
+def test_the_verdict_follows_a_drain_while_its_text_is_selected(page, nodes, pool):
+    router, seen = nodes.router(), []
+    page.goto(router.answers("/live").admin)
+    expect(page.locator("#problems")).to_have_text("No worker takes requests.")
+    page.evaluate("getSelection().selectAllChildren(document.body)")
+    nodes.worker("--decode-tokens-per-s", 10)
+    nodes.ready()
+    pool.submit(ask, router, [1], max_tokens=600, stream=True, on_event=seen.append)
+    eventually(lambda: seen, "a token")
+    router.process.send_signal(signal.SIGTERM)
+    try:
+        expect(page.locator("#problems")).to_have_text("Every router that is left is draining.")
+        expect(page.locator("#health")).to_have_text("outage")
+    finally:
+        router.kill()
+
+
+def test_a_cell_that_forwards_and_then_dies_points_to_the_other(page, world):
+    world.start("ab", worker=None)
+    world.cells["b"].worker()
+    page.goto(world["a"].answers("/live").admin)
+    expect(page.locator("#problems")).to_contain_text("so they go to other cells")
+    expect(page.locator("#health")).to_have_text("degraded")
+    expect(page.locator("#cells")).to_contain_text("% of its conversations")
+    world["a"].kill()
+    expect(page.locator("#problems")).to_contain_text("ask the cell b")
+
+
+def test_cancelled_work_and_long_waits_are_drawn(page, router):
+    status = incident(router)
+    cluster, waits = status["cluster"], {"p50": 30, "p90": 60, "p99": 90}
+    cluster["recent"] |= {"seconds": 10, "first_token_seconds": waits}
+    cluster["history"] = [cluster["recent"]] * 2
+    cluster["models"][0]["prompt_tokens"]["computed"] = 1000
+    cluster["models"][0]["abandoned_tokens"] = 7000
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    page.goto(router.admin)
+    expect(page.locator('#models td[data-label="Computed/s"]').first).to_have_text("800")
+    expect(page.locator("#requests-key i.cancelled")).to_be_visible()
+    lines = [page.locator(f"#wait-chart .{it}").get_attribute("d") for it in waits]
+    assert len(set(lines)) == 3
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_every_badge_has_enough_contrast(page, router, scheme):
+    def luminance(colour):
+        parts = [((int(it) / 255 + 0.055) / 1.055) ** 2.4 for it in re.findall(r"\d+", colour)]
+        return 0.2126 * parts[0] + 0.7152 * parts[1] + 0.0722 * parts[2] + 0.05
+
+    page.emulate_media(color_scheme=scheme)
+    page.goto(router.admin)
+    colours = """(badge, level) => {
+        badge.className = `badge ${level}`;
+        return [getComputedStyle(badge).color, getComputedStyle(badge).backgroundColor];
+    }"""
+    for level in ["healthy", "degraded", "outage", ""]:
+        dark, light = sorted(map(luminance, page.locator("#health").evaluate(colours, level)))
+        assert light / dark >= 4.5, level

@@ -3,9 +3,11 @@
 import json
 import random
 import socket
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import grpc
 import pytest
@@ -18,7 +20,8 @@ CALLER = "00f067aa0ba902b7"
 
 
 class Receiver(service.TraceServiceServicer):
-    def __init__(self, nodes, protocol="http/protobuf", status=200, tls=None):
+    def __init__(self, nodes, protocol="http/protobuf", status=200, tls=None, clients=None):
+        """`tls` has the files of its certificate and key, and `clients` of their authority."""
         self.batches, address, export = [], nodes.address(), self.Export
         self.environment = {
             "OTEL_EXPORTER_OTLP_ENDPOINT": f"{'https' if tls else 'http'}://{address}",
@@ -29,7 +32,13 @@ class Receiver(service.TraceServiceServicer):
         if protocol == "grpc":
             server = grpc.server(ThreadPoolExecutor(1))
             service.add_TraceServiceServicer_to_server(self, server)
-            server.add_insecure_port(address), server.start()
+            if tls:
+                chain, key, roots = (it and Path(it).read_bytes() for it in [*tls, clients])
+                credentials = grpc.ssl_server_credentials([(key, chain)], roots, bool(roots))
+                server.add_secure_port(address, credentials)
+            else:
+                server.add_insecure_port(address)
+            server.start()
             nodes.callback(lambda: server.stop(0).wait())
             return
 
@@ -41,7 +50,12 @@ class Receiver(service.TraceServiceServicer):
 
         server = ThreadingHTTPServer((nodes.host, int(address.split(":")[1])), Handler)
         if tls:
-            server.socket = tls.wrap_socket(server.socket, server_side=True)
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(*tls)
+            if clients:
+                context.verify_mode = ssl.CERT_REQUIRED
+                context.load_verify_locations(clients)
+            server.socket = context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         nodes.callback(server.server_close), nodes.callback(server.shutdown)
 

@@ -8,7 +8,7 @@
 
 **Fix.** Such an answer may raise the mean, and never lowers it.
 
-**What is left, and why.** Take two tenants that have had the same short answers, and now send the same eight requests with a large `max_tokens`. One's answers will be short again, and the other's long. Nothing tells them apart until all eight are accepted, and a limit never cuts an accepted answer. So either the first is refused far below its limit, or the second passes it. Agents ask for 32,000 tokens and use hundreds, so the first is the everyday case. The excess is charged as it streams, and the tenant waits longer.
+**Given up** for answers that ended by themselves. Take two tenants that have had the same short answers, and now send the same eight requests with a large `max_tokens`. One's answers will be short again, and the other's long. Nothing tells them apart until all eight are accepted, and a limit never cuts an accepted answer. So either the first is refused far below its limit, or the second passes it. Agents ask for 32,000 tokens and use hundreds, so the first is the everyday case. The excess is charged as it streams, and the tenant waits longer.
 
 **Tried.** Two changes were built and run against both tenants, with a limit of 1,000 and `max_tokens` of 300.
 

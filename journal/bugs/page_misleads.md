@@ -1,4 +1,4 @@
-# The page and the load report misled in five ways
+# The page and the load report misled
 
 **Found by** an independent test in a browser (by a model).
 
@@ -13,3 +13,19 @@
 **Test.** `test_clients_that_time_out_make_an_outage` and `test_routers_hear_each_other_soon_after_one_wakes` in `tests/test_monitoring.py`. `tests/test_page.py` has each of the five in Chromium, with real nodes and traffic.
 
 **Cost.** Users who cancel slow requests now count against health.
+
+## Nine more
+
+Another such test found these. `tests/test_page.py` and `tests/test_figures.py` have them, and `metrics/waits.rs` the long waits.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Healthy while the only router drained | The verdict asked only for workers | It is an outage |
+| Waits over 20 s read "20 s" | The last bucket had no bound, and the chart ended at 16 s | That bucket is divided, and the axis follows |
+| A dead cell's page "knew of no other router" | It looked only in its own cell | It names the other cells |
+| A cell that only forwards read "outage" | The same | It is degraded while another cell serves |
+| A thawed router listed itself as lost | It judged itself by its last summary | It uses its present state |
+| Selected text froze the banner | The banner was held like the panels | It is never held |
+| Cancelled requests had no key, and their tokens were not in "Computed/s" | They were only in a panel of their own | Both have them |
+| "Filled" read as load | The word | "Takes 50% of its conversations" |
+| The degraded badge had a contrast of 3:1 | It had the charts' colour | Every badge has 4.5:1 or more |

@@ -1,9 +1,13 @@
-# Between distant routers, an ended request still counts as open
+# Between distant routers, an ended request still counted as open
 
-**How it shows.** If routers are over 0.3 s apart, a request that follows a long answer at once can be refused for `open_requests`.
+**Found by** an independent test (by a model).
 
-**Cause.** An answer's last byte waits only briefly for the arbiter's receipt, so that [a paused arbiter holds up no answer](ended_request_is_still_open.md). The next request can then overtake the news.
+**How it showed.** With routers over 0.3 s apart, a request that followed a long answer at once was refused for `open_requests`.
 
-**Fix.** Open. A tally does not know how much of a long answer's time was waiting, so after 4 s it allows only 0.3 s more.
+**Cause.** An answer's last byte waits for the [arbiter's receipt](ended_request_is_still_open.md) only as long as its deadline allows. That was counted from the request's arrival, although tokens had been flowing.
 
-**Test.** `test_so_it_does_if_the_routers_are_far_apart` in `tests/test_accounts.py` is expected to fail with 500 tokens.
+**Fix.** It is counted from the last tokens that the client has had. An unstreamed answer of several tokens has no such deadline. Where a client really has waited over 4.3 s for its last token, the deadline still comes first.
+
+**Test.** `test_so_it_does_if_the_routers_are_far_apart` in `tests/test_accounts.py`.
+
+**Cost.** A long answer's last byte can wait one round trip, up to 1.25 s, as a short one's does.

@@ -7,6 +7,8 @@
 **Likely cause.** Such a router is [ready early](../partitions.md#a-restart): once no node has joined for 0.25 s, and it has the workers that its peers count (`allow_serving`). Nothing counts stores.
 It asks its peers about stores, but can credit only one that has linked to it. This router was ready after 0.9 s, so it took that path. The record does not say when the store linked.
 
-**Fix.** Open. Peers could tell how many stores they credit, as they do for workers.
+**Fix.** Peers tell how many stores are linked to them, and a router is not ready early with fewer.
 
-**Test.** None. One that paused the store to make it late showed the gap in only 6 runs of 8, so it could not be expected to fail.
+**Test.** `a_fleet_is_not_whole_without_a_store_that_a_peer_has` in `crates/index`. One that paused a real store to make it late showed the gap in only 6 runs of 8. The run that found it was not repeated.
+
+**Cost.** A router that a store cannot reach is ready only once it has caught up with the workers.

@@ -1,7 +1,5 @@
 # A sudden delay between routers let tenants pass their limit
 
-**Now a limit**, in [docs/limits.md](../../docs/limits.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
-
 **Found by** an independent test of the earlier fixes to accounts (by a model).
 
 **How it showed.** The test of distant routers had been given a wait between its rounds, which hid an overshoot. Its requests came one at a time, so it needed no arbiter either.
@@ -10,7 +8,7 @@
 
 **Fix.** Partial. An arbiter is passed over after 1.25 s, which covers a sudden round trip of 0.8 s, and a router waits 3 s for a verdict. A longer delay cannot be told from a cut, in which routers serve and do not refuse. Only a majority's consent to each request would close that, and a lone survivor could then serve nobody.
 
-**Why the rest cannot be fixed.** A router that hears nothing must decide within 10 s. Either the others are paused and the tenant has used nothing, or their news is still on its way and they have served it. The router sees the same in both cases. If it serves, the second case passes the limit. If it refuses, the first refuses a tenant that is under its limit. Dividing a limit among the routers beforehand refuses that tenant too, if it asks only one.
+**Given up** for longer delays. A router that hears nothing must decide within 10 s. Either the others are paused and the tenant has used nothing, or their news is still on its way and they have served it. The router sees the same in both cases. If it serves, the second case passes the limit. If it refuses, the first refuses a tenant that is under its limit. Dividing a limit among the routers beforehand refuses that tenant too, if it asks only one.
 
 **Tried.** Waiting 6.5 s for a silent arbiter, and keeping silent links for 7 s. With 5 s each way, tenants still passed their limit, since a question and its verdict take 10 s. And a paused arbiter then held its tenants' requests for 6.5 s.
 

@@ -30,7 +30,7 @@ mod wording;
 pub mod tenants;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -39,6 +39,7 @@ use futures_util::future::{FutureExt, join};
 use parking_lot::Mutex;
 use quillpath_cells::Cells;
 use quillpath_core::ledger::Retired;
+use quillpath_node::renewal::Renewed;
 use quillpath_prompt::{Encoder, Histories, Tokenizer};
 use tokio::net::TcpListener;
 use tokio::time::Instant;
@@ -195,7 +196,7 @@ pub struct Api {
     address: SocketAddr,
     /// Until `serve` takes it.
     listener: Mutex<Option<TcpListener>>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Renewed<TlsAcceptor>>,
     limits: Limits,
     tenants: Tenants,
     quotas: Arc<Quotas>,
@@ -219,7 +220,12 @@ pub struct Api {
 
 impl Api {
     /// Reads the files that `args` name and binds the port, so that mistakes show at once.
-    pub fn new(args: &ApiArgs, tenants: Tenants, quotas: Arc<Quotas>) -> anyhow::Result<Arc<Self>> {
+    pub fn new(
+        args: &ApiArgs,
+        tenants: Tenants,
+        quotas: Arc<Quotas>,
+        data: Option<&Path>,
+    ) -> anyhow::Result<Arc<Self>> {
         ensure!(
             args.tenants.is_some() || args.http.ip().is_loopback(),
             "--http {} is beyond loopback, so it needs --tenants: without that file any key is served",
@@ -256,7 +262,7 @@ impl Api {
             warm_by: Instant::now() + WARM_UP_TIME,
             body_time: BODY_TIME,
             accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),
-            metering: Metering::new(args.request_log.as_deref())?,
+            metering: Metering::new(args.request_log.as_deref(), data)?,
             takes_any_key: args.tenants.is_none(),
             origins: args.clients.allow_origin.clone(),
             max_wait: Duration::from_secs_f32(args.clients.max_wait_s),
@@ -281,6 +287,10 @@ impl Api {
     pub fn encoder(&self, model: &str) -> &Encoder {
         let own = self.model_encoders.iter().find(|(name, _)| name == model);
         own.map_or(&self.default_encoder, |(_, encoder)| encoder)
+    }
+
+    pub fn has_expired_certificate(&self) -> bool {
+        self.tls.as_ref().is_some_and(Renewed::has_expired)
     }
 
     pub fn tenants(&self) -> &Tenants {

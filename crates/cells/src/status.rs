@@ -55,6 +55,12 @@ pub struct CellStatus {
 }
 
 impl CellStatus {
+    /// Whether it is another cell, and answers what the router forwards to it.
+    pub fn serves_others(&self) -> bool {
+        use CellState::{Draining, Filling, Indirect, Live};
+        !self.own && !self.has_outage && matches!(self.state, Live | Filling | Draining | Indirect)
+    }
+
     /// A sentence, if something is wrong.
     pub fn trouble(&self) -> Option<String> {
         let predicate = match self.state {

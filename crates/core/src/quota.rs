@@ -133,6 +133,12 @@ pub enum Change {
     Withdraw(RequestId, Second, Amounts),
     Add(Second, Amounts),
     Close(RequestId),
+    /// Moves output tokens from one second to another.
+    Redate {
+        from: Second,
+        to: Second,
+        tokens: i64,
+    },
 }
 
 impl Usage {
@@ -141,6 +147,10 @@ impl Usage {
             Change::Close(id) => {
                 self.open.remove(&id);
                 return;
+            }
+            Change::Redate { from, to, tokens } => {
+                self.apply(Change::Add(from, [0, 0, -tokens]));
+                (to, [0, 0, tokens])
             }
             Change::Add(second, amounts) => (second, amounts),
             Change::Open(id, second, amounts) => {

@@ -328,7 +328,8 @@ impl Directory {
                 || age < Census::LINKING && workers == 0 && self.expects_workers();
             has_caught_up |= !is_early && members.is_settled(now) || age >= LONGEST_START;
             if !self.is_ready() {
-                let linked = members.have_all_joined(now).then_some(workers);
+                let linked =
+                    members.have_all_joined(now).then(|| (workers as u32, self.followed.stores()));
                 let is_ready = self.peers.allow_serving(has_caught_up, linked);
                 self.ready.store(is_ready || age >= LONGEST_START, Ordering::Release);
             }

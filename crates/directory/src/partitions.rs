@@ -35,6 +35,7 @@ struct Nodes {
     by_slot: HashMap<Slot, (Incarnation, Sender<FromRouter>)>,
     slots: HashMap<Incarnation, Slot>,
     engines: HashSet<Slot>,
+    stores: HashSet<Slot>,
 }
 
 impl Followed {
@@ -50,6 +51,8 @@ impl Followed {
         nodes.slots.insert(name, slot);
         if matches!(role, Role::Worker(model) if model.is_engine()) {
             nodes.engines.insert(slot);
+        } else if *role == Role::Store {
+            nodes.stores.insert(slot);
         }
     }
 
@@ -57,6 +60,7 @@ impl Followed {
         self.scopes.lock().0.leave(slot);
         let mut nodes = self.nodes.write();
         nodes.engines.remove(&slot);
+        nodes.stores.remove(&slot);
         if let Some((incarnation, _)) = nodes.by_slot.remove(&slot) {
             nodes.slots.remove(&incarnation);
         }
@@ -64,6 +68,10 @@ impl Followed {
 
     pub fn workers(&self) -> usize {
         self.scopes.lock().0.workers()
+    }
+
+    pub fn stores(&self) -> u32 {
+        self.nodes.read().stores.len() as u32
     }
 
     pub fn coverage(&self) -> Coverage {
@@ -82,7 +90,7 @@ impl Directory {
     pub(super) fn review_partitions(&self, has_caught_up: bool, now: Time) {
         let (followed, leases) = (&self.followed, &self.leases);
         let (scopes, wanted) = &mut *followed.scopes.lock();
-        let mut coverage = scopes.coverage(leases, now);
+        let mut coverage = Coverage { stores: followed.stores(), ..scopes.coverage(leases, now) };
         if !has_caught_up {
             coverage.partitions = Partitions::NONE;
         }

@@ -68,10 +68,11 @@ impl Peers {
     }
 
     /// Whether the router could route any prompt well. In a large fleet that needs the peers, and
-    /// with them it need not have caught up with the `linked` workers, once those are all there.
-    pub fn allow_serving(&self, has_caught_up: bool, linked: Option<usize>) -> bool {
+    /// with them it need not have caught up with the `linked` workers and stores, once all are there.
+    pub fn allow_serving(&self, has_caught_up: bool, linked: Option<(u32, u32)>) -> bool {
         let Some(ownership) = self.ownership.get().map(Mutex::lock) else { return has_caught_up };
-        let has_fleet = linked.is_some_and(|workers| ownership.is_whole_fleet(workers as u32));
+        let has_fleet =
+            linked.is_some_and(|(workers, stores)| ownership.is_whole_fleet(workers, stores));
         ownership.covers_all() && (has_caught_up || has_fleet)
     }
 

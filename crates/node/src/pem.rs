@@ -15,7 +15,7 @@ pub fn key(path: &Path) -> Result<PrivateKeyDer<'static>> {
 }
 
 /// The parser silently passes over a section whose first line has anything before its dashes.
-fn tidied(path: &Path) -> Result<String> {
+pub fn tidied(path: &Path) -> Result<String> {
     let text = String::from_utf8_lossy(&std::fs::read(path)?).replace("\u{feff}", "");
     let text = text.replace("----------BEGIN", "-----\n-----BEGIN");
     Ok(text.lines().flat_map(|line| [line.trim(), "\n"]).collect())

@@ -69,7 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
         .in_cluster(ledger.clone());
     data.iter().filter(|_| args.api.tenants.is_some()).for_each(|it| bar_earlier_routers(it));
     let cells = Cells::new(&args.cells, &network, &directory, data.as_deref())?;
-    let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
+    let api = Api::new(&args.api, tenants, directory.quotas.clone(), data.as_deref())?;
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
     let listing = api.clone();

@@ -5,6 +5,7 @@
 
 mod quiet;
 mod request;
+mod transport;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -13,8 +14,9 @@ use anyhow::{Context, bail};
 use opentelemetry::KeyValue;
 use opentelemetry::propagation::TextMapPropagator;
 use opentelemetry::trace::TracerProvider;
-use opentelemetry_otlp::tonic_types::transport::ClientTlsConfig;
-use opentelemetry_otlp::{Protocol, SpanExporter, WithExportConfig, WithTonicConfig};
+use opentelemetry_otlp::{
+    Protocol, SpanExporter, WithExportConfig, WithHttpConfig, WithTonicConfig,
+};
 use opentelemetry_sdk::Resource;
 use opentelemetry_sdk::propagation::TraceContextPropagator;
 use opentelemetry_sdk::resource::EnvResourceDetector;
@@ -67,13 +69,13 @@ impl Exporter {
         let builder = SpanExporter::builder();
         let exporter = match otlp_variable("PROTOCOL").as_deref() {
             None | Some("http/protobuf") => {
-                builder.with_http().with_protocol(Protocol::HttpBinary).build()
+                let http = builder.with_http().with_http_client(transport::http_client()?);
+                http.with_protocol(Protocol::HttpBinary).build()
             }
             Some("grpc")
                 if otlp_variable("ENDPOINT").is_some_and(|it| it.starts_with("https:")) =>
             {
-                let tls = ClientTlsConfig::new().with_native_roots();
-                builder.with_tonic().with_tls_config(tls).build()
+                builder.with_tonic().with_tls_config(transport::grpc_tls()?).build()
             }
             Some("grpc") => builder.with_tonic().build(),
             Some(_) => bail!("OTEL_EXPORTER_OTLP_PROTOCOL must be http/protobuf or grpc"),

@@ -37,9 +37,9 @@ pub struct Metering {
 }
 
 impl Metering {
-    pub fn new(log: Option<&Path>) -> anyhow::Result<Arc<Self>> {
+    pub fn new(log: Option<&Path>, data: Option<&Path>) -> anyhow::Result<Arc<Self>> {
         let (unsettled, closing, closed) = Default::default();
-        let log = log.map(RequestLog::open).transpose()?;
+        let log = log.map(|path| RequestLog::open(path, data)).transpose()?;
         let version = quillpath_node::release::current().to_string();
         let exporter = Exporter::from_environment(version)?.map(Arc::new);
         Ok(Arc::new(Self { log, exporter, unsettled, closing, closed }))

@@ -35,6 +35,8 @@ use quillpath_node::clock;
 const UNCHARGED_TOKENS: i64 = 256;
 /// How long an answer's end waits for the last count of a worker that the request has left.
 const REPORT_TIME: Duration = Duration::from_millis(100);
+/// Tokens that are counted within this time may reach the client together.
+const BURST: Duration = Duration::from_millis(100);
 
 /// Reports a request's end when dropped, so that one whose client leaves is counted too.
 pub struct Tally {
@@ -63,6 +65,8 @@ pub struct Tally {
     pub most_output: u32,
     /// When the body's last byte was read.
     arrived: Time,
+    /// When the last two bursts of tokens began, if it has a permit.
+    bursts: [Time; 2],
     /// Only if there is a log or a trace.
     entry: Option<Box<Entry>>,
     /// These are held here because a tally lasts exactly as long as its request.
@@ -101,6 +105,7 @@ impl Tally {
             streamed: None,
             most_output: u32::MAX,
             arrived: clock::now(),
+            bursts: [Time::ZERO; 2],
             entry: entry.map(Box::new),
             room: None,
             watch: None,
@@ -226,10 +231,14 @@ impl Tally {
 
     /// `tokens` is how many this response has had in all.
     pub fn count_output(&mut self, tokens: u32) {
-        self.output_tokens = tokens;
-        if let Some(permit) = &mut self.permit
-            && i64::from(tokens) >= permit.charged(Measure::OutputTokens) + UNCHARGED_TOKENS
-        {
+        let is_more = std::mem::replace(&mut self.output_tokens, tokens) < tokens;
+        let Some(permit) = &mut self.permit else { return };
+        let now = clock::now();
+        if is_more && now - self.bursts[1] >= BURST {
+            self.bursts = [self.bursts[1], now];
+        }
+        permit.note_output(tokens);
+        if i64::from(tokens) >= permit.charged(Measure::OutputTokens) + UNCHARGED_TOKENS {
             permit.charge(Measure::OutputTokens, tokens.into());
         }
     }
@@ -260,9 +269,18 @@ impl Tally {
     /// So that a client which has had its answer is not refused because of it.
     async fn make_room(&mut self) {
         self.close_permit();
+        let since = self.waiting_since();
         if let Some(permit) = &mut self.permit {
-            permit.announce_room(self.arrived).await;
+            permit.announce_room(since).await;
         }
+    }
+
+    /// When the wait began that the response's last bytes end, and that has a deadline.
+    fn waiting_since(&self) -> Time {
+        let has_no_deadline = self.outcome == Outcome::Answered
+            && self.output_tokens > 1
+            && self.job.as_ref().is_some_and(|job| !job.shows_first_token);
+        if has_no_deadline { clock::now() } else { self.arrived.max(self.bursts[0]) }
     }
 
     fn close_permit(&mut self) {

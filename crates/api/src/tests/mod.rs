@@ -180,7 +180,7 @@ fn completion(fields: Value) -> Value {
 
 fn api(flags: &[&str]) -> anyhow::Result<Arc<Api>> {
     let args = args(flags);
-    Api::new(&args, Tenants::open(args.tenants.as_deref())?, Quotas::new())
+    Api::new(&args, Tenants::open(args.tenants.as_deref())?, Quotas::new(), None)
 }
 
 fn args(flags: &[&str]) -> ApiArgs {

@@ -96,6 +96,9 @@ pub struct Coverage {
     pub partitions: Partitions,
     /// The workers that it credits.
     pub credited: u32,
+    /// The stores that are linked to it.
+    #[serde(default)]
+    pub stores: u32,
 }
 
 impl Coverage {

@@ -2,6 +2,7 @@
 
 mod links;
 mod saved;
+mod unsent;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use quillpath_routing::MOST_AGEING;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use self::unsent::{Progress, Unsent};
 use quillpath_node::clock;
 use quillpath_node::link::Sender;
 
@@ -57,6 +59,7 @@ struct State {
     /// For requests, links and versions.
     last_id: u64,
     arbiter: Arbiter,
+    unsent: Unsent,
     /// The latest link from each router that asks this one.
     callers: HashMap<Incarnation, Caller>,
     /// The number of other routers, once it is known.
@@ -118,6 +121,8 @@ pub struct Permit {
     id: Option<RequestId>,
     second: Second,
     charged: Amounts,
+    /// Only under a limit on output, and while its estimate for that stands.
+    progress: Option<Progress>,
 }
 
 impl Quotas {
@@ -127,6 +132,7 @@ impl Quotas {
             me: Incarnation(fastrand::u64(..)),
             last_id: 0,
             arbiter,
+            unsent: Unsent::default(),
             callers,
             others: None,
             peers,
@@ -277,8 +283,11 @@ impl Quotas {
     ) -> Decision {
         let permit = verdict.refusal.is_none().then(|| {
             state.change(&tenant, Change::Open(id, second, charged));
+            let at = Measure::OutputTokens as usize;
+            let progress =
+                limits.0[at].map(|_| state.unsent.open(id, tenant.clone(), second, charged[at]));
             let (quotas, id) = (self.clone(), Some(id));
-            Permit { quotas, tenant, limits, has_made_room: false, id, second, charged }
+            Permit { quotas, tenant, limits, has_made_room: false, id, second, charged, progress }
         });
         (verdict, permit)
     }
@@ -306,6 +315,9 @@ impl State {
     /// Frees what no longer counts.
     fn keep_house(&mut self) {
         self.call_itself(Call::Hello(self.me, clock::now()));
+        for (tenant, change) in self.unsent.move_to(Second::of(clock::now())) {
+            self.change(&tenant, change);
+        }
         self.arbiter.sweep(clock::now());
         self.receipts.retain(|_, awaited| !awaited.is_closed());
     }
@@ -380,10 +392,31 @@ impl Permit {
         self.charged[measure as usize]
     }
 
+    /// The answer has had so many tokens in all.
+    pub fn note_output(&self, tokens: u32) {
+        self.progress.iter().for_each(|it| it.set(tokens));
+    }
+
+    /// Stops moving its estimate for output, and brings what is to be refunded back to the request's
+    /// own second. That is where routers have it which know of no moves.
+    fn settle_output(&mut self, refund: i64) {
+        let Some(progress) = self.progress.take() else { return };
+        let (mut state, to) = (self.quotas.state.lock(), self.second);
+        if let Some((from, left)) = state.unsent.close(progress)
+            && from != to
+            && refund > 0
+        {
+            state.change(&self.tenant, Change::Redate { from, to, tokens: left.min(refund) });
+        }
+    }
+
     /// Corrects the charge for a measure that is counted by the minute.
     pub fn charge(&mut self, measure: Measure, total: i64) {
         let (at, mut amounts) = (measure as usize, Amounts::default());
         amounts[at] = total - std::mem::replace(&mut self.charged[at], total);
+        if measure == Measure::OutputTokens && amounts[at] < 0 {
+            self.settle_output(-amounts[at]);
+        }
         // A refund expires with the estimate that it corrects.
         let second = if amounts[at] < 0 { self.second } else { Second::of(clock::now()) };
         self.has_made_room |= amounts[at] < 0 && self.limits.0[at].is_some();
@@ -402,7 +435,8 @@ impl Permit {
 
     /// Waits until the arbiter knows of the room that this request has made, unless it is silent.
     /// The tenant's next request may go to another router, and so reach the arbiter first.
-    pub async fn announce_room(&mut self, arrived: Time) {
+    /// The client has been waiting for a token `since` then, and must have it by the deadline.
+    pub async fn announce_room(&mut self, since: Time) {
         if !std::mem::take(&mut self.has_made_room) {
             return;
         }
@@ -415,8 +449,8 @@ impl Permit {
             state.call(link, Call::Receipt(id));
             link
         };
-        // It may have lain in the socket of a paused router before it `arrived`.
-        let left = DEADLINE.saturating_sub(clock::now() - arrived + MOST_AGEING);
+        // It may have lain in the socket of a paused router before that.
+        let left = DEADLINE.saturating_sub(clock::now() - since + MOST_AGEING);
         // Once a silent arbiter is passed over, the next one gives this request's place to another.
         let is_heard = || self.quotas.state.lock().has_heard(link, ANSWER_TIME);
         let wait =
@@ -425,6 +459,7 @@ impl Permit {
     }
 
     pub fn refund(&mut self) {
+        self.settle_output(self.charged(Measure::OutputTokens));
         let refund = std::mem::take(&mut self.charged).map(|amount| -amount);
         self.quotas.state.lock().change(&self.tenant, Change::Add(self.second, refund));
     }
@@ -433,5 +468,6 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         self.close();
+        self.settle_output(0);
     }
 }

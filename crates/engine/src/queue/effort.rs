@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::speed::Median;
+use super::speed::{FEWEST_TOKENS, Median};
 use super::{Queue, Ticket, seconds};
 use quillpath_core::Time;
 use quillpath_core::wire::{Effort, Timesheet};
@@ -80,9 +80,20 @@ impl Queue {
         }
     }
 
+    /// When the engine began on the oldest of the turns whose end will be seen, and that only
+    /// computing holds up. Predictions can fall far short of that: prompts of one length do not tell
+    /// an engine's rate from its latency.
+    fn computing_since(&self) -> Option<Time> {
+        let seen = self.jobs.values().filter(|job| job.hidden_turn().is_none());
+        let turns = seen.filter_map(|job| job.turn);
+        let plain = turns.filter(|it| it.is_timed && !it.may_read && it.tokens >= FEWEST_TOKENS);
+        Some(plain.map(|it| it.sent).min()? + self.speed.quickest.unwrap_or_default())
+    }
+
     /// Counts the time since `then`, in which the engine was given nothing and ended nothing.
     pub(super) fn note_effort(&mut self, then: Time, now: Time) {
-        self.exertion.computing.add(now, self.free_at().min(now) - then);
+        let seen = self.computing_since().map_or(Duration::ZERO, |since| now - since.max(then));
+        self.exertion.computing.add(now, seen.max(self.free_at().min(now) - then));
         self.exertion.loading.add(now, self.read_until.min(now) - then);
     }
 }

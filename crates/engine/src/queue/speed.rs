@@ -14,7 +14,7 @@ use quillpath_core::scheduler::SHORT_TOKENS;
 /// Tokens a second, until the first measurement.
 const GUESSED_RATE: f32 = 10_000.0;
 /// With fewer tokens than this, a turn's time is mostly latency.
-const FEWEST_TOKENS: u32 = 256;
+pub const FEWEST_TOKENS: u32 = 256;
 /// Engines compute a longer prompt in several steps.
 const STEP_TOKENS: u32 = 8192;
 const SAMPLES: usize = 15;
@@ -64,6 +64,8 @@ impl Median {
 pub struct Speed {
     rate: Median,
     latency: Median,
+    /// The least time that a tiny prompt has taken. Unlike the latency, it owes nothing to the rate.
+    pub quickest: Option<Duration>,
     /// The engine's tokens for each that routers count, who may only be guessing.
     pub scale: Median,
     fall: Option<Fall>,
@@ -134,8 +136,15 @@ impl Speed {
     }
 
     pub fn learn_latency(&mut self, now: Time, tokens: u32, took: Duration) {
+        self.note_quickest(tokens, took);
         let latency = took.as_secs_f32() - self.seconds(tokens);
         self.latency.add(now, latency.clamp(0.0, self.credible_latency()), 1.0);
+    }
+
+    fn note_quickest(&mut self, tokens: u32, took: Duration) {
+        if tokens < FEWEST_TOKENS {
+            self.quickest = Some(self.quickest.map_or(took, |it| it.min(took)));
+        }
     }
 
     /// One request may have met a grammar or a pause, so a rise is believed only by degrees.
@@ -174,6 +183,7 @@ impl Speed {
     /// Takes a sample from an engine that had nothing else to do, and so can overrule older ones.
     /// These `tokens` are the engine's own.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
+        self.note_quickest(tokens, took);
         let (is_tiny, tokens) = (tokens < FEWEST_TOKENS, (tokens as f32 / self.scale()) as u32);
         if is_tiny && took > LONGEST_LATENCY {
             return;

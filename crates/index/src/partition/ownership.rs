@@ -146,9 +146,10 @@ impl Ownership {
         peers.fold(!self.coverage.partitions, BitAnd::bitand) == Partitions::NONE
     }
 
-    /// Whether so many workers are about all that any router knows of.
-    pub fn is_whole_fleet(&self, workers: u32) -> bool {
+    /// Whether so many workers are about all that any router knows of, and so many stores are all.
+    pub fn is_whole_fleet(&self, workers: u32, stores: u32) -> bool {
         is_near(workers, self.most_credited(Partitions::ALL))
+            && self.answering(Partitions::ALL).all(|(_, peer)| peer.coverage.stores <= stores)
     }
 
     /// The peers that can be asked about any of `partitions`.

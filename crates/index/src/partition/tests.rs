@@ -19,7 +19,7 @@ struct Router {
 impl Router {
     fn new(number: usize) -> Self {
         let address: Arc<str> = format!("10.0.0.{number}:8002").into();
-        let coverage = Coverage { partitions: Partitions::NONE, credited: WORKERS };
+        let coverage = Coverage { partitions: Partitions::NONE, credited: WORKERS, stores: 0 };
         let (ownership, followed) = (Ownership::new(&address), Partitions::ALL);
         Self { address, ownership, coverage, followed, is_heard: true }
     }
@@ -128,8 +128,8 @@ fn a_router_that_has_lost_credit_asks_and_is_not_asked() {
         assert_eq!(sources, [2, 1].map(|number| routers.0[number].address.clone()));
     }
     assert!(routers.0[1].ownership.sources(&prompt(1)).is_empty());
-    assert!(routers.0[0].ownership.is_whole_fleet(WORKERS));
-    assert!(!routers.0[0].ownership.is_whole_fleet(WORKERS / 2));
+    assert!(routers.0[0].ownership.is_whole_fleet(WORKERS, 0));
+    assert!(!routers.0[0].ownership.is_whole_fleet(WORKERS / 2, 0));
 }
 
 #[test]
@@ -189,4 +189,12 @@ fn a_question_spells_out_only_what_its_router_has_not_heard() {
     assert_eq!(ask(1000, usize::MAX), Err(9));
     assert_eq!(ask(1000, 9), Ok(1000 - 9 * 64));
     assert_eq!(ask(5, usize::MAX), Ok(5));
+}
+
+#[test]
+fn a_fleet_is_not_whole_without_a_store_that_a_peer_has() {
+    let mut ownership = Ownership::new("restarted");
+    let coverage = Coverage { partitions: Partitions::ALL, credited: WORKERS, stores: 2 };
+    ownership.heard(&"peer".into(), coverage);
+    assert_eq!([1, 2].map(|stores| ownership.is_whole_fleet(WORKERS, stores)), [false, true]);
 }

@@ -36,7 +36,7 @@ impl Scopes {
     }
 
     pub fn coverage(&mut self, leases: &Leases, now: Time) -> Coverage {
-        let mut coverage = Coverage { partitions: Partitions::ALL, credited: 0 };
+        let mut coverage = Coverage { partitions: Partitions::ALL, ..Coverage::default() };
         for (&slot, scope) in self.0.iter_mut().filter(|it| leases.is_credited(*it.0, now)) {
             // A node answers in order, so the echo of a later probe comes after the change.
             if leases.confirmed_at(slot) >= Some(scope.told_at) {

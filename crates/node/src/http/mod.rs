@@ -48,6 +48,7 @@ pub use self::linger::Lingering;
 pub use self::origin::{is_for_another_name, is_from_another_site};
 pub use self::streams::Claimed;
 use crate::pem;
+use crate::renewal::{Loaded, Renewed};
 
 use self::connections::Connections;
 use self::departure::{Probes, Probing};
@@ -120,7 +121,12 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-pub fn tls_acceptor(certificate: &Path, key: &Path) -> anyhow::Result<TlsAcceptor> {
+pub fn tls_acceptor(certificate: &Path, key: &Path) -> anyhow::Result<Renewed<TlsAcceptor>> {
+    let files = [certificate, key].map(Path::to_owned);
+    Renewed::follow(files.to_vec(), move || read_acceptor(&files[0], &files[1]))
+}
+
+fn read_acceptor(certificate: &Path, key: &Path) -> anyhow::Result<Loaded<TlsAcceptor>> {
     let chain = pem::certificates(certificate)
         .with_context(|| format!("cannot read PEM certificates from {}", certificate.display()))?;
     let private = pem::key(key)
@@ -128,17 +134,17 @@ pub fn tls_acceptor(certificate: &Path, key: &Path) -> anyhow::Result<TlsAccepto
     let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, private)
+        .with_single_cert(chain.clone(), private)
         .with_context(|| format!("cannot use {} with {}", certificate.display(), key.display()))?;
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), chain[0].clone()))
 }
 
 /// Serves until `stop`, then lets the requests in flight end. Those that outlast the drain are cut
 /// off when the guard is dropped.
 pub async fn serve<H: Handler>(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Renewed<TlsAcceptor>>,
     limits: Limits,
     handler: H,
     stop: impl Future,
@@ -188,7 +194,7 @@ impl<H: Handler> Server<H> {
     async fn accept(
         self: &Arc<Self>,
         listener: TcpListener,
-        tls: Option<TlsAcceptor>,
+        tls: Option<Renewed<TlsAcceptor>>,
     ) -> Infallible {
         loop {
             let socket = match listener.accept().await {
@@ -201,7 +207,7 @@ impl<H: Handler> Server<H> {
             };
             let (server, entry) = (self.clone(), self.connections.enter().await);
             // Separate tasks, so that a plain connection does not carry room for a TLS session.
-            match tls.clone() {
+            match tls.as_ref().map(Renewed::get) {
                 None => cores::serve(socket, async move |socket| {
                     server.plain(socket, entry.connection()).await
                 }),

@@ -29,6 +29,7 @@ use super::tls::Tls;
 use super::{LinkArgs, Urgency};
 use crate::ledger::unix_time;
 use crate::release;
+use crate::renewal::Renewed;
 
 /// The magic and the version stay at the front of the greeting in every release.
 const MAGIC: &[u8; 9] = b"quillpath";
@@ -85,7 +86,7 @@ pub struct Peer {
 pub struct Credentials {
     pub keys: Keys,
     has_secret: bool,
-    tls: Option<Tls>,
+    pub tls: Option<Renewed<Tls>>,
 }
 
 impl Credentials {
@@ -135,7 +136,7 @@ impl Credentials {
             tcp = TcpStream::from_std(tcp.into_std()?)?;
         }
         let (mut stream, session) = match &self.tls {
-            Some(tls) => tls.begin(tcp, dialling).await?,
+            Some(tls) => tls.get().begin(tcp, dialling).await?,
             None => (Either::Left(tcp), [0; 32]),
         };
         let key = self.keys.shared(is_store);

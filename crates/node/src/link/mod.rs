@@ -166,6 +166,10 @@ impl Network {
         ModelSpec { key_seed: self.credentials.keys.seed, ..model }
     }
 
+    pub fn has_expired_certificate(&self) -> bool {
+        self.credentials.tls.as_ref().is_some_and(|it| it.has_expired())
+    }
+
     /// The `host:port` at which other nodes reach this one.
     pub fn advertised(&self) -> Arc<str> {
         self.advertised.clone()

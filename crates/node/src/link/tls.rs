@@ -1,5 +1,6 @@
 //! TLS between nodes.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
@@ -15,24 +16,32 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use super::LinkArgs;
 use super::handshake::Stream;
 use crate::pem;
+use crate::renewal::{Loaded, Renewed};
 
 /// Nodes learn each other's addresses as they run, so certificates name the cluster, not a host.
 const CERTIFICATE_NAME: &str = "quillpath";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-quillpath-link";
 
+#[derive(Clone)]
 pub struct Tls {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
 impl Tls {
-    pub fn load(args: &LinkArgs) -> Result<Option<Self>> {
+    pub fn load(args: &LinkArgs) -> Result<Option<Renewed<Self>>> {
         let (Some(cert), Some(key), Some(ca)) =
             (&args.cluster_tls_cert, &args.cluster_tls_key, &args.cluster_tls_ca)
         else {
             return Ok(None);
         };
-        let certificates = |path: &std::path::Path, flag| {
+        let [cert, key, ca] = [cert, key, ca].map(Clone::clone);
+        let files = vec![cert.clone(), key.clone(), ca.clone()];
+        Renewed::follow(files, move || Self::read(&cert, &key, &ca)).map(Some)
+    }
+
+    fn read(cert: &Path, key: &Path, ca: &Path) -> Result<Loaded<Self>> {
+        let certificates = |path: &Path, flag| {
             let read = pem::certificates(path);
             let read: Vec<_> =
                 read.with_context(|| format!("cannot read {flag} {}", path.display()))?;
@@ -58,12 +67,13 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_no_client_auth();
+        let own = chain[0].clone();
         let server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_no_client_auth()
             .with_single_cert(chain, key)
             .context("cannot use --cluster-tls-cert with --cluster-tls-key")?;
-        Ok(Some(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }))
+        Ok((Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }, own))
     }
 
     /// Returns the encrypted stream, and a value that only the two ends of this session know.

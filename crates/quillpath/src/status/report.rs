@@ -34,10 +34,10 @@ impl Display for Reports<'_> {
                 crate::cell::words(cell.state),
                 cell.routers.len().to_string(),
                 cell.workers.to_string(),
-                format!("{:.0}%", 100.0 * cell.fill),
+                format!("{:.0}% of its conversations", 100.0 * cell.fill),
             ]
         });
-        write_table(f, ["Cell", "Region", "State", "Routers", "Workers", "Filled"], rows)
+        write_table(f, ["Cell", "Region", "State", "Routers", "Workers", "Takes"], rows)
     }
 }
 

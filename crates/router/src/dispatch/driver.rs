@@ -61,6 +61,8 @@ struct Context {
     jobs: SmallVec<[(AttemptId, OpenJob); 1]>,
     /// Of the attempts that have ended.
     ended: EarlierTries,
+    /// The prompt's tokens that other requests were computing before the first of them.
+    in_flight: u32,
     /// Of those before its prefiller's, while it is with a decoder. The two count as one try.
     before_prefill: Option<EarlierTries>,
     /// That of the engine which gives the answer.
@@ -149,6 +151,7 @@ impl Driver {
             stalled,
             jobs: SmallVec::new(),
             ended: spent.tries,
+            in_flight: 0,
             offer: None,
             before_prefill: None,
             has_tokens: true,
@@ -313,6 +316,7 @@ impl Driver {
                     self.credit = Credit { at_worker, anywhere };
                     if context.tries_besides(Some(id)).computed == 0 {
                         context.ended.cached = anywhere.max(at_worker);
+                        context.in_flight = route.shared * BLOCK_TOKENS as u32;
                     }
                 }
                 if self.worker.is_none()
@@ -362,7 +366,13 @@ impl Driver {
             }
             Command::Cancel(id) => drop(context.take_job(id)),
             Command::Forget(id) => _ = context.take_job(id).map(OpenJob::forget),
-            Command::Count(error) => context.shared.count(error),
+            Command::Count(error) => {
+                if matches!(error, routing::AttemptError::Silent | routing::AttemptError::LinkLost)
+                {
+                    context.doubt_last_report();
+                }
+                context.shared.count(error);
+            }
         }
         Ok(())
     }
@@ -422,6 +432,15 @@ impl Context {
         let (_, job) = self.jobs.remove(self.jobs.iter().position(|it| it.0 == id)?);
         self.ended.computed = self.ended.computed.saturating_add(job.updates.computed());
         Some(job)
+    }
+
+    /// A stand-in that is not heard may go on to compute and save the whole prompt. A bridge reports
+    /// work before its engine does it.
+    fn doubt_last_report(&mut self) {
+        if !self.model.spec.is_engine() {
+            let computed = self.request.prompt.token_count() as u32;
+            self.ended = EarlierTries { computed, cached: self.ended.cached.max(self.in_flight) };
+        }
     }
 
     fn tries_besides(&self, id: Option<AttemptId>) -> EarlierTries {

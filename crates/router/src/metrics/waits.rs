@@ -9,11 +9,22 @@ const BOUNDS: [f64; 26] = [
     0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5,
     2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 20.0,
 ];
+/// Those into which quantiles divide the last bucket, which has no bound.
+const LONG_BOUNDS: [f64; 14] = [
+    25.0, 30.0, 45.0, 60.0, 90.0, 120.0, 180.0, 300.0, 450.0, 600.0, 1200.0, 3600.0, 7200.0,
+    86400.0,
+];
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Waits {
     counts: [u64; BOUNDS.len() + 1],
+    #[serde(default, skip_serializing_if = "are_zero")]
+    long_counts: [u64; LONG_BOUNDS.len()],
     pub seconds: f64,
+}
+
+fn are_zero(counts: &[u64]) -> bool {
+    counts.iter().all(|&it| it == 0)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,11 +37,19 @@ pub struct Quantiles {
 impl Waits {
     pub fn count(&mut self, seconds: f64) {
         self.counts[BOUNDS.partition_point(|&bound| bound < seconds)] += 1;
+        if seconds > BOUNDS[BOUNDS.len() - 1] {
+            let at = LONG_BOUNDS.partition_point(|&bound| bound < seconds);
+            self.long_counts[at.min(LONG_BOUNDS.len() - 1)] += 1;
+        }
         self.seconds += seconds;
     }
 
     pub fn add(&mut self, other: &Self) {
         self.counts.iter_mut().zip(other.counts).for_each(|(ours, theirs)| *ours += theirs);
+        self.long_counts
+            .iter_mut()
+            .zip(other.long_counts)
+            .for_each(|(ours, theirs)| *ours += theirs);
         self.seconds += other.seconds;
     }
 
@@ -42,7 +61,12 @@ impl Waits {
     /// Interpolates within a bucket, as Prometheus does.
     fn at_rank(&self, mut rank: f64) -> f32 {
         let mut lower = 0.0;
-        for (upper, count) in BOUNDS.into_iter().zip(self.counts.map(|count| count as f64)) {
+        // An older router says only that its long waits were long.
+        let mut long = self.long_counts;
+        long[0] += self.counts[BOUNDS.len()].saturating_sub(long.iter().sum());
+        let short = BOUNDS.into_iter().zip(self.counts);
+        for (upper, count) in short.chain(LONG_BOUNDS.into_iter().zip(long)) {
+            let count = count as f64;
             if rank <= count {
                 return (lower + (upper - lower) * rank / count) as f32;
             }
@@ -61,5 +85,21 @@ impl Waits {
         let [p50, p90, p99] =
             (all > 0.0).then_some([0.5, 0.9, 0.99])?.map(|share| self.at_rank(share * all));
         Some(Quantiles { p50, p90, p99 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_wait_is_shown_at_about_its_length_by_any_router() {
+        for seconds in [28.0, 55.0, 400.0, 3000.0] {
+            let (mut theirs, mut ours) = (Waits::default(), Waits::default());
+            theirs.count(seconds);
+            ours.add(&serde_json::from_value(serde_json::json!(theirs)).unwrap());
+            let shown = f64::from(ours.quantiles().unwrap().p90);
+            assert!((0.8..1.2).contains(&(shown / seconds)), "{shown} for {seconds}");
+        }
     }
 }

@@ -77,7 +77,10 @@ impl Health {
         let mut problems = Vec::new();
 
         let has_workers = cluster.models.iter().any(|model| model.workers > 0);
-        if !has_workers {
+        if !has_workers && cluster.can_forward {
+            let text = "No worker of this cell takes requests, so they go to other cells.";
+            problems.push((Level::Degraded, text.into()));
+        } else if !has_workers {
             problems.push((Level::Outage, "No worker takes requests.".into()));
         }
         for model in cluster.models.iter().filter(|model| has_workers && model.workers == 0) {
@@ -86,6 +89,10 @@ impl Health {
             if is_missed || model.is_lost || model.requests.refused() > 0 {
                 problems.push((Level::Outage, format!("No worker serves {}.", model.name)));
             }
+        }
+        let states = || cluster.routers.iter().map(|it| it.state);
+        if states().any(|it| it == State::Draining) && !states().any(State::takes_requests) {
+            problems.push((Level::Outage, "Every router that is left is draining.".into()));
         }
         problems.extend(unserved(cluster));
 
@@ -112,6 +119,8 @@ impl Health {
         lists.push(listing("router", "cut off from most workers", &cut_off));
         let odd = Vec::from_iter(live().filter(|it| it.has_odd_tokenizer).map(|it| &*it.name));
         lists.push(listing("router", "refusing text, for want of a model's tokeniser", &odd));
+        let expired = live().filter(|it| it.has_expired_certificate).map(|it| &*it.name);
+        lists.push(listing("router", "using an expired certificate", &Vec::from_iter(expired)));
         lists.push(listing("worker", "misconfigured", misconfigured));
         problems.extend(lists.into_iter().flatten().map(|text| (Level::Degraded, text)));
         problems.extend(tenants_files(cluster));

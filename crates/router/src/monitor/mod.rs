@@ -83,6 +83,9 @@ pub struct Cluster {
     pub models: Vec<ModelStatus>,
     /// Heaviest first.
     pub tenants: Vec<TenantTraffic>,
+    /// Another cell takes the requests that this one cannot.
+    #[serde(skip)]
+    pub can_forward: bool,
 }
 
 pub struct View {
@@ -246,6 +249,8 @@ impl Monitor {
             tenants: notable(self.metrics.tenants(), SHARED_TENANTS),
             held: self.dispatcher.held(),
             has_odd_tokenizer: fleets.keys().any(|model| self.directory.has_odd_tokenizer(model)),
+            has_expired_certificate: self.network.has_expired_certificate()
+                || self.api.has_expired_certificate(),
             tenants_file: self.api.tenants().trouble(),
             lost_nodes: roster.tell(),
             lost_routers: peers.tell(now),
@@ -295,11 +300,19 @@ impl Monitor {
         };
         let interval = recent.interval();
         let mut routers = peers.statuses(now);
-        // Its own summary may be a second old.
+        // Its own summary may be a second old, or as old as a pause was long.
         for own in routers.iter_mut().filter(|it| it.address == self.address()) {
+            own.state = match self.is_leaving.load(Ordering::Relaxed) {
+                true => State::Draining,
+                false if self.is_ready() => State::Live,
+                false => State::Resyncing,
+            };
+            own.workers = fleets.values().map(|fleet| fleet.workers).sum();
             own.tenants_file = self.api.tenants().trouble();
         }
+        let cells = self.cells.as_ref().map(|it| it.status()).unwrap_or_default();
         let cluster = Cluster {
+            can_forward: cells.iter().any(CellStatus::serves_others),
             in_flight: peers.answering(now.time).map(|router| router.sample.in_flight).sum(),
             held: peers.answering(now.time).map(|router| router.held).sum(),
             cache_loss: CacheLoss::of(&interval.computed_tokens)
@@ -319,7 +332,6 @@ impl Monitor {
         );
         health.note_stores(&nodes, &self.directory.stores_holding_up_purges(), "holding up purges");
         health.note_stores(&nodes, &self.directory.stores_lacking_disks(), "without blocks-v3");
-        let cells = self.cells.as_ref().map(|it| it.status()).unwrap_or_default();
         let is_barred = loads.values().any(|it| it.offer.as_ref().is_some_and(|it| it.is_barred()));
         let barred = is_barred.then(|| "An engine serves nobody until it is emptied.".into());
         for trouble in cells.iter().filter_map(CellStatus::trouble).chain(barred) {

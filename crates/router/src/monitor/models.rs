@@ -31,6 +31,9 @@ pub struct ModelStatus {
     /// The part of its workers' compute that went to clients that left before a first token.
     #[serde(default)]
     pub abandoned_share: f32,
+    /// The same in tokens, which are not among the `prompt_tokens`.
+    #[serde(default)]
+    pub abandoned_tokens: u64,
     pub prompt_tokens: Tokens,
     pub computed_tokens: Misses,
     /// Where computing most often began.
@@ -117,6 +120,7 @@ impl ModelStatus {
             requests,
             timed_out,
             abandoned_share: capacity.of_work(&abandoned, seconds).compute,
+            abandoned_tokens: counts.abandoned_tokens,
             prompt_tokens: counts.prompt_tokens,
             computed_tokens: counts.computed_tokens,
             breaks: breaks

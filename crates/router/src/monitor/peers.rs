@@ -47,6 +47,8 @@ pub(super) struct Summary {
     #[serde(default)]
     pub has_odd_tokenizer: bool,
     #[serde(default)]
+    pub has_expired_certificate: bool,
+    #[serde(default)]
     pub tenants_file: Trouble,
     /// Some of what it knows to be lost, for routers that have started since.
     #[serde(default)]
@@ -78,6 +80,8 @@ pub struct RouterStatus {
     /// It refuses text for some model, whose tokeniser is not its own.
     #[serde(default)]
     pub has_odd_tokenizer: bool,
+    #[serde(default)]
+    pub has_expired_certificate: bool,
     #[serde(default)]
     pub tenants_file: Trouble,
 }
@@ -166,6 +170,7 @@ impl Peers {
                 version: summary.version.clone(),
                 state,
                 has_odd_tokenizer: summary.has_odd_tokenizer,
+                has_expired_certificate: summary.has_expired_certificate,
                 tenants_file: if is_heard && !summary.has_left {
                     summary.tenants_file.clone()
                 } else {

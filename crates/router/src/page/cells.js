@@ -13,8 +13,8 @@ export function showCells({ cells }) {
       : element("span", SOUND.includes(cell.state) ? "" : "bad", words(cell.state)),
     whole(cell.routers.length),
     whole(cell.workers),
-    percent(cell.fill, 1),
+    `${percent(cell.fill, 1)} of its conversations`,
   ];
   $("cells").closest("section").hidden = !cells.length;
-  table("cells", ["Cell", "Region", "State", "Routers", "Workers", "Filled"], cells.map(row));
+  table("cells", ["Cell", "Region", "State", "Routers", "Workers", "Takes"], cells.map(row));
 }

@@ -54,12 +54,15 @@ function morph(parent, children) {
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
-/** Sets an element's content, unless the reader has selected some of it. It is then marked. */
+/** Sets an element's content. */
+export const write = (id, ...children) => morph($(id), [...element("div", "", ...children).childNodes]);
+
+/** The same, unless the reader has selected some of it. It is then marked. */
 export function fill(id, ...children) {
   const selection = getSelection();
   const isHeld = !selection.isCollapsed && selection.containsNode($(id), true);
   $(id).classList.toggle("held", isHeld);
-  if (!isHeld) morph($(id), [...element("div", "", ...children).childNodes]);
+  if (!isHeld) write(id, ...children);
 }
 
 /** A label, a track that is filled from `from` to `to` for each span, and a note. */
@@ -113,11 +116,11 @@ export function shareAxis(lowest) {
 }
 
 /** Logarithmic, because a hit and a recompute are a thousand times apart. */
-export const waitAxis = () => ({
-  ticks: [0.001, 0.01, 0.1, 1, 10],
-  place: (seconds) => Math.max(0, Math.min(1.05, (Math.log10(seconds) + 3) / 4)),
-  format: time,
-});
+export function waitAxis(highest) {
+  const top = Math.ceil(Math.log10(Math.max(highest, 10)));
+  const place = (seconds) => Math.max(0, 1 + (Math.log10(seconds) - top) / 4);
+  return { ticks: [4, 3, 2, 1, 0].map((below) => 10 ** (top - below)), place, format: time };
+}
 
 /** Plots `series`, an object of value lists that end now. A missing value leaves a gap. */
 export function chart(id, series, axisUpTo, { stacked }) {
@@ -128,7 +131,7 @@ export function chart(id, series, axisUpTo, { stacked }) {
     if (stacked) below = values = values.map((value, i) => value + (below[i] ?? 0));
     return { name, values };
   });
-  const { ticks, place, format } = axisUpTo(Math.max(0, ...below));
+  const { ticks, place, format } = axisUpTo(Math.max(0, ...layers.flatMap((it) => it.values).filter((it) => it != null)));
   const x = (age) => width - 2 - ((width - 2 - left) * age) / (HISTORY_SECONDS - 1);
   const y = (value) => bottom - (bottom - top) * place(value);
 

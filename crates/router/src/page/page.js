@@ -1,7 +1,7 @@
 // The live page: asks the router for its status every second, and hands it to the panels.
 
 import { showCells } from "./cells.js";
-import { $, clock, element, fill, suggest } from "./draw.js";
+import { $, clock, element, fill, suggest, write } from "./draw.js";
 import { explain } from "./explain.js";
 import { showNodes } from "./nodes.js";
 import { showTraffic } from "./traffic.js";
@@ -9,6 +9,7 @@ import { showVersions } from "./versions.js";
 
 const POLL_MS = 1000;
 const STARTING_S = 10;
+const SERVING = ["live", "filling", "draining", "indirect"];
 
 async function call(path, body) {
   const token = sessionStorage.getItem("token");
@@ -29,10 +30,10 @@ let status = null;
 function showHealth(text, level, problems = []) {
   $("problems").hidden = !problems.length;
   $("problems").className = `card ${level}`;
-  fill("problems", ...problems.map((problem) => element("li", "", problem)));
+  // Unlike the panels, the verdict must never stand still.
+  write("problems", ...problems.map((problem) => element("li", "", problem)));
   $("health").className = `badge ${level}`;
-  // Unlike the panels, it must never stand still.
-  if ($("health").textContent !== text) $("health").textContent = text;
+  write("health", text);
   document.title = `${text} · Quillpath`;
 }
 
@@ -42,8 +43,9 @@ function showVerdict({ ready, traffic, health: { level, problems } }) {
   else showHealth("starting", "", ["This router has just started, and is still meeting the other nodes."]);
 }
 
-function showAbsence({ name, address, time, cluster }) {
+function showAbsence({ name, address, time, cluster, cells }) {
   const others = cluster.routers.filter((it) => it.address !== address && it.state === "live").map((it) => it.name);
+  others.push(...cells.filter((it) => !it.own && SERVING.includes(it.state)).map((it) => `the cell ${it.name}`));
   const ask = others.length ? `The cluster may well be serving: ask ${others.join(", ")}.` : "It knew of no other router.";
   const text = `${name} does not answer, so these are its figures of ${clock(time)}. ${ask}`;
   showHealth("not answering", others.length ? "" : "outage", [text]);

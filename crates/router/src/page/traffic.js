@@ -79,13 +79,13 @@ function showHits({ recent, history }) {
 }
 
 function showModels({ models, recent }) {
-  const row = ({ name, prompt_tokens: tokens, computed_tokens: misses, breaks }) => {
+  const row = ({ name, prompt_tokens: tokens, computed_tokens: misses, abandoned_tokens: abandoned, breaks }) => {
     const cause = MISSES.reduce((a, b) => (misses[b] > misses[a] ? b : a));
     const place = (it) => `${whole(it.after_tokens)} (${percent(it.computed_tokens, tokens.computed)})`;
     return [
       name,
       cached(tokens),
-      short(rate(tokens.computed, recent)),
+      short(rate(tokens.computed + abandoned, recent)),
       total(misses) ? `${words(cause)} (${percent(misses[cause], total(misses))})` : "–",
       breaks.map(place).join(", ") || "–",
     ];

@@ -1,10 +1,10 @@
-"""Known bugs in the export of spans."""
+"""Routers reach a receiver of spans with the certificates that they are given, or none."""
 
-import ssl
 import subprocess
 
+import pytest
 from cluster import eventually
-from fleet import known_bug, promise, promise_soon, status_of
+from fleet import promise, promise_soon, status_of
 from test_traces import Receiver, traced
 
 
@@ -18,7 +18,6 @@ def certify(nodes, name):
     return files
 
 
-@known_bug("tracing_stops_router_in_image")
 def test_a_router_needs_no_certificates_for_a_plain_receiver(nodes):
     (none := nodes.folder / "certs").mkdir()
     (none / "all.pem").touch()
@@ -28,15 +27,18 @@ def test_a_router_needs_no_certificates_for_a_plain_receiver(nodes):
     promise(router.is_running, router.log())
 
 
-@known_bug("otlp_certificate_is_ignored")
-def test_spans_reach_a_receiver_whose_certificate_the_standard_variable_names(nodes):
-    tls, own = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), certify(nodes, "receiver")
-    tls.load_cert_chain(*own)
-    receiver = Receiver(nodes, tls=tls)
+@pytest.mark.parametrize("protocol", ["http/protobuf", "grpc"])
+@pytest.mark.parametrize("is_mutual", [False, True])
+def test_spans_reach_a_receiver_whose_certificate_the_variables_name(nodes, protocol, is_mutual):
+    own, client = certify(nodes, "receiver"), certify(nodes, "router")
+    receiver = Receiver(nodes, protocol, tls=own, clients=client[0] if is_mutual else None)
     trusted = {
         "OTEL_EXPORTER_OTLP_CERTIFICATE": own[0],
         "SSL_CERT_FILE": certify(nodes, "other")[0],
     }
+    if is_mutual:
+        trusted["OTEL_EXPORTER_OTLP_CLIENT_CERTIFICATE"] = client[0]
+        trusted["OTEL_EXPORTER_OTLP_CLIENT_KEY"] = client[1]
     router, _ = nodes.router(env=receiver.environment | trusted), nodes.worker()
     nodes.ready()
     assert traced(router, [1])[1].status == 200

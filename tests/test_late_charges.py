@@ -1,15 +1,14 @@
-"""Known bugs in what tenants are charged, and in what routers credit."""
+"""Tenants are charged for work that goes on out of sight, or for long."""
 
 import time
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, metric, promise
+from fleet import ask, metric, promise
 from test_stalls import cached_tokens
 
 
-@known_bug("cut_off_try_counts_as_cached")
 def test_a_new_prompt_is_no_hit_although_its_first_worker_was_cut_off_and_saved_it(nodes, pool):
     router, _, prompt = nodes.router(), nodes.store(), prompt_of(1, 60_000)
     proxies = [nodes.proxy(router.listen) for _ in range(2)]
@@ -28,7 +27,6 @@ def test_a_new_prompt_is_no_hit_although_its_first_worker_was_cut_off_and_saved_
 
 
 @pytest.mark.long
-@known_bug("long_answer_outlives_its_charge")
 def test_an_answer_that_lasts_over_a_minute_still_counts_against_the_output_limit(nodes, pool):
     """The long answer gives half of the limit in each minute."""
     nodes.list_tenants(acme="output_tokens_per_minute = 6000")

@@ -1,11 +1,15 @@
-"""Known bugs in the figures that operators and autoscalers go by."""
+"""The figures that operators and autoscalers go by."""
 
 import itertools
+import json
 import signal
+import time
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, metric, promise_soon, repeating, status_of
+from fleet import ask, metric, promise_soon, repeating, status_of
 
 
 def health(router):
@@ -19,7 +23,6 @@ def fills(router, tokens):
         promise_soon(lambda: metric(router, "saturation") > 0.7, "saturation to show", 20)
 
 
-@known_bug("saturation_halves_with_short_prompts")
 def test_an_engine_that_always_computes_short_prompts_is_full(nodes):
     router, engine = nodes.router(), nodes.engine()
     nodes.bridge(engine)
@@ -28,7 +31,6 @@ def test_an_engine_that_always_computes_short_prompts_is_full(nodes):
     fills(router, 1000)
 
 
-@known_bug("page_misleads")
 def test_a_cluster_whose_only_router_drains_is_not_healthy(nodes, pool):
     router, _, seen = nodes.router(), nodes.worker("--decode-tokens-per-s", 10), []
     nodes.ready()
@@ -42,10 +44,27 @@ def test_a_cluster_whose_only_router_drains_is_not_healthy(nodes, pool):
         router.kill()
 
 
-@known_bug("page_misleads")
 def test_a_cell_that_only_forwards_has_no_outage(world):
     world.start("ab", worker=None)
     world.cells["b"].worker()
     world["a"].answers("/live")
     eventually(lambda: ask(world["a"], [1], "acme").status == 200, "an answer")
     promise_soon(lambda: health(world["a"]) != "outage", "the answers to count")
+
+
+def test_a_router_that_wakes_lists_itself_as_live(nodes):
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    eventually(lambda: health(router) == "healthy", "health")
+    callers = [HTTPConnection(urlsplit(router.admin).netloc, timeout=60) for _ in range(8)]
+    for caller in callers:
+        nodes.callback(caller.close)
+        caller.request("GET", "/status")
+        caller.getresponse().read()
+    with router.paused():
+        # Long enough for its last summary to lapse.
+        time.sleep(4.2)
+        for caller in callers:
+            caller.request("GET", "/status")
+    listed = [json.load(it.getresponse())["cluster"]["routers"] for it in callers]
+    assert {own["state"] for (own,) in listed} == {"live"}

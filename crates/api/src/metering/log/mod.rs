@@ -1,5 +1,7 @@
 //! The request log: one line of JSON for each request, with no prompt and no key.
 
+mod spool;
+
 use std::fs::{File, OpenOptions};
 use std::io::{self, Seek, Write};
 use std::os::fd::AsRawFd;
@@ -16,6 +18,8 @@ use serde::de::IgnoredAny;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::error;
+
+use self::spool::Spool;
 
 /// How often a write that has failed is tried again, and trouble is looked for.
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -36,13 +40,14 @@ pub struct RequestLog {
     has_lines: Condvar,
     /// How many lines have been written.
     written: watch::Sender<u64>,
+    spool: Option<Spool>,
 }
 
 #[derive(Default)]
 struct Unwritten {
     lines: Vec<u8>,
-    /// The size of those that a write has taken.
-    taken: usize,
+    /// The size of all that were written before them.
+    offset: usize,
     /// How many lines have been added, written or not.
     added: u64,
     /// The lines dropped since a write last succeeded.
@@ -54,7 +59,7 @@ struct Unwritten {
 
 impl Unwritten {
     fn is_full(&self) -> bool {
-        self.taken + self.lines.len() >= MAX_UNWRITTEN_BYTES
+        self.lines.len() >= MAX_UNWRITTEN_BYTES
     }
 
     fn trouble(&self) -> Option<String> {
@@ -68,12 +73,21 @@ fn open(path: &Path) -> io::Result<File> {
 }
 
 impl RequestLog {
-    pub fn open(path: &Path) -> anyhow::Result<Arc<Self>> {
+    /// `data` is the router's own folder.
+    pub fn open(path: &Path, data: Option<&Path>) -> anyhow::Result<Arc<Self>> {
         open(path).with_context(|| format!("cannot write --request-log {}", path.display()))?;
         let (unwritten, has_lines, written) = Default::default();
-        let log = Arc::new(Self { path: path.into(), unwritten, has_lines, written });
+        let spool = data.map(Spool::new);
+        let log = Arc::new(Self { path: path.into(), unwritten, has_lines, written, spool });
         let writer = log.clone();
         std::thread::Builder::new().name("request-log".into()).spawn(move || writer.write())?;
+        let keeper = log.clone();
+        let keep = move || {
+            if let Some(spool) = &keeper.spool {
+                spool.keep_for(&keeper)
+            }
+        };
+        std::thread::Builder::new().name("request-spool".into()).spawn(keep)?;
         Ok(log)
     }
 
@@ -101,11 +115,18 @@ impl RequestLog {
         }
     }
 
-    /// Waits until the lines so far would outlast this process, unless the disk fails or hangs.
+    /// Waits until the lines so far would outlast this process, unless the spool's disk fails too.
     pub async fn flush(&self) {
-        if self.unwritten.lock().trouble().is_none() {
-            self.is_written_within(WRITE_TIME).await;
+        let is_sound = self.unwritten.lock().trouble().is_none();
+        if !(is_sound && self.is_written_within(WRITE_TIME).await) {
+            self.is_spooled_within(INTERVAL).await;
         }
+    }
+
+    async fn is_spooled_within(&self, time: Duration) -> bool {
+        let Some(spool) = &self.spool else { return false };
+        let added = self.unwritten.lock().added;
+        timeout(time, spool.takes(added)).await == Ok(true)
     }
 
     async fn is_written_within(&self, time: Duration) -> bool {
@@ -125,14 +146,18 @@ impl RequestLog {
     pub async fn close(&self) {
         if !self.is_written_within(LAST_WRITE_TIME).await {
             let problem = self.unwritten.lock().trouble().unwrap_or("the disk is slow".into());
-            self.report(&format!("{problem}; the router stops, and the lines that wait are lost"));
+            let is_spooled = self.is_spooled_within(WRITE_TIME).await;
+            let fate = if is_spooled { "kept for its next start" } else { "lost" };
+            self.report(&format!(
+                "{problem}; the router stops, and the lines that wait are {fate}"
+            ));
         }
     }
 
     fn report(&self, problem: &str) {
         let (waiting_bytes, dropped_lines) = {
             let unwritten = self.unwritten.lock();
-            (unwritten.taken + unwritten.lines.len(), unwritten.dropped)
+            (unwritten.lines.len(), unwritten.dropped)
         };
         let path = self.path.display();
         error!(waiting_bytes, dropped_lines, "cannot write --request-log {path}: {problem}");
@@ -143,13 +168,18 @@ impl RequestLog {
         loop {
             let mut unwritten = self.unwritten.lock();
             self.has_lines.wait_while(&mut unwritten, |it| it.lines.is_empty());
-            let (mut lines, added) = (std::mem::take(&mut unwritten.lines), unwritten.added);
-            (unwritten.taken, unwritten.writing_since) = (lines.len(), Some(Instant::now()));
+            let (mut lines, added) = (unwritten.lines.clone(), unwritten.added);
+            let taken = lines.len();
+            unwritten.writing_since = Some(Instant::now());
             let outcome = MutexGuard::unlocked(&mut unwritten, || self.append(&mut lines));
-            (unwritten.taken, unwritten.writing_since) = (0, None);
+            let written = if outcome.is_ok() { taken } else { taken - lines.len() };
+            if written > 0 {
+                unwritten.lines = unwritten.lines.split_off(written);
+                unwritten.offset += written;
+            }
+            unwritten.writing_since = None;
             unwritten.failure = outcome.as_ref().err().map(io::Error::to_string);
             if outcome.is_err() {
-                unwritten.lines.splice(..0, lines);
                 drop(unwritten);
                 std::thread::sleep(INTERVAL);
                 continue;
@@ -240,7 +270,7 @@ mod tests {
     #[tokio::test]
     async fn lines_wait_for_a_file_that_cannot_be_written() {
         let folder = tempfile::tempdir().unwrap();
-        let log = RequestLog::open(&folder.path().join("log")).unwrap();
+        let log = RequestLog::open(&folder.path().join("log"), None).unwrap();
         std::fs::remove_dir_all(&folder).unwrap();
         log.add(&1, true);
         assert!(!log.is_written_within(INTERVAL).await);

@@ -1,0 +1,13 @@
+# A cut-off worker's work was reported as a hit
+
+**Found by** an independent test (by a model).
+
+**How it showed.** A new prompt was logged as 80% cached. Its first stand-in was cut off from the router, and still reached the store.
+
+**Cause.** The router took back only the worker's last report and a margin, but the worker went on computing and saving.
+
+**Fix.** Once a stand-in has fallen silent or lost its link, only what was cached or in flight before the first try counts as a hit.
+
+**Test.** The first test of `tests/test_late_charges.py`.
+
+**Cost.** Such a request is charged for blocks that another computed meanwhile, or that the router had not yet heard of.

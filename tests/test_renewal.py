@@ -1,0 +1,73 @@
+"""Nodes follow certificates that are renewed on disk."""
+
+import socket
+import ssl
+import subprocess
+import time
+from urllib.parse import urlsplit
+
+from cluster import eventually
+from fleet import ask
+
+AUTHORITY = """[ca]
+default_ca=own
+[own]
+database=issued
+new_certs_dir=.
+rand_serial=yes
+default_md=sha256
+policy=any
+copy_extensions=copy
+unique_subject=no
+[any]
+commonName=supplied
+"""
+
+
+def issue(folder, days=9):
+    """Makes an authority, and a key and a certificate of its that ends in so many days."""
+    new = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    end = time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + days * 86400))
+    (folder / "issued").touch()
+    (folder / "ca.cnf").write_text(AUTHORITY)
+    for command in [
+        f"req -x509 {new} -keyout ca.key -out ca -subj /CN=ca",
+        f"req {new} -keyout key -out csr -subj /CN=node -addext subjectAltName=DNS:quillpath",
+        "ca -batch -notext -config ca.cnf -cert ca -keyfile ca.key -in csr -out cert"
+        f" -startdate 200101000000Z -enddate {end}",
+    ]:
+        subprocess.run(["openssl", *command.split()], cwd=folder, check=True, capture_output=True)
+
+
+def test_a_worker_with_renewed_files_joins_a_router_that_started_before(nodes):
+    issue(nodes.folder)
+    (secret := nodes.folder / "links.secret").write_text("the secret of this one cluster")
+    flags = [f"--cluster-tls-{it}={nodes.folder / it}" for it in ("cert", "key", "ca")]
+    flags += ["--cluster-secret-file", secret]
+    router = nodes.router(*flags).answers("/live")
+    issue(nodes.folder)
+    nodes.worker(*flags)
+    eventually(lambda: ask(router, [1], max_tokens=1).status == 200, "an answer")
+
+
+def test_clients_get_the_last_sound_certificate_and_an_expired_one_is_reported(nodes):
+    def handshake():
+        context, url = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), urlsplit(router.url)
+        context.load_verify_locations(nodes.folder / "ca")
+        with socket.create_connection((url.hostname, url.port), 30) as plain:
+            context.wrap_socket(plain, server_hostname="quillpath").close()
+
+    def is_reported():
+        return "expired certificate" in str(router.call("/status").json()["health"]["problems"])
+
+    issue(nodes.folder, days=-1)
+    router = nodes.router(*(f"--tls-{it}={nodes.folder / it}" for it in ("cert", "key")))
+    router.answers("/live")
+    eventually(is_reported, "the expiry to show")
+    issue(nodes.folder)
+    eventually(lambda: not is_reported(), "the renewal")
+    handshake()
+    warnings = router.log().count("keeping the last certificate")
+    (nodes.folder / "cert").write_text("")
+    eventually(lambda: router.log().count("keeping the last certificate") > warnings, "a warning")
+    handshake()
