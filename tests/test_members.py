@@ -12,7 +12,7 @@ from clients import quillpath
 from cluster import eventually
 from fleet import known_bug, metric, promise
 from releases.record import add_engine, ask_engine
-from tenancy import awaits, cached, change, forget, list_keys, pending, purge, takes
+from tenancy import awaits, cached, change, forget, list_keys, pending, purge, takes, tenant
 from test_canaries import canary, sessions_of_v2, share, versions
 from test_purges import begin_stream
 from test_removals import PROMPT, WHOLE, filled, remove
@@ -237,6 +237,23 @@ def test_a_promotion_outlasts_a_release_that_drops_it_from_the_ledger(nodes):
     write_checked(path, json.loads(text)["contents"])
     [it.start() for it in nodes.nodes], nodes.ready()
     assert "v3: 10%" in order("v3=10")
+
+
+def test_a_former_secrets_removal_outlasts_a_release_that_forgets_the_secret(nodes):
+    list_keys(nodes, other=["o"])
+    key, earlier = tenant(nodes, "add", "acme"), nodes.tenants.read_text()
+    tenant(nodes, "rotate", "acme")
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready(), tenant(nodes, "remove", "acme", "--admin", router.admin)
+    (secret := nodes.folder / "new.secret").write_text("another secret for the same cluster")
+    flags = "--cluster-secret-file", secret
+    worker.stop(), router.restart(*flags), worker.start(*flags), nodes.ready()
+    assert purge(router, "other").returncode == 0
+    worker.stop(), router.stop()
+    path = nodes.folder / router.name / "ledger.json"
+    write_checked(path, json.loads(re.sub(r',"former":\[.*?]', "", path.read_text()))["contents"])
+    nodes.tenants.write_text(earlier), router.start(*flags).answers("/ready")
+    assert takes(router, "o") and not takes(router, key)
 
 
 def test_a_share_is_pending_on_a_cell_that_is_cut_off(world):

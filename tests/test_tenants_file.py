@@ -116,12 +116,38 @@ def test_a_linked_file_whose_mode_was_set_while_the_router_was_down_is_sound(nod
     assert survives_a_chmod_while_down(nodes, nodes.folder / link)
 
 
-@known_bug("chmod_while_down_stops_router")
-def test_a_file_is_sound_after_a_chmod_even_if_its_other_link_cannot_be_found(nodes):
+def out_of_sight(nodes):
+    """A path at which no router finds a link."""
     (crowd := nodes.folder / "crowd").mkdir(), (crowd / "file").touch()
     for number in range(20_000):
         os.link(crowd / "file", crowd / str(number))
-    promise(survives_a_chmod_while_down(nodes, crowd / "behind/link.toml"))
+    (crowd / "behind").mkdir()
+    return crowd / "behind/link.toml"
+
+
+@known_bug("chmod_while_down_stops_router")
+def test_a_file_is_sound_after_a_chmod_even_if_its_other_link_cannot_be_found(nodes):
+    promise(survives_a_chmod_while_down(nodes, out_of_sight(nodes)))
+
+
+def test_a_linked_file_is_sound_after_a_removal_that_reached_no_router(nodes):
+    list_keys(nodes, acme=["sk-a"], other=["sk-o"])
+    (link := out_of_sight(nodes)).hardlink_to(nodes.tenants)
+    (router := serve(nodes)).stop()
+    done = quillpath("tenant", "remove", "acme", "--tenants", link, "--admin", router.admin)
+    router.start(), nodes.ready()
+    assert done.returncode == 1 and takes(router, "sk-o") and not is_bad(router)
+
+
+def test_a_router_restarts_after_its_last_tenant_was_removed(nodes):
+    list_keys(nodes, acme=["sk-a"])
+    router = serve(nodes)
+    eventually((nodes.folder / router.name / "tenants-past.json").exists, "its record")
+    tenant(nodes, "remove", "acme", "--admin", router.admin)
+    router.restart(), nodes.ready()
+    assert statuses(router, "sk-a", "") == [401, 401]
+    key = tenant(nodes, "add", "globex")
+    eventually(lambda: takes(router, key), "the next tenant")
 
 
 def test_a_link_that_a_killed_command_left_behind_is_reported(nodes):

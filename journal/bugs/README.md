@@ -666,6 +666,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router with an empty folder believes its first stores (open)](empty_router_believes_any_store.md)
 - [An empty router folder undid a rollback that a store had saved](empty_router_undoes_rollback.md)
 - [A removal that got 401 blocked a rotation](failed_remove_blocks_rotate.md)
+- [A failed removal stopped a router that read a hard link](failed_remove_stops_linked_router.md)
 - [An answer broke its strict schema, with status 200](final_answer_breaks_its_schema.md)
 - [A format got a tool's definition of the same name](final_answer_takes_tools_definition.md)
 - [A first tenant hit what direct users had cached](first_tenant_hits_direct_users.md)
@@ -677,6 +678,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A store that was upgraded on a full disk did not serve](full_disk_stops_upgraded_store.md)
 - [One slip revoked every later tenant](glob_in_slip_revokes_later_tenants.md)
 - [A return to 0.2.0 lost a promotion](going_back_forgets_promotion.md)
+- [A return to 0.2.0 reopened an id that was closed under a former secret](going_back_reopens_removed_id.md)
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
@@ -691,6 +693,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A restore that root ran was killed, and the store never started](killed_root_restore_stops_store.md)
 - [A request that crashed engines went from cell to cell](killer_request_tours_cells.md)
 - [A split request was answered from another tenant's prompt](lapsed_ticket_reads_other_tenant.md)
+- [A router did not restart after its last tenant was removed](last_removal_keeps_router_down.md)
 - [A purge that is heard late erases newer blocks too (open)](late_purge_erases_newer_blocks.md)
 - [A name's new holder was refused beside its own engine](later_holder_refused_beside_own_engine.md)
 - [leftover_original_orphans_mount](leftover_original_orphans_mount.md)
@@ -755,6 +758,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A cell that took a lost one's address hid it from purges](reused_address_hides_lost_cell.md)
 - [A right answer failed the check of its schema](right_final_answer_gets_502.md)
 - [A rollback left half of the traffic on the bad version](rollback_after_full_rollout_keeps_canary.md)
+- [A router that had gone back to 0.2.0 never confirmed](rolled_back_router_never_confirms.md)
 - [rotate_prints_dead_key](rotate_prints_dead_key.md)
 - [rotate_succeeds_but_mount_keeps_key](rotate_succeeds_but_mount_keeps_key.md)
 - [A moved stream came from two sets of weights](same_path_other_weights.md)

@@ -137,12 +137,14 @@ impl Directory {
         let routers = cells.iter().flat_map(|(cell, all)| all.iter().map(move |it| (cell, it)));
         let asking = Vec::from_iter(routers.map(|(cell, router)| {
             let order = if *cell == own { &near } else { &far };
-            confirmations_of(network, router.clone(), order).map(|it| (cell.clone(), it))
+            confirmations_of(network, router.clone(), order)
+                .map(|it| (cell.clone(), router.clone(), it))
         }));
         let (ours, theirs) = tokio::join!(self.confirm_purge(&names, is_removal), join_all(asking));
 
         let mut answers = Answers::new();
-        for (asked, mut answer) in theirs.into_iter().chain([(own.clone(), ours)]) {
+        let ours = (own.clone(), network.advertised(), ours);
+        for (asked, address, mut answer) in theirs.into_iter().chain([ours]) {
             // A router that is newer than the loss of a member may never have heard of that one.
             self.ledger.merge(&std::mem::take(&mut answer.members).into());
             let ledger = self.ledger.get();
@@ -153,6 +155,12 @@ impl Directory {
             let cell = answer.by.as_ref().map_or(asked, |it| it.0.clone());
             if tags.is_empty() && cell != own {
                 doubt_share(&mut answer);
+            }
+            // A listed router that has gone back to 0.2.0 no longer says who it is.
+            if answer.by.is_none() && (answer.is_saved || !answer.confirmed.is_empty()) {
+                let advertised = self.cells.get().and_then(|it| it.advertised_by(&address));
+                let name = ledger.members.router_at(&cell, &advertised.unwrap_or(address));
+                answer.by = name.map(|name| (cell.clone(), name.clone()));
             }
             answers.entry(cell).or_default().push(answer);
         }

@@ -132,15 +132,17 @@ impl Tenants {
             }
             (outcome, _) => outcome?,
         };
+        let past_file = data.map(PastFile::new);
+        let past = past_file.as_ref().map(PastFile::load).unwrap_or_default();
+        // A router that has had tenants may have seen the last one removed.
         ensure!(
-            !listing.tenants.is_empty() || listing.fault.is_some(),
+            !listing.tenants.is_empty() || listing.fault.is_some() || !past.ids.is_empty(),
             "cannot use the tenants file {}: no tenants; add [tenants.NAME] and \
              keys = [\"KEY\"] below it",
             path.display()
         );
-        let past_file = data.map(PastFile::new);
         Ok(Self {
-            past: Arc::new(past_file.as_ref().map(PastFile::load).unwrap_or_default().into()),
+            past: Arc::new(past.into()),
             past_file,
             file: Some((path.to_owned(), Arc::new(RwLock::new(listing)))),
             first_contents: contents.unwrap_or_default().into(),

@@ -99,6 +99,14 @@ impl Ledger {
         }
     }
 
+    /// Takes back from an `earlier` copy the lasting facts that release 0.2.0 drops when it saves one.
+    pub fn recall(&mut self, earlier: &Self) {
+        for (cluster, book) in &mut self.books {
+            book.former.extend(earlier.books.get(cluster).into_iter().flat_map(|it| &it.former));
+        }
+        self.recall_promotions(earlier);
+    }
+
     /// Makes room for the nonce, members and engines of the cluster that this copy has come to.
     pub fn forget_founding(&mut self) {
         self.books.entry(self.cluster).and_modify(|it| (it.nonce, it.former) = Default::default());

@@ -90,10 +90,11 @@ impl SharedLedger {
     /// Reads the copy in `folder`, and writes every change to it from now on. Call once.
     pub fn keep_in(&self, folder: &Path) -> Result<()> {
         let kept = StateFile::new(folder, KEPT_FILE).peek::<Saved>().unwrap_or_default();
-        if let Some(last) = self.keep(folder, std::convert::identity)? {
-            self.change(|ledger| ledger.succeed(last));
-        }
-        self.change(|ledger| ledger.recall_promotions(&kept.in_cluster(ledger.cluster)));
+        let last = self.keep(folder, std::convert::identity)?;
+        self.change(|ledger| {
+            ledger.recall(&kept.in_cluster(ledger.cluster));
+            last.into_iter().for_each(|last| ledger.succeed(last));
+        });
         Ok(())
     }
 

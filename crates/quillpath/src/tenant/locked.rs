@@ -86,6 +86,10 @@ impl LockedFile {
         let is_left = is_like(&original, &self.file) && !is_same(&original, &self.file);
         let leftover =
             is_left.then(|| with_room(&original, &text)).transpose().with_context(no_room)?;
+        if !is_left {
+            // If the draft is dropped, a router that is down could take that change for a rename.
+            own.set_modified(SystemTime::now())?;
+        }
         Ok(Draft { path, file, text, own, leftover, old: self })
     }
 

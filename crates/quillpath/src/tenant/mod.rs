@@ -335,7 +335,7 @@ fn list(listing: &Listing) -> Result<()> {
 fn check(path: &Path) -> Result<()> {
     let listing = read(path)?;
     let (shown, tenants, keys) = (path.display(), listing.tenants.len(), listing.keys.len());
-    ensure!(tenants > 0, "{shown} has no tenants, so no router would start with it");
+    ensure!(tenants > 0, "{shown} has no tenants, so no new router would start with it");
     listing.notice().inspect(|notice| remark!("{notice}"));
     print([format!("{shown} is valid. Tenants: {tenants}. Keys: {keys}.")])
 }
