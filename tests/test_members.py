@@ -1,9 +1,11 @@
 """A command succeeds only once every cell, store and router has it, and then it lasts."""
 
 import json
+import os
 import random
 import re
 import shutil
+import subprocess
 import zlib
 from pathlib import Path
 
@@ -119,7 +121,7 @@ def test_another_cells_store_does_not_confirm_for_a_namesake_from_before_cells(w
 def test_a_store_on_another_folder_does_not_confirm_for_its_own(nodes, ending):
     router, _, store = filled(nodes)
     folders = [Path(store.data).resolve(), nodes.folder.resolve() / "another"]
-    own, another = (f"{store.name}:{it}" for it in folders)
+    own, another = (f"{store.name}:{it}@{os.statvfs(nodes.folder).f_fsid:x}" for it in folders)
     store.restart("--data", folders[1]), nodes.ready()
     assert pending(purge(router, "acme")) == [own] and forget(router, another) == 1
     if ending == "returns":
@@ -146,11 +148,19 @@ def test_a_store_confirms_for_a_folder_that_was_moved_or_emptied(nodes, change):
     assert purge(router, "acme").returncode == 0
 
 
-@known_bug("namesake_confirms_for_lost_store")
 def test_a_store_on_a_bare_mount_point_does_not_confirm_for_its_disk(nodes):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("needs user namespaces")
     router, _, store = filled(nodes)
-    store.stop(), Path(store.data).rename(nodes.folder / "away"), store.start(), nodes.ready()
-    promise(awaits(purge(router, "acme"), store.name))
+    store.stop(), empty(nodes, store), Path(store.data).mkdir()
+    eventually(lambda: forget(router, store.name) == 0, "the store to be forgotten")
+    mounting = ["unshare", "-rm", "sh", "-c", f'mount -t tmpfs x {store.data} && exec "$0" "$@"']
+    store.argv[:0] = mounting
+    store.start(), nodes.ready()
+    assert purge(router, "acme").returncode == 0
+    del store.argv[: len(mounting)]
+    store.restart(), nodes.ready()
+    assert awaits(purge(router, "acme"), f"{store.name}:")
 
 
 def test_a_cells_last_router_tells_other_cells_that_it_has_stopped(world):

@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**A store on another folder** also confirmed for its usual one, since stores were listed only by name. The ledger now lists each folder too, by the path at which it was first opened, which the folder keeps in `folder.json`. A folder is pending while its store runs on another. The tests are `test_a_store_on_another_folder_does_not_confirm_for_its_own` and the next. After a restore into a new path, the old folder must be forgotten.
+**A store on another folder** also confirmed for its usual one, since stores were listed only by name. The ledger now lists each folder too, by the path and the file system on which it was first opened, which the folder keeps in `folder.json`. A folder is pending while its store runs on another. The tests are `test_a_store_on_another_folder_does_not_confirm_for_its_own` and the next two. After a restore into a new path, or the replacement of a disk, the old folder must be forgotten. A random name for each folder would ask for that after every wipe too.
 
-**Still open.** An empty folder at the usual path is taken for the usual one, wiped. It may be the mount point of a disk that is away. A random name for each folder would cure that, but every replaced disk would then fail all purges until it was forgotten. `test_a_store_on_a_bare_mount_point_does_not_confirm_for_its_disk` is expected to fail. From the code, a namesake can also still speak for a router that has never run with `--cell`.
+**An untried lead.** From the code, a namesake can still speak for a router that has never run with `--cell`.

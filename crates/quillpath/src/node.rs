@@ -17,7 +17,7 @@ Examples:
 pub enum Command {
     /// Give up a store, router or engine that is gone for good, so that commands do not wait for it
     Forget {
-        /// The node's name, or STORE:PATH for a folder that a store has stopped using
+        /// The node's name, or a store's former folder as a purge names it
         node: String,
 
         /// Its cell [default: that of the router which is asked]

@@ -32,16 +32,18 @@ pub const DATABASE: &str = "blocks-v1.sqlite";
 /// The database, and then the files that SQLite keeps beside it.
 const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
 
-const FIRST_PATH: &str = "folder.json";
+const FIRST_PLACE: &str = "folder.json";
 
 /// Where a store first opened the folder at `path`. Routers know it by that, wherever it is moved.
-pub fn first_path(path: &Path) -> Result<String> {
-    let record = StateFile::new(path, FIRST_PATH);
+/// The file system tells a folder that was wiped from the mount point of a disk that is away.
+pub fn first_place(path: &Path) -> Result<String> {
+    let record = StateFile::new(path, FIRST_PLACE);
     record.set_aside_if_damaged()?;
     if let Some(first) = record.load()? {
         return Ok(first);
     }
-    let first = fs::canonicalize(path)?.display().to_string();
+    let disk = rustix::fs::statvfs(path)?.f_fsid;
+    let first = format!("{}@{disk:x}", fs::canonicalize(path)?.display());
     // A full disk must not keep the store from serving, and the next start tries again.
     _ = record.save(&first);
     Ok(first)

@@ -144,8 +144,8 @@ pub async fn run(args: Args) -> Result<()> {
         once_readable(&args.data, || set_damaged_ledgers_aside(&args.data)).await?;
         once_readable(&args.data, || uplink.ledger().keep_tenants_in(&args.data)).await?;
         once_readable(&args.data, || shard.keep_seeds_in(&args.data)).await?;
-        let first_path = once_readable(&args.data, || folder::first_path(&args.data)).await?;
-        uplink.declare_folder(first_path.into());
+        let first_place = once_readable(&args.data, || folder::first_place(&args.data)).await?;
+        uplink.declare_folder(first_place.into());
         anyhow::Ok(shard)
     };
     let shard = tokio::select! {

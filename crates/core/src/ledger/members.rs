@@ -26,9 +26,9 @@ impl Kind {
     pub const ALL: [Self; 3] = [Self::Router, Self::Store, Self::Folder];
 }
 
-/// `first_path` is the absolute path at which the store first opened the folder.
-pub fn folder_name(store: &str, first_path: &str) -> Arc<str> {
-    format!("{store}:{first_path}").into()
+/// `first_place` begins with the absolute path at which the store first opened the folder.
+pub fn folder_name(store: &str, first_place: &str) -> Arc<str> {
+    format!("{store}:{first_place}").into()
 }
 
 pub fn store_of(folder: &str) -> &str {

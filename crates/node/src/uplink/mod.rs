@@ -192,8 +192,8 @@ impl Uplink {
     }
 
     /// A store says where it first opened its folder. Call it before [`start`](Self::start).
-    pub fn declare_folder(&self, first_path: Arc<str>) {
-        self.0.folder.get_or_init(|| first_path);
+    pub fn declare_folder(&self, first_place: Arc<str>) {
+        self.0.folder.get_or_init(|| first_place);
     }
 
     /// Waits for `stop`, and then tells the routers, so that they do not report this node as lost.
