@@ -9,6 +9,8 @@ import pytest
 from cluster import eventually
 from engine import Engine
 from fleet import ask, in_background, known_bug, pair, promise
+from spelling import SECRET, SpellingEngine, encode
+from test_moved_streams import is_cut, told
 
 CHAT = {"model": "coder", "messages": [{"role": "user", "content": "hi"}]}
 
@@ -184,16 +186,47 @@ def test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one(
     promise(answer.text != "tuned")
 
 
-@known_bug("no_room_for_answer")
-def test_an_answer_does_not_end_at_a_smaller_window_than_the_fleets_largest(nodes):
-    def fill_window(handler, body):
-        return handler.answer(body | {"max_tokens": handler.engine.window - 20})
-
+def with_two_windows(nodes, kind):
+    """A router and two engines. The larger is lost until the other has been asked."""
     router = nodes.router()
-    for window in (1000, 1024):
-        engine = nodes.engine(window=window, token_time=0, on_request=fill_window)
-        largest = nodes.bridge(engine)
+    engines = [nodes.engine(kind, window=it, token_time=0) for it in (1000, 1024)]
+    _, largest = map(nodes.bridge, engines)
     nodes.ready()
     largest.kill()
-    answer = ask(router, stream=True, **CHAT)
-    promise(not answer.is_whole or len(answer.text.split()) == 1024 - 20)
+
+    def bring_back():
+        eventually(lambda: engines[0].seen, "a request")
+        largest.start()
+
+    nodes.callback(in_background(bring_back).join)
+    return router, engines
+
+
+class Filling(Engine):
+    def on_request(self, handler, body):
+        return handler.answer(body | {"max_tokens": int(body.get("user", self.window - 20))})
+
+
+class Endless(SpellingEngine):
+    def write(self, prompt, body):
+        return [ord(str(at % 10)) for at in range(len(prompt), self.window)]
+
+
+@pytest.mark.parametrize("fields", [{}, {"stream": True, "temperature": 0}, {"stream": True}])
+def test_an_answer_does_not_end_at_a_smaller_window_than_the_fleets_largest(nodes, fields):
+    answer = ask(with_two_windows(nodes, Filling)[0], **CHAT | fields)
+    can_move = fields != {"stream": True}
+    assert answer.is_whole and len(answer.text.split()) == 1024 - 20 if can_move else is_cut(answer)
+
+
+def test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest(nodes):
+    router, engines = with_two_windows(nodes, Endless)
+    answer = told(ask(router, **CHAT, stream=True))
+    assert answer["text"] == "".join(str(at % 10) for at in range(len(encode(SECRET)), 1024))
+    assert answer["endings"] == ["length"] and "kv_transfer_params" in engines[1].seen[-1]
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_an_answer_that_meets_another_limit_stays_in_a_smaller_window(nodes, stream):
+    router, engines = with_two_windows(nodes, Filling)
+    assert ask(router, **CHAT, stream=stream, user="50").is_whole and not engines[1].seen

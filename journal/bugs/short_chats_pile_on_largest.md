@@ -11,4 +11,4 @@ There, chats at first fell back on the smaller engines, which cut long answers. 
 
 **Test.** `test_chats_without_a_limit_use_all_engines_that_are_alike_or_have_the_declared_room`.
 
-**Cost.** An answer may end up to a sixteenth sooner than on the very largest engine.
+**Cost.** An answer that fills such a window has to [go on in the very largest](no_room_for_answer.md).

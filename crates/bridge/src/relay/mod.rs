@@ -4,6 +4,7 @@ mod calls;
 mod cut;
 mod moved;
 mod outbox;
+mod room;
 mod running;
 mod split;
 mod stream;
@@ -124,6 +125,13 @@ impl RelayJob {
         usage: Option<Counted>,
         forecast: Forecast,
     ) -> Update {
+        let mut choices = Choices::default();
+        if self.lesser_window().is_some()
+            && choices.read(&body).is_ok()
+            && let Some(last) = self.out_of_room(&choices, usage.as_ref())
+        {
+            return last;
+        }
         let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
         self.release_slot().await;
         self.begin_answer(content_type, cached, forecast);

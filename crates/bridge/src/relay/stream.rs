@@ -107,6 +107,9 @@ impl<'a> Stream<'a> {
         let job = self.job;
         match self.read(first, &mut events).await {
             Ok(Ending::Done) => {
+                if let Some(last) = job.out_of_room(&self.choices, self.usage.as_ref()) {
+                    return Ok(last);
+                }
                 job.release_slot().await;
                 let end = self.outbox.end(b"[DONE]");
                 // A continuation's counts are not those of what this engine did.
@@ -296,6 +299,8 @@ impl<'a> Stream<'a> {
         if has_finished {
             job.release_slot().await;
             self.outbox.await_end();
+            // Only the usage shows whether this is the answer's end.
+            self.outbox.due.take_if(|_| self.choices.have_run_out && job.lesser_window().is_some());
         }
         Ok(None)
     }

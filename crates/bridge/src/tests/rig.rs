@@ -338,6 +338,7 @@ impl Rig {
             is_notice: false,
             wants_counts: false,
             wants_trail: false,
+            full_window: 0,
             batch: Default::default(),
             trail: Default::default(),
             earlier: <_>::default(),

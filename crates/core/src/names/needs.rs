@@ -46,6 +46,8 @@ pub struct Needs {
     asked: Option<String>,
     wish: Wish,
     is_pressed: bool,
+    /// Its answer has filled a window that is only nearly the largest.
+    has_outgrown: bool,
     fit: Fit,
     /// Of the engine that began its answer.
     begun_on: Option<Arc<Offer>>,
@@ -64,6 +66,8 @@ struct Fit {
     /// The window that it needs in any cell, and the one that it waits for in this one.
     window: u32,
     least_window: u32,
+    /// The one in this cell at which its answer may end.
+    full_window: u32,
 }
 
 impl Needs {
@@ -85,26 +89,39 @@ impl Needs {
     }
 
     /// Those of one cell's `workers` that have its version and may serve it, and the least window
-    /// that it takes among them.
+    /// that it takes among them, with the full one.
     fn among<'a>(
         &'a self,
         fit: &'a Fit,
         workers: &'a [(Traits, Reach)],
         tenant: &'a Tenant,
-    ) -> (impl Iterator<Item = &'a (Traits, Reach)> + Clone, u32) {
+    ) -> (impl Iterator<Item = &'a (Traits, Reach)> + Clone, [u32; 2]) {
         let ours = workers.iter().filter(move |(it, _)| {
             admits(it.only_tenant.as_deref(), tenant)
                 && it.may_serve(self)
                 && fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == it.version())
         });
         let largest = ours.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
-        (ours, fit.window.max(self.wish.window(self.wish.room(), largest)))
+        let full = self.wish.prompt_tokens.saturating_add(self.wish.room()).min(largest);
+        let least =
+            if self.has_outgrown { full } else { self.wish.window(self.wish.room(), largest) };
+        (ours, [least, full].map(|it| fit.window.max(it)))
     }
 
     /// Its answer has begun on this engine, so only one with the same weights may finish it.
     pub fn keep_to(&mut self, offer: Arc<Offer>) {
-        self.fit = Fit { least_window: self.fit.least_window, ..Fit::default() };
+        let Fit { least_window, full_window, .. } = self.fit;
+        self.fit = Fit { least_window, full_window, ..Fit::default() };
         self.begun_on.get_or_insert(offer);
+    }
+
+    pub fn full_window(&self) -> u32 {
+        self.fit.full_window
+    }
+
+    /// From now on, only that window will do.
+    pub fn outgrow(&mut self) {
+        (self.has_outgrown, self.fit.least_window) = (true, self.fit.full_window);
     }
 
     /// The version of the weights that is to answer, if only one can.
@@ -180,7 +197,7 @@ impl Served {
     /// The other cells that could begin on the request now, if this one cannot.
     pub fn better_cells(&self, needs: &Needs, tenant: &Tenant) -> Vec<Arc<str>> {
         let can_begin = |workers| {
-            let (mut ours, least_window) = needs.among(&needs.fit, workers, tenant);
+            let (mut ours, [least_window, _]) = needs.among(&needs.fit, workers, tenant);
             ours.any(|(it, reach)| {
                 *reach > Reach::Awaited
                     && it.has_window(least_window)
@@ -225,6 +242,7 @@ impl Served {
             manners: None,
             wish,
             is_pressed: false,
+            has_outgrown: false,
             begun_on: None,
             fit: Fit::default(),
         };
@@ -281,11 +299,11 @@ impl Served {
 
         let (version, shares) = (version.map(|it| it.map(str::to_owned)), self.shares.clone());
         let fit = Fit { version, shares, has_fallback, window, ..Fit::default() };
-        let (ours, least_window) = needs.among(&fit, self.own_workers(), tenant);
+        let (ours, [least_window, full_window]) = needs.among(&fit, self.own_workers(), tenant);
         let is_any_up = ours.clone().any(|(_, reach)| *reach > Reach::Closed);
         let likely = ours.filter(|(_, reach)| *reach > Reach::Closed || !is_any_up);
         let named = likely.map(|(it, _)| it.weights.as_ref());
         let weights = named.reduce(|all, it| all.filter(|_| all == it)).flatten().cloned();
-        Fit { weights, least_window, ..fit }
+        Fit { weights, least_window, full_window, ..fit }
     }
 }

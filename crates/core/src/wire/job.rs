@@ -147,6 +147,9 @@ pub enum Update {
     Unsplit,
     /// The job is about to go to its engine.
     NeedTicket,
+    /// The answer has filled the engine's window, which is less than [`Relay::full_window`]. Its end
+    /// has been left out, and the job is over.
+    OutOfRoom(Box<Load>),
 }
 
 impl Update {
@@ -164,6 +167,7 @@ impl Update {
     pub fn is_last(&self) -> bool {
         use Update::{Declined, EngineError, Failed, Refused, RelayEnd, Unsplit};
         matches!(self, Refused(_) | RelayEnd(_) | EngineError(_) | Declined(_) | Failed | Unsplit)
+            || matches!(self, Self::OutOfRoom(_))
     }
 
     /// The bytes of an engine's response that it carries.
@@ -301,6 +305,10 @@ pub struct Relay {
     pub batch: Duration,
     #[serde(default)]
     pub leg: Leg,
+    /// The window that some engine has for the answer. With 0, the router takes no
+    /// [`Update::OutOfRoom`].
+    #[serde(default)]
+    pub full_window: u32,
 }
 
 impl Relay {

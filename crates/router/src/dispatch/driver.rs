@@ -535,6 +535,7 @@ impl Context {
                 wants_trail: true,
                 trail: state.trail(),
                 leg: route.leg,
+                full_window: state.full_window(),
                 batch: self.request.batch,
             })));
         }

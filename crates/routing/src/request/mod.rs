@@ -404,6 +404,11 @@ impl Request {
             self.take_from_spare(now, id, &input);
             self.attempts.is_lead(id).then_some(())?;
         }
+        if let Input::Update(id, Update::OutOfRoom(load)) = input {
+            self.demands.needs.iter_mut().for_each(|it| it.outgrow());
+            self.displace();
+            input = Input::Update(id, Update::Refused(load));
+        }
         let steered = if self.is_movable() { self.steer(input, router) } else { Err(input) };
         let input = match steered {
             Ok(output) => return output,

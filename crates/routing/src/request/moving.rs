@@ -62,6 +62,11 @@ impl Request {
         Bytes::copy_from_slice(&self.journey.trail)
     }
 
+    /// An answer that fills a smaller window is to go on elsewhere.
+    pub fn full_window(&self) -> u32 {
+        self.demands.needs.as_ref().map_or(0, |it| it.full_window())
+    }
+
     /// Whether it is an engine's stream that has begun, and that another engine could finish.
     pub fn is_movable(&self) -> bool {
         !self.journey.trail.is_empty()
