@@ -6,7 +6,8 @@ from functools import partial
 
 import pytest
 from fleet import ask, known_bug, promise
-from test_moved_streams import CHAT, USAGE, direct, fleet, told
+from spelling import SECRET, encode, parse
+from test_moved_streams import CHAT, LONG, USAGE, direct, fleet, told
 from test_translation import CALL, MODEL, QUESTION, RESULT, answering, messages_of, rendering
 
 
@@ -154,3 +155,17 @@ def test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken
     moved = told(ask(rig.router, **CHAT | USAGE))
     assert moved | {"usage": whole["usage"]} == whole
     promise(moved == whole, (moved["usage"], whole["usage"]))
+
+
+@known_bug("sampled_stream_dies_after_spelt_tag")
+def test_a_sampled_stream_moves_past_reasoning_whose_end_a_new_parser_misses(nodes):
+    def write(prompt, _):
+        """No two answers have the same reasoning."""
+        return encode(f"{next(draws)}</think>{LONG}<end>")[len(prompt) - len(encode(SECRET)) :]
+
+    draws = itertools.count(1000)
+    rig = fleet(nodes, "", write=write, parse=lambda text, _, is_last: parse(text, True, is_last))
+    rig.cuts.append(20)
+    answer = ask(rig.router, **CHAT)
+    assert answer.text and LONG.startswith(answer.text)
+    promise(answer.is_whole)

@@ -53,6 +53,21 @@ def test_tools_that_the_router_has_written_into_a_message_are_not_missed(
     assert "read_file" in json.dumps(engine.seen[-1]["messages"])
 
 
+def test_a_template_that_cuts_an_answer_at_a_tag_that_it_mentions_is_found_out(nodes, pytestconfig):
+    class Cutting(Systemless):
+        def on_probe(self, handler, body):
+            for message in body.get("messages", []):
+                message["content"] = json.dumps(message["content"]).split("</think>")[-1]
+            return super().on_probe(handler, body)
+
+    router = nodes.router("--tokenizer", pytestconfig.rootpath / "crates/prompt/vocabulary")
+    nodes.bridge(nodes.engine(Cutting))
+    nodes.ready()
+    for said, status in ("Strip </think> first.", 400), ("<think>Hm.</think>Yes.", 200):
+        turns = [*CHAT["messages"], {"role": "assistant", "content": said}, *CHAT["messages"]]
+        assert ask(router, path="/v1/messages", max_tokens=2, messages=turns).status == status
+
+
 class Counting(Engine):
     """It renders no chats, and its template prints no message of the role that it `drops`."""
 
@@ -61,6 +76,13 @@ class Counting(Engine):
     def tokens(self, body):
         shown = [it for it in body.get("messages", []) if it["role"] != self.drops]
         return list(json.dumps(shown).encode()) if shown else super().tokens(body)
+
+
+class Gated(Counting):
+    """Like HAProxy, its gateway answers 503 for a path that it does not pass on."""
+
+    def on_get(self, handler):
+        return handler.path == "/detokenize" and handler.reply({}, 503)
 
 
 class Harmonious(Counting):
@@ -80,7 +102,8 @@ class Harmonious(Counting):
 
 @pytest.mark.parametrize("drops", ["system", "tool"])
 @pytest.mark.parametrize(
-    ("kind", "settings"), [(Counting, {}), (Harmonious, {}), (Harmonious, {"has_render": False})]
+    ("kind", "settings"),
+    [(Counting, {}), (Gated, {}), (Harmonious, {}), (Harmonious, {"has_render": False})],
 )
 def test_an_engine_that_does_not_render_its_prompts_drops_nothing_unseen(
     nodes, pytestconfig, monkeypatch, kind, settings, drops

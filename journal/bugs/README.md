@@ -765,6 +765,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Streams with a seed, a penalty or a grammar ended with their engine](bound_streams_cannot_move.md)
 - [An engine's stream ends with its router](engine_stream_dies_with_router.md)
 - [Chats with tools got a 400 on templates that print none](fitted_tools_are_refused.md)
+- [A gateway that hides `/detokenize` failed converted chats](gateway_without_tokenize_fails_converted.md)
+- [The engine's template cut an answer at a tag that it mentioned](other_template_cuts_at_mentioned_tag.md)
+- [A sampled stream cannot move past reasoning whose end a parser misses](sampled_stream_dies_after_spelt_tag.md)
 - [A moved answer's count of reasoning can be off](moved_reasoning_count.md)
 - [Saves made an absent folder anew, and its blocks were lost](saves_lose_blocks_of_absent_folder.md)
 - [One schema held a router's thread for minutes](schema_check_holds_router.md)

@@ -10,8 +10,8 @@ use memchr::memmem;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::wire::{Relay, Update};
 use quillpath_prompt::{
-    TOOLS_LABEL, mark, marked_instructions, marked_text, marks_in, opens_thought,
-    with_schemas_described,
+    TOOLS_LABEL, begins_with_thought, mark, marked_instructions, marked_text, marks_in,
+    opens_thought, with_schemas_described,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -71,9 +71,13 @@ impl Marker {
         mark(self.pieces.len() - 1)
     }
 
-    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool) {
+    fn mark_message(&mut self, message: &mut Value, at: usize, has_tools: bool, is_last: bool) {
         let role = message["role"].as_str().unwrap_or_default().to_owned();
         let has_reasoning = message.get("reasoning_content").is_some_and(|it| it != "");
+        // Only a tag that ends reasoning in the text is one at which a template may cut.
+        let is_all_text = role == "assistant"
+            && !is_last
+            && !first_text(message).is_some_and(begins_with_thought);
         let mut replace = |piece: &mut Value, beside_call, is_plain| {
             let mark = |it: &str| {
                 self.add(
@@ -85,7 +89,7 @@ impl Marker {
             if let Some(text) = piece.as_str() {
                 *piece = match role == "system" && has_tools {
                     true => marked_instructions(text, mark),
-                    false => marked_text(text, has_reasoning, mark),
+                    false => marked_text(text, has_reasoning || is_all_text, mark),
                 }
                 .into();
             }
@@ -139,7 +143,7 @@ impl Marked {
             let (own, is_past) = (&roles[at.saturating_sub(1)..=at], Some(at) < last_question);
             let setting = format!("{own:?} {is_past} {has_tools} {:?}", roles.last());
             (marker.setting, marker.has_begun) = (setting, false);
-            marker.mark_message(message, at, has_tools);
+            marker.mark_message(message, at, has_tools, at + 1 == roles.len());
         }
         marker.setting = format!("tools {:?}", roles.last());
         let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
@@ -179,6 +183,11 @@ impl Marked {
         let numbered = self.pieces.iter().enumerate();
         numbered.filter(|(number, _)| !shown.contains(number)).map(|it| it.1).collect()
     }
+}
+
+fn first_text(message: &Value) -> Option<&str> {
+    let parts = message["content"].as_array().into_iter().flatten().map(|it| &it["text"]);
+    parts.chain([&message["content"]]).filter_map(Value::as_str).find(|it| !it.trim().is_empty())
 }
 
 fn fields(body: &[u8]) -> Option<BTreeMap<String, &RawValue>> {
@@ -318,7 +327,13 @@ impl RelayJob {
 
     async fn prompt_of(&self, marked: &Marked, model: &str) -> anyhow::Result<Option<String>> {
         let (kind, engine) = (self.bridge.state.lock().listing.kind, &self.bridge.engine);
-        let mut prompt = engine.render(kind, model, marked.request.clone()).await?;
+        let mut prompt = match engine.render(kind, model, marked.request.clone()).await {
+            // A gateway may answer in any way for a path that it does not pass on.
+            Err(error) if !self.relay.is_unchecked && Unsuccessful::status(&error).is_some() => {
+                None
+            }
+            prompt => prompt?,
+        };
         // Harmony's library makes the prompt without the template.
         let is_harmony = kind == EngineKind::Vllm
             && prompt

@@ -27,6 +27,10 @@ pub(crate) enum Form {
     Tagged,
 }
 
+pub fn begins_with_thought(text: &str) -> bool {
+    [THOUGHT, CHANNEL].iter().any(|[opening, _]| text.trim_start().starts_with(opening))
+}
+
 impl Body {
     /// Call this before the prompt is encoded.
     pub fn set_reasoning(&mut self, reasoning: Reasoning) {

@@ -62,6 +62,7 @@ pub use fit::TOOLS as TOOLS_LABEL;
 pub use formats::echoes::{pack_reasoning, unique_call_id};
 pub use formats::responses::{ToolAlias, ToolKind};
 pub use history::Histories;
+pub use inline::begins_with_thought;
 pub use inputs::{Inputs, batch, most_tokens};
 pub use json::members::members;
 pub use json::mended;

@@ -32,17 +32,13 @@ pub fn opens_thought(prompt: &str) -> bool {
     prompt.trim_end().ends_with(THOUGHT[0])
 }
 
-/// What stands in for a text, with the marks that `mark` gives for its parts. If its answer
-/// `has_reasoning` of its own, it keeps the tags at which templates cut.
-pub fn marked_text(
-    text: &str,
-    has_reasoning: bool,
-    mut mark: impl FnMut(&str) -> String,
-) -> String {
+/// What stands in for a text, with the marks that `mark` gives for its parts. If it
+/// `is_all_text`, with no reasoning in it, it keeps the tags at which templates cut.
+pub fn marked_text(text: &str, is_all_text: bool, mut mark: impl FnMut(&str) -> String) -> String {
     let mut mark =
         |part: &str| if part.trim().is_empty() { part.into() } else { mark(part.trim()) };
     let [opening, closing] = THOUGHT;
-    match text.rsplit_once(closing).filter(|_| has_reasoning) {
+    match text.rsplit_once(closing).filter(|_| is_all_text) {
         None => mark(text),
         Some((before, after)) => match before.split_once(opening) {
             None => mark(before) + closing + &mark(after),
