@@ -345,7 +345,7 @@ def test_a_stream_that_fails_is_logged_with_its_cause(nodes):
 
 def test_an_engines_error_is_logged_with_its_cause_and_as_no_token(nodes):
     def refuse(handler, body):
-        if body["seed"]:
+        if body["seed"] > 0:
             return handler.reply({"error": {"message": "no"}}, body["seed"])
         handler.open_stream()
         handler.say("a")
@@ -355,7 +355,7 @@ def test_an_engines_error_is_logged_with_its_cause_and_as_no_token(nodes):
 
     router, engine = with_engine(nodes)
     engine.on_request = refuse
-    for status in (400, 500, 0):
+    for status in (400, 500, -1):
         ask(router, [1], "acme", max_tokens=2, stream=True, seed=status)
     eventually(lambda: len(nodes.logged(router)) == 3, "the lines")
     lines = [(it["cause"], it["output_tokens"]) for it in nodes.logged(router)]
