@@ -17,7 +17,7 @@ import tenancy
 from clients import prompt_of
 from cluster import ROOT, binary, eventually
 from engine import MODEL
-from fleet import ask, in_background, key, known_bug, metric, promise
+from fleet import ask, credit, in_background, key, known_bug, metric, promise
 from tenancy import purge
 
 #: So many, that each router is the arbiter of some.
@@ -718,20 +718,35 @@ def test_a_request_whose_key_moves_during_its_upload_is_billed_to_whom_it_is_ser
     assert [it["tenant"] for it in nodes.logged(router) if it["id"] == "slow"] == ["b"]
 
 
-@known_bug("batch_hits_are_understated")
-def test_every_cached_prompt_of_a_batch_is_logged_as_cached(nodes):
+@pytest.mark.parametrize(
+    ("batch", "has_events"),
+    [
+        ([[1] * 161, [2] * 161], True),
+        (["\1" * 161, "\2" * 161], True),
+        pytest.param([[1] * 161, [2] * 161], False, marks=known_bug("batch_hits_are_understated")),
+    ],
+    ids=["ids", "texts", "no events"],
+)
+def test_every_cached_prompt_of_a_batch_is_logged_as_cached(nodes, batch, has_events):
+    def ids(prompt):
+        return list(prompt.encode()) if isinstance(prompt, str) else prompt
+
+    def tokenize(handler, body):
+        return handler.path == "/tokenize" and handler.reply({"tokens": ids(body["prompt"])})
+
     def on_request(handler, body):
         """vLLM gives only the last prompt's hits."""
-        prompts = body["prompt"] if isinstance(body["prompt"][0], list) else [body["prompt"]]
+        prompts = list(map(ids, body["prompt"]))
         hits = [handler.rank.prefill(it, body.get("cache_salt")) for it in prompts]
         usage = {"prompt_tokens": sum(map(len, prompts)), "completion_tokens": len(prompts)}
         usage["prompt_tokens_details"] = {"cached_tokens": hits[-1]}
         choices = [{"index": at, "text": "a", "finish_reason": "stop"} for at in range(len(hits))]
         return handler.reply({"choices": choices, "usage": usage})
 
-    router, _ = with_engine(nodes, on_request=on_request)
-    batch = [[1] * 161, [2] * 161]
-    assert [ask(router, batch, "acme", max_tokens=1).status for _ in range(2)] == [200, 200]
+    router, _ = with_engine(nodes, on_request=on_request, on_probe=tokenize, has_events=has_events)
+    assert ask(router, batch, "acme", max_tokens=1).status == 200
+    eventually(lambda: not has_events or credit(router, [2] * 161, "acme"), "its events")
+    assert ask(router, batch, "acme", max_tokens=1).status == 200
     first, second = (it["prompt_tokens"]["computed"] for it in nodes.logged(router))
     assert first == 322
     promise(second == 2, second)

@@ -3,14 +3,17 @@
 bench/run bridges times a takeover.
 """
 
+import contextlib
 import hashlib
 import itertools
 import json
 import signal
+import threading
 
 import pytest
 from cluster import eventually
-from fleet import ask, metric
+from fleet import ask, in_background, metric
+from stepping import Stepping
 
 
 class Short(list):
@@ -270,3 +273,68 @@ def test_new_weights_get_new_salts_though_an_earlier_bridge_drew_the_last(nodes)
         eventually(lambda: ask(router, [1]).status == 200, "an answer")
     first, same, other = (it["cache_salt"] for it in engine.seen)
     assert first == same != other
+
+
+def test_an_engine_that_one_bridge_does_not_list_is_served_by_another(nodes):
+    router, engines = nodes.router(), [nodes.engine(has_events=False) for _ in range(8)]
+    for engine in engines[1:]:
+        engine.thawed.clear()
+    first = member(nodes, engines[:1]).answers("/ready")
+    await_meeting([first, member(nodes, engines)])
+    for engine in engines:
+        engine.thawed.set()
+    eventually(lambda: len(workers(router)) == 8, "every engine to be served")
+
+
+def test_an_engine_that_stops_answering_its_own_bridge_is_served_by_another_meanwhile(nodes):
+    def turn_away(handler, *_):
+        return handler.headers["authorization"] in barred and handler.reply({}, 503)
+
+    barred, hooks = [], dict.fromkeys(["on_get", "on_probe", "on_request"], turn_away)
+    router, engines = nodes.router(), [nodes.engine(**hooks)]
+    files = [nodes.folder / f"bridge-{it}.key" for it in range(2)]
+    for file in files:
+        file.write_text(file.stem)
+    engines[0].thawed.clear()
+    bridges = [member(nodes, engines, "--engine-key-file", it) for it in files]
+    await_meeting(bridges)
+    engines[0].thawed.set()
+    await_division(router, bridges, engines)
+    [own] = [it for it in bridges if it.call("/engines").json()]
+    [other] = [it for it in bridges if it is not own]
+    barred.append(f"Bearer {own.name}")
+    eventually(lambda: (ask(router, [1]).worker or "").startswith(other.name), "a rescue")
+    barred.clear()
+    eventually(lambda: not other.call("/engines").json(), "it to be given back")
+    assert ask(router, [1]).worker.startswith(own.name)
+
+
+def test_a_bridge_that_takes_over_keeps_the_reserved_seat_for_quiet_tenants(nodes):
+    def is_served(tenant):
+        return ask(router, [1, 2], tenant, max_tokens=2, stream=True).status == 200
+
+    def flood(has_lasted):
+        """This seed keeps a stream with the bridge that drains."""
+
+        def note(answer):
+            len(answer.events) > 10 and has_lasted.set()
+            return over.is_set()
+
+        body = {"max_tokens": 5000, "stream": True, "seed": -1, "temperature": 1, "on_event": note}
+        while not over.wait(0.1):
+            ask(router, [3, 4], "heavy", **body)
+
+    nodes.list_tenants("heavy", "quiet")
+    engine, over = nodes.engine(Stepping, seats=8, token_time=0.04), threading.Event()
+    router, bridges, _ = group_before(nodes, [engine], 2)
+    [own] = [it for it in bridges if it.call("/engines").json()]
+    assert is_served("heavy") and is_served("quiet")
+    with contextlib.ExitStack() as stack:
+        stack.callback(over.set)
+        for number in range(10):
+            in_background(flood, has_lasted := threading.Event())
+            assert number >= 7 or has_lasted.wait(30)
+        assert all(is_served("quiet") for _ in range(20))
+        own.process.terminate()
+        eventually(lambda: any(own.name not in it for it in workers(router)), "a takeover")
+        assert all(is_served("quiet") for _ in range(40))

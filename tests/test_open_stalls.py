@@ -135,14 +135,20 @@ def test_a_request_outlasts_a_brief_freeze_of_the_only_engine(nodes, pool):
 
 
 @pytest.mark.parametrize(
-    "flags",
-    [["--engine-seats=8"], pytest.param([], marks=known_bug("one_seat_engine_loses_long_answers"))],
-    ids=["seats given", "seats unknown"],
+    ("flags", "fields"),
+    [
+        (["--engine-seats=8"], {"logprobs": 1}),
+        ([], {}),
+        pytest.param([], {"logprobs": 1}, marks=known_bug("one_seat_engine_loses_long_answers")),
+    ],
+    ids=["seats given", "plain text", "neither"],
 )
-def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds(nodes, flags):
+def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds(
+    nodes, flags, fields
+):
     router, [engine] = without_signs(nodes, 8, *flags)
     engine.on_request = lambda handler, _: handler.rank.awake.clear()
-    promise(ask(router, ids(1, 300), timeout=11).status == 429)
+    promise(ask(router, ids(1, 300), timeout=11, **fields).status == 429)
 
 
 def test_a_request_that_moves_between_engines_with_one_cache_saves_nothing_by_that(nodes):

@@ -9,7 +9,10 @@ from test_stalls import bridged, has_answered, ids
 
 
 @pytest.mark.parametrize("owner", ["vllm", "other"], ids=["gauges", "no gauges"])
-def test_an_unstreamed_answer_is_kept_though_its_first_token_was_predicted_late(nodes, owner):
+@pytest.mark.parametrize("logprobs", [None, 1])
+def test_an_unstreamed_answer_is_kept_though_its_first_token_was_predicted_late(
+    nodes, owner, logprobs
+):
     def free_the_seat():
         engine.pace = 1_000_000
         leaves.set()
@@ -21,23 +24,26 @@ def test_an_unstreamed_answer_is_kept_though_its_first_token_was_predicted_late(
     in_background(lambda: ask(router, ids(0, 30), **body))
     eventually(lambda: engine.seen, "the seat to be taken")
     threading.Timer(7, free_the_seat).start()
-    answer = ask(router, ids(1, 15_000), max_tokens=200)
+    answer = ask(router, ids(1, 15_000), max_tokens=200, logprobs=logprobs)
     assert has_answered(answer, 200) and len(engine.seen) == 2, (answer.status, answer.ended)
 
 
 @pytest.mark.parametrize(
-    ("owner", "tokens"),
+    ("owner", "tokens", "logprobs"),
     [
-        ("vllm", 300),
-        ("vllm", 3000),
-        pytest.param("other", 300, marks=known_bug("quick_prompt_holds_others")),
+        ("vllm", 300, None),
+        ("vllm", 3000, None),
+        ("other", 300, None),
+        pytest.param("other", 300, 1, marks=known_bug("quick_prompt_holds_others")),
     ],
 )
-def test_a_request_is_not_refused_for_a_long_prompt_that_has_ended_unseen(nodes, owner, tokens):
+def test_a_request_is_not_refused_for_a_long_prompt_that_has_ended_unseen(
+    nodes, owner, tokens, logprobs
+):
     """It is text that the engine cannot count, since slices would show the new pace."""
     router, [engine] = bridged(nodes, 1, owner=owner, has_events=False, pace=5000)
     engine.pace = 1_000_000
-    in_background(lambda: ask(router, " one" * 120_000, max_tokens=1000))
+    in_background(lambda: ask(router, " one" * 120_000, max_tokens=1000, logprobs=logprobs))
     eventually(lambda: engine.seen, "the long prompt to be sent")
     answer = ask(router, ids(1, tokens))
     promise(has_answered(answer, 4), answer.body)

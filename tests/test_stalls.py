@@ -281,10 +281,12 @@ def test_an_engine_that_returns_with_more_ranks_still_serves_every_tenant(nodes)
     assert has_answered(ask(router, ids(1, 300), "acme"), 4)
 
 
-@pytest.mark.parametrize("owner", ["vllm", "sglang", "other"])
-def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(nodes, owner):
+@pytest.mark.parametrize(
+    ("owner", "fields"), [("vllm", {}), ("sglang", {}), ("other", {}), ("other", {"logprobs": 1})]
+)
+def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(nodes, owner, fields):
     def hang_in_prompt(handler, body):
-        if not body.get("stream"):
+        if body["prompt"] == ids(2, 300):
             time.sleep(0.3)
             handler.rank.running.add(threading.get_ident())
             stall(handler.rank, 20)
@@ -292,7 +294,7 @@ def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(node
     router, [engine] = bridged(nodes, 1, owner=owner, on_request=hang_in_prompt)
     in_background(lambda: ask(router, ids(1, 300), stream=True, max_tokens=2000))
     eventually(lambda: engine.seen, "the stream to begin")
-    answer = ask(router, ids(2, 300), timeout=15)
+    answer = ask(router, ids(2, 300), timeout=15, **fields)
     assert answer.status == 429 and answer.ended < 11
 
 
@@ -349,15 +351,19 @@ def without_signs(nodes, seats, *flags):
     return bridged(nodes, 1, *flags, owner="other", has_events=False, token_time=0.1, **hooks)
 
 
-def test_an_unstreamed_answer_in_the_only_seat_of_an_engine_without_signs_is_kept(nodes):
+@pytest.mark.parametrize("logprobs", [None, 1])
+def test_an_unstreamed_answer_in_the_only_seat_of_an_engine_without_signs_is_kept(nodes, logprobs):
     router, _ = without_signs(nodes, 1)
-    assert has_answered(ask(router, ids(1, 300), max_tokens=120), 120)
+    assert has_answered(ask(router, ids(1, 300), max_tokens=120, logprobs=logprobs), 120)
 
 
 @pytest.mark.long
 def test_unstreamed_answers_that_fill_an_engine_without_signs_are_no_hang(nodes, pool):
     router, _ = without_signs(nodes, 2)
-    answers = [pool.submit(ask, router, ids(it, 300), max_tokens=950, timeout=150) for it in (1, 2)]
+    answers = [
+        pool.submit(ask, router, ids(it, 300), max_tokens=950, logprobs=1, timeout=150)
+        for it in (1, 2)
+    ]
     assert all(has_answered(it.result(), 950) for it in answers)
 
 
@@ -502,3 +508,18 @@ def test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before(
     charged = nodes.logged(router)[-1]["prompt_tokens"]
     assert (charged["fast"], charged["computed"]) == (1024, 801)
     assert cached_tokens(ask(router, prompt, **form)) == 1824
+
+
+def test_a_prompt_is_answered_although_its_adapter_is_far_slower_than_the_model(nodes):
+    """Short prompts show the adapter's rate first. The last takes 12 s in one step."""
+
+    def slowly(handler, body):
+        return body["model"] == "tuned" and handler.answer(body, len(body["prompt"]) / 500)
+
+    router, _ = bridged(nodes, 1, adapters=["tuned"], on_request=slowly)
+    for seed in range(2):
+        assert has_answered(ask(router, ids(seed, 1100), model="tuned", stream=True), 4)
+        for turn in range(10):
+            assert has_answered(ask(router, ids(f"{seed} {turn}", 8000), stream=True), 4)
+    answer = ask(router, ids(2, 6000), model="tuned", stream=True)
+    assert has_answered(answer, 4), answer.body

@@ -386,6 +386,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [Unstreamed answers got 503 when their engine woke last from a common pause](engine_wakes_after_bridge.md)
 - [Four engines' 503s ended a request beside an idle one](four_503s_beside_free_engine.md)
 - [Half an emoji failed a batch of embeddings](half_emoji_fails_embeddings.md)
+- [A bridge that took over gave away the reserved seat](handover_gives_away_reserved_seat.md)
 - [A restart cleared the mark of a cache that was still mixed](held_request_reaches_next_process.md)
 - [`1e999` in a count got 429 after 9 s](huge_number_waits_for_deadline.md)
 - [Requests waited in a hung or full engine past ten seconds](hung_scheduler_holds_requests.md)
@@ -421,6 +422,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [The seeded mix of stalls now and then refuses a plain request](seeded_stalls_refuse_a_plain_request.md)
 - [A split SGLang's pair is cut](sglang_pair_is_cut.md)
 - [A ranking on SGLang was charged for too few tokens](sglang_ranking_is_undercharged.md)
+- [A prompt was refused because its adapter was slow](slow_adapter_is_refused.md)
 - [Slow grammars held up others at an idle engine](slow_grammar_blocks_others.md)
 - [Slow request stalls many engines](slow_request_stalls_many_engines.md)
 - [One slow step cut every stream of a fleet](slow_step_cuts_streams.md)
@@ -432,6 +434,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [A stream of several answers hid the request that waited behind it](stream_of_several_hides_waiter.md)
 - [A short prompt was refused behind a moved one, beside an idle worker](stuck_behind_displaced_prompt.md)
 - [Two unstreamed hide a hang](two_unstreamed_hide_a_hang.md)
+- [No other bridge took an engine that its own could not reach](unreachable_engine_has_no_bridge.md)
 - [One unstreamed answer held back itself and its whole router](unstreamed_answer_blocks_router.md)
 - [An unstreamed request waits minutes inside an engine](unstreamed_request_waits_unseen.md)
 - [An unstreamed request waits behind a slow first step](waits_behind_slow_first_step.md)

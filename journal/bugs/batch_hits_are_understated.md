@@ -1,4 +1,4 @@
-# vLLM gives the hits of only one prompt of a batch (open)
+# vLLM gives the hits of only one prompt of a batch (partly open)
 
 **Found by** [a reading of the source](leads_on_live_vllm.md) (by a model).
 
@@ -18,4 +18,10 @@
 It was not kept. vLLM checks a whole batch before it computes any, and apart the others run until a refusal cancels them. A safe version also needs a bound on connections that does not starve the engine's batches, and joined streams that cannot begin before a sibling is refused.
 The response would no longer be the engine's own, either. Routers' predictions cannot stand in, as they key a batch by its prompts joined, and so know only the first.
 
-**Test.** `test_every_cached_prompt_of_a_batch_is_logged_as_cached` is expected to fail.
+**Fix, with events.** The bridge keys each prompt itself, and looks it up in its mirror as the batch is sent. The engine tokenises the texts, for at most 0.25 s. The sum replaces the engine's count in the log and the limits, unless that count is below what the mirror gave every prompt. The response is still the engine's own.
+
+**Cost.** A batch of long texts is tokenised twice, and waits for that. A block that is evicted between the sending and the engine's look-up counts as a hit.
+
+**Still open.** Without events nothing shows the other prompts' blocks. Nor do hits on blocks that the same batch computes.
+
+**Test.** `test_every_cached_prompt_of_a_batch_is_logged_as_cached`, whose case without events is expected to fail.

@@ -19,6 +19,6 @@ The test is `a_request_that_came_after_a_stream_was_cut_short_is_not_the_cause_o
 A stream that has waited in the engine's queue clears nobody, and it has waited if the engine counts more waiting requests than were sent after it. But a stalled engine goes on counting those that were answered elsewhere and cancelled. So the first bystander to escape cost the rest their alibi.
 Counts that are read during a stall no longer say who has waited, and 60 runs of 60 then passed. The test is `a_bystander_stays_cleared_when_others_leave_the_stall`.
 
-**Still open, with no fix possible.** A request that is in the slow step of both engines cannot be told from the cause. An earlier unstreamed request clears nobody, since it may be decoding, and the slow request would then be cleared and stall a third engine.
+**Given up, since no fix is possible.** A request that is in the slow step of both engines cannot be told from the cause. An earlier unstreamed request clears nobody, since it may be decoding, and the slow request would then be cleared and stall a third engine.
 
 A request that leaves a stall now prefers an engine to which nobody is bringing its opening, so bystanders and the cause part ways where there are engines enough. The open test cannot pass beside `test_a_slow_step_cuts_no_answer_and_its_request_reaches_two_engines_at_most`. In both, two engines in turn stall as the request arrives. One needs a third engine to be asked, and the other forbids it. Stalling a whole fleet is worse than one refusal.

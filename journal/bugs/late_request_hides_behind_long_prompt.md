@@ -10,4 +10,10 @@
 
 The check's `wait_unstreamed_s` is no measure of the margin. It takes off 0.2 s for each token, and requests are meant to begin as late as 9.3 s, with 0.3 s more for a step to show. With the true decoding time taken off, the latest three of 8,452 unstreamed answers in eight `--quick` overloads began at 8.45, 8.83 and 9.45 s. So the margin is 0.4 s, and a host that holds a request up for longer at that moment breaks the promise.
 
-**Still open.** It has not been reproduced, so no test is expected to fail. Streaming from the engine would show when such an answer begins, and so remove the margin.
+**Reproduced in the queue's own test.** The request was held only if the long prompt was *predicted* to end too late. Behind one that overran, with counts that missed either of them, its turn ended by prediction, and the long prompt's steps passed for its own. It was then never handed back. That fits the record, though nothing proves that the check failed in this way.
+
+**Second fix.** The prediction has no part in it. A request with under five seconds left waits in the bridge until the long prompt is seen to end. It keeps its place meanwhile, since the next long prompt would otherwise be sent first.
+
+**Tests.** `a_late_request_does_not_pass_for_begun_behind_a_prompt_that_overruns` and `a_late_request_keeps_its_place_while_a_long_prompt_ends`.
+
+**Cost.** The engine may lack a prompt for one round trip. Slow steps, and prompts whose end does not show, belong to [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md).

@@ -17,3 +17,7 @@
 **Why the rest stays open.** Take two engines without gauges or events. One hangs as an unstreamed request arrives. In the other that request takes the last seat, and no answer ends for a minute. Both pass their health checks and answer no probe, so a bridge sees the same. The first needs a refusal at ten seconds, and the second must not get one. A trial of the number of seats would not help, since other clients may hold the rest. An accepted answer outranks a late refusal, so it is kept, for five minutes at most, and another engine is asked meanwhile.
 
 **A test was changed, and restored.** The queue's test of a hung scheduler was given an engine with events, which hid this case. It has all its cases again. This one, with its first assertions, is `a_hung_scheduler_without_signs_earns_an_unstreamed_request_no_more`, which is expected to fail.
+
+**Fixed for plain text.** The bridge of an engine without gauges asks for a stream, and fills in a blank copy of the engine's own whole response. It does so only after a trial in which both gave the same fields and values, and asks again without a stream if a parser's field shows. Live vLLM 0.32 with `--disable-log-stats` gave equal responses for nine completions and chats. That costs up to six tiny requests for each run of such an engine, and the bridge reads each token. The tests are in `tests/test_assembly.py`.
+
+**Given up for other requests,** by the argument above. Engines parse tools and reasoning differently in streams, so a stream cannot stand in for those. Stop strings and log-probabilities were not tried.

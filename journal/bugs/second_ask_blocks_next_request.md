@@ -15,7 +15,7 @@ with 2.5 s and twice its predicted time left. While two others are sound it asks
 **Cost.** With one sound engine left, a request that was in the step at which its engine hung is answered after about 7 s and not 3. It is refused if it also needs an unforeseen step of over 2 s at the other.
 That takes two rare events together, and a stalled fleet took only one. The table below shows that no rule serves both.
 
-**Why the mix stays open.** Its goal compares one draw with another. Round robin may put a request of 6 s on an engine that has no stall, and the router may put it on one that stalls for 12 s a moment later.
+**Given up for the mix,** after the attempts below. Its goal compares one draw with another. Round robin may put a request of 6 s on an engine that has no stall, and the router may put it on one that stalls for 12 s a moment later.
 Nothing tells it so beforehand, and once the stall shows, 6 s are no longer left. The mix also keeps its three engines in slow steps for over half of the time, so all three are often stalled together.
 On seeds 3 to 8 with the longer delays, single runs lost 3, 1, 3, 6, 0 and 12 requests of 90 before this fix, and 7, 0, 0, 0, 0 and 9 after it. Runs of one seed differ by as much.
 

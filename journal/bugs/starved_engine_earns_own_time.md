@@ -1,7 +1,5 @@
 # A small prompt at starved engines gets its first token after 10.5 s
 
-**Now a limit**, in [docs/engines.md](../../docs/engines.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
-
 **Found by** the project's fault check through bridges, in four runs of four.
 
 **How it showed.** All engines and bridges got 1.6% of the time for 9.5 s. Four streams of 9,000 tokens were not refused, and began after 10.5 s.
@@ -16,6 +14,6 @@ Prompts that are large by their length or their prediction keep all their time, 
 
 **Cost.** If only the bridge is starved, a small prompt that its engine needs over 9.3 s for, against the prediction, may be refused.
 
-**What is left.** An engine that is starved while its bridge runs sends the same events as one that is slow at this prompt, and refusing both would fail healthy engines' requests.
+**Given up for the rest.** An engine that is starved while its bridge runs sends the same events as one that is slow at this prompt, and refusing both would fail healthy engines' requests.
 The engine's `/metrics` give the CPU of its HTTP server at most, and not that of its scheduler or its accelerator, and a slow prompt on a GPU uses little CPU too. So no fix is possible from what an engine tells.
 Nor is starvation seen that comes in pauses of under 0.2 s. `test_a_small_prompt_at_an_engine_that_is_starved_alone_has_ten_seconds` is expected to fail.

@@ -35,3 +35,5 @@ These are 1,500 heavily overloaded runs of the model, about 160,000 requests, wi
 Nor is a missing [witness](answer_taken_for_the_request_it_passed.md) taken as proof of a wait. A block also fails to show when the routers' tokens are not the engine's, when events are late or lost, and when it is evicted at once. Each of those would then cut a running answer, which is worse than a late refusal.
 
 Two readings in a row can still fall within a trial. With probes of up to 0.14 s on a busy machine, 4 of 16 requests that never left the engine's queue were refused after 10.1 to 10.2 s.
+
+**Fixed for plain text on engines without gauges,** which are now [asked for a stream](one_seat_engine_loses_long_answers.md). `test_a_request_that_gets_a_role_but_no_seat_is_refused` shows it. Engines with gauges could be asked in the same way, which has not been tried.

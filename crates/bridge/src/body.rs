@@ -57,6 +57,8 @@ pub struct Outgoing {
     pub wants_usage: bool,
     /// How many answers the engine is to give: `n` for each prompt, text or document of a batch.
     pub answers: u32,
+    /// It has several prompts, and asks for none to be cut.
+    pub is_whole_batch: bool,
     /// The bridge is to pass on only so many of a ranking's results.
     pub best: Option<NonZeroUsize>,
     /// The most tokens of its prompt that vLLM is to keep. A negative number leaves that to vLLM.
@@ -229,6 +231,7 @@ impl Outgoing {
             stream,
             wants_usage,
             answers,
+            is_whole_batch: prompts > 1 && kept_tokens.is_none(),
             best,
             kept_tokens,
             truncation,

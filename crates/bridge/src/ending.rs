@@ -71,18 +71,19 @@ impl Choices {
     }
 }
 
+pub fn is_blank(value: &Value) -> bool {
+    match value {
+        Value::String(text) => text.is_empty(),
+        Value::Array(items) => items.iter().all(is_blank),
+        Value::Object(fields) => {
+            fields.iter().all(|(name, it)| matches!(&**name, "index" | "role") || is_blank(it))
+        }
+        other => other.is_null(),
+    }
+}
+
 /// Whether a stream's message has nothing of an answer, like the one that only gives the role.
 pub fn says_nothing(json: &[u8]) -> bool {
-    fn is_blank(value: &Value) -> bool {
-        match value {
-            Value::String(text) => text.is_empty(),
-            Value::Array(items) => items.iter().all(is_blank),
-            Value::Object(fields) => {
-                fields.iter().all(|(name, it)| matches!(&**name, "index" | "role") || is_blank(it))
-            }
-            other => other.is_null(),
-        }
-    }
     let message: Value = serde_json::from_slice(json).unwrap_or_default();
     message.get("choices").is_some_and(is_blank)
 }

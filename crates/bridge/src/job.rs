@@ -26,6 +26,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
+use super::assembly::{Assembly, as_stream};
 use super::blocks::Permit;
 use super::body::{Changes, Outgoing, with_effort_for_switches};
 use super::bulk::Bulk;
@@ -358,10 +359,16 @@ impl RelayJob {
             return Ok(self.hand_back());
         };
         place?.and_then(|it| self.shift.set(it).ok());
+        let batch = match is_vllm && task.is_none() && request.is_whole_batch {
+            true => Box::pin(self.batch_blocks(request.body.clone())).await?,
+            false => Vec::new(),
+        };
+        let assembly = self.plan_assembly(&request).await?;
         let mut forecast = match task {
             Some(Task::Detokenize) => Forecast::default(),
-            _ => self.take_turns(inbox, salt.as_deref(), &request).await?,
+            _ => self.take_turns(inbox, salt.as_deref(), &request, assembly.is_some()).await?,
         };
+        forecast.batch = self.batch_hits(&batch);
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let send = |body| self.bridge.engine.send(Method::POST, path, &headers, body);
         let body = take(&mut request.body);
@@ -377,7 +384,19 @@ impl RelayJob {
             Break(last) => return Ok(last),
         };
         let converted = (is_vllm && is_converted).then(|| body.clone());
-        let mut response = send(body).await?;
+        let mut response = match assembly {
+            Some((blank, for_stream)) => match send(for_stream).await? {
+                response if response.status().is_success() && is_event_stream(&response) => {
+                    match Box::pin(self.relay_assembled(response, forecast, blank)).await? {
+                        Some(last) => return Ok(last),
+                        None => forecast.at_first_try.get_or_insert(forecast.cached),
+                    };
+                    send(body).await?
+                }
+                response => response,
+            },
+            None => send(body).await?,
+        };
         if let Some(body) = converted.filter(|_| response.status() == StatusCode::BAD_REQUEST) {
             let (content_type, error) = (JSON.into(), read_whole(response.into_body()).await?);
             let other = match memmem::find(&error, NO_VARIABLES) {
@@ -400,6 +419,15 @@ impl RelayJob {
         }
     }
 
+    /// A blank response and the body that asks for a stream, if that can stand in for the request.
+    async fn plan_assembly(&self, request: &Outgoing) -> anyhow::Result<Option<(Assembly, Bytes)>> {
+        let blank = self.bridge.state.lock().blanks.get(&*self.relay.path).cloned().flatten();
+        let is_simple = !request.stream && request.answers == 1 && request.truncation.is_none();
+        let Some(blank) = blank.filter(|_| is_simple) else { return Ok(None) };
+        let body = work_on(request.body.clone(), as_stream).await?;
+        Ok(body.map(|body| (Arc::unwrap_or_clone(blank), body)))
+    }
+
     /// What only uses an engine's tokeniser leaves nothing in its cache, and so does not claim it.
     async fn admit(&self) -> Result<(), Barred> {
         let path = &*self.relay.path;
@@ -419,10 +447,12 @@ impl RelayJob {
         mut inbox: Inbox,
         salt: Option<&str>,
         request: &Outgoing,
+        is_assembled: bool,
     ) -> anyhow::Result<Forecast> {
         let window = self.bridge.state.lock().listing.window;
         // A prefiller's reply shows its first token, as a stream would.
-        let is_streamed = request.stream && self.relay.client_streams || self.is_prefill();
+        let is_streamed =
+            request.stream && self.relay.client_streams || is_assembled || self.is_prefill();
         let is_truncated = request.truncates(self.relay.prompt_tokens, window);
         let tokens = if is_truncated {
             None
@@ -452,7 +482,7 @@ impl RelayJob {
                     sliced,
                     at_first_try,
                     is_truncated,
-                    is_prefilled: false,
+                    ..Forecast::default()
                 });
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];

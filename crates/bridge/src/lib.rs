@@ -5,6 +5,7 @@
 //! engine, and that is one worker to the routers.
 
 mod admin;
+mod assembly;
 mod blocks;
 mod body;
 mod bulk;

@@ -17,8 +17,10 @@ use quillpath_engine::{
     Turn,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Args;
+use super::assembly::Blanks;
 use super::blocks::Mover;
 use super::deeds::Deeds;
 use super::engine::{Engine, Listing};
@@ -106,6 +108,7 @@ pub struct State {
     pub is_on_cpu: bool,
     /// The tasks that this run of the engine has turned down.
     pub unserved: Tasks,
+    pub blanks: Blanks,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
     /// The bridge's own requests that are in the engine.
     pub own_requests: u32,
@@ -177,6 +180,7 @@ impl State {
             scales: Scales::default(),
             is_on_cpu: false,
             unserved: Tasks::default(),
+            blanks: Blanks::new(),
             jobs: HashMap::new(),
             own_requests: 0,
             has_counted_seats: false,
@@ -382,6 +386,7 @@ impl Bridge {
         state.scales.doubt();
         state.doubt_seats(jobs_wait);
         state.unserved = Tasks::default();
+        state.blanks.clear();
         drop(state);
         self.signals.replaced.notify_waiters();
         self.uplink.changed_urgently();
@@ -477,6 +482,7 @@ impl Bridge {
         };
         let entry = Entry {
             tenant: relay.namespace.tenant.tag(),
+            adapter: relay.adapter.as_ref().map(|it| xxh3_64(it.as_bytes())),
             prompt_tokens: relay.prompt_tokens,
             cached: (held * BLOCK_TOKENS) as u32,
             cached_anywhere: if relay.is_rendered { cached_anywhere } else { 0 },

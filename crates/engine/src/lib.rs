@@ -12,6 +12,6 @@ pub use self::alarm::{Agreement, Alarm, Cause, Counts};
 pub use self::isolation::{Barred, Isolation, SaltCheck};
 pub use self::mirror::{BadBatch, Batch, Evidence, Mirror, PROOF_LIFE, Stamp, Verdict, trial_salt};
 pub use self::pulse::Pulse;
-pub use self::queue::{Advice, Entry, Gauges, Queue, Ticket, Turn, WHOLE_PATIENCE};
+pub use self::queue::{Advice, BEGUN, Entry, Gauges, Queue, Ticket, Turn, WHOLE_PATIENCE};
 pub use quillpath_core::catalog::Catalog;
 pub use quillpath_core::offer::{EngineKind, Manner, Offer};

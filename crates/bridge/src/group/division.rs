@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use quillpath_core::wire::{Mate, Past, Tending};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -11,12 +11,17 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// long. Only rounds with an answer count, so a bridge that is paused or cut off blames nobody.
 const QUIET_ROUNDS: u64 = 4;
 
+/// A bridge takes an engine that answers it and has no other, after so many rounds for each bridge
+/// that has a better right to it.
+const RESCUE_ROUNDS: u64 = 12;
+
 /// What bridges say of the engines that they have joined.
 pub type Reports = HashMap<u64, (Tending, Past)>;
 
 struct Other {
     is_leaving: bool,
     engines: Reports,
+    unreached: HashSet<u64>,
     heard_in: u64,
 }
 
@@ -25,22 +30,25 @@ pub struct Division {
     pub is_leaving: bool,
     others: BTreeMap<Arc<str>, Other>,
     round: u64,
+    /// The round since which each [neglected](Self::is_neglected) engine has answered this bridge.
+    sighted: HashMap<u64, u64>,
     /// Every bridge keeps the past of every engine, so it lasts while any one runs.
     pub pasts: HashMap<u64, Past>,
 }
 
 impl Division {
     pub fn new(name: Arc<str>) -> Self {
-        let (is_leaving, others, round, pasts) = Default::default();
-        Self { name, is_leaving, others, round, pasts }
+        let (is_leaving, others, round, sighted, pasts) = Default::default();
+        Self { name, is_leaving, others, round, sighted, pasts }
     }
 
     /// Ends a round in which routers have listed these.
     pub fn hear(&mut self, mates: Vec<Mate>) {
         self.round += 1;
-        for Mate { name, is_leaving, engines } in mates {
+        for Mate { name, is_leaving, engines, unreached } in mates {
             let engines = engines.into_iter().map(|it| (it.0, (it.1, it.2))).collect();
-            let other = Other { is_leaving, engines, heard_in: self.round };
+            let unreached = HashSet::from_iter(unreached);
+            let other = Other { is_leaving, engines, unreached, heard_in: self.round };
             if self.others.insert(name.clone(), other).is_none() {
                 tracing::info!("the bridge {name} is in the group");
             }
@@ -64,27 +72,53 @@ impl Division {
         self.pasts = engines.filter_map(past).collect();
     }
 
-    /// Whether this bridge is to give the engine work. One that serves it goes on until the bridge
-    /// that should have it does too.
+    /// The bridges that have a better right to the engine than this one.
+    fn betters(&self, engine: u64) -> impl Iterator<Item = &Other> {
+        let right =
+            move |name: &Arc<str>| (xxh3_64_with_seed(name.as_bytes(), engine), name.clone());
+        let own = (!self.is_leaving).then(|| right(&self.name));
+        let staying = self.others.iter().filter(|it| !it.1.is_leaving);
+        staying.filter(move |(name, _)| Some(right(name)) > own).map(|(_, other)| other)
+    }
+
+    /// Whether the engine should be another bridge's, and none reaches it.
+    pub fn is_neglected(&self, engine: u64) -> bool {
+        let reaches = |it: &Other| {
+            it.engines.get(&engine).is_some_and(|it| it.0 != Tending::Hearsay)
+                && !it.unreached.contains(&engine)
+        };
+        !self.is_leaving
+            && !self.others.values().any(|it| !it.is_leaving && reaches(it))
+            && self.betters(engine).next().is_some()
+    }
+
+    /// Takes those of the neglected engines that answer this bridge.
+    pub fn sight(&mut self, engines: HashSet<u64>) {
+        let since = |it| (it, self.sighted.get(&it).copied().unwrap_or(self.round));
+        self.sighted = engines.into_iter().map(since).collect();
+    }
+
+    /// Whether this bridge is to give the engine work. One that serves it goes on until a bridge
+    /// with a better right does too.
     pub fn is_own(&self, engine: u64, own: &Reports) -> bool {
         let serves = |it: &Reports| it.get(&engine).is_some_and(|it| it.0 == Tending::Serving);
-        let staying = self.others.iter().filter(|it| !it.1.is_leaving);
-        let all = staying.map(|(name, it)| (name, Some(it)));
-        let all = all.chain((!self.is_leaving).then_some((&self.name, None)));
-        match all.max_by_key(|(name, _)| (xxh3_64_with_seed(name.as_bytes(), engine), *name)) {
-            Some((_, None)) => self.round >= QUIET_ROUNDS,
-            Some((_, Some(other))) => serves(own) && !serves(&other.engines),
-            None => false,
+        let neglect = self.sighted.get(&engine).map_or(0, |since| self.round - since);
+        match self.betters(engine).count() as u64 {
+            0 => !self.is_leaving && self.round >= QUIET_ROUNDS,
+            betters => {
+                (serves(own) || neglect >= betters * RESCUE_ROUNDS)
+                    && !self.betters(engine).any(|it| serves(&it.engines))
+            }
         }
     }
 
-    pub fn describe(&self, own: &Reports) -> Mate {
+    pub fn describe(&self, own: &Reports, unreached: Vec<u64>) -> Mate {
         let report = |(&engine, &past): (&u64, &Past)| {
             let (tending, past) = own.get(&engine).copied().unwrap_or((Tending::Hearsay, past));
             (engine, tending, past)
         };
         let engines = self.pasts.iter().map(report).collect();
-        Mate { name: self.name.clone(), is_leaving: self.is_leaving, engines }
+        Mate { name: self.name.clone(), is_leaving: self.is_leaving, engines, unreached }
     }
 }
 
@@ -102,7 +136,7 @@ mod tests {
     }
 
     fn round(all: &mut [Bridge]) {
-        let mates = Vec::from_iter(all.iter().map(|it| it.0.describe(&it.1)));
+        let mates = Vec::from_iter(all.iter().map(|it| it.0.describe(&it.1, Vec::new())));
         for Bridge(division, own) in all {
             division.hear(mates.iter().filter(|it| it.name != division.name).cloned().collect());
             division.recall(0..ENGINES, own);

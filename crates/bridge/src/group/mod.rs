@@ -6,6 +6,7 @@
 
 mod division;
 mod links;
+mod lookout;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::division::{Division, Reports};
 use self::links::Links;
+use self::lookout::Lookout;
 use super::Args;
 use super::crew::Crew;
 use super::post::Post;
@@ -51,6 +53,7 @@ struct Member {
     crew: Arc<Crew>,
     links: Links,
     division: Division,
+    lookout: Lookout,
     notice: Notice,
 }
 
@@ -63,7 +66,8 @@ pub fn divide(
     notice: Notice,
 ) -> Rolls {
     let links = Links::new(network.for_routers(), args.holder.routers.clone(), group.into());
-    let member = Member { crew, links, division: Division::new(args.holder.name()), notice };
+    let (division, lookout) = (Division::new(args.holder.name()), Lookout::default());
+    let member = Member { crew, links, division, lookout, notice };
     let start = (member, rolls, None);
     let duties = stream::unfold(start, async |(mut member, mut rolls, mut latest)| {
         let roll = next_round(&mut rolls, &mut latest).await;
@@ -92,7 +96,7 @@ async fn next_round<'a>(
 
 impl Member {
     fn duties(&mut self, (roll, digests): &(Roll, Vec<u64>)) -> Roll {
-        let Self { crew, links, division, notice } = self;
+        let Self { crew, links, division, lookout, notice } = self;
         division.is_leaving = notice.given.is_cancelled();
         links.take_heard().into_iter().for_each(|mates| division.hear(mates));
         let posts = crew.posts();
@@ -110,7 +114,10 @@ impl Member {
                 post.ranks().iter().for_each(|rank| rank.heed_past(past));
             }
         }
-        links.tell(division.describe(&own));
+        let unreached = posts.iter().filter(|it| it.is_unreached()).map(|it| it.digest);
+        links.tell(division.describe(&own, unreached.collect()));
+        let engines = roll.keys().zip(digests.iter().copied());
+        division.sight(lookout.watch(engines.filter(|it| division.is_neglected(it.1))));
         let duties = roll.iter().zip(digests).map(|((target, &duty), &digest)| {
             (target.clone(), if division.is_own(digest, &own) { duty } else { Duty::Yield })
         });
@@ -123,6 +130,10 @@ impl Member {
 }
 
 impl Post {
+    fn is_unreached(&self) -> bool {
+        self.ranks().iter().map(|rank| *rank.is_up.borrow()).max() == Some(false)
+    }
+
     /// It is none until the engine has joined.
     fn report(&self) -> Option<(Tending, Past)> {
         let (ranks, mut is_tried) = (self.ranks(), true);
@@ -147,6 +158,10 @@ impl Bridge {
         self.state.lock().inherited_passing = past.lets_hits_pass;
         self.state.lock().keeps_sessions_until = quillpath_node::clock::now() + BRIEF_TRIAL;
         self.state.lock().queue.declare_seats(past.seats);
+        if past.is_mixed {
+            let drain = Duration::from_secs(self.args.drain_s.into());
+            self.state.lock().queue.inherit_shared(quillpath_node::clock::now(), drain);
+        }
         self.heed_past(past);
     }
 

@@ -1,5 +1,7 @@
 //! Passing an engine's response on to the router, and learning from it.
 
+mod assembled;
+mod batch;
 mod calls;
 mod cut;
 mod moved;
@@ -25,6 +27,7 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::time::sleep;
 
+use self::batch::BatchHits;
 use self::calls::UnknownEnding;
 pub use self::calls::{CallWatch, Evidence};
 pub use self::outbox::next_multiple;
@@ -55,6 +58,7 @@ pub struct Forecast {
     pub is_truncated: bool,
     /// Another engine computes it, and `cached` is what that one held.
     pub is_prefilled: bool,
+    pub batch: BatchHits,
 }
 
 /// What is kept of an engine's usage, without the message that held it.
@@ -94,6 +98,17 @@ impl RelayJob {
             }
             body => self.hide_ticket(body?),
         };
+        self.pass_whole(content_type, body, forecast, truncation, may_be_cut).await
+    }
+
+    async fn pass_whole(
+        &self,
+        content_type: String,
+        body: Bytes,
+        forecast: Forecast,
+        truncation: Option<Truncation>,
+        may_be_cut: bool,
+    ) -> anyhow::Result<Update> {
         let correct = self.may_hit_own_work(forecast).then(|| self.corrector(forecast));
         let reading = work_on(body, move |body| {
             if may_be_cut {
@@ -298,7 +313,8 @@ impl RelayJob {
 
     fn send_usage(&self, usage: &Counted, forecast: Forecast) {
         let (prompt, completion) = (usage.counts.prompt, usage.completion_tokens);
-        let cached = usage.counts.cached.map(self.saving(forecast));
+        let cached =
+            usage.counts.cached.map(|it| forecast.batch.with(it)).map(self.saving(forecast));
         let usage = EngineUsage { prompt, cached, completion, after_events: None };
         self.router.send(self.id, Update::RelayUsage(usage));
     }

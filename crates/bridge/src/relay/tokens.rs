@@ -26,7 +26,7 @@ pub struct CountTurns {
 }
 
 impl RelayJob {
-    async fn tokenise_in_turn(&self, body: Bytes) -> anyhow::Result<Tokenised> {
+    pub(super) async fn tokenise_in_turn(&self, body: Bytes) -> anyhow::Result<Tokenised> {
         let (bridge, is_converted) = (self.bridge.clone(), self.relay.is_converted);
         let (tag, (mut reply, outcome)) = (self.relay.namespace.tenant.tag(), oneshot::channel());
         // An engine goes on counting when the client has gone, so the turn outlasts the job.

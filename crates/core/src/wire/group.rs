@@ -14,6 +14,9 @@ pub struct Mate {
     pub is_leaving: bool,
     /// Every engine that some bridge has served, by a digest of its address and pod.
     pub engines: Vec<(u64, Tending, Past)>,
+    /// Those that it has joined, and that do not answer it.
+    #[serde(default)]
+    pub unreached: Vec<u64>,
 }
 
 /// What a bridge has to do with an engine.

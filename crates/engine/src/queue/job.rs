@@ -13,6 +13,8 @@ pub const OVERDUE: Duration = Duration::from_millis(300);
 /// What the queue needs to know of a request.
 pub struct Entry {
     pub tenant: TenantTag,
+    /// A hash of its adapter's name.
+    pub adapter: Option<u64>,
     pub prompt_tokens: u32,
     /// The tokens that are expected to be in the engine's cache.
     pub cached: u32,
@@ -236,4 +238,5 @@ pub struct Timing {
     pub cached: u32,
     pub cached_anywhere: u32,
     pub is_evicted: bool,
+    pub adapter: Option<u64>,
 }

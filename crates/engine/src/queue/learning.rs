@@ -160,6 +160,13 @@ impl Queue {
         // An unstreamed answer's time says something of prefill only if it hardly decoded.
         let uncached = timing.to.saturating_sub(hit.unwrap_or(timing.cached));
         if timing.ended.is_some() || output_tokens <= (uncached / 256).max(1) {
+            if timing.ended.is_none() {
+                self.speed.learn_adapter(
+                    timing.adapter,
+                    uncached + timing.others,
+                    now - timing.sent,
+                );
+            }
             self.learn(now, timing, hit);
         }
     }
@@ -182,7 +189,7 @@ impl Queue {
             self.latest_computed = self.latest_computed.max(turn.sent);
             self.stalled_at.take_if(|&mut at| turn.sent > at && turn.tokens >= ALIGNMENT);
         }
-        let Entry { cached, cached_anywhere, is_evicted, .. } = job.entry;
+        let Entry { cached, cached_anywhere, is_evicted, adapter, .. } = job.entry;
         let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);
         self.computed += u64::from(turn.tokens);
         self.busy_until = self.busy_until.min(now + self.given());
@@ -202,14 +209,25 @@ impl Queue {
             }
         }
         let (sent, ended) = (turn.sent, was_seen.then_some(now));
-        let timing =
-            Timing { sent, ended, others, to: turn.to, cached, cached_anywhere, is_evicted };
+        let timing = Timing {
+            sent,
+            ended,
+            others,
+            to: turn.to,
+            cached,
+            cached_anywhere,
+            is_evicted,
+            adapter,
+        };
         // How much of a longer turn was computed meanwhile is only a guess.
         let beside = self.turns().map(|other| other.tokens).sum::<u32>().max(others);
         let is_clear = turn.is_timed && (beside < CHUNK_TOKENS || beside <= 2 * turn.tokens);
         // Only an unforeseen hit could make the engine seem faster than it is, so other samples
         // need not wait for the usage at the end of a long answer.
         let (tokens, took) = (turn.tokens + others, now - sent);
+        if was_seen && beside < CHUNK_TOKENS && !turn.is_aside && !self.seats.is_full() {
+            self.speed.learn_adapter(adapter, tokens, took);
+        }
         let may_have_hit = self.speed.shows_rate(tokens, took) || cached_anywhere > cached;
         if is_clear && was_seen && !may_have_hit {
             self.speed.learn(now, tokens, took);
@@ -226,7 +244,7 @@ impl Queue {
     }
 
     pub(super) fn learn(&mut self, now: Time, timing: Timing, hit: Option<u32>) {
-        let Timing { sent, ended, others, to, cached, cached_anywhere, is_evicted } = timing;
+        let Timing { sent, ended, others, to, cached, cached_anywhere, is_evicted, .. } = timing;
         let took = ended.unwrap_or(now) - sent;
         let tokens = to.saturating_sub(hit.unwrap_or(cached)) + others;
         // The last block or two of a turn may be computed however much is cached.

@@ -30,8 +30,7 @@ use self::copies::Copies;
 use self::effort::Exertion;
 pub use self::job::Entry;
 use self::job::{Answer, Form, Hidden, OwedStep, QueuedJob, Running};
-use self::progress::BEGUN;
-pub use self::progress::{Advice, WHOLE_PATIENCE};
+pub use self::progress::{Advice, BEGUN, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
 use self::slicing::{ALIGNMENT, BRIEF_TOKENS, Slicing};
@@ -87,6 +86,8 @@ pub struct Queue {
     last_tenant: Option<TenantTag>,
     /// Until then it gives up a little throughput for quiet tenants' sake. A lone tenant loses none.
     shared_until: Time,
+    /// Until then, the engine's other clients may be those of the bridge before this one.
+    handover_until: Time,
     /// The compute that short jobs have lately asked for.
     short_work: Meter,
     speed: Speed,
@@ -165,7 +166,7 @@ impl Queue {
             self.shared_until = now + SHARED_FOR;
         }
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
-        let size = (remaining, self.speed.seconds(remaining));
+        let size = (remaining, self.speed.seconds_with(entry.adapter, remaining));
         let (own, proven, starved, form, had_slice, turn) = Default::default();
         let job = QueuedJob {
             entry,
@@ -334,7 +335,7 @@ impl Queue {
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
         let has_seat = self.seatable(now);
-        let waiting = waiting.filter(|(_, job)| has_seat(job) && !self.would_hide_late(now, job));
+        let waiting = waiting.filter(|(_, job)| has_seat(job) && !self.is_hopeless(now, job));
         let ready = waiting.filter_map(|(&ticket, job)| {
             let (first, waiters) = job.entry.ahead().first().map_or((ticket, 1), |it| crowds[it]);
             let work = Work { waiters, ..self.work(now, job, job.remaining()) };
@@ -347,7 +348,8 @@ impl Queue {
         let hurried = hurried.map(|(&ticket, job)| (ticket, self.work(now, job, job.remaining())));
         let may_go = |&(ticket, work): &(Ticket, Work)| {
             let rivals = hurried.clone().filter(|it| it.0 < ticket);
-            work.is_long || scheduler::next(rivals.chain([(ticket, work)])) == Some(ticket)
+            !self.would_hide_late(now, &self.jobs[&ticket])
+                && (work.is_long || scheduler::next(rivals.chain([(ticket, work)])) == Some(ticket))
         };
         let is_tiny = work.seconds * (MOST_TINY_TURNS as f32) < WINDOW_S;
         if is_tiny && now < self.shared_until && tokens(false).count() >= MOST_TINY_TURNS {
@@ -404,7 +406,7 @@ impl Queue {
         (turn.tokens, turn.due) = (turn.tokens + lacking, turn.due.max(now) + longer);
         (turn.is_long, turn.is_timed) = (turn.is_long || turn.tokens >= SHORT_TOKENS, false);
         (job.entry.cached, job.fetch_to) = (job.entry.cached.min(cached), cached);
-        job.size = (job.remaining(), self.speed.seconds(job.remaining()));
+        job.size = (job.remaining(), self.speed.seconds_with(job.entry.adapter, job.remaining()));
         job.sure_seconds = self.speed.sure_seconds(job.remaining());
     }
 

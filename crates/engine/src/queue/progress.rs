@@ -38,7 +38,7 @@ pub(super) const ARRIVAL: Duration = Duration::from_millis(300);
 const LATER_STEP: Duration = Duration::from_millis(500);
 /// An unstreamed request has this much time of its own once it is sent in time for its deadline,
 /// which tells its router so.
-pub(super) const BEGUN: Duration = Duration::from_micros(1);
+pub const BEGUN: Duration = Duration::from_micros(1);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a request is to do about a stall.

@@ -12,7 +12,7 @@ use foldhash::HashSet;
 
 use super::job::QueuedJob;
 use super::progress::ARRIVAL;
-use super::{Gauges, Queue, Ticket};
+use super::{Gauges, Queue, SHARED_FOR, Ticket};
 use quillpath_core::Time;
 use quillpath_core::scheduler::{Answers, SHORT_TOKENS};
 
@@ -38,6 +38,11 @@ impl Queue {
     /// Keeps requests in the bridge while it has the free seats itself.
     pub fn hold_until(&mut self, time: Time) {
         self.held_until = time;
+    }
+
+    /// Takes over an engine that tenants share, from a bridge whose answers may last so long yet.
+    pub fn inherit_shared(&mut self, now: Time, drain: Duration) {
+        (self.shared_until, self.handover_until) = (now + SHARED_FOR, now + drain);
     }
 
     pub fn known_seats(&self) -> Option<u32> {
@@ -68,10 +73,11 @@ impl Queue {
         let scout = self.turns().all(|turn| Some(turn.sent) < self.seats.full_since);
         let has_seat = [self.seats.has_free(now, taken), self.seats.takes_stream(taken, scout)];
         let lasting = decoding + self.beginning(|job| job.answers() != Answers::Brief);
-        // A request for more seats than are ever open to it gets an empty engine.
-        let keeps_reserve = now < self.shared_until && lasting > 0;
         // Counts that lack the requests just sent understate them, and a seat that is given stays so.
-        let strangers = self.seats.strangers[0].max(self.seats.strangers[1]);
+        let inherited = self.seats.inherited;
+        let strangers = self.seats.strangers[0].max(self.seats.strangers[1]).max(inherited);
+        // A request for more seats than are ever open to it gets an empty engine.
+        let keeps_reserve = now < self.shared_until && lasting + inherited > 0;
         let open = [Answers::Brief, Answers::Unknown, Answers::Lasting].map(|answers| {
             let open = self.seats.open_to(now, answers).filter(|_| keeps_reserve);
             open.map_or(u32::MAX, |open| open.saturating_sub(lasting + strangers))
@@ -137,6 +143,7 @@ impl Queue {
             seems_full && seemed_full && !is_still || gauges.is_some_and(is_at_limit) && !is_stale;
         let all = gauges.filter(|_| !is_stale).map_or(0, |it| it.running + lacking);
         self.seats.strangers = [self.seats.strangers[1], all.saturating_sub(answers + turns)];
+        self.count_inherited(now);
         let running = match gauges.map_or(answers, |it| it.running) {
             0 if self.seats.was_queued => self.seats.most_running,
             running => running,
@@ -155,6 +162,16 @@ impl Queue {
                 if is_full { !surplus.contains(ticket) } else { is_counted && lacking == 0 };
             hidden.is_seated |= has_seat || gauges.is_none() || hidden.readings > READINGS[1];
         }
+    }
+
+    /// An inherited seat is free only once the counts leave no room for it beside answers that they
+    /// must include.
+    fn count_inherited(&mut self, now: Time) {
+        let gauges = self.seats.gauges.filter(|_| now < self.handover_until).unwrap_or_default();
+        let counted =
+            self.answers.values().filter(|it| now - it.began > ARRIVAL).map(|it| it.seats);
+        let most = (gauges.running + gauges.waiting).saturating_sub(counted.sum());
+        self.seats.inherited = self.seats.inherited.max(self.seats.strangers[1]).min(most);
     }
 
     /// Finds the requests that wait for something other than a seat, as for their grammars. Returns

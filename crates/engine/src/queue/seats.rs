@@ -73,6 +73,8 @@ pub struct Seats {
     pub room: u32,
     /// Those that other clients had or waited for in each of the last two readings.
     pub strangers: [u32; 2],
+    /// Those that the bridge before this one may still have.
+    pub inherited: u32,
     /// It ran nothing at the reading before. One alone may count a probe in a waiting request's place.
     pub ran_none: bool,
 }

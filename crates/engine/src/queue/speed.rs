@@ -69,6 +69,8 @@ pub struct Speed {
     /// The engine's tokens for each that routers count, who may only be guessing.
     pub scale: Median,
     fall: Option<Fall>,
+    /// The seconds that a token took in each adapter's last two prompts. One may have had to load it.
+    adapters: foldhash::HashMap<u64, [f32; 2]>,
 }
 
 /// An abrupt fall of the rate, which a pause may have caused. The next turn confirms or undoes it.
@@ -95,6 +97,21 @@ impl Speed {
 
     pub fn seconds(&self, tokens: u32) -> f32 {
         tokens as f32 / self.rate()
+    }
+
+    /// The same for a prompt with this adapter, which may be far slower than the model.
+    pub fn seconds_with(&self, adapter: Option<u64>, tokens: u32) -> f32 {
+        let token_s =
+            adapter.and_then(|it| self.adapters.get(&it)).map_or(0.0, |it| it[0].min(it[1]));
+        self.seconds(tokens).max(tokens as f32 * token_s)
+    }
+
+    pub fn learn_adapter(&mut self, adapter: Option<u64>, tokens: u32, took: Duration) {
+        if let Some(adapter) = adapter.filter(|_| tokens >= FEWEST_TOKENS) {
+            let token_s = (took.as_secs_f32() - self.latency()) / tokens as f32;
+            let last = self.adapters.entry(adapter).or_default();
+            *last = [last[1], token_s];
+        }
     }
 
     pub fn is_measured(&self) -> bool {

@@ -17,6 +17,7 @@ pub fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
     let tenant = Tenant::new(tenant).tag();
     Entry {
         tenant,
+        adapter: None,
         prompt_tokens,
         cached,
         cached_anywhere,

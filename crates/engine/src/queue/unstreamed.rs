@@ -59,8 +59,8 @@ impl Queue {
         }
     }
 
-    /// Whether a request that has waited long would now wait behind a long prompt until its deadline.
-    /// Stale counts could pass that off as its beginning, so it waits here until the prompt has ended.
+    /// Whether a request that has waited long would now wait behind a long prompt. If that overran,
+    /// its steps could pass for the request's own, so the request waits here until the prompt has ended.
     pub(super) fn would_hide_late(&self, now: Time, job: &QueuedJob) -> bool {
         // Behind a prompt whose end would not show, a wrong prediction would fail it.
         let shows_end = |it: &&QueuedJob| it.hidden_turn().is_none() || it.block_tokens.is_some();
@@ -68,8 +68,12 @@ impl Queue {
         job.deadline() - now < PROMISED_WAIT / 2
             && job.form.is_some_and(|form| !form.is_streamed)
             && self.keeps_order(job)
-            && self.free_at() + SHOWING > job.deadline()
             && shown.any(|it| it.turn.is_some_and(|turn| turn.is_long && !turn.is_aside))
+    }
+
+    /// Whether that is predicted to be too late, so that others need not wait behind it.
+    pub(super) fn is_hopeless(&self, now: Time, job: &QueuedJob) -> bool {
+        self.free_at() + SHOWING > job.deadline() && self.would_hide_late(now, job)
     }
 
     /// Whether a turn is known to wait for the prompts that were sent before it.
@@ -224,6 +228,46 @@ mod tests {
         assert!(queue.next_turn(at(7900), |_| false).is_none());
         queue.began(at(8500), first);
         assert_eq!(queue.next_turn(at(8500), |_| false).map(|it| it.0), Some(late));
+    }
+
+    /// The engine publishes the long prompt's blocks, while its counts are from before that began.
+    #[test]
+    fn a_late_request_does_not_pass_for_begun_behind_a_prompt_that_overruns() {
+        for running in 0..3 {
+            let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+            queue.timed(at(0), PACE, Duration::from_secs(1));
+            let late = queue.admit(at(0), entry("acme", 500)).unwrap();
+            let first = queue.admit(at(6500), entry("other", 2 * PACE)).unwrap();
+            queue.ready(first, false, true);
+            queue.next_turn(at(6500), |_| false).unwrap();
+            queue.set_block_tokens(late, Some(16));
+            queue.ready(late, false, false);
+            for now in (6500..=9700).step_by(100).map(at) {
+                queue.observe(now, Some(Gauges { running, ..Gauges::default() }));
+                queue.next_turn(now, |_| false);
+                pulse.published(now, now);
+                queue.review(now, &pulse);
+            }
+            assert!(queue.given_up_at(late).is_some_and(|it| it <= at(9700)), "{running} run");
+        }
+    }
+
+    #[test]
+    fn a_late_request_keeps_its_place_while_a_long_prompt_ends() {
+        let mut queue = Queue::default();
+        queue.timed(at(0), PACE, Duration::from_secs(1));
+        queue.observe(at(0), Some(Gauges::default()));
+        let late = queue.admit(at(0), entry("acme", 300)).unwrap();
+        let [first, _] = [(); 2].map(|()| {
+            let ticket = queue.admit(at(5000), entry("other", 2 * PACE)).unwrap();
+            queue.ready(ticket, false, true);
+            ticket
+        });
+        queue.next_turn(at(5000), |_| false).unwrap();
+        queue.ready(late, false, false);
+        assert!(queue.next_turn(at(7100), |_| false).is_none());
+        queue.began(at(7200), first);
+        assert_eq!(queue.next_turn(at(7200), |_| false).map(|it| it.0), Some(late));
     }
 
     #[test]
