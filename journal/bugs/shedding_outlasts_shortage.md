@@ -61,3 +61,5 @@ The second row came nearest. It was not kept, because in the simulator it refuse
 | That, with the first and third changes | 3, 10, 2, 3, 0, 1, 3, 5 |
 
 None holds on all seeds, so none was kept. **The burst's debt is not only the network's.** With links of a hundred times the traffic, two seeds still took 6 and 4 s to recover from it, against 7 and 8.
+
+**A fourth attempt, with other routers' facts.** With links of 1.25 times, three simulated seeds took 5, 15 and 15 s to recover. Counting the other routers' lines as backlog gave 15, 11 and 15. Ending an overload once the line is empty and the median worker is idle changed nothing.
