@@ -204,3 +204,25 @@ def test_requests_get_past_two_cells_whose_engines_hang(world, pool):
     world.ready()
     statuses = list(pool.map(send, range(8)))
     promise(set(statuses) == {200}, statuses)
+
+
+def hung_cells(world, names):
+    """Engines that have just hung, each in a cell of its own. The cell z is idle, and far away."""
+    world.start(f"{names}z", worker=None, regions=dict.fromkeys(names, "east") | {"z": "west"})
+    engines = [fleet.engine(token_time=0) for fleet in world.cells.values()]
+    for fleet, engine in zip(world.cells.values(), engines, strict=True):
+        fleet.bridge(engine)
+    world.ready()
+    for engine in engines[:-1]:
+        engine.ranks[0].awake.clear()
+        world.callback(engine.ranks[0].awake.set)
+    return engines[:-1]
+
+
+def test_requests_that_are_queued_for_a_hung_engine_go_to_another_cell(world, pool):
+    def send(seed):
+        prompt = prompt_of(100, 3000) + prompt_of(seed, 20)
+        return ask(world["a"], prompt, "acme", max_tokens=1, stream=True).status
+
+    hung_cells(world, "a")
+    assert list(pool.map(send, range(8))) == [200] * 8

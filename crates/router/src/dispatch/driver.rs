@@ -256,16 +256,11 @@ impl Driver {
         }
     }
 
-    /// Says whether the request leaves for one of those `cells`. It stays with an engine that works.
+    /// Says whether the request leaves for one of those `cells`.
     fn refer(&self, input: &Input, cells: Vec<Arc<str>>) -> bool {
-        let is_stuck = match input {
-            Input::Timer => self.state.wake_at() <= clock::now(),
-            Input::Overdue(_) | Input::Update(_, Update::Stalled { .. }) => true,
-            _ => false,
-        };
-        let visit =
-            self.context.request.pass.visit.as_ref().filter(|_| is_stuck && !cells.is_empty());
-        visit.zip(self.state.faults_on_leaving(&self.context)).is_some_and(|(visit, faults)| {
+        let visit = self.context.request.pass.visit.as_ref().filter(|_| !cells.is_empty());
+        let faults = self.state.faults_on_leaving(input, &self.context);
+        visit.zip(faults).is_some_and(|(visit, faults)| {
             visit.note(|it| it.spent.faults = faults as u8);
             visit.refer(cells)
         })

@@ -258,9 +258,18 @@ impl Request {
         self.faults.len() + self.faults_elsewhere
     }
 
-    /// What that count would be if it left for another cell now. `None` if it must stay.
-    pub fn faults_on_leaving(&self, router: &impl Surroundings) -> Option<usize> {
-        let count = self.fault_count() + usize::from(self.may_have_killed_lead(router));
+    /// What that count would be if it left for another cell at this `input`. `None` if it must stay,
+    /// as it does with an engine that works.
+    pub fn faults_on_leaving(&self, input: &Input, router: &impl Surroundings) -> Option<usize> {
+        let may_be_cause = match *input {
+            Input::Timer if self.wake_at() <= router.now() => true,
+            Input::Overdue(_) => true,
+            Input::Update(_, Update::Stalled { may_be_cause }) => may_be_cause,
+            Input::Update(_, Update::Lagging(_)) => false,
+            _ => return None,
+        };
+        let is_blamed = may_be_cause && self.may_have_killed_lead(router);
+        let count = self.fault_count() + usize::from(is_blamed);
         (self.head.is_none() && count < MAX_FAULTS).then_some(count)
     }
 
