@@ -9,6 +9,7 @@ from clients import expected, prompt_of
 from cluster import eventually
 from fleet import ask, known_bug, metric, promise
 from test_cell_differences import start
+from test_counts import count, tokenise
 from test_stalls import has_answered
 from world import answered, cell_of, prompt_at, sees
 
@@ -38,7 +39,6 @@ def test_a_request_that_kills_hosts_reaches_two_in_all_cells(world, victim):
     assert len(killed) <= 2, f"{len(killed)} were killed"
 
 
-@known_bug("cells_count_afresh")
 def test_a_request_that_kills_whole_cells_reaches_two(world):
     def kill(handler, _):
         killed.append(name := cells[handler.engine])
@@ -52,7 +52,7 @@ def test_a_request_that_kills_whole_cells_reaches_two(world):
         world.cells[name].bridge(engine)
     world.ready()
     assert ask(world["a"], [1], "acme", model="coder").status in (502, 503) and killed
-    promise(len(killed) <= 2, killed)
+    assert len(killed) <= 2, killed
 
 
 def test_a_cells_last_bridge_finishes_answers_that_no_other_cell_could_give(world, pool):
@@ -206,17 +206,15 @@ def test_requests_get_past_two_cells_whose_engines_hang(world, pool):
     promise(set(statuses) == {200}, statuses)
 
 
-def hung_cells(world, names):
-    """Engines that have just hung, each in a cell of its own. The cell z is idle, and far away."""
+def beside_an_idle_cell(world, names, **options):
+    """Gives each cell an engine, and returns the first. One more cell is far away."""
     world.start(f"{names}z", worker=None, regions=dict.fromkeys(names, "east") | {"z": "west"})
-    engines = [fleet.engine(token_time=0) for fleet in world.cells.values()]
+    engines = [fleet.engine(token_time=0, **options) for fleet in world.cells.values()]
     for fleet, engine in zip(world.cells.values(), engines, strict=True):
         fleet.bridge(engine)
-    world.ready()
-    for engine in engines[:-1]:
-        engine.ranks[0].awake.clear()
         world.callback(engine.ranks[0].awake.set)
-    return engines[:-1]
+    world.ready()
+    return engines[0]
 
 
 def test_requests_that_are_queued_for_a_hung_engine_go_to_another_cell(world, pool):
@@ -224,5 +222,15 @@ def test_requests_that_are_queued_for_a_hung_engine_go_to_another_cell(world, po
         prompt = prompt_of(100, 3000) + prompt_of(seed, 20)
         return ask(world["a"], prompt, "acme", max_tokens=1, stream=True).status
 
-    hung_cells(world, "a")
+    beside_an_idle_cell(world, "a").ranks[0].awake.clear()
     assert list(pool.map(send, range(8))) == [200] * 8
+
+
+def test_tokens_are_counted_in_another_cell_if_the_only_engine_here_hangs(world):
+    def hang(*_):
+        return engine.ranks[0].awake.wait()
+
+    engine = beside_an_idle_cell(world, "a", on_probe=tokenise)
+    engine.ranks[0].awake.clear()
+    engine.on_probe = hang
+    assert count(world["a"], messages=[{"role": "user", "content": "Hi"}]) == {"input_tokens": 6}

@@ -650,6 +650,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [chart_undo_leaves_tenant_barred](chart_undo_leaves_tenant_barred.md)
 - [chart_writes_file_that_routers_refuse](chart_writes_file_that_routers_refuse.md)
 - [A `chmod` of a linked tenants file stops a router](chmod_while_down_stops_router.md)
+- [A closed connection between cells ended every engine's stream on it](closed_cell_link_ends_engine_streams.md)
 - [closed_output_aborts_removal](closed_output_aborts_removal.md)
 - [A lost store cost hits although its copies were there](copy_on_other_host_is_not_read.md)
 - [`/tokenize` gave another version's tokens](counts_ignore_version_header.md)
@@ -739,6 +740,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A purged stream was logged as cancelled](purged_stream_is_logged_as_cancelled.md)
 - [A quiet tenant was refused as a flood reached a new bridge](quiet_refused_as_engine_flood_begins.md)
 - [A quiet tenant was refused while the reserved memory was free](quiet_tenant_barred_from_reserve.md)
+- [Requests that were queued for a hung engine stayed in its cell](queued_request_stays_in_hung_cell.md)
 - [A failed read made a restore drop the folder's purges](read_error_drops_folders_purges.md)
 - [A moved stream gave reasoning as its answer](reasoning_comes_as_answer.md)
 - [A tenant got a 403 just after an engine for it had joined](refused_while_engine_joins.md)

@@ -12,7 +12,10 @@
 **Rejected.** Reporting a fault once it has happened races with the pulse that says the cell has no workers. Counting every lost cell would refuse
 innocent requests at a router that is itself cut off.
 
-**What holds.** A lost router is not held against a request, so one that also kills routers can reach more engines. Each cell counts one request and the
+**A request that killed routers too** still reached an engine in every cell, since no home lived to report the fault. A home now tells the first router before it gives a request to a bridge, and a link that closes after that counts as a fault. Silence does not, so a router that is itself cut off blames nobody. Before it refuses a request, the first router waits up to 2 s, and leaves out each router that answers again.
+The cost is that an engine's answer which has not begun, and loses two routers by chance, gets a 503. One that loses a router and then an engine gets a 502. The warning is not acknowledged, as that would cost each request a round trip, so it can be lost on a link that is behind. A home that is reached only through a third cell is not counted.
+
+**What holds.** Each cell counts one request and the
 prompt tokens that it computed, and a cell that is cut off charges for tokens that nobody got. A killed router's part is in no log.
 
-**Test.** `tests/test_cell_moves.py`.
+**Test.** `test_a_request_that_kills_whole_cells_reaches_two` and `test_a_request_is_not_blamed_for_routers_that_only_lost_their_links`.

@@ -6,6 +6,8 @@
 
 **Cause.** Leaving a stalled engine counts as breaking it, so `faults_on_leaving` keeps the request at the second until its deadline.
 
-**Open.** It is the same trade as in `dying_cell_blames_its_requests`. No fix has been tried.
+**Fix.** A bridge already says whether a request can have caused a stall, and a move within a cell went by that. A move to another cell now does too. All 144 are answered.
 
-**Test.** `test_requests_get_past_two_cells_whose_engines_hang`, which is expected to fail.
+**Given up** for a request that is in the very step at which each of two engines hangs. One that hangs engines looks exactly like that, so answering it would let such a request hang a third. The argument is that of [a dying cell](dying_cell_blames_its_requests.md).
+
+**Tests.** `test_a_request_is_not_blamed_for_an_engine_that_had_hung_before_it_came`. `test_requests_get_past_two_cells_whose_engines_hang` is expected to fail.

@@ -79,6 +79,7 @@ impl Cells {
                     }
                     let peers = &mut self.state.lock().peers;
                     new.reaches.iter().for_each(|router| peers.learn(clock::now(), router));
+                    link.router.get_or_init(|| new.router.clone());
                     profile = Some(new);
                 }
                 (FromCell::Pulse(probed, pulse), Some(profile)) => {

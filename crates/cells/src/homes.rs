@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use quillpath_core::Tenant;
-use quillpath_core::wire::{Conversation, Forwarded, HomeKey, ToCell};
+use quillpath_core::wire::{CellRouter, Conversation, Forwarded, HomeKey, ToCell};
 use quillpath_node::clock;
 
+use crate::link::Link;
 use crate::policy::opening::Opening;
 use crate::policy::places::{Placing, is_cold};
 use crate::{Call, Cells, TICK};
@@ -66,7 +67,7 @@ impl Cells {
 
     /// Sends a request to a router of its cell, or one that will pass it on. The first router says
     /// how many have `failed`. Any other says nothing, and its request takes no further detour.
-    pub fn call(&self, request: Forwarded, failed: Option<usize>) -> Option<Call> {
+    pub fn call(self: &Arc<Self>, request: Forwarded, failed: Option<usize>) -> Option<Call> {
         let view = self.view.read();
         let route = view.routes.get(&request.cell).filter(|it| it.is_direct || failed.is_some())?;
         let from = |HomeKey(key)| {
@@ -81,7 +82,18 @@ impl Cells {
         let link = other.filter(|_| failed < Some(1)).unwrap_or(usual).clone();
         drop(view);
         self.forwarded.inc();
-        Some(link.call(request))
+        Some(link.call(request, self.clone()))
+    }
+
+    /// A link on which that router answers, at whatever address.
+    pub(crate) fn link_to(&self, router: &CellRouter) -> Option<Arc<Link>> {
+        let state = self.state.lock();
+        let mut open = state.peers.live().filter(|it| !it.link.sender.is_closed());
+        open.find(|it| it.profile.router == *router).map(|it| it.link.clone())
+    }
+
+    pub fn hears(&self, router: &CellRouter) -> bool {
+        self.link_to(router).is_some()
     }
 
     /// The other cell that is to answer a request whose home is this one. `measure` gives the

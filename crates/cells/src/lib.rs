@@ -13,6 +13,7 @@ mod link;
 mod listening;
 mod peers;
 mod policy;
+mod replying;
 mod review;
 mod status;
 
@@ -42,6 +43,7 @@ use self::limits::Accounts;
 pub use self::link::{Call, WINDOW_BYTES};
 use self::policy::heat::Heat;
 use self::policy::places::Places;
+use self::replying::KeptReplies;
 use self::review::{State, View};
 pub use self::status::{CellState, CellStatus};
 
@@ -62,8 +64,10 @@ pub struct Survey {
     pub models: Vec<(CellModel, CellQueue)>,
 }
 
-/// Answers a request in this cell. Dropping the reply cancels it.
-type Answerer = Box<dyn Fn(Forwarded) -> BoxStream<'static, ReplyPart> + Send + Sync>;
+/// Answers a request in this cell. Dropping the reply cancels it. The flag is set before that if the
+/// router that asked has been lost.
+type Answerer =
+    Box<dyn Fn(Forwarded, Arc<AtomicBool>) -> BoxStream<'static, ReplyPart> + Send + Sync>;
 
 pub struct Cells {
     me: CellRouter,
@@ -89,6 +93,7 @@ pub struct Cells {
     pub has_outage: AtomicBool,
     /// Other routers' requests. It is closed when this one stops.
     guests: TaskTracker,
+    kept: KeptReplies,
     forwarded: Counter,
     spilled: Counter,
     pub moved_streams: Counter,
@@ -127,6 +132,7 @@ impl Cells {
             was_used: AtomicBool::new(false),
             has_outage: AtomicBool::new(false),
             guests: TaskTracker::new(),
+            kept: KeptReplies::default(),
             forwarded,
             spilled,
             moved_streams,
@@ -165,7 +171,10 @@ impl Cells {
     /// Takes other routers' requests from now on.
     pub fn answer_with(
         &self,
-        answer: impl Fn(Forwarded) -> BoxStream<'static, ReplyPart> + Send + Sync + 'static,
+        answer: impl Fn(Forwarded, Arc<AtomicBool>) -> BoxStream<'static, ReplyPart>
+        + Send
+        + Sync
+        + 'static,
     ) {
         self.answerer.get_or_init(|| Box::new(answer));
     }

@@ -1,16 +1,17 @@
 //! A link that this router has dialled, and the requests that are open on it.
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::Stream;
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use quillpath_core::ledger::{Ledger, Outline};
-use quillpath_core::wire::{CallId, Forwarded, ReplyPart, ToCell, ToRouter};
+use quillpath_core::wire::{CallId, CellRouter, Forwarded, KeptId, ReplyPart, ToCell, ToRouter};
 use quillpath_core::{DEADLINE, Time};
 use quillpath_node::clock;
 use quillpath_node::ledger::{SharedLedger, in_parts};
@@ -18,10 +19,12 @@ use quillpath_node::link::{InLine, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Sleep, sleep};
 
-use crate::{SILENCE, TICK};
+use crate::{Cells, SILENCE, TICK};
 
 /// A stream's home sends no more while its client has yet to take this much.
 pub const WINDOW_BYTES: usize = 128 << 10;
+/// An answer that cannot move is given all of its time.
+pub const LONGEST_CUT: Duration = DEADLINE.saturating_sub(TICK.saturating_mul(2));
 
 /// Keeps the other end of a link up to date with the ledger's tenants and versions' shares.
 pub struct LedgerFeed {
@@ -52,6 +55,10 @@ struct Open {
 
 pub struct Link {
     pub sender: Sender<ToRouter>,
+    /// Who answers on it.
+    pub router: OnceLock<CellRouter>,
+    /// Once it has closed: until when its kept replies wait for another.
+    awaited_until: OnceLock<Time>,
     feed: Mutex<LedgerFeed>,
     calls: Mutex<HashMap<CallId, Open>>,
     next_call: AtomicU64,
@@ -66,9 +73,19 @@ impl Link {
     pub fn new(sender: Sender<ToRouter>, ledger: &SharedLedger, theirs: &Outline) -> Arc<Self> {
         let (feed, lacking) = LedgerFeed::new(ledger, theirs);
         let (calls, next_call, unanswered, round_trip_micros, acknowledged) = Default::default();
+        let (router, awaited_until) = Default::default();
         let feed = feed.into();
-        let link =
-            Self { sender, feed, calls, next_call, unanswered, round_trip_micros, acknowledged };
+        let link = Self {
+            sender,
+            router,
+            awaited_until,
+            feed,
+            calls,
+            next_call,
+            unanswered,
+            round_trip_micros,
+            acknowledged,
+        };
         link.send_ledger(lacking);
         link.into()
     }
@@ -88,8 +105,7 @@ impl Link {
 
     /// Call it every [`TICK`].
     pub fn probe(&self, now: Time) {
-        // An answer that cannot move is given all of its time.
-        if TICK * (self.unanswered.fetch_add(1, Relaxed) + 2) > DEADLINE {
+        if TICK * self.unanswered.fetch_add(1, Relaxed) > LONGEST_CUT {
             return self.close();
         }
         if self.is_silent() {
@@ -128,6 +144,9 @@ impl Link {
 
     pub fn close(&self) {
         self.sender.close();
+        self.awaited_until.get_or_init(|| {
+            clock::now() + LONGEST_CUT.saturating_sub(TICK * self.unanswered.load(Relaxed))
+        });
         self.unanswered.store(u16::MAX.into(), Relaxed);
         self.acknowledged.send_replace(u64::MAX);
         self.calls.lock().clear();
@@ -137,13 +156,29 @@ impl Link {
         self.calls.lock().len()
     }
 
-    pub fn call(self: Arc<Self>, mut request: Forwarded) -> Call {
+    fn open(&self, model: Option<Arc<str>>) -> (CallId, mpsc::UnboundedReceiver<ReplyPart>) {
         let id = CallId(self.next_call.fetch_add(1, Relaxed));
         let (sender, parts) = mpsc::unbounded_channel();
-        self.calls.lock().insert(id, Open { model: request.model.clone(), parts: sender });
+        self.calls.lock().insert(id, Open { model, parts: sender });
         if self.sender.is_closed() {
             self.calls.lock().remove(&id);
         }
+        (id, parts)
+    }
+
+    /// The next link to the same router, if one comes in time.
+    async fn successor(self: Arc<Self>, cells: Arc<Cells>) -> Option<Arc<Self>> {
+        while clock::now() < *self.awaited_until.get()? {
+            sleep(TICK / 2).await;
+            if let Some(link) = cells.link_to(self.router.get()?) {
+                return Some(link);
+            }
+        }
+        None
+    }
+
+    pub fn call(self: Arc<Self>, mut request: Forwarded, cells: Arc<Cells>) -> Call {
+        let (id, parts) = self.open(request.model.clone());
         // The other router must know of every purge that this one did when it named the tenant.
         self.send_news();
         request.age += Duration::from_micros(self.round_trip_micros.load(Relaxed));
@@ -151,12 +186,28 @@ impl Link {
         let open = ToRouter::Cell(ToCell::Open(id, clock::now(), request.into()));
         let in_line = self.sender.send_in_turn(tenant, open, weight);
         let patience = in_line.as_ref().map(|_| Box::pin(sleep(SILENCE)));
-        Call { link: self, id, parts, in_line, patience, deadline: None, taken: 0, is_over: false }
+        let (deadline, taken, received, kept, relinking, is_over) = Default::default();
+        Call {
+            cells,
+            link: self,
+            id,
+            parts,
+            in_line,
+            patience,
+            deadline,
+            taken,
+            received,
+            kept,
+            relinking,
+            is_over,
+        }
     }
 }
 
-/// The reply to a forwarded request. It ends early if the link does, and dropping it cancels the rest.
+/// The reply to a forwarded request. It ends early if the link does, unless it is kept and another
+/// link comes. Dropping it cancels the rest.
 pub struct Call {
+    cells: Arc<Cells>,
     link: Arc<Link>,
     id: CallId,
     parts: mpsc::UnboundedReceiver<ReplyPart>,
@@ -166,10 +217,34 @@ pub struct Call {
     deadline: Option<Pin<Box<Sleep>>>,
     /// The bytes that the other router still counts against the window.
     taken: usize,
+    received: u64,
+    kept: Option<KeptId>,
+    relinking: Option<BoxFuture<'static, Option<Arc<Link>>>>,
     is_over: bool,
 }
 
 impl Call {
+    /// The one that it was sent to.
+    pub fn router(&self) -> Option<&CellRouter> {
+        self.link.router.get()
+    }
+
+    fn poll_part(&mut self, cx: &mut Context<'_>) -> Poll<Option<ReplyPart>> {
+        loop {
+            let part = ready!(self.parts.poll_recv(cx));
+            // Until its first byte it can begin again anywhere.
+            let is_cut = part.is_none() && self.received > 0 && !self.is_over;
+            let Some(kept) = self.kept.filter(|_| is_cut) else { return Poll::Ready(part) };
+            let relink = || Box::pin(self.link.clone().successor(self.cells.clone())) as _;
+            let link = ready!(self.relinking.get_or_insert_with(relink).as_mut().poll(cx));
+            self.relinking = None;
+            let Some(link) = link else { return Poll::Ready(None) };
+            (self.id, self.parts) = link.open(None);
+            link.send(ToCell::Resume(self.id, kept, self.received));
+            (self.link, self.taken) = (link, 0);
+        }
+    }
+
     /// Has it fail if the link has not taken the whole request by then.
     pub fn sent_by(mut self, deadline: Time) -> Self {
         self.deadline = self.in_line.as_ref().map(|_| Box::pin(sleep(deadline - clock::now())));
@@ -198,9 +273,14 @@ impl Stream for Call {
                 return Poll::Ready(Some(part));
             }
         }
-        let part = ready!(self.parts.poll_recv(cx));
-        if let Some(ReplyPart::Body { bytes, .. }) = &part {
-            self.taken += bytes.len();
+        let part = ready!(self.poll_part(cx));
+        match &part {
+            Some(ReplyPart::Body { bytes, .. }) => {
+                self.taken += bytes.len();
+                self.received += bytes.len() as u64;
+            }
+            Some(ReplyPart::Kept(id)) => self.kept = Some(*id),
+            _ => {}
         }
         self.is_over = part.as_ref().is_none_or(is_final);
         Poll::Ready(part)
@@ -212,7 +292,7 @@ impl Drop for Call {
         // First, so that the request cannot follow its own cancellation.
         self.in_line = None;
         self.link.calls.lock().remove(&self.id);
-        if !self.is_over {
+        if !self.is_over || self.kept.is_some() {
             // A purge may be the reason, which the other router is to log.
             self.link.send_news();
             self.link.send(ToCell::Cancel(self.id));

@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
-use parking_lot::Mutex;
 use quillpath_core::Time;
 use quillpath_core::ledger::Ledger;
 use quillpath_core::wire::{CallId, Forwarded, FromCell, FromRouter, ReplyPart, ToCell, ToRouter};
@@ -18,22 +16,11 @@ use quillpath_node::ledger::in_parts;
 use quillpath_node::link::{Receiver, STALL_LIMIT, Sender};
 use quillpath_node::{clock, cores};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 use tokio::time::timeout;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::Cells;
-use crate::link::{LedgerFeed, WINDOW_BYTES, is_final};
-
-/// Replies wait while the link is this far behind, so that pulses do not queue for long.
-const BACKLOG_BYTES: usize = 1 << 20;
-
-/// The bytes of one reply that its client has yet to take.
-#[derive(Default)]
-struct Window {
-    untaken: AtomicUsize,
-    opened: Notify,
-}
+use crate::link::LedgerFeed;
+use crate::replying::{Caller, Receipt, pass_on};
 
 /// A reading of this router's clock, and the other's in the message that came most quickly.
 #[derive(Default)]
@@ -48,42 +35,9 @@ impl FarClock {
     }
 }
 
-/// The router at the other end, and its open requests.
-struct Caller {
-    sender: Sender<FromRouter>,
-    calls: Mutex<HashMap<CallId, Answering>>,
-}
-
-struct Answering {
-    window: Arc<Window>,
-    _task: AbortOnDropHandle<()>,
-}
-
 impl Caller {
-    fn send(&self, message: FromCell) {
-        _ = self.sender.send(&FromRouter::Cell(message));
-    }
-
     fn send_ledger(&self, ledger: Ledger) {
         self.sender.send_parts(in_parts(ledger).map(|it| FromRouter::Cell(FromCell::Ledger(it))));
-    }
-
-    async fn pass_on(&self, id: CallId, mut reply: BoxStream<'_, ReplyPart>, window: &Window) {
-        loop {
-            let part = reply.next().await.unwrap_or(ReplyPart::Failed);
-            if let ReplyPart::Body { bytes, .. } = &part {
-                window.untaken.fetch_add(bytes.len(), Relaxed);
-                self.sender.drain_to(BACKLOG_BYTES).await;
-            }
-            let is_final = is_final(&part);
-            self.send(FromCell::Reply(id, part));
-            if is_final {
-                return;
-            }
-            while window.untaken.load(Relaxed) >= WINDOW_BYTES {
-                window.opened.notified().await;
-            }
-        }
     }
 }
 
@@ -94,10 +48,9 @@ impl OtherCells for Cells {
         link: (Sender<FromRouter>, Receiver<ToRouter>),
     ) -> BoxFuture<'static, ()> {
         Box::pin(async move {
-            let caller = Arc::new(Caller { sender: link.0, calls: Mutex::default() });
+            let caller = Caller::new(link.0);
             self.listen(first, &caller, link.1).await;
-            caller.sender.close();
-            caller.calls.lock().clear();
+            caller.close();
         })
     }
 
@@ -147,13 +100,9 @@ impl Cells {
                     request.age += their_clock.delay(clock::now(), sent);
                     self.open(caller, id, *request)
                 }
-                ToCell::Taken(id, bytes) => {
-                    if let Some(Answering { window, .. }) = caller.calls.lock().get(&id) {
-                        window.untaken.fetch_sub(bytes as usize, Relaxed);
-                        window.opened.notify_one();
-                    }
-                }
-                ToCell::Cancel(id) => drop(caller.calls.lock().remove(&id)),
+                ToCell::Taken(id, bytes) => caller.deliver(id, Receipt::Taken(bytes)),
+                ToCell::Cancel(id) => caller.deliver(id, Receipt::Cancel),
+                ToCell::Resume(id, kept, taken) => self.kept.resume(kept, (caller.open(id), taken)),
                 ToCell::Probe(time) => {
                     their_clock.delay(clock::now(), time);
                     feed.news().into_iter().for_each(|news| caller.send_ledger(news));
@@ -193,24 +142,25 @@ impl Cells {
     }
 
     fn open(self: &Arc<Self>, caller: &Arc<Caller>, id: CallId, mut request: Forwarded) {
-        let (window, came) = (Arc::<Window>::default(), clock::now());
-        let (cells, to, its_window) = (self.clone(), caller.clone(), window.clone());
+        let (cells, outlet, came) = (self.clone(), caller.open(id), clock::now());
         let answering = async move {
             request.age += clock::now() - came;
-            to.pass_on(id, cells.reply_to(request), &its_window).await;
-            to.calls.lock().remove(&id);
+            let is_cut_off = Arc::<AtomicBool>::default();
+            let mut reply = cells.reply_to(request, is_cut_off.clone());
+            is_cut_off.store(pass_on(&mut reply, outlet, &cells.kept).await.is_none(), Relaxed);
         };
-        // Locked first, since the task may end at once on another thread.
-        let mut calls = caller.calls.lock();
-        let task = self.guests.spawn_on(answering, &cores::next().unwrap_or_else(Handle::current));
-        calls.insert(id, Answering { window, _task: AbortOnDropHandle::new(task) });
+        self.guests.spawn_on(answering, &cores::next().unwrap_or_else(Handle::current));
     }
 
-    fn reply_to(&self, request: Forwarded) -> BoxStream<'static, ReplyPart> {
+    fn reply_to(
+        self: &Arc<Self>,
+        request: Forwarded,
+        is_cut_off: Arc<AtomicBool>,
+    ) -> BoxStream<'static, ReplyPart> {
         let reply = match self.answerer.get() {
             _ if self.guests.is_closed() => None,
             _ if request.cell != self.me.cell => self.call(request, None).map(StreamExt::boxed),
-            answer => answer.map(|answer| answer(request)),
+            answer => answer.map(|answer| answer(request, is_cut_off)),
         };
         reply.unwrap_or_else(|| stream::empty().boxed())
     }

@@ -1,6 +1,7 @@
 //! What a request brings to its home, and what the home has to tell the first router of it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use quillpath_cells::Cells;
@@ -20,6 +21,7 @@ pub struct Visit {
     pub(crate) cached_tokens: Option<u32>,
     pub past: Itinerary,
     follows_referrals: bool,
+    is_cut_off: Arc<AtomicBool>,
     progress: Mutex<Noted>,
     /// There is more to tell than that time has passed.
     pub(super) news: Notify,
@@ -31,7 +33,11 @@ struct Noted {
 }
 
 impl Visit {
-    pub(super) fn new(cells: &Arc<Cells>, request: &Forwarded) -> Arc<Self> {
+    pub(super) fn new(
+        cells: &Arc<Cells>,
+        request: &Forwarded,
+        is_cut_off: Arc<AtomicBool>,
+    ) -> Arc<Self> {
         let &Forwarded { key, home_key, is_accepted, cached_tokens, age, .. } = request;
         let noted = Noted { progress: Progress::default(), waiting_since: clock::now() - age };
         Arc::new(Self {
@@ -43,6 +49,7 @@ impl Visit {
             cached_tokens,
             past: request.past.clone(),
             follows_referrals: request.follows_referrals,
+            is_cut_off,
             progress: noted.into(),
             news: Notify::new(),
         })
@@ -65,6 +72,13 @@ impl Visit {
         }
     }
 
+    /// The first router must hear that an engine gets the request before it does, since that may
+    /// kill this router's host. The task that awaits this also passes on the news.
+    pub async fn announce_engine(&self, faults: u8) {
+        self.note(|it| (it.is_at_engine, it.spent.faults) = (true, faults));
+        tokio::task::yield_now().await;
+    }
+
     /// Takes its arrival, moved on by the time that was its own.
     pub fn note_wait(&self, since: Time) {
         self.progress.lock().waiting_since = since;
@@ -74,6 +88,11 @@ impl Visit {
     pub fn refer(&self, cells: Vec<Arc<str>>) -> bool {
         self.note(|it| it.better_cells = cells);
         self.is_referred()
+    }
+
+    /// Whether it ends because the router that sent it is out of reach.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Relaxed)
     }
 
     pub(crate) fn is_referred(&self) -> bool {

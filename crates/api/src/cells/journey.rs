@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use memchr::memmem::rfind;
 use quillpath_cells::{Bearing, Cells, SILENCE, TICK, WINDOW_BYTES};
-use quillpath_core::wire::{Forwarded, Itinerary, Progress, ReplyPart};
+use quillpath_core::wire::{CellRouter, Forwarded, Itinerary, Progress, ReplyPart};
 use quillpath_core::{DEADLINE, PROMISED_WAIT, Time};
 use quillpath_node::clock;
 use quillpath_node::http::Connection;
@@ -51,6 +51,11 @@ pub struct Journey<B> {
     failures: usize,
     /// What the router that is being asked has last said.
     progress: Option<Box<Progress>>,
+    /// That router, unless it is this one.
+    router: Option<CellRouter>,
+    /// Those that were lost while an engine had it. Each counts among its faults, since the request
+    /// may have taken down a host that had both.
+    lost_routers: Vec<CellRouter>,
     past: Itinerary,
     /// The cells that have named better ones. They are asked again if those fail.
     referrers: Vec<Arc<str>>,
@@ -92,6 +97,8 @@ impl<B: Backend> Journey<B> {
             reply: stream::empty().boxed(),
             failures: 0,
             progress: None,
+            router: None,
+            lost_routers: Vec::new(),
             past: Itinerary::default(),
             referrers: Vec::new(),
             may_spill: true,
@@ -155,16 +162,19 @@ impl<B: Backend> Journey<B> {
             follows_referrals: true,
             cached_tokens: self.cached_tokens.filter(|_| is_accepted),
         };
+        self.router = None;
         let reply = match self.is_here() {
             true => Some(self.service.visit(
                 &self.cells,
                 request,
+                Arc::default(),
                 &self.connection,
                 Some(self.grant.clone()),
             )),
             false => self
                 .cells
                 .call(request, Some(self.failures))
+                .inspect(|it| self.router = it.router().cloned())
                 .map(|it| it.sent_by(self.deadline()).boxed()),
         };
         self.reply = reply.unwrap_or_else(|| stream::empty().boxed());
@@ -182,7 +192,11 @@ impl<B: Backend> Journey<B> {
         }
         loop {
             let part = self.watch.run_until_cancelled(self.reply.next()).await;
-            match part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed) {
+            let part = part.ok_or_else(ApiError::removed)?;
+            if part.is_none() {
+                Box::pin(self.count_lost_router()).await?;
+            }
+            match part.unwrap_or(ReplyPart::Failed) {
                 ReplyPart::Progress(progress) => {
                     // The home counts the way there and back, which a next try would add again.
                     self.waiting_since = self.waiting_since.max(clock::now() - progress.waited);
@@ -219,7 +233,7 @@ impl<B: Backend> Journey<B> {
                 ReplyPart::InDoubt if self.progress.is_some() && self.is_late() => {
                     return Err(lost());
                 }
-                ReplyPart::InDoubt => {}
+                ReplyPart::InDoubt | ReplyPart::Kept(_) => {}
                 ReplyPart::Failed | ReplyPart::Elsewhere(_) => Box::pin(self.recover()).await?,
             }
         }
@@ -237,6 +251,27 @@ impl<B: Backend> Journey<B> {
     /// Whether so many engines have failed at it that it may reach no other.
     fn is_harmful(&self) -> bool {
         self.progress.as_ref().is_some_and(|it| usize::from(it.spent.faults) >= MAX_FAULTS)
+    }
+
+    /// The link has closed. Fails if the request may now reach no other engine.
+    async fn count_lost_router(&mut self) -> Result<(), ApiError> {
+        let until = self.deadline().min(clock::now() + SILENCE);
+        let progress = self.progress.as_mut().filter(|it| it.is_at_engine && self.sent.is_none());
+        let Some((progress, router)) = progress.zip(self.router.take()) else { return Ok(()) };
+        let others = usize::from(progress.spent.faults).saturating_sub(self.lost_routers.len());
+        self.lost_routers.push(router);
+        loop {
+            // One that answers again had only lost its link.
+            self.lost_routers.retain(|it| !self.cells.hears(it));
+            let faults = others + self.lost_routers.len();
+            if faults < MAX_FAULTS {
+                (progress.spent.faults, self.past.spent.faults) = (faults as u8, faults as u8);
+                return Ok(());
+            } else if clock::now() >= until {
+                return Err(lost());
+            }
+            tokio::time::sleep(TICK).await;
+        }
     }
 
     fn is_late(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use http_body_util::BodyExt;
 use hyper::body::Body;
 use hyper::{Method, Response};
 use quillpath_cells::{Cells, TICK};
-use quillpath_core::wire::{Forwarded, ReplyPart};
+use quillpath_core::wire::{Forwarded, KeptId, ReplyPart};
 use quillpath_node::clock;
 use quillpath_node::http::{BUFFER_BYTES, Connection};
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use super::{Visit, header_map, is_stream};
 use crate::Backend;
 use crate::admission::intake::Upload;
+use crate::answer::resume::last_id;
 use crate::body::Reply;
 use crate::error::{ApiError, Unfit};
 use crate::format::Shape;
@@ -40,7 +42,9 @@ impl<B: Backend> Service<B> {
     /// Has this router answer other cells' requests.
     pub fn take_visits(&self, cells: &Arc<Cells>) {
         let (service, own, connection) = (self.clone(), cells.clone(), Connection::detached());
-        cells.answer_with(move |request| service.visit(&own, request, &connection, None));
+        cells.answer_with(move |request, is_cut_off| {
+            service.visit(&own, request, is_cut_off, &connection, None)
+        });
     }
 
     /// A request that has its `grant` has come from a client of this router, on `connection`.
@@ -48,13 +52,14 @@ impl<B: Backend> Service<B> {
         &self,
         cells: &Arc<Cells>,
         request: Forwarded,
+        is_cut_off: Arc<AtomicBool>,
         connection: &Arc<Connection>,
         grant: Option<Arc<Grant>>,
     ) -> BoxStream<'static, ReplyPart> {
         let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
         let (model, is_own) = (request.model.clone(), grant.is_some());
         let reply = stream! {
-            let visit = Visit::new(&own, &request);
+            let visit = Visit::new(&own, &request, is_cut_off);
             // Boxed, so that an open stream carries no room for them.
             let mut welcome = Box::pin(service.welcome(&own, request, visit.clone(), &connection, grant));
             let outcome = loop {
@@ -166,6 +171,7 @@ fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart>
     stream! {
         yield ReplyPart::Head { status, headers, is_unfit };
         let (mut next, mut begun) = (body.frame().await, Vec::new());
+        let mut is_first = true;
         while let Some(Ok(frame)) = next {
             let mut bytes = frame.into_data().unwrap_or_default();
             let ahead = poll_fn(|cx| Poll::Ready(Pin::new(&mut body).poll_frame(cx))).await;
@@ -178,6 +184,10 @@ fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart>
                 bytes = std::mem::take(&mut begun).into();
             }
             if is_last || !bytes.is_empty() {
+                let begins_stream = std::mem::take(&mut is_first) && is_stream && !is_last;
+                if begins_stream && last_id(&bytes).is_none() {
+                    yield ReplyPart::Kept(KeptId(fastrand::u64(..)));
+                }
                 yield ReplyPart::Body { bytes, is_last };
             }
             next = match ahead {

@@ -391,6 +391,12 @@ impl Drop for Tally {
             self.outcome = Outcome::Failed;
             self.note_cause(ApiError::removed().cause());
         }
+        if self.outcome == Outcome::Cancelled
+            && self.pass.visit.as_ref().is_some_and(|it| it.is_cut_off())
+        {
+            self.outcome = Outcome::Failed;
+            self.note_cause("cell_link_lost");
+        }
         self.count_last_text();
         let was_refused = self.forget_if_refused();
         if !was_refused {

@@ -128,6 +128,10 @@ pub struct Conversation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);
 
+/// Names a reply that outlasts its link. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeptId(pub u64);
+
 /// A client's request, which the first router has authenticated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forwarded {
@@ -190,6 +194,9 @@ pub struct Progress {
     pub spent: Spent,
     /// The cells that have an engine for it, if the home refuses it for want of one.
     pub better_cells: Vec<Arc<str>>,
+    /// It is with a bridge, or is about to be sent to one.
+    #[serde(default)]
+    pub is_at_engine: bool,
 }
 
 /// What a tenant is kept to.
@@ -238,6 +245,9 @@ pub enum ReplyPart {
         is_last: bool,
     },
     Progress(Box<Progress>),
+    /// An engine's stream follows. The sender keeps it for a [`ToCell::Resume`], even past its end,
+    /// until it is cancelled.
+    Kept(KeptId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -263,6 +273,8 @@ pub enum ToCell {
     Cancel(CallId),
     /// What a tenant has used in the dialler's cell, second by second.
     Minute(Replica),
+    /// Asks for the rest of a reply whose link has closed, after so many bytes.
+    Resume(CallId, KeptId, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,10 +13,12 @@ pub enum Feature {
     Base,
     /// [`ToRouter::Leftovers`](super::ToRouter::Leftovers).
     Leftovers,
+    /// [`ReplyPart::Kept`](super::ReplyPart::Kept).
+    KeptCalls,
 }
 
 impl Feature {
-    pub const NEWEST: Self = Self::Leftovers;
+    pub const NEWEST: Self = Self::KeptCalls;
     /// Nodes that lack this are refused. Moving it up lets the code for such nodes be deleted. It
     /// must never pass what the previous release knows.
     pub const REQUIRED: Self = Self::Base;

@@ -11,7 +11,7 @@ use quillpath_core::PROMISED_WAIT;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::{
     EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, MAX_SENT_WEIGHT, Order, Progress, Rank,
-    Relay, Slot, TokenSources, Update,
+    Relay, Slot, TokenSources,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 use quillpath_prompt::{Folded, Prompt};
@@ -241,11 +241,12 @@ impl Driver {
 
     /// Keeps the first router of a fleet able to go on with the request, should this one be lost.
     fn note_progress(&self) {
-        let Context { request, jobs, ended, .. } = &self.context;
+        let Context { model, request, jobs, ended, .. } = &self.context;
         let Some(visit) = &request.pass.visit else { return };
         visit.note_wait(self.state.waiting_since());
         if self.worker.is_none() {
-            visit.note(|Progress { spent, .. }| {
+            visit.note(|Progress { spent, is_at_engine, .. }| {
+                *is_at_engine = model.spec.is_engine() && !jobs.is_empty();
                 spent.faults = self.state.fault_count() as u8;
                 if !jobs.is_empty() {
                     let computed =
@@ -319,6 +320,12 @@ impl Driver {
                     && let Some(newcomer) = context.model.newcomers.take_one()
                 {
                     Box::pin(context.introduce(&route, newcomer, &self.state)).await;
+                }
+                if let Some(visit) = &context.request.pass.visit
+                    && context.model.spec.is_engine()
+                    && self.worker.is_none()
+                {
+                    visit.announce_engine(self.state.fault_count() as u8).await;
                 }
                 let job = context.begin(route, &self.state).await.ok_or(id)?;
                 if let Some(trace) = context.request.trace() {
