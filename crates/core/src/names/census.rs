@@ -50,7 +50,7 @@ const MAX_LISTINGS: usize = 100_000;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
     offer: Option<Arc<Offer>>,
-    is_up: bool,
+    pub is_up: bool,
     is_stalled: bool,
     is_down: bool,
     is_draining: bool,

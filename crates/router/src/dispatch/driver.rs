@@ -28,7 +28,7 @@ use super::alarm::Alarm;
 use super::inbox::News;
 use super::models::{InUse, Model};
 use super::newcomers;
-use super::workers::OpenJob;
+use super::workers::{OpenJob, Worker};
 use quillpath_api::{
     Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Shelved, Wording,
 };
@@ -59,6 +59,8 @@ struct Context {
     stalled: Duration,
     /// One for each open attempt, oldest first.
     jobs: SmallVec<[(AttemptId, OpenJob); 1]>,
+    /// The bridges that had no link when their attempts ended.
+    cut_off: Vec<(AttemptId, Arc<Worker>)>,
     /// Of the attempts that have ended.
     ended: EarlierTries,
     /// The prompt's tokens that other requests were computing before the first of them.
@@ -103,6 +105,10 @@ impl Surroundings for Context {
 
     fn is_unlinked(&self, id: AttemptId) -> bool {
         self.jobs.iter().any(|(its, job)| *its == id && job.worker.link().is_none())
+    }
+
+    fn has_come_back(&self, id: AttemptId) -> bool {
+        self.cut_off.iter().any(|(its, bridge)| *its == id && self.shared.workers.is_back(bridge))
     }
 
     fn order_moved_at(&mut self, id: AttemptId) -> Option<Time> {
@@ -150,6 +156,7 @@ impl Driver {
             request,
             stalled,
             jobs: SmallVec::new(),
+            cut_off: Vec::new(),
             ended: spent.tries,
             in_flight: 0,
             offer: None,
@@ -433,6 +440,9 @@ impl Context {
     fn take_job(&mut self, id: AttemptId) -> Option<OpenJob> {
         let (_, job) = self.jobs.remove(self.jobs.iter().position(|it| it.0 == id)?);
         self.ended.computed = self.ended.computed.saturating_add(job.updates.computed());
+        if self.model.spec.is_engine() && job.worker.link().is_none() {
+            self.cut_off.push((id, job.worker.clone()));
+        }
         Some(job)
     }
 

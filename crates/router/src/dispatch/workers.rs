@@ -170,6 +170,14 @@ impl Workers {
         self.absent.lock().extract_if(is_due).for_each(|(_, worker)| worker.give_up());
     }
 
+    /// Whether that process is linked, and says that its engine is up.
+    pub fn is_back(&self, bridge: &Worker) -> bool {
+        let is_same =
+            |it: &&Arc<Worker>| it.incarnation == bridge.incarnation && it.name == bridge.name;
+        let linked = self.by_slot.iter().find_map(|it| it.0.read().values().find(is_same).cloned());
+        linked.is_some_and(|it| it.report.lock().is_up)
+    }
+
     pub fn run_errands(&self, leases: &Leases) {
         let now = clock::now();
         for (slot, errand) in self.models.all().iter().flat_map(|it| it.pool.errands(now, leases)) {

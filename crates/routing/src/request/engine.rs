@@ -88,6 +88,21 @@ impl Request {
             && self.attempts.lead.as_ref().is_some_and(|it| router.is_unlinked(it.id))
     }
 
+    /// A bridge that comes back had only lost its link, so it is no fault of the request's.
+    pub(super) fn review_cuts(&mut self, router: &impl Surroundings) {
+        for (_, slot) in self.cut_off.extract_if(.., |it| router.has_come_back(it.0)) {
+            if let Some(at) = self.faults.iter().position(|&it| it == slot) {
+                self.faults.remove(at);
+            }
+        }
+        let Some(lead) = &self.attempts.lead else { return };
+        // A fault in that slot may be a later attempt's from now on.
+        self.cut_off.retain(|it| it.0 != lead.id && it.1 != lead.slot);
+        if self.may_have_silenced_lead(router) {
+            self.cut_off.push((lead.id, lead.slot));
+        }
+    }
+
     /// The lead's worker has lost the job, or its link for good.
     pub(super) fn lost(&mut self, router: &mut impl Surroundings) -> Option<Output> {
         if self.may_have_killed_lead(router) {

@@ -77,6 +77,11 @@ pub trait Surroundings {
         false
     }
 
+    /// Whether the attempt ended without a link, and that very bridge is back with a sound engine.
+    fn has_come_back(&self, _: AttemptId) -> bool {
+        false
+    }
+
     /// When the attempt's worker last took bytes from its link, if an order of the attempt has been
     /// waiting for that since the last call.
     fn order_moved_at(&mut self, _: AttemptId) -> Option<Time> {
@@ -199,6 +204,8 @@ pub struct Request {
     refusals: u32,
     failed: Vec<Slot>,
     faults: Vec<Slot>,
+    /// The attempts whose bridges lost their links while the engine had it.
+    cut_off: Vec<(AttemptId, Slot)>,
     /// How many engines failed at it in other cells.
     faults_elsewhere: usize,
     /// The worker that has just handed it back on the widest terms. It is passed over once, and so
@@ -234,6 +241,7 @@ impl Request {
             refusals,
             failed,
             faults,
+            cut_off: Vec::new(),
             faults_elsewhere: 0,
             full,
             journey: Journey::default(),
@@ -400,6 +408,9 @@ impl Request {
             lead.heard = lead.heard.max(moved_at);
         }
         self.note_stall(router.stall(now), router);
+        if self.may_route(&input) {
+            self.review_cuts(router);
+        }
         if self.split.concerns(&input) {
             input = match self.follow_split(input, router) {
                 Ok(output) => return output,
