@@ -53,6 +53,7 @@ pub use browsers::Origin;
 pub use cells::Visit;
 pub use format::Finish;
 pub use generate::UNREAD_UPDATES;
+pub use metering::entry::CellTry;
 pub use metering::meter::{JobMeter, Meter};
 pub use metering::observer::{Dispatched, NodeTag, Observer, Outcome, Served, Start, Summary};
 pub use prepare::suit_engines;

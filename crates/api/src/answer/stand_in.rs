@@ -115,7 +115,7 @@ impl<A: Answer> Source for StandIn<A> {
         if let Some(EarlierText(text)) = self.earlier.take_if(|_| self.output.finish().is_some()) {
             let text = tally.unless_removed(text).await?.map_err(|_| broken_off())??;
             writer.format.prepend(&text);
-            tally.count_output(self.output.settled());
+            tally.count_whole_output(self.output.settled());
             return Ok(self.ending());
         }
         if self.taken == self.tokens.len() {

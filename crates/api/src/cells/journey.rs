@@ -131,8 +131,9 @@ impl<B: Backend> Journey<B> {
         if let Some(id) = self.sent.as_deref().and_then(last_id) {
             self.head.last_event_id = Some(id.into());
         }
-        if self.failures > 0 || !self.past.failed.is_empty() {
+        if self.failures > 0 || !self.past.failed.is_empty() || is_accepted {
             self.cells.retries.inc();
+            self.past.retries += 1;
         }
         if let Some(Progress { spent, .. }) = self.progress.take().as_deref() {
             let all = &mut self.past.spent;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
 use quillpath_trace::{Ending, Trace};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Metering;
 use crate::Outcome;
+use crate::answer::resume::tokens_before;
 use crate::head::Head;
 
 /// A line of the log.
@@ -32,8 +33,21 @@ pub(super) struct Entry {
     pub router_ms: Option<f64>,
     pub first_token_ms: Option<f64>,
     pub total_ms: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cell_try: Option<CellTry>,
     #[serde(skip)]
     pub trace: Option<Trace>,
+}
+
+/// Ties together the lines that several routers of a fleet write of one request.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CellTry {
+    /// Drawn by the first router, since clients may give many requests one id.
+    /// It is in halves, which every reader of JSON keeps exact.
+    pub request: [u32; 2],
+    pub number: u32,
+    /// The tokens of the answer that came before this line's.
+    pub from_token: u32,
 }
 
 impl Metering {
@@ -52,6 +66,11 @@ impl Metering {
             endpoint,
             session: head.session.clone(),
             trace,
+            cell_try: head.visit.as_ref().map(|visit| CellTry {
+                request: [(head.answer_id >> 32) as u32, head.answer_id as u32],
+                number: visit.past.retries,
+                from_token: head.last_event_id.as_deref().and_then(tokens_before).unwrap_or(0),
+            }),
             ..Entry::default()
         })
     }

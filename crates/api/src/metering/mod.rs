@@ -1,7 +1,7 @@
 //! Accounts for each request's work, in its tenant's limits, the metrics, the log and traces.
 
 pub mod batches;
-mod entry;
+pub mod entry;
 pub mod guess;
 pub mod limits;
 mod log;

@@ -243,6 +243,12 @@ impl Tally {
         }
     }
 
+    /// The same for a resumed stream that has repeated its start.
+    pub fn count_whole_output(&mut self, tokens: u32) {
+        self.entry.iter_mut().flat_map(|it| &mut it.cell_try).for_each(|it| it.from_token = 0);
+        self.count_output(tokens);
+    }
+
     /// An engine's own counts replace the router's estimates.
     pub fn correct(&mut self, usage: EngineUsage) {
         self.prompt.correct(usage);

@@ -174,6 +174,9 @@ pub struct Itinerary {
     /// Those that have no engine which suits it. Their engines do not count.
     pub unfit: Vec<Arc<str>>,
     pub spent: Spent,
+    /// How often it has been sent again after a failure.
+    #[serde(default)]
+    pub retries: u32,
 }
 
 /// What a request must not have or do a second time.

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use flate2::bufread::MultiGzDecoder;
 use jiff::Timestamp;
 use jiff::tz::Offset;
-use quillpath_api::Outcome;
+use quillpath_api::{CellTry, Outcome};
 use serde::Deserialize;
 
 const BUFFER_BYTES: usize = 1 << 18;
@@ -32,6 +32,7 @@ pub struct Line<'a> {
     pub outcome: Outcome,
     pub prompt_tokens: Sources,
     pub output_tokens: u32,
+    pub cell_try: Option<CellTry>,
 }
 
 #[derive(Deserialize)]
@@ -103,7 +104,7 @@ fn open(path: &Path) -> Result<impl BufRead> {
     Ok(buffered(Box::new(LineFeeds { text, is_after_cr: false })))
 }
 
-pub fn read(path: &Path, mut take: impl FnMut(&Line<'_>)) -> Result<Damage> {
+pub fn read(path: &Path, mut take: impl FnMut(&Line<'_>) -> Result<()>) -> Result<Damage> {
     let (mut reader, mut bytes) = (open(path)?, Vec::new());
     let (mut damage, mut has_requests) = (Damage::default(), false);
     for number in 1.. {
@@ -121,7 +122,7 @@ pub fn read(path: &Path, mut take: impl FnMut(&Line<'_>)) -> Result<Damage> {
             damage.lines += 1;
             damage.first.get_or_insert(number);
         }
-        has_requests |= line.inspect(&mut take).is_some();
+        has_requests |= line.as_ref().map(&mut take).transpose()?.is_some();
     }
     ensure!(has_requests || damage.lines <= 1, "none of its lines is from a request log");
     Ok(damage)

@@ -1,6 +1,7 @@
 //! `quillpath usage`: sums request logs.
 
 mod lines;
+mod tries;
 
 use std::collections::{HashMap, HashSet};
 use std::io::{ErrorKind, Write, stdout};
@@ -12,6 +13,7 @@ use clap::ValueEnum;
 use quillpath_api::Outcome;
 
 use self::lines::{Line, Sources, Text};
+use self::tries::Tries;
 use crate::output::remark;
 use crate::table::write_rows;
 
@@ -22,6 +24,7 @@ Examples:
 
 const SUMS: [&str; 6] =
     ["requests", "answered", "refused", "cached_tokens", "computed_tokens", "output_tokens"];
+type Counts = [u64; SUMS.len()];
 /// Ends each name in a row's key. No UTF-8 text has it.
 const END: u8 = 0xff;
 
@@ -64,7 +67,7 @@ impl Column {
     }
 }
 
-fn counts(line: &Line<'_>) -> [u64; SUMS.len()] {
+fn counts(line: &Line<'_>) -> Counts {
     let Sources { fast, peer, store, computed } = line.prompt_tokens;
     [
         1,
@@ -77,7 +80,7 @@ fn counts(line: &Line<'_>) -> [u64; SUMS.len()] {
 }
 
 fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
-    let mut sums = HashMap::<Vec<u8>, [u64; SUMS.len()]>::new();
+    let (mut rows, mut sums, mut tries) = (HashMap::new(), Vec::new(), Tries::new());
     let (mut seen, mut key) = (HashSet::new(), Vec::new());
     let mut add = |line: &Line<'_>| {
         key.clear();
@@ -85,10 +88,14 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
             key.extend_from_slice(column.of(line).unwrap_or_default().as_bytes());
             key.push(END);
         }
-        match sums.get_mut(&key) {
-            Some(sums) => sums.iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more),
-            None => _ = sums.insert(key.clone(), counts(line)),
+        let row = rows.get(&key).copied().unwrap_or(sums.len());
+        if row == sums.len() {
+            rows.insert(key.clone(), row);
+            sums.push(Counts::default());
         }
+        sums[row].iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more);
+        let noted = line.cell_try.map_or(Ok(()), |it| tries.note(it, row, counts(line)));
+        noted.context("cannot write a temporary file")
     };
     for log in logs {
         let (path, shown) = (if log == "-" { Path::new("/dev/stdin") } else { log }, log.display());
@@ -100,12 +107,13 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
             remark!("Damaged lines in {shown}: {}. The first is line {first}.", damage.lines);
         }
     }
-    let row = |(key, sums): (Vec<u8>, [u64; SUMS.len()])| {
+    tries.deduct(&mut sums).context("cannot read a temporary file")?;
+    let row = |(key, row): (Vec<u8>, usize)| {
         let names = key.split(|&it| it == END).take(by.len());
         let names = names.map(|it| String::from_utf8_lossy(it).into_owned());
-        Vec::from_iter(names.chain(sums.map(|it| it.to_string())))
+        Vec::from_iter(names.chain(sums[row].map(|it| it.to_string())))
     };
-    let mut rows = Vec::from_iter(sums.into_iter().map(row));
+    let mut rows = Vec::from_iter(rows.into_iter().map(row));
     rows.sort_unstable();
     Ok(rows)
 }
