@@ -5,9 +5,10 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, metric, promise
+from fleet import ask, metric
 from test_cell_choices import replace
 from test_cell_differences import start
+from test_usage import usage
 from world import answered, cell_of, prompt_at, sees
 
 APART = {"a": "east", "b": "west"}
@@ -75,8 +76,15 @@ def test_a_cell_that_is_lost_or_has_an_outage_shows_in_the_health_of_the_others(
     health_is(1)
 
 
-@known_bug("moved_request_is_billed_twice")
-def test_a_request_that_two_cells_have_finished_is_billed_once(world, pool):
+def billed_to_ann(world):
+    """Her requests, answers and output tokens, by the logs of all cells."""
+    rows, _ = usage("--by=user", *world.folder.glob("*/*.requests"))
+    [(_, requests, answers, *_, output)] = [it for it in rows if it[0] == "ann"]
+    return int(requests), int(answers), int(output)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_request_that_two_cells_have_finished_is_billed_once(world, pool, stream):
     def lines():
         return [it for cell in world.logged().values() for it in cell if it["user"]]
 
@@ -86,10 +94,13 @@ def test_a_request_that_two_cells_have_finished_is_billed_once(world, pool):
     world.ready()
     prompt = prompt_at(world["a"], "b")
     eventually(lambda: metric(slow, "worker_open_jobs") == 0, "an idle worker")
-    answer = pool.submit(ask, world["a"], prompt, "acme", max_tokens=30, user="ann")
+    seen = []
+    fields = {"max_tokens": 30, "user": "ann", "stream": stream, "on_event": seen.append}
+    answer = pool.submit(ask, world["a"], prompt, "acme", **fields)
+    eventually(lambda: seen or not stream, "a token")
     eventually(lambda: metric(slow, "worker_open_jobs") == 1, "the job")
     with world.cut("ab", "ba"):
         assert answer.result().text == expected(prompt, 30)
         eventually(lambda: metric(slow, "worker_open_jobs") == 0, "b to finish")
     eventually(lambda: len(lines()) == 2, "both cells' lines")
-    promise(sum(it["output_tokens"] for it in lines()) == 30, lines())
+    assert billed_to_ann(world) == (1, 1, 30), lines()

@@ -1,10 +1,11 @@
 """What becomes of forwarded requests when a connection between two cells closes."""
 
 import threading
+import time
 
 import pytest
 from cluster import eventually
-from fleet import ask
+from fleet import ask, known_bug, promise
 from test_stalls import has_answered
 from world import sees
 
@@ -97,3 +98,15 @@ def test_a_request_is_not_blamed_for_routers_that_only_lost_their_links(world, p
         for source in set("abcd") - {held[turn]}:
             world.proxies[source, held[turn]][0].reset()
     assert has_answered(answer.result(), 4), answer.result().body
+
+
+@pytest.mark.long
+@known_bug("cut_cell_refuses")
+def test_a_request_is_refused_in_time_if_its_home_falls_silent_near_its_deadline(world, pool):
+    engine = engine_in(world, "b", on_request=lambda it, _: it.rank.awake.clear())
+    world.callback(engine.ranks[0].awake.set)
+    answer = pool.submit(ask, world["a"], [1], "acme", model="coder", stream=True)
+    time.sleep(8.5)
+    with world.cut("ab"):
+        assert answer.result().status in (429, 503)
+    promise(answer.result().ended <= 10, answer.result().ended)

@@ -233,3 +233,13 @@ def test_a_slip_in_a_named_key_revokes_just_the_keys_that_have_gone(nodes):
         eventually(lambda: not takes(router, "sk-gone"), "the bad file")
         working[slip] = "".join(it for it in "abcd" if takes(router, f"sk-{it}"))
     assert working == {slip: "a" * stays + "bcd" for slip, stays in SLIPS.items()}
+
+
+def test_tries_in_several_cells_count_as_one_request_in_any_order(tmp_path):
+    def tried(number, from_token, request=1):
+        return line(cell_try={"request": [0, request], "number": number, "from_token": from_token})
+
+    lines = [tried(0, 0), tried(2, 5), tried(3, 12), tried(0, 0, request=2)]
+    for order in (lines, lines[::-1]):
+        (log := tmp_path / "log").write_bytes(b"".join(order))
+        assert usage("--by=tenant", log)[0] == [["acme", "2", "2", "0", "14", "32", "44"]]

@@ -795,6 +795,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Part of a tag joined the reasoning](tag_name_joins_reasoning.md)
 - [A tenant that kept to one router lost its share](tenant_at_one_router_loses_share.md)
 - [The third cell was not asked](third_cell_is_not_asked.md)
+- [Two cut links refuse a request beside an idle engine](two_cut_links_refuse_beside_idle_engine.md)
 - [A store is credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)

@@ -1,7 +1,5 @@
 # An accepted stream could end in an error while new work was accepted
 
-**Now a limit**, in [docs/promises.md](../../docs/promises.md), since we know of no fix. Its test is no longer expected to fail, and asserts what does hold.
-
 **Found by** a reading of the source (by a model).
 
 **How it showed.** It was listed among the limits. Tests then showed three ways in which it could happen, beside [a slow
@@ -19,7 +17,7 @@ later, it took them over, and the stream waited with it behind all new work.
 **Fix.** For 1, those blocks now count as what the job asks for. For 2, classes are [worked out at every
 turn](moved_stream_promotes_batch_job.md).
 
-The third stays. Such a stream waits for a link, and not for anything that new work takes, so no refusal at another
+**Given up** for the third. Such a stream waits for a link, and not for anything that new work takes, so no refusal at another
 router could save it. It would only spread one router's fault to all. The client can resume the stream at another
 router.
 

@@ -10,4 +10,4 @@
 
 **Given up** for a request that is in the very step at which each of two engines hangs. One that hangs engines looks exactly like that, so answering it would let such a request hang a third. The argument is that of [a dying cell](dying_cell_blames_its_requests.md).
 
-**Tests.** `test_a_request_is_not_blamed_for_an_engine_that_had_hung_before_it_came`. `test_requests_get_past_two_cells_whose_engines_hang` is expected to fail.
+**Tests.** `a_request_takes_to_another_cell_only_the_stalls_that_it_may_have_caused`. `test_requests_get_past_two_cells_whose_engines_hang` is expected to fail.

@@ -6,6 +6,10 @@
 
 **Cause.** A home writes its line before it hands the answer to the link, and nothing takes the line back.
 
-**Open.** No fix has been tried. A second try's line could name the one that it replaces, and how much the client had already. `quillpath usage` would then need two passes over its input.
+**Fix.** No home can know how much of its answer arrived, so the lines are set against each other when they are read. Each has a `cell_try`, with a random name for the request, the try's number and the token at which it began. `quillpath usage` counts the request by its last try, and an earlier one's output only up to where the next began. Computed tokens add up, as they do between workers.
 
-**Test.** `test_a_request_that_two_cells_have_finished_is_billed_once`, which is expected to fail.
+**Rejected.** Writing the line only after a receipt, which a killed router would lose. Reading the logs twice, which a pipe does not allow.
+
+**Tests.** `test_a_request_that_two_cells_have_finished_is_billed_once`, which now asks `quillpath usage` in place of summing the lines, and `test_tries_in_several_cells_count_as_one_request_in_any_order`.
+
+**Cost.** About 70 bytes a line, and a temporary file for logs of over 600,000 requests. Lines of 0.2.0 still count twice. So does such output in a tenant's limit for that minute.

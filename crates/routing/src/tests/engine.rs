@@ -91,6 +91,20 @@ fn a_stall_that_a_request_cannot_have_caused_does_not_use_up_its_engines() {
 }
 
 #[test]
+fn a_request_takes_to_another_cell_only_the_stalls_that_it_may_have_caused() {
+    let mut rig = Rig::new(4);
+    rig.router.has_reached_engine = true;
+    for (cue, if_blameless, if_blamed) in [(Cue::Timer, 0, Some(1)), (stalled(), 1, None)] {
+        rig.start(cue);
+        let lead = *rig.request.open.last().unwrap();
+        let faults = |it| rig.request.faults_on_leaving(&Input::Update(lead, it), &rig.router);
+        assert_eq!(faults(Update::Stalled { may_be_cause: false }), Some(if_blameless));
+        assert_eq!(faults(Update::Lagging(SECOND)), Some(if_blameless));
+        assert_eq!(faults(Update::Stalled { may_be_cause: true }), if_blamed);
+    }
+}
+
+#[test]
 fn every_stalled_attempt_stays_open_up_to_a_bound_and_any_may_answer() {
     let mut rig = Rig::new(8);
     let blameless = || Cue::Update(Update::Stalled { may_be_cause: false });

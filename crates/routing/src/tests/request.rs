@@ -19,6 +19,7 @@ pub(super) struct Router {
     pub workers: Range<u32>,
     pub stall: Range<Time>,
     pub is_admitted: bool,
+    pub has_reached_engine: bool,
 }
 
 impl Surroundings for Router {
@@ -32,6 +33,10 @@ impl Surroundings for Router {
 
     fn is_admitted(&self) -> bool {
         self.is_admitted
+    }
+
+    fn has_reached_engine(&self, _: AttemptId) -> bool {
+        self.has_reached_engine
     }
 
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
@@ -88,6 +93,7 @@ impl Rig {
                 workers: 0..workers,
                 stall: Time::ZERO..Time::ZERO,
                 is_admitted: true,
+                has_reached_engine: false,
             },
             request,
         }
