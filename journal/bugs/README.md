@@ -743,6 +743,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Requests that were queued for a hung engine stayed in its cell](queued_request_stays_in_hung_cell.md)
 - [A failed read made a restore drop the folder's purges](read_error_drops_folders_purges.md)
 - [A moved stream gave reasoning as its answer](reasoning_comes_as_answer.md)
+- [Cells took a refund off twice, and admitted too much](refund_passes_for_expiry.md)
 - [A tenant got a 403 just after an engine for it had joined](refused_while_engine_joins.md)
 - [Five tests failed in one run of the checks](refused_work_fails_five_tests.md)
 - [remove_after_hand_edit_spares_old_key](remove_after_hand_edit_spares_old_key.md)

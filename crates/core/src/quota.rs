@@ -104,6 +104,10 @@ impl Replica {
         Self { clock: self.clock + age, ..self }
     }
 
+    pub fn tenants(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.tenants.keys()
+    }
+
     /// Gives each tenant's usage another name, or drops it.
     pub fn renamed(self, rename: impl Fn(&str) -> Option<Arc<str>>) -> Self {
         let tenants = self.tenants.into_iter().filter_map(|it| Some((rename(&it.0)?, it.1)));

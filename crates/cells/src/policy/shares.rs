@@ -46,7 +46,7 @@ struct Heard {
     serial: u64,
     at: Time,
     used: Used,
-    /// The part of that whose seconds were known then.
+    /// The cell's usage whose seconds are known, with all of it that has expired since.
     dated: Used,
 }
 
@@ -80,8 +80,19 @@ impl Shares {
         }
     }
 
+    /// What this takes back is a refund, which the cell's counts show too. It must not pass for expiry.
     pub fn hear_minute(&mut self, now: Time, cell: &Arc<str>, replica: Replica) {
+        let known = |it: &Arc<str>| (it.clone(), dated(&mut self.minutes, now, cell, it));
+        let known = Vec::from_iter(replica.tenants().map(known));
         self.minutes.entry(cell.clone()).or_default().take_in(now, replica);
+        for (tenant, before) in known {
+            let after = dated(&mut self.minutes, now, cell, &tenant);
+            let heard = self.tenants.get_mut(&tenant).into_iter().flat_map(|it| &mut it.heard);
+            for it in heard.filter(|it| it.cell == *cell) {
+                let expired = each(it.dated, before, u32::saturating_sub);
+                it.dated = each(after, expired, u32::saturating_add);
+            }
+        }
     }
 
     /// All that a `cell` has told of its last minute.

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use foldhash::HashSet;
 use quillpath_core::Time;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::quota::Limits;
+use quillpath_core::quota::{Arbiter, Call, Change, Limits, Second, Version};
 use quillpath_core::wire::*;
 use serde_json::json;
 
@@ -300,4 +300,19 @@ fn leases_never_add_up_to_more_than_a_limit_and_leave_little_unused() {
         let total: u32 = cells.iter().map(|it| it.1).sum();
         assert!((LIMIT - 10..=LIMIT).contains(&total), "{total} with seed {seed}");
     }
+}
+
+#[test]
+fn a_refund_in_another_cell_is_not_taken_for_expiry_too() {
+    let (cell, tenant, router) = (Arc::<str>::from("b"), Arc::<str>::from("acme"), Incarnation(1));
+    let (mut theirs, mut shares) = (Arbiter::default(), Shares::default());
+    for (serial, more, used) in [(1, 15, 15), (2, -5, 10)] {
+        let (now, change) = (at(serial), Change::Add(Second::of(at(1)), [more, 0, 0]));
+        theirs.handle(now, router, Call::Change(tenant.clone(), Version(serial), change));
+        let (tenants, unlinked) = (vec![(tenant.clone(), [used, 0, 0, 0])], Vec::new());
+        shares.hear(now, &CellUsage { cell: cell.clone(), router, serial, tenants, unlinked });
+        shares.hear_minute(now, &cell, theirs.replica(now, router).unwrap());
+        assert_eq!(shares.elsewhere(now, &tenant)[0], used);
+    }
+    assert_eq!(shares.elsewhere(at(63), &tenant)[0], 0);
 }
