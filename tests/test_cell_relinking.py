@@ -7,6 +7,7 @@ import pytest
 from cluster import eventually
 from fleet import ask, known_bug, promise
 from test_stalls import has_answered
+from test_usage import usage
 from world import sees
 
 
@@ -46,7 +47,9 @@ def test_an_engines_stream_outlasts_links_that_close(world, pool, hop):
     assert_whole(stream, 3000)
 
 
-def test_the_end_of_an_engines_stream_is_not_lost_with_its_link(world, pool):
+def finished_in_a_cut(world, pool, then):
+    """A stream of 40 tokens, whose second half is held up at a proxy. That is given to `then`."""
+
     def answer(handler, _):
         handler.open_stream()
         for number, word in enumerate(handler.engine.words(40)):
@@ -63,8 +66,20 @@ def test_the_end_of_an_engines_stream_is_not_lost_with_its_link(world, pool):
     with world.cut("ab"):
         is_cut.set()
         eventually(lambda: world.logged()["b"], "b to finish")
-        world.proxies["a", "b"][0].reset()
-    assert_whole(stream, 40)
+        then(world.proxies["a", "b"][0])
+    return stream
+
+
+def test_the_end_of_an_engines_stream_is_not_lost_with_its_link(world, pool):
+    assert_whole(finished_in_a_cut(world, pool, lambda it: it.reset()), 40)
+
+
+@pytest.mark.long
+@known_bug("moved_request_is_billed_twice")
+def test_an_engines_stream_that_is_cut_for_good_is_billed_for_what_arrived(world, pool):
+    assert "event: error" in finished_in_a_cut(world, pool, lambda it: it.close()).result().body
+    [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
+    promise(int(row[-1]) <= 21, row)
 
 
 @pytest.mark.long
