@@ -14,4 +14,8 @@
 
 ## Beside full stores
 
-A store also exited with 0 when the others had no room for its blocks, so its operator wiped the only copies. It now exits with 1 then, as `test_a_store_that_leaves_full_ones_says_how_many_blocks_were_left` shows. A mere restart in a full cluster therefore exits with 1 too. Making room would cost as many other blocks.
+**Still open.** A store also exits with 0 when the others have no room for its blocks, so its operator may wipe the only copies. Making room would cost as many other blocks.
+
+**Tried.** It exited with 1 then. But stores are usually full, and a store cannot tell a restart from a removal, so three plain restarts failed `test_every_promise_holds_through_every_kind_of_fault`. That was undone. A removal needs a command of its own.
+
+**Test.** `test_a_store_that_exits_with_0_has_handed_everything_over`, which is expected to fail.

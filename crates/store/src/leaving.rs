@@ -28,8 +28,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// Without a limit, copying ends once no run has arrived for this long.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Copies what the stores that stay have room for, and logs what is left. It fails if blocks are
-/// left although a store stays. `withdraw` takes this store off the routers' lists.
+/// Copies what the stores that stay have room for, and logs what is left. It fails if time runs out
+/// first, or a disk is away. `withdraw` takes this store off the routers' lists.
 pub async fn leave(
     shard: &Arc<Shard>,
     peers: &Peers,
@@ -82,8 +82,9 @@ pub async fn leave(
         tracing::info!("{left} blocks were not copied: no other store");
     } else if left > 0 {
         tracing::warn!("{left} blocks were not copied, and are only in this store's folder: {why}");
+        // Stores are usually full, so a lack of room would fail every restart.
         ensure!(
-            !(is_late || lacks_disk || leaving.lacks_room),
+            !(is_late || lacks_disk),
             "the handover is not finished, so keep this store's disk"
         );
     }

@@ -50,10 +50,10 @@ impl Node {
         Self { member, shard, stop: Some(stop), serving: tokio::spawn(serving) }
     }
 
-    /// Hands its blocks over, as on SIGTERM. Some may be left.
+    /// Hands its blocks over, as on SIGTERM.
     pub async fn leave(mut self) {
         self.stop.take();
-        _ = (&mut self.serving).await.unwrap();
+        (&mut self.serving).await.unwrap().unwrap();
     }
 
     /// What routers hear from.
