@@ -17,8 +17,6 @@ const TICK: Duration = Duration::from_millis(5);
 /// Batches leave at multiples of this on the machine's clock, so its workers share timers' interrupts
 /// and a router reads many links at each wake-up.
 const GRID: Duration = Duration::from_millis(10);
-/// Among so many answers, a last token also waits for its batch.
-const MANY_ANSWERS: usize = 5;
 /// A job that has lost this much time to its worker's want of CPU may do better elsewhere.
 pub const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
@@ -95,10 +93,9 @@ fn round_up(time: Time, step: Duration, epoch: Time) -> Time {
 }
 
 impl Answer {
-    fn next_tick(&mut self, now: Time, epoch: &mut Option<Time>, answers: usize) -> Time {
+    fn next_tick(&mut self, now: Time, epoch: &mut Option<Time>) -> Time {
         let on_grid = || Time::from_nanos(now.as_nanos() - now.as_nanos() % GRID.as_nanos() as u64);
-        let unsent = if answers < MANY_ANSWERS { self.unsent.len() as u32 } else { u32::MAX };
-        self.timing.next_tick(now, unsent, *epoch.get_or_insert_with(on_grid))
+        self.timing.next_tick(now, self.unsent.len() as u32, *epoch.get_or_insert_with(on_grid))
     }
 
     pub fn take_due(&mut self, now: Time) -> Vec<OutputToken> {
@@ -137,7 +134,7 @@ impl Decoder {
         if answer.unsent.is_empty() {
             return cache.release(answer.pin);
         }
-        let tick = answer.next_tick(now, &mut self.epoch, self.answers.len() + 1);
+        let tick = answer.next_tick(now, &mut self.epoch);
         self.answers.insert(ticket, (tick, answer));
         self.ticks.insert((tick, ticket));
     }
@@ -151,7 +148,6 @@ impl Decoder {
         }
         while let Some(&(_, ticket)) = self.ticks.first().filter(|&&(tick, _)| tick <= now) {
             self.ticks.pop_first();
-            let answers = self.answers.len();
             let (tick, answer) = self.answers.get_mut(&ticket).expect("a tick has its answer");
             let tokens = answer.take_due(now);
             let progress = Update::Progress(Duration::ZERO);
@@ -166,7 +162,7 @@ impl Decoder {
             if answer.unsent.is_empty() {
                 self.cancel(ticket..=ticket, cache);
             } else {
-                *tick = answer.next_tick(now, &mut self.epoch, answers);
+                *tick = answer.next_tick(now, &mut self.epoch);
                 self.ticks.insert((*tick, ticket));
             }
             if was_turn {
@@ -217,7 +213,6 @@ mod tests {
             pace in 1.0..2000_f32,
             batch_ms in prop_oneof![Just(0), 1..1000_u64],
             count in 1..300_usize,
-            answers in 1..2 * MANY_ANSWERS,
         ) {
             let (start, batch) = (Time::from_nanos(start_us * 1000), Duration::from_millis(batch_ms));
             let (timing, mut now, mut times) = (Timing::new(start, Some(pace), batch), start, vec![]);
@@ -228,12 +223,11 @@ mod tests {
                 if times.len() == count {
                     break;
                 }
-                now = answer.next_tick(now, &mut Some(Time::ZERO), answers);
+                now = answer.next_tick(now, &mut Some(Time::ZERO));
             }
             for (index, &sent) in times.iter().enumerate() {
                 let made = start + time_for(1, pace) * index as u32;
-                let is_prompt = index == 0 || index == count - 1 && answers < MANY_ANSWERS;
-                let allowed = if is_prompt { TICK } else { batch + TICK };
+                let allowed = if index == 0 || index == count - 1 { TICK } else { batch + TICK };
                 prop_assert!(made <= sent && sent - made <= allowed, "token {index}");
             }
         }
@@ -256,12 +250,19 @@ mod tests {
     }
 
     #[test]
-    fn only_among_many_answers_does_a_last_token_wait_for_a_batch_on_the_grid() {
+    fn among_any_number_of_answers_batches_leave_on_the_grid_and_last_tokens_at_once() {
         let at = |ms| Time::ZERO + Duration::from_millis(ms);
-        let timing = Timing::new(at(1023), Some(50.0), Duration::from_millis(90));
-        let mut answer = Answer { seed: Seed([0; 32]), unsent: 0..1, pin: Pin::before(0), timing };
-        let ticks = [1, MANY_ANSWERS].map(|answers| answer.next_tick(at(1003), &mut None, answers));
-        assert_eq!(ticks, [at(1025), at(1090)]);
+        let mut cache = Cache::new(1, 80, &Paces::stand_in(1.0));
+        for (tokens, due) in [(1, at(1025)), (100, at(1090))] {
+            let mut decoder = Decoder::default();
+            for id in 0..20 {
+                let timing = Timing::new(at(1023), Some(50.0), Duration::from_millis(90));
+                let (seed, pin) = (Seed([0; 32]), Pin::before(0));
+                let answer = Answer { seed, unsent: 0..tokens, pin, timing };
+                decoder.carry_on(at(1003), (Caller(0), JobId(id)), answer, &mut cache);
+            }
+            assert_eq!(Vec::from_iter(decoder.ticks.iter().map(|it| it.0)), [due; 20]);
+        }
     }
 
     #[test]

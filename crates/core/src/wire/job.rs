@@ -192,7 +192,7 @@ pub struct Job {
     pub prompt: Outline,
     /// The answer's tokens that are wanted. A resumed answer starts above zero.
     pub output: std::ops::Range<u32>,
-    /// How long a paced token may wait to leave with others. The first does not wait.
+    /// How long a paced token may wait to leave with others. The first and the last do not wait.
     pub batch: Duration,
     pub plan: Plan,
     pub terms: Terms,
