@@ -108,11 +108,21 @@ fn a_streams_second_try_takes_over_at_the_first_token_that_the_client_lacks() {
 #[test]
 fn a_second_try_that_does_not_catch_up_is_cancelled() {
     let (mut rig, [slow, fast]) = racing_stream();
-    assert_eq!(
-        [rig.give(slow, 5..20), rig.give(fast, 2..17), rig.give(slow, 20..50)],
-        [20, 20, 50]
-    );
-    assert_eq!(rig.request.open, [slow]);
+    assert_eq!([rig.give(slow, 5..20), rig.give(fast, 2..17)], [20, 20]);
+    // It began four behind the fifth token, and has five times that gap and 16 more to catch up.
+    assert_eq!((rig.give(slow, 20..41), rig.request.open.len()), (41, 2));
+    assert_eq!((rig.give(slow, 41..42), &rig.request.open[..]), (42, &[slow][..]));
+}
+
+#[test]
+fn a_stream_goes_on_at_a_worker_that_was_silent_if_the_next_lags_before_its_first_token() {
+    let mut rig = streaming_among(2);
+    let first = rig.begin_answer(true);
+    let silent = rig.request.open[0];
+    rig.router.now += 2 * SECOND;
+    assert_ne!(rig.start(Cue::Timer).slot, first);
+    rig.step(Cue::Update(Update::Lagging(20 * SECOND)));
+    assert_eq!([rig.give(silent, 1..2), rig.give(silent, 2..1000)], [2, 1000]);
 }
 
 #[test]

@@ -110,7 +110,8 @@ fn overload_found_after(draining: u32) -> u32 {
 
 #[test]
 fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_served() {
-    assert!((700..=800).contains(&overload_found_after(500)));
+    // All that waits grows from step 500, so nothing may be shed before 700. It is near its peak at 780.
+    assert_eq!(overload_found_after(500), 780);
 }
 
 #[test]
