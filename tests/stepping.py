@@ -27,6 +27,9 @@ class Stepping(Engine):
                 self.line += self.inbox.get()
             self.line = [it for it in self.line if not it.job.is_gone]
             self.batch = [it for it in self.batch if not it.job.is_gone]
+            # If seats are taken away, as by a lack of memory, the newest requests are put back.
+            seats = self.seats
+            self.batch, self.line = self.batch[:seats], self.batch[seats:] + self.line
             budget = self.step_tokens
             for it in self.batch:
                 budget -= (part := min(budget, it.left))

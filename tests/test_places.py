@@ -489,6 +489,21 @@ def test_an_answer_that_could_pass_a_request_on_its_way_to_the_last_seat_is_kept
     assert has_answered(answer, 600) and has_answered(first.result(), 4), answer.body
 
 
+def test_an_unstreamed_answer_is_kept_through_a_preemption_where_seats_are_unknown(nodes, pool):
+    """The answer has been seen to run, and outlasts its deadline while later requests wait."""
+    router, [engine] = bridged(nodes, 1, kind=Uncountable, seats=2)
+    whole = pool.submit(ask, router, ids(1, 300), max_tokens=650)
+    eventually(lambda: any(it.job.count == 650 for it in engine.batch), "the answer to begin")
+    await_readings(engine, 5)
+    begin_stream(router)
+    pool.submit(ask, router, ids(2, 300), stream=True)
+    engine.seats = 1
+    eventually(lambda: any(it.made for it in engine.line), "the stream to be put back")
+    answer = whole.result()
+    tries = sum(it.get("max_tokens") == 650 for it in engine.seen)
+    promise(has_answered(answer, 650) and tries == 1, (tries, answer.body[:200]))
+
+
 @pytest.mark.parametrize("kind", [Stepping, Uncountable])
 def test_of_a_burst_of_long_unstreamed_answers_those_without_seats_wait_ten_seconds(
     nodes, pool, kind

@@ -440,10 +440,13 @@ fn an_engine_with_seats_to_spare_loses_no_answer_whatever_its_order_and_its_othe
 
 #[test]
 fn an_engine_that_puts_its_newest_requests_back_loses_no_other_answer() {
-    check(
-        |it| (it.has_laggards, it.has_strangers, it.shortage) = (false, false, Some(3000)),
-        |_, record| record.cancelled == 0,
-    );
+    for is_declared in [true, false] {
+        let change = |it: &mut World| {
+            (it.has_laggards, it.has_strangers, it.shortage) = (false, false, Some(3000));
+            it.is_declared = is_declared;
+        };
+        check(change, |_, record| record.cancelled == 0);
+    }
 }
 
 /// The requests that waited too long in all runs, and the number of all requests.
