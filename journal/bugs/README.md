@@ -376,6 +376,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [A dead engine's work was listed as in flight after 7 s](dead_engine_in_flight.md)
 - [Early repeats of the trial of salts slowed a busy engine](decode_pileup.md)
 - [An answer that was being decoded was cancelled as waiting](decoding_answer_taken_for_waiting.md)
+- [A running answer is refused if a later stream is preempted at once (open)](early_preemption_refuses_running_answer.md)
 - [A cut of 7 s that follows a short delay ended engines' streams](delay_before_cut_ends_streams.md)
 - [A draining bridge lost the end of its last answer](draining_bridge_drops_last_answer.md)
 - [Two ranks of one engine took both of a request's tries](draining_ranks_take_both_tries.md)

@@ -251,3 +251,40 @@ impl Queue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::{at, entry};
+    use super::*;
+
+    /// An unstreamed answer runs throughout, at an engine whose seats are unknown. A stream begins
+    /// beside it, and is put back at this time.
+    fn is_kept_beside_stream_put_back_at(put_back: u64) -> bool {
+        let mut queue = Queue::default();
+        queue.observe(at(0), Some(Gauges { progress: Some(0), ..Gauges::default() }));
+        let [whole, stream] = [(0, false), (100, true)].map(|(millis, is_streamed)| {
+            let ticket = queue.admit(at(millis), entry("acme", 300)).unwrap();
+            queue.ready(ticket, false, is_streamed);
+            queue.next_turn(at(millis), |_| false).unwrap().0
+        });
+        queue.began(at(200), stream);
+        (400..12_000).step_by(400).all(|millis| {
+            let (waiting, progress) = (u32::from(millis >= put_back), Some(millis));
+            let gauges = Gauges { running: 2 - waiting, waiting, progress, ..Gauges::default() };
+            queue.observe(at(millis), Some(gauges));
+            queue.next_turn(at(millis), |_| false);
+            !queue.is_in_the_way(at(millis), whole)
+        })
+    }
+
+    #[test]
+    fn an_answer_is_kept_if_a_stream_is_put_back_after_both_were_counted() {
+        assert!(is_kept_beside_stream_put_back_at(500));
+    }
+
+    #[test]
+    #[should_panic(expected = "early_preemption_refuses_running_answer")]
+    fn an_answer_is_kept_if_a_stream_is_put_back_before_either_was_counted() {
+        assert!(is_kept_beside_stream_put_back_at(300), "early_preemption_refuses_running_answer");
+    }
+}
