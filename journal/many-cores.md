@@ -27,7 +27,7 @@ One fleet at 3,000 a second changed its switches every 4 s. With the kept change
 |---|---|---|
 | HTTP/1.1 chunks pass hyper by | Routers 5%. On one full core, 1,245 to 1,051 | Yes |
 | The sender writes an idle link, and not its task | Routers 2%, workers 3% | Yes |
-| A last token waits for its batch | Routers 3%, workers 4% | Among five answers or more. Such an answer ends up to 90 ms later |
+| A last token waits for its batch | Routers 3%, workers 4% | [No longer](weakened-checks.md). Among five answers or more, each ended up to 90 ms later |
 | All routers probe a node at one moment, and a machine's batches share a grid of 10 ms | Not timed alone | Yes |
 | Huge pages, on 16 cores | 1,486 to 1,095 | While a router has many streams and memory to spare, since a first touch can take 10 ms. Runs of that form took 1,260 to 1,600 on other hosts, so it may gain less |
 | Never forcing the allocator to give memory back | None by itself | With huge pages, which that would split |
