@@ -97,9 +97,8 @@ def test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route(tmp_path
 @pytest.mark.long
 def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_path):
     flags = ["--quick", "--bridged", "--record", tmp_path / "record"]
-    figures = harness(*flags, "--only", "slow-fleet", may_breach=["tenants"])
+    harness(*flags, "--only", "slow-fleet")
     assert shares_no_salt(tmp_path / "record")
-    promise(not figures["breaches"], figures)
 
 
 @pytest.mark.long
@@ -107,7 +106,7 @@ def test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent(tmp_pat
 def test_a_prompt_that_comes_just_as_a_store_exits_is_read_from_the_others(tmp_path):
     rounds = ",".join(["resize-stores"] * 3)
     flags = ["--load", "0.2", "--record", tmp_path / "record"]
-    harness(*flags, "--only", rounds, may_breach=["service", "harness"])
+    harness(*flags, "--only", rounds)
     rows = "".join(it.read_text() for it in (tmp_path / "record").glob("*.jsonl")).splitlines()
     audits = [json.loads(it) for it in rows if "no hit is lost when a store leaves" in it]
     assert len(audits) == 12
