@@ -1,0 +1,26 @@
+# Checks that had been weakened
+
+A review of 0.2.0 listed tests that had been eased. Each was restored, or replaced by one as strict. That found one bug.
+
+| Check | How it was eased | What became of it |
+|---|---|---|
+| Answers while links break | 28c8b4b9 let the links recover between breaks | 3fbfe3dd put the ceaseless breaks back, beside the eased ones. Their five shapes passed ten runs each |
+| The oracle's engine that is short of memory | 58f073cf declared its seats | It runs with seats declared and with them unknown, and passes |
+| An answer beside a preempted stream | db92e441 declared the seats | A second test has unknown seats. It found [a bug](bugs/early_preemption_refuses_running_answer.md), which is open |
+| An overload behind a woken router's backlog | 6ec7f774 moved its start from 1 to 2 s after the backlog to 2 to 3 s | It is pinned at 2.8 s. The old range cannot return, since nothing may be shed until an overload has lasted 2 s |
+| A second try that does not catch up | 3ec9bc17 gave it 50 tokens in place of 40 | Both edges are pinned: it is open at 41, and cancelled at 42. That rule has not changed since it was written |
+| A stream that goes back to a silent worker | 3ec9bc17 had the next worker give a token first | A second test has the first sequence of events. The silent try is still open then, so it must give the client the whole answer |
+| A last token's lateness | bc2c8f8e let it wait for its batch among five answers, and 7fe0fac6 allowed that in the test | It leaves at once again, and the test demands that. Waiting [had saved](many-cores.md) 3% of routers' CPU and 4% of workers', which was not measured again |
+| Hits in a slowed fleet of engines | It passed `may_breach=["tenants"]` | Removed. It excused nothing, since a later line failed on any breach |
+| Hits as stores leave | It excused `service` and `harness` | Removed. Ten runs had no breach |
+
+## The preemption test
+
+Without its flag the old test fails, but its script is then no vLLM. It runs a request that was cancelled, and lets a new one pass those that wait.
+So the second test uses the engine of `tests/stepping.py`, which has one scheduler, and now puts requests back.
+Its first form preempted at once, and failed in 14 of 16 runs. That case is now a test on a virtual clock, which always fails. The form that first lets the bridge read the gauges passed 32 of 32.
+
+## The slowed fleet is not steady
+
+`bench/run faults --quick --bridged --only slow-fleet` never breached `tenants` in 34 runs. But 13 of them failed other checks, which its test has never excused, on a machine with two to five times as many tasks as cores.
+In ten, one or two unstreamed answers took 10.02 to 11.21 s. In five, only 89.5 to 94.6% of requests were answered after the cold start, against 95%. Neither was traced, and no limit was changed.
