@@ -24,3 +24,4 @@ Its first form preempted at once, and failed in 14 of 16 runs. That case is now 
 
 `bench/run faults --quick --bridged --only slow-fleet` never breached `tenants` in 34 runs. But 13 of them failed other checks, which its test has never excused, on a machine with two to five times as many tasks as cores.
 In ten, one or two unstreamed answers took 10.02 to 11.21 s. In five, only 89.5 to 94.6% of requests were answered after the cold start, against 95%. Neither was traced, and no limit was changed.
+0.2.0 passed 15 runs of 15, and answered at least 99.6%. So this looks like a regression, though the builds' profiles may also have differed.
