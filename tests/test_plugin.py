@@ -260,7 +260,9 @@ def test_an_adapters_blocks_are_neither_saved_nor_lent_nor_loaded(start, tmp_pat
         assert [(it.sources, it.text) for it in (first, second)] == [expected] * 2
         assert moved() == [LOADED, 0]
         # The base model's blocks do move between these engines.
-        assert ask(fleet.url, "engine-1", stored(fleet)).sources == sources(peer=LOADED)
+        base = stored(fleet)
+        eventually(lambda: "engine-0" in holders(fleet, base), "the peer's credit")
+        assert ask(fleet.url, "engine-1", base).sources == sources(peer=LOADED)
         assert moved()[1] == LOADED
 
 
