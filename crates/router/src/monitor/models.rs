@@ -1,5 +1,7 @@
 //! How each model's workers are doing: what they compute and why, and how full they are.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{NodeStatus, State, VersionStatus};
@@ -84,8 +86,19 @@ fn with_queue(done: f32, queued: f32) -> f32 {
 }
 
 /// Idle engines are no help to full ones that have another role, or another version's sessions.
-fn kind(worker: &NodeStatus) -> impl Ord {
-    (&worker.engine_role, &worker.weights)
+/// The work of a version that has wholly closed falls to the largest that has not.
+fn kinds<'a>(workers: impl Iterator<Item = &'a NodeStatus> + Clone) -> Vec<Vec<&'a NodeStatus>> {
+    let (mut open, mut kinds) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, Vec<_>>::new());
+    for it in workers.clone().filter(|it| it.state.takes_requests()) {
+        *open.entry((&it.engine_role, &it.weights)).or_default() += 1;
+    }
+    for worker in workers {
+        let own = (&worker.engine_role, &worker.weights);
+        let able = open.iter().filter(|(kind, _)| kind.0 == own.0);
+        let heir = able.max_by_key(|&(kind, count)| (*kind == own, count));
+        kinds.entry(heir.map_or(own, |it| *it.0)).or_default().push(worker);
+    }
+    kinds.into_values().collect()
 }
 
 impl ModelStatus {
@@ -96,13 +109,10 @@ impl ModelStatus {
         capacity: Capacity,
         nodes: &[NodeStatus],
     ) -> Self {
-        let mut workers =
-            Vec::from_iter(nodes.iter().filter(|it| it.model.as_deref() == Some(name)));
-        workers.sort_by_key(|it| kind(it));
-        let kinds = workers.chunk_by(|a, b| kind(a) == kind(b));
+        let kinds = kinds(nodes.iter().filter(|it| it.model.as_deref() == Some(name)));
         let begun = capacity.of_work(&counts.prompt_tokens, seconds);
         let demand =
-            kinds.map(|workers| demand(workers, begun)).fold(Shares::default(), Shares::max);
+            kinds.iter().map(|workers| demand(workers, begun)).fold(Shares::default(), Shares::max);
         let is_full = demand.dominant().1 >= FULL;
         let timed_out = counts.timed_out.max(if is_full { counts.abandoned } else { 0 });
         let requests = counts.requests;

@@ -253,6 +253,18 @@ fn saturation_is_that_of_the_fuller_role() {
 }
 
 #[test]
+fn a_version_that_drains_adds_to_the_saturation_of_one_that_stays() {
+    let (mut roster, loads) = (Roster::default(), [(Slot(0), Load::default())].into_iter());
+    let workers = ["a", "b", "c"].map(|name| worker(name, true));
+    roster.update(at(0), vec![], workers.into(), &loads.collect());
+    let mut nodes = roster.nodes();
+    (nodes[0].weights, nodes[0].state) = (Some("v1".into()), State::Draining);
+    nodes[0].load.iter_mut().for_each(|load| load.computing_share = 0.8);
+    let model = ModelStatus::new("m", (&ModelCounts::default(), 10.0), Capacity::default(), &nodes);
+    assert_eq!(model.saturation, 0.4);
+}
+
+#[test]
 fn a_tenant_that_fills_the_queues_outranks_one_that_gets_more_done() {
     let mut tenants = [("usual", 0.3), ("flood", 0.15)].map(|(name, compute)| {
         let mut tenant = TenantTraffic { name: name.into(), ..TenantTraffic::default() };
