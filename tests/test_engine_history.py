@@ -161,6 +161,44 @@ def test_a_purge_fails_while_the_bridge_of_its_tenants_engine_is_away(nodes, how
     assert purge(router, "acme").returncode == 0
 
 
+def test_an_emptied_and_forgotten_engine_confirms_purges_until_it_is_used(nodes):
+    router, bridge = serve(nodes, engine := nodes.engine(**LLAMA))
+    await_hits(router, "acme")
+    assert purge(router, "acme").returncode == 1
+    bridge.stop(), engine.stop(), engine.start()
+    forget = ["node", "forget", bridge.name, "--admin", router.admin]
+    eventually(lambda: quillpath(*forget).returncode == 0, "its link's end")
+    bridge.start(), nodes.ready()
+    assert purge(router, "acme").returncode == 0
+    await_hits(router, "acme")
+    assert purge(router, "acme").returncode == 1
+    bridge.stop()
+    assert bridge.name in purge(router, "acme").stderr
+
+
+def test_an_engine_is_forgotten_only_in_its_own_cell_or_with_that(world):
+    world.start("ab")
+    a, b = [it.bridge(it.engine(model=name, **LEAKY)) for name, it in world.cells.items()]
+    world.ready()
+    for cell, tenant in [("a", "globex"), ("b", "acme")]:
+        assert ask(world[cell], [1], tenant, model=cell).status == 200
+    saved = world.cells["b"].folder / world["b"].name / "ledger.json"
+    eventually(lambda: '"cell":"b"}' in saved.read_text(), "the record of its cell")
+    a.stop(), b.stop()
+
+    def forget(kind, name):
+        words = [kind, "forget", name, "--admin", world["a"].admin]
+        eventually(lambda: quillpath(*words).returncode == 0, f"{name} to be gone")
+
+    assert a.name == b.name and purge(world["a"], "acme").returncode == 1
+    forget("node", a.name)
+    assert f"{b.name} of cell b" in purge(world["a"], "acme").stderr
+    assert purge(world["a"], "globex").returncode == 0
+    world["b"].kill()
+    forget("cell", "b")
+    assert purge(world["a"], "acme").returncode == 0
+
+
 def test_a_purge_fails_while_the_bridge_of_a_mixed_engine_is_lost(nodes):
     router, engine, bridge, _ = mixed(nodes)
     nodes.bridge(nodes.engine(model="other")), nodes.ready()

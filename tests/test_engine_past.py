@@ -1,6 +1,7 @@
 """What an engine shows of its past decides how it is served, and reports say so."""
 
 import json
+import re
 import shutil
 import signal
 import time
@@ -66,6 +67,56 @@ def test_a_bridge_that_is_killed_after_a_rest_knows_who_has_used_llama_cpp(nodes
         secret = use_directly(engine)
     bridge.start(), nodes.ready()
     assert (hits(router, secret, "acme") == 0) == (user == "a stranger")
+
+
+def test_a_restarted_bridge_records_a_rest_before_its_first_request(nodes):
+    router, bridge = serve(nodes, engine := nodes.engine(**LLAMA), "--let-engine-idle")
+    assert hits(router, tokens(320), "acme") == 0
+    bridge.stop()
+    [path] = nodes.folder.rglob("claims.json")
+
+    def counts():
+        return set(re.findall(r'"used":(\d+)', path.read_text()))
+
+    parted = counts()
+    bridge.start(), nodes.ready()
+    eventually(lambda: counts() - parted, "the record of its rest")
+    bridge.kill()
+    secret = use_directly(engine)
+    bridge.start(), nodes.ready()
+    assert hits(router, secret, "acme") == 0
+
+
+class Cancelling(Engine):
+    """llama.cpp, whose count of tokens leaves out the prompts that were cancelled."""
+
+    counted = 0
+
+    def metrics(self):
+        return super().metrics() + b"llamacpp:prompt_tokens_total %d\n" % self.counted
+
+
+def test_a_large_count_of_tokens_does_not_hide_a_strangers_cancelled_prompt(nodes):
+    router, bridge = serve(nodes, engine := nodes.engine(Cancelling, **LLAMA))
+    await_hits(router, "acme")
+    engine.counted = 1_000_000
+    bridge.stop()
+    secret = use_directly(engine)
+    bridge.start(), nodes.ready()
+    assert hits(router, secret, "acme") == 0
+
+
+def test_a_bridge_that_never_reached_a_router_is_not_taken_for_a_stranger(nodes):
+    router, bridge = serve(nodes, engine := nodes.engine(is_backed=True))
+    await_hits(router, "acme")
+    bridge.stop(), router.stop(), shutil.rmtree(nodes.folder / bridge.name)
+    pages = []
+    engine.on_get = lambda handler: pages.append(handler.path)
+    bridge.start()
+    eventually(lambda: pages.count("/health") > 8, "several checks of the engine")
+    bridge.stop(), shutil.rmtree(nodes.folder / bridge.name)
+    router.start(), bridge.start(), nodes.ready()
+    assert hits(router, tokens(320), "acme") == 0
 
 
 def test_an_engine_that_is_served_cold_leaves_no_record_that_could_vouch_for_it(nodes):

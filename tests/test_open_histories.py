@@ -2,9 +2,13 @@
 
 import shutil
 
+import pytest
+from clients import quillpath
+from cluster import eventually
 from fleet import ask, known_bug, promise
-from test_engine_history import LEAKY, await_hits, hits, use_directly
-from test_isolation import serve
+from test_engine_history import LEAKY, LLAMA, await_hits, hits, purge, use_directly
+from test_engine_past import Uncounted
+from test_isolation import serve, tokens, verdict
 
 
 @known_bug("killed_bridge_misses_other_users")
@@ -26,3 +30,46 @@ def test_a_cache_behind_an_engine_keeps_its_tenant_when_every_folder_is_lost(nod
         node.kill(), shutil.rmtree(nodes.folder / node.name)
     engine.stop(), engine.start(), router.start(), bridge.start(), nodes.ready()
     promise(ask(router, [1], "globex").status != 200)
+
+
+@known_bug("fresh_engine_without_counters_is_refused")
+@pytest.mark.parametrize("settings", [LLAMA, LEAKY], ids=["llama.cpp", "another"])
+def test_a_fresh_engine_that_counts_nothing_and_ignores_salts_gives_hits(nodes, settings):
+    (router, _), prompt = serve(nodes, nodes.engine(Uncounted, **settings)), tokens(320)
+    promise(hits(router, prompt, "acme") == 0 and hits(router, prompt, "acme"))
+
+
+@known_bug("upgrade_after_rollback_bars_engine")
+def test_an_engine_keeps_its_tenant_after_a_run_of_nodes_that_record_no_history(nodes):
+    router, bridge = serve(nodes, nodes.engine(is_backed=True))
+    await_hits(router, "acme")
+    bridge.stop(), router.stop()
+    paths = [*nodes.folder.rglob("ledger.json"), *nodes.folder.rglob("claims.json")]
+    saved = {it: it.read_bytes() for it in paths}
+    router.start(), bridge.start(), nodes.ready(), await_hits(router, "acme")
+    bridge.stop(), router.stop()
+    # As release 0.2.0 leaves them, if it has nothing to add.
+    for path, contents in saved.items():
+        path.write_bytes(contents)
+    router.start(), bridge.start(), nodes.ready()
+    promise(hits(router, tokens(320), "acme") == 0)
+
+
+@known_bug("restart_without_router_bars_engine")
+def test_a_fresh_engine_serves_though_its_first_bridge_left_no_record(nodes):
+    (router := nodes.router().answers("/live")).stop()
+    bridge = nodes.bridge(nodes.engine(is_backed=True)).answers("/live")
+    eventually(lambda: verdict(bridge) == ["backed"], "its trial")
+    bridge.stop(), shutil.rmtree(nodes.folder / bridge.name)
+    router.start(), bridge.start(), nodes.ready()
+    promise(hits(router, tokens(320), "acme") == 0)
+
+
+@known_bug("purge_of_only_engine_never_ends")
+def test_a_purge_ends_though_the_only_engine_has_a_cache_behind_it(nodes):
+    router, bridge = serve(nodes, nodes.engine(is_backed=True))
+    await_hits(router, "acme")
+    bridge.stop()
+    forget = ["node", "forget", bridge.name, "--admin", router.admin]
+    eventually(lambda: quillpath(*forget).returncode == 0, "its link's end")
+    promise(purge(router, "acme").returncode == 0)

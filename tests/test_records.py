@@ -71,3 +71,14 @@ def test_a_new_default_folder_is_also_where_release_0_2_0_would_look(nodes):
     [folder] = Path(os.environ["XDG_STATE_HOME"]).rglob(f"{router.name}.router")
     digest = hashlib.sha256(router.listen.encode()).hexdigest()[:16]
     assert (folder.parent / f"{router.name}-{digest}").resolve() == folder.resolve()
+
+
+def test_namesake_bridges_of_two_clusters_keep_their_own_tenants(nodes):
+    (home := nodes.folder / "home").mkdir()
+    for tenant in ("ann", "bob"):
+        (nodes.folder / nodes.next_name("bridge")).symlink_to(home)
+        (secret := nodes.folder / tenant).write_text(f"the secret of the cluster that has {tenant}")
+        router = nodes.router(*(flags := ["--cluster-secret-file", secret]))
+        flags += ["--routers", router.listen, "--name", "gpu-0"]
+        nodes.bridge(nodes.engine(owner="llamacpp"), *flags).answers("/ready")
+        await_service(router, tenant)

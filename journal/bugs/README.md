@@ -81,8 +81,10 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 
 - [A barred engine looked healthy](barred_engine_looks_healthy.md)
 - [An engine that ignores salts passed the trial](busy_engine_passes_salt_trial.md)
+- [A stranger's cancelled prompt went unnoticed](cancelled_prompt_hides_from_bridge.md)
 - [An engine outlives every record of its one tenant](engine_outlives_every_record.md)
-- [A fresh engine without counters was refused](fresh_engine_without_counters_is_refused.md)
+- [Forgetting an engine forgot its namesake in another cell](forget_strikes_other_cells_engine.md)
+- [A fresh engine without counters was refused (partly open)](fresh_engine_without_counters_is_refused.md)
 - [A fresh SGLang that takes pictures was refused](fresh_sglang_vision_model_is_refused.md)
 - [After a full restart, an engine served a former holder's and a purged tenant's blocks](full_restart_leaks_engine_cache.md)
 - [A killed bridge misses an engine's other users (open)](killed_bridge_misses_other_users.md)
@@ -92,9 +94,12 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 - [A new bridge beside an old plug-in barred every tenant](old_plugin_bars_tenants.md)
 - [An old router vouched for a used engine](old_router_vouches_for_used_engine.md)
 - [A retrial forgot that a cache held several tenants' prompts](pause_forgets_mixed_cache.md)
+- [A purge never ended if one engine was the only node (partly open)](purge_of_only_engine_never_ends.md)
 - [On an engine that ignores salts, a purge locked its tenant out and was not true](purge_on_one_tenant_engine.md)
 - [A purge passed a mixed engine whose bridge was lost](purge_passes_lost_mixed_engine.md)
 - [A purge passed an engine whose bridge had stopped](purge_passes_stopped_bridge.md)
+- [A bridge that reached no router was taken for a stranger (partly open)](restart_without_router_bars_engine.md)
+- [A restarted bridge recorded no rest](restarted_bridge_never_rests.md)
 - [Requests got 503 during a retrial](retrial_refuses_requests.md)
 - [A full engine that fell silent for 2 s gave every tenant 403](retrial_undoes_pass.md)
 - [A returning cluster hit another tenant's prompts](returning_cluster_hits_other_tenant.md)
@@ -105,6 +110,8 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 - [A pod with one tenant waits for the API server under its next bridge](takeover_needs_api_server.md)
 - [A bridge's test failed one time in ten under load](trial_of_passing_by_chance.md)
 - [Another router's welcome ended the link to a paused one](trial_reaches_other_router.md)
+- [Two clusters' bridges shared a default folder](two_clusters_share_default_folder.md)
+- [An upgrade after a rollback barred an engine (partly open)](upgrade_after_rollback_bars_engine.md)
 - [A picture's id reached the engine](uuid_survives_odd_key.md)
 - [Two versions shared a cache that ignores salts](versions_share_saltless_cache.md)
 

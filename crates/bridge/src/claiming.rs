@@ -83,10 +83,10 @@ impl Bridge {
             let (state, ledger) = (&mut *self.state.lock(), self.uplink.ledger().get());
             self.heed(state, &ledger);
             if let Some((engine, remains)) = state.isolation.take_remains(&ledger) {
-                let (name, now) = (self.args.holder.name(), unix_time());
-                self.uplink
-                    .ledger()
-                    .change(|it| it.members.list_keeper(engine, &name, &remains, now));
+                let (name, run) = (self.args.holder.name(), self.uplink.incarnation());
+                self.uplink.ledger().change(|it| {
+                    it.members.list_keeper(engine, (&name, run), &remains, unix_time())
+                });
             }
             let history = state.isolation.take_history(&ledger, unix_time());
             let notes = history.into_iter().chain(state.isolation.take_note(&ledger, unix_time()));

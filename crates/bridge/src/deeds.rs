@@ -6,6 +6,8 @@ use anyhow::Context;
 use k8s_openapi::api::coordination::v1::Lease;
 use kube::Api;
 use quillpath_core::ledger::{Claim, Claims};
+use quillpath_core::model::ModelSpec;
+use quillpath_node::link::Network;
 use quillpath_node::state::{DefaultFolders, StateFile, on_own_thread};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -30,21 +32,25 @@ pub struct Folder {
     file: Option<StateFile>,
     saved: parking_lot::Mutex<Claims>,
     writing: Arc<tokio::sync::Mutex<()>>,
+    _lock: Option<std::fs::File>,
 }
 
 impl Folder {
     /// No file is written until there is a claim, so most bridges need no disk.
-    pub fn open(args: &Args) -> anyhow::Result<Self> {
+    pub fn open(args: &Args, network: &Network) -> anyhow::Result<Self> {
         let mut routers = args.holder.routers.clone();
         routers.sort();
         let (name, place) = (&args.holder.node.name, routers.join(","));
+        let secret = network.keyed(ModelSpec::engine(name)).key_seed.0;
+        let cluster = (place.as_bytes(), &secret[..]);
         let default =
-            || Some(DefaultFolders::of_user()?.of("bridge", name, FILE, &[place.as_bytes()]));
-        let folder = args.data.clone().map(Ok).or_else(default).transpose()?;
+            || Some(DefaultFolders::of_user()?.beside_namesakes("bridge", name, FILE, cluster));
+        let given = args.data.clone().map(|it| Ok((it, None)));
+        let (folder, lock) = given.or_else(default).transpose()?.unzip();
         let file = folder.map(|it| StateFile::new(&it, FILE));
         let found = file.as_ref().filter(|it| it.stamp().is_some());
         let saved: Claims = found.map(StateFile::load).transpose()?.unwrap_or_default();
-        Ok(Self { file, saved: saved.into(), writing: Arc::default() })
+        Ok(Self { file, saved: saved.into(), writing: Arc::default(), _lock: lock.flatten() })
     }
 
     pub fn claims(&self) -> Claims {

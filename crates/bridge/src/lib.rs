@@ -295,7 +295,7 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         Some(selector) => args.pods.follow(selector).await?,
         None => (
             sources::follow(&Vec::from_iter(sources)).map(Ok).boxed(),
-            Deeds::Folder(Folder::open(&args)?.into()),
+            Deeds::Folder(Folder::open(&args, &network)?.into()),
         ),
     };
     let notice = args.group.as_ref().map(|_| Notice::default());

@@ -17,6 +17,14 @@ use super::health::TICK;
 const REST: Duration = Duration::from_secs(3);
 
 impl Bridge {
+    /// Call before the bridge's first prompt. Routers may have a count of the engine's prompts, and
+    /// unless that is withdrawn, the next bridge would take this one for a stranger.
+    pub(super) async fn await_last_mark(&self) {
+        while self.state.lock().isolation.awaits_mark() {
+            sleep(TICK / 10).await;
+        }
+    }
+
     /// A bridge that is killed cannot part, so it does whenever llama.cpp rests. Other engines are
     /// sent probes even then.
     pub(super) async fn part_at_rests(&self) {
@@ -24,7 +32,7 @@ impl Bridge {
             let posts = self.engine.posts();
             let rests = || {
                 let state = self.state.lock();
-                (state.listing.kind == EngineKind::LlamaCpp && state.admitted > 0)
+                (state.listing.kind == EngineKind::LlamaCpp && state.isolation.ignores_salts())
                     && (state.jobs.is_empty() && state.own_requests == 0)
                     && self.engine.posts() == posts
                     && state.isolation.wants_parting()

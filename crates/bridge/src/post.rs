@@ -302,9 +302,9 @@ impl Bridge {
         let chores = [
             self.check_health().boxed(),
             self.read_gauges().boxed(),
-            self.check_salts().boxed(),
+            self.await_last_mark().then(|()| self.check_salts()).boxed(),
             self.keep_time().boxed(),
-            self.stir().boxed(),
+            self.await_last_mark().then(|()| self.stir()).boxed(),
             self.follow_ledger().boxed(),
             self.keep_deed().boxed(),
             self.part_at_rests().boxed(),

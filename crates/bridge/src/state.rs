@@ -597,7 +597,9 @@ impl Holder for Bridge {
     }
 
     fn remains(&self) -> Remains {
-        self.state.lock().isolation.unforgotten()
+        let (ledger, state) = (self.uplink.ledger().get(), self.state.lock());
+        let is_empty = state.jobs.is_empty() && state.isolation.is_still_forgotten(&ledger);
+        if is_empty { Remains::Nothing } else { state.isolation.unforgotten() }
     }
 
     fn router_lost(&self, router: RouterId) {

@@ -33,6 +33,13 @@ impl Directory {
             let address = network.advertised();
             self.ledger.change(|it| it.members.list_router(&cell, name, address, unix_time()));
         }
+        for (engine, name, run) in
+            ledger.members.unplaced_keepers().take_while(|_| *cell != *NO_CELL)
+        {
+            if members.named(name).is_some_and(|(_, it)| Some(it.incarnation) == run) {
+                self.ledger.change(|it| it.members.place_keeper(engine, &cell));
+            }
+        }
         for store in members.stores() {
             if !ledger.members.lists(Kind::Store, &cell, &store.name) {
                 self.ledger.change(|it| it.members.list_store(&cell, &store.name, unix_time()));
@@ -73,7 +80,7 @@ impl Directory {
         let mut was_known = *cell == *own && self.doubts.drop_store(name);
         self.ledger.change(|ledger| {
             ledger.members.strike_folders_of(cell, name, unix_time());
-            was_known |= ledger.members.strike_keeper(name, unix_time());
+            was_known |= ledger.members.strike_keeper(cell, name, unix_time());
             for kind in Kind::ALL {
                 was_known |= ledger.members.strike(kind, cell, name, unix_time());
             }

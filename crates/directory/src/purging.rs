@@ -166,14 +166,17 @@ impl Directory {
         }
         add_absent(&mut answers, &self.ledger.get().members, &own);
         let mut sum = PurgeReceipt::default();
+        let suffix = |cell: &str| {
+            let is_own = *cell == *own || cell == NO_CELL;
+            if is_own { String::new() } else { format!(" of cell {cell}") }
+        };
         for (cell, all) in answers {
-            let is_own = cell == own || *cell == *NO_CELL;
-            let suffix = if is_own { String::new() } else { format!(" of cell {cell}") };
-            sum.add(&suffix, sum_up(tags, all));
+            sum.add(&suffix(&cell), sum_up(tags, all));
         }
         if sum.cannot_forget.is_empty() {
             // Their bridges would have said so themselves, had they been there.
-            sum.cannot_forget = self.ledger.get().members.keepers_of(tags).collect();
+            let named = |(cell, name)| format!("{name}{}", suffix(cell)).into();
+            sum.cannot_forget = self.ledger.get().members.keepers_of(tags).map(named).collect();
             sum.receipt.pending.extend(sum.cannot_forget.clone());
         }
         sum

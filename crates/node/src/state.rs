@@ -131,14 +131,50 @@ impl DefaultFolders {
     pub fn of(&self, role: &str, name: &str, record: &str, places: &[&[u8]]) -> Result<PathBuf> {
         let folder = self.find(role, name, record, places)?;
         if let Some(place) = places.first() {
-            // The name may be taken already, and a node may have nowhere to write.
-            _ = create_folder(&folder)
-                .and_then(|()| {
-                    symlink(format!("{name}.{role}"), self.0.join(earlier_name(name, place)))
-                })
-                .and_then(|()| File::open(&self.0)?.sync_all());
+            self.link(&self.0.join(earlier_name(name, place)), &folder);
         }
         Ok(folder)
+    }
+
+    /// The same for a node that may run beside namesakes of other clusters, with a lock to hold.
+    ///
+    /// It gets a folder of its own only if a namesake is running, and both its place and its secret
+    /// are new. From then on, either of the two leads to the folder that it has had.
+    pub fn beside_namesakes(
+        &self,
+        role: &str,
+        name: &str,
+        record: &str,
+        (place, secret): (&[u8], &[u8]),
+    ) -> Result<(PathBuf, Option<File>)> {
+        let usual = self.find(role, name, record, &[place])?;
+        let by_place = self.0.join(earlier_name(name, place));
+        let by_secret = self.0.join(earlier_name(&format!("{name}.{role}"), secret));
+        let lock = |folder: &Path| -> io::Result<File> {
+            let file = create_folder(folder).and_then(|()| File::open(folder))?;
+            file.try_lock()?;
+            Ok(file)
+        };
+        let known = [&by_secret, &by_place].into_iter().find(|it| it.exists());
+        let folder = known.filter(|_| usual != by_place).unwrap_or(&usual);
+        let (folder, held) = match lock(folder) {
+            Err(it) if it.kind() == ErrorKind::WouldBlock && known.is_none() => {
+                (&by_secret, lock(&by_secret))
+            }
+            held => (folder, held),
+        };
+        // A link to a link would make a chain that grows with each change.
+        let target = fs::read_link(folder).map_or(folder.clone(), |it| self.0.join(it));
+        self.link(&by_secret, &target);
+        self.link(&by_place, &target);
+        Ok((target, held.ok()))
+    }
+
+    /// The name may be taken already, and a node may have nowhere to write.
+    fn link(&self, name: &Path, folder: &Path) {
+        _ = create_folder(folder)
+            .and_then(|()| symlink(folder.strip_prefix(&self.0).unwrap_or(folder), name))
+            .and_then(|()| File::open(&self.0)?.sync_all());
     }
 
     fn find(&self, role: &str, name: &str, record: &str, places: &[&[u8]]) -> Result<PathBuf> {
@@ -233,5 +269,19 @@ mod tests {
         assert_eq!(found("new", "a").unwrap(), "");
         assert_eq!(found("two", "moved"), None);
         assert_eq!(["b", "moved", "a"].map(|it| found("two", it).unwrap()), ["b", "b", "a"]);
+    }
+
+    #[test]
+    fn namesakes_keep_their_own_folders_through_changes_of_place_and_secret() {
+        let home = tempfile::tempdir().unwrap();
+        let folders = DefaultFolders(home.path().into());
+        let open = |place: u8, secret: u8| {
+            folders.beside_namesakes("bridge", "gpu", "record", (&[place], &[secret])).unwrap()
+        };
+        let ((first, running), (second, _)) = (open(1, 1), open(2, 2));
+        assert!(first != second && open(3, 1).0 == first && open(1, 3).0 == first);
+        drop(running);
+        assert!(open(4, 2).0 == second && open(4, 4).0 == second);
+        assert!(open(2, 1).0 == first && open(5, 5).0 == first);
     }
 }

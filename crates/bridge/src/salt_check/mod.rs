@@ -82,6 +82,7 @@ impl Bridge {
             let cost = self.state.lock().queue.time_for(3 * PROMPT_TOKENS[0]);
             let rest = pause.max(REST * cost.saturating_sub(UNMISSED)).min(PAUSES[1]);
             self.await_next_trial(Instant::now() + rest).await;
+            self.end_rest().await;
             let has_changed = self.record(self.examine().await?);
             pause = if has_changed { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
         }

@@ -65,10 +65,13 @@ impl Engine {
         if kind == EngineKind::LlamaCpp {
             // It has counters only with `--metrics`. A slot names its last task, once it has had one.
             let slots = self.optional_json("/slots").await?;
-            counts.extend(slots.as_array().into_iter().flatten().map(|slot| {
+            let by_slot = slots.as_array().into_iter().flatten().map(|slot| {
                 let tasks = slot["id_task"].as_f64().map_or(0.0, |last| last + 1.0);
                 (tasks + f64::from(slot["is_processing"] != false)) * BLOCK
-            }));
+            });
+            counts.extend(by_slot.reduce(f64::max));
+            // A rise in any must show. The count of tokens leaves out a prompt that was cancelled.
+            return Ok(counts.into_iter().map(|it| it as u64).reduce(u64::saturating_add));
         } else if kind.is_sglang() {
             let page = self.optional_json("/v1/loads").await?;
             let ranks = page["loads"].as_array().filter(|it| !it.is_empty());

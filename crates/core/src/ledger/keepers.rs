@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::roster::{Note, Roster};
-use super::{Membership, after};
+use super::{Claims, Ledger, Membership, NO_CELL, Reading, after};
 use crate::TenantTag;
-use crate::wire::Remains;
+use crate::wire::{Incarnation, Remains};
 
 /// The last word on one engine. The later one wins.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,6 +17,11 @@ pub(super) struct Keeper {
     worker: Arc<str>,
     keeps_anyones: bool,
     tenant: Option<TenantTag>,
+    /// A worker does not know its cell, so a router adds that, and knows the worker by this.
+    #[serde(default)]
+    run: Option<Incarnation>,
+    #[serde(default)]
+    cell: Arc<str>,
 }
 
 impl Note for Keeper {
@@ -33,14 +38,18 @@ impl Keeper {
     fn keeps_some(&self) -> bool {
         self.keeps_anyones || self.tenant.is_some()
     }
+
+    fn may_be(&self, cell: &str, worker: &str) -> bool {
+        *self.worker == *worker && [cell, NO_CELL].contains(&&*self.cell)
+    }
 }
 
 impl Membership {
-    /// The workers whose engines may keep these tenants' prompts within reach.
-    pub fn keepers_of(&self, tags: &[TenantTag]) -> impl Iterator<Item = Arc<str>> {
+    /// The cell and name of each worker whose engine may keep these tenants' prompts within reach.
+    pub fn keepers_of(&self, tags: &[TenantTag]) -> impl Iterator<Item = (&str, &str)> {
         let keeps =
             |it: &&Keeper| tags.iter().any(|&tag| it.keeps_anyones || it.tenant == Some(tag));
-        self.keepers.iter().map(|it| it.1).filter(keeps).map(|it| it.worker.clone())
+        self.keepers.iter().map(|it| it.1).filter(keeps).map(|it| (&*it.cell, &*it.worker))
     }
 
     /// `None` if the engine has never been listed.
@@ -48,21 +57,91 @@ impl Membership {
         self.keepers.get(engine).map(|it| it.keeps_some())
     }
 
-    pub fn list_keeper(&mut self, engine: u64, worker: &str, kept: &Remains, unix_time: Duration) {
+    pub fn list_keeper(
+        &mut self,
+        engine: u64,
+        (worker, run): (&str, Incarnation),
+        kept: &Remains,
+        unix_time: Duration,
+    ) {
         let keeper = Keeper {
             noted_at: after(self.keepers.get(engine).map_or(0, |it| it.noted_at), unix_time),
             worker: worker.into(),
             keeps_anyones: *kept == Remains::Anyones,
             tenant: if let Remains::Cached(name) = kept { Some(TenantTag::of(name)) } else { None },
+            run: Some(run),
+            cell: NO_CELL.into(),
         };
         self.keepers.merge(&Roster::of(engine, keeper));
     }
 
+    /// Each engine that has no cell yet, with its worker's name and run.
+    pub fn unplaced_keepers(&self) -> impl Iterator<Item = (u64, &Arc<str>, Option<Incarnation>)> {
+        let unplaced = self.keepers.iter().filter(|it| *it.1.cell == *NO_CELL);
+        unplaced.map(|(engine, it)| (engine, &it.worker, it.run))
+    }
+
+    pub fn place_keeper(&mut self, engine: u64, cell: &str) {
+        if let Some(keeper) = self.keepers.get(engine) {
+            self.keepers.merge(&Roster::of(engine, Keeper { cell: cell.into(), ..keeper }));
+        }
+    }
+
     /// Says whether any engine was listed under this name.
-    pub fn strike_keeper(&mut self, worker: &str, unix_time: Duration) -> bool {
-        let named = self.keepers.iter().filter(|(_, it)| *it.worker == *worker && it.keeps_some());
-        let engines = Vec::from_iter(named.map(|it| it.0));
-        engines.iter().for_each(|&it| self.list_keeper(it, worker, &Remains::Nothing, unix_time));
-        !engines.is_empty()
+    pub fn strike_keeper(&mut self, cell: &str, worker: &str, unix_time: Duration) -> bool {
+        self.strike_keepers(|it| it.may_be(cell, worker), unix_time)
+    }
+
+    pub(super) fn strike_keepers_of(&mut self, cell: &str, unix_time: Duration) {
+        self.strike_keepers(|it| *it.cell == *cell, unix_time);
+    }
+
+    fn strike_keepers(&mut self, is_meant: impl Fn(&Keeper) -> bool, unix_time: Duration) -> bool {
+        let before = self.keepers.clone();
+        for (engine, it) in before.iter().filter(|(_, it)| is_meant(it) && it.keeps_some()) {
+            let noted_at = after(it.noted_at, unix_time);
+            let struck = Keeper { noted_at, keeps_anyones: false, tenant: None, ..it.clone() };
+            self.keepers.merge(&Roster::of(engine, struck));
+        }
+        self.keepers != before
+    }
+}
+
+impl Ledger {
+    /// For a worker that has gone back to release 0.2.0, which leaves no marks. Its prompts would
+    /// otherwise pass for a stranger's.
+    pub fn withdrawal_of_mark(
+        &self,
+        cell: &str,
+        worker: &str,
+        unix_time: Duration,
+    ) -> Option<Claims> {
+        let named = self.members.keepers.iter().filter(|it| it.1.may_be(cell, worker));
+        let (engine, _) = named.max_by_key(|it| (it.1.keeps_some(), it.1.noted_at))?;
+        let mut history = self.history_of(engine)?;
+        history.leave_mark(Reading::default(), unix_time);
+        Some(Claims::of_engine(engine, history))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::History;
+
+    #[test]
+    fn a_rollback_withdraws_only_the_mark_of_that_workers_latest_engine() {
+        let (mut ledger, count) =
+            (Ledger::default(), |it| Reading { process: None, used: Some(it) });
+        for (engine, (cell, name)) in (0..).zip([("a", "x"), ("a", "x"), ("a", "y"), ("b", "x")]) {
+            let (mut history, now) = (History::default(), Duration::from_secs(engine));
+            history.leave_mark(count(100), now);
+            ledger.add_claims(&Claims::of_engine(engine, history));
+            ledger.members.list_keeper(engine, (name, Incarnation(engine)), &Remains::Anyones, now);
+            ledger.members.place_keeper(engine, cell);
+        }
+        ledger.add_claims(&ledger.withdrawal_of_mark("a", "x", Duration::ZERO).unwrap());
+        let explains = |it| ledger.history_of(it).unwrap().mark().explains(count(900));
+        assert_eq!([0, 1, 2, 3].map(explains), [false, true, false, false]);
     }
 }

@@ -201,6 +201,10 @@ impl Membership {
     /// If this list is from before its cluster became `cell`, lists its stores under that too.
     /// Otherwise another cell's store of the same name could confirm for one of them.
     pub fn bring_stores_into(&mut self, cell: &str) {
+        if !self.routers.contains_key(cell) {
+            let engines = Vec::from_iter(self.unplaced_keepers().map(|it| it.0));
+            engines.into_iter().for_each(|it| self.place_keeper(it, cell));
+        }
         for cells in [&mut self.stores, &mut self.folders] {
             if !self.routers.contains_key(cell)
                 && let Some(earlier) = cells.get(NO_CELL).cloned()
@@ -231,6 +235,7 @@ impl Membership {
         if let Some(order) = self.drained.get_mut(cell).filter(|it| it.is_drain == Some(true)) {
             order.set(None, unix_time);
         }
+        self.strike_keepers_of(cell, unix_time);
         for kind in Kind::ALL {
             let names = self.of(kind).get(cell).cloned().unwrap_or_default();
             listed(&names).for_each(|name| _ = self.strike(kind, cell, name, unix_time));

@@ -12,6 +12,12 @@ impl Isolation {
     /// Call with a reading from before the bridge's first prompt.
     pub fn note_arrival(&mut self, reading: Reading) {
         (self.arrival, self.reading) = (Some(reading), reading);
+        self.is_untouched = reading.is_unused();
+    }
+
+    /// Whether the engine has counted prompts, and no router has yet said how it was left.
+    pub fn awaits_mark(&self) -> bool {
+        self.arrival.is_some_and(|it| it.used.is_some() && !it.is_unused())
     }
 
     /// Call before each run of the engine is tried.

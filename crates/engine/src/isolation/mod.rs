@@ -94,6 +94,8 @@ pub struct Isolation {
     reading: Reading,
     is_marked: bool,
     has_parted: bool,
+    /// This bridge found it unused, and has not been asked to send it a client's prompt.
+    is_untouched: bool,
     /// What the ledger was last told that it cannot forget.
     declared: Option<Remains>,
 }
@@ -131,6 +133,7 @@ impl Isolation {
             reading: Reading::default(),
             is_marked: false,
             has_parted: false,
+            is_untouched: false,
             declared: None,
         };
         isolation.follow(&Ledger::default(), &Claimed::default());
@@ -298,9 +301,18 @@ impl Isolation {
         }
     }
 
+    /// Whether it was found empty, and nobody has come for it since an operator had it forgotten.
+    pub fn is_still_forgotten(&self, ledger: &Ledger) -> bool {
+        (self.is_untouched && self.ignores_salts() && !self.is_backed())
+            && (self.first.is_none() && !self.is_mixed)
+            && ledger.members.is_keeper(self.engine) == Some(false)
+    }
+
     /// Its key in the ledger and what it cannot forget, if the ledger has yet to be told of that.
     pub fn take_remains(&mut self, ledger: &Ledger) -> Option<(u64, Remains)> {
-        ledger.nonce().filter(|_| self.check != SaltCheck::Pending)?;
+        ledger
+            .nonce()
+            .filter(|_| self.check != SaltCheck::Pending && !self.is_still_forgotten(ledger))?;
         let (remains, is_listed) = (self.unforgotten(), ledger.members.is_keeper(self.engine));
         let has_changed = self.declared.replace(remains.clone()).as_ref() != Some(&remains);
         let is_news = match remains {
@@ -445,6 +457,7 @@ impl Isolation {
         if !admits(self.only_tenant(), tenant) {
             return Err(Barred::Tenant(tenant.clone()));
         }
+        self.is_untouched = false;
         let is_another = self.served.as_ref().is_some_and(|it| !it.has_id_of(tenant));
         let follows_another =
             self.served.is_none() && self.first.is_some_and(|it| it != digest(tenant));

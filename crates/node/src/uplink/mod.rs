@@ -216,6 +216,10 @@ impl Uplink {
         &self.0.ledger
     }
 
+    pub fn incarnation(&self) -> Incarnation {
+        self.0.incarnation
+    }
+
     /// Dials the routers and reports to them, until [`close`](Self::close). Call once.
     pub fn start(&self, holder: Arc<dyn Holder>) {
         let reporter = Arc::new(Reporter::new(self.0.clone(), holder.clone()));

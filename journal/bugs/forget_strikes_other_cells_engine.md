@@ -1,0 +1,13 @@
+# Forgetting an engine forgot its namesake in another cell
+
+**Found by** an independent test (by a model).
+
+**How it showed.** Two cells each had a stopped `bridge-0` with a one-tenant engine. After `node forget` in one, a purge of the other's tenant exited with 0, and that tenant later hit 304 of 320 tokens. `cell forget` left a cell's engines blocking purges.
+
+**Cause.** The list of engines that cannot forget had no cells.
+
+**Fix.** A bridge lists its engine with the number of its run, and the router to which that run is linked adds the cell. Both commands go by it, and a purge's error names it.
+
+**Test.** `test_an_engine_is_forgotten_only_in_its_own_cell_or_with_that`.
+
+**Cost.** Two fields for each listed engine. An entry whose bridge is lost before its router's next chore has no cell, and any cell's `node forget` strikes it.

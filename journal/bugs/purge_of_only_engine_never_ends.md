@@ -1,0 +1,15 @@
+# A purge never ended if one engine was the only node (partly open)
+
+**Found by** an independent test (by a model).
+
+**How it showed.** After the documented steps, a purge still exited with 1, both with the bridge stopped and with it back on an empty llama.cpp.
+
+**Cause.** A purge needs one node's word, and an engine with a tenant never gave it.
+
+**Fix.** An engine that was forgotten, has been found unused, has no cache behind it and has had no request since confirms.
+
+**Test.** `test_an_emptied_and_forgotten_engine_confirms_purges_until_it_is_used`.
+
+**Cost.** None.
+
+**Open.** An engine that cannot show that it is empty still needs another node to confirm. That is an expected failure in tests/test_open_histories.py.
