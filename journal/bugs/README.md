@@ -107,6 +107,7 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 - [One error decided what lies behind an engine](server_info_error_passes_store.md)
 - [A slow /metrics page refused tenants](slow_metrics_refuse_tenants.md)
 - [A swap went unseen if the engine gave no start time](swap_without_start_time.md)
+- [Checks at each change of tenant overloaded engines, and hid waits](tenant_changes_overload_engines.md)
 - [A pod with one tenant waits for the API server under its next bridge](takeover_needs_api_server.md)
 - [A bridge's test failed one time in ten under load](trial_of_passing_by_chance.md)
 - [Another router's welcome ended the link to a paused one](trial_reaches_other_router.md)

@@ -460,6 +460,9 @@ impl RelayJob {
             self.tokens_to_slice(inbox.tokens, &request.body).await
         };
         let (bridge, mut sliced, mut earlier) = (&self.bridge, 0, None);
+        if !is_streamed {
+            bridge.state.lock().queue.withhold(self.ticket);
+        }
         bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
         loop {
             let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
@@ -472,6 +475,7 @@ impl RelayJob {
             let Turn::Slice { to, .. } = turn else {
                 bridge.state.lock().turns.remove(&self.ticket);
                 if !is_streamed {
+                    bridge.change(|state| state.queue.release(now(), self.ticket));
                     // Its answer has begun, however near its deadline is.
                     let own = bridge.state.lock().queue.own_time(now(), self.ticket);
                     self.router.send(self.id, Update::Progress(own));

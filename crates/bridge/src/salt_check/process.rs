@@ -91,6 +91,7 @@ impl Bridge {
         let tokens = {
             let state = self.state.lock();
             let block = state.queue.gauges().and_then(|it| it.block_tokens);
+            let block = block.or(state.mirror.block_tokens());
             let Some(keepsake) = &state.keepsake else { return Ok(None) };
             // Its last token is always computed, and speculation drops one more block.
             let least = |block: u32| 2 * (block as usize).max(quillpath_core::BLOCK_TOKENS) + 1;

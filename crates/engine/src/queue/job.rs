@@ -69,6 +69,8 @@ pub struct QueuedJob {
     /// It takes no turn until this is known.
     pub form: Option<Form>,
     pub had_slice: bool,
+    /// It is unstreamed and still in the bridge, even if it has its turn.
+    pub is_withheld: bool,
     /// The seats that it takes: one for each of its answers.
     pub seats: u32,
     /// The size of the blocks that the engine publishes, if `entry.cached` rests on its events.
@@ -172,7 +174,8 @@ impl QueuedJob {
 
     /// The turn, if it is one whose end will not be seen.
     pub fn hidden_turn(&self) -> Option<Running> {
-        self.turn.filter(|_| self.is_in_engine() && self.form.is_some_and(|it| !it.is_streamed))
+        let is_sent = self.is_in_engine() && !self.is_withheld;
+        self.turn.filter(|_| is_sent && self.form.is_some_and(|it| !it.is_streamed))
     }
 }
 

@@ -181,6 +181,7 @@ impl Queue {
             presumed: Duration::ZERO,
             form,
             had_slice,
+            is_withheld: false,
             fetch_to,
             turn,
         };
@@ -264,7 +265,7 @@ impl Queue {
         let reading = self.shared.seconds(job);
         self.read_until = self.read_until.max(now) + seconds(reading);
         let read = if reading > 0.0 { self.read_until } else { now };
-        self.last_sent = now.max(self.last_sent + Duration::from_nanos(1));
+        self.last_sent = after(self.last_sent, now);
         job.turn = Some(Running {
             sent: self.last_sent,
             due: self.busy_until.max(read) + seconds(self.speed.latency()),
@@ -511,6 +512,11 @@ impl Queue {
     pub fn gauges(&self) -> Option<Gauges> {
         self.seats.gauges
     }
+}
+
+/// The time for a turn that is sent `now`, behind the `last`.
+fn after(last: Time, now: Time) -> Time {
+    now.max(last + Duration::from_nanos(1))
 }
 
 fn seconds(seconds: f32) -> Duration {

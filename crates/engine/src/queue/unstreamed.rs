@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::job::{QueuedJob, Running};
 use super::progress::BEGUN;
-use super::{Queue, Ticket, seconds};
+use super::{Queue, Ticket, after, seconds};
 use crate::Pulse;
 use quillpath_core::{PROMISED_WAIT, Time};
 
@@ -22,6 +22,34 @@ const LAST_MOMENTS: Duration = Duration::from_millis(700);
 const HEADROOM: Duration = Duration::from_millis(2500);
 
 impl Queue {
+    /// Keeps a request from counting as begun until it is [released](Self::release), since the bridge
+    /// may have to check its engine once the turn has come.
+    pub fn withhold(&mut self, ticket: Ticket) {
+        self.jobs.entry(ticket).and_modify(|job| job.is_withheld = true);
+    }
+
+    /// The request is sent now. Whatever the engine has shown since its turn came was others' work.
+    pub fn release(&mut self, now: Time, ticket: Ticket) {
+        self.accrue(now);
+        let Some(job) = self.jobs.get_mut(&ticket) else { return };
+        job.is_withheld = false;
+        let Some(turn) = job.hidden_turn() else { return };
+        self.last_sent = after(self.last_sent, now);
+        let ended = (self.computed - turn.ended_before) as u32;
+        job.turn = Some(Running {
+            sent: self.last_sent,
+            due: turn.due + (now - turn.sent),
+            ended_before: self.computed,
+            done_before: turn.done_before.saturating_sub(ended),
+            is_aside: false,
+            runs: false,
+            ran: false,
+            is_under_way: false,
+            ..turn
+        });
+        self.replan(now, None);
+    }
+
     /// When an unstreamed request is to be handed back, unless it is seen to begin by then.
     pub fn given_up_at(&self, ticket: Ticket) -> Option<Time> {
         match self.jobs.get(&ticket) {
