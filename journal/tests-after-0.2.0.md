@@ -12,37 +12,29 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 | The fixes to isolation, also live | Twelve keys had no hit on one prompt. Engines with default flags served when fresh, restarted and upgraded | 6, with 2 regressions |
 | The fixes to cells and races, in 17,566 requests | No wrong answer and no leak | 7, all regressions |
 | The check of seams and a probe of weights, on live vLLM | None of 778 cuts gave a differing answer | 2 regressions, both of the probe, which was left out |
+| 57289786: a record of 51,759 requests through 885 faults and commands, and rolling upgrades from 0.2.0 | None of 43,597 answers and 1,225 embeddings was wrong. No accepted request failed through 191 restarts between the releases | 3, with 2 regressions |
+| 57289786: templates, moves, the plug-in and groups, on live vLLM, llama.cpp and SGLang | 27 chats on 69 templates. Of 1,088 cuts, 976 gave the unbroken answer, 110 an error, and 2 differed (see below) | 5, with 3 regressions |
+| 57289786: 71 random histories of commands and faults | No confirmed command was undone, but for the finds | 10, with 4 regressions |
+| 1824dc28: the second fixes to isolation and versions, also live | 19 restarts of bridges, and 63 random steps of shares in one to three cells | 8, with 4 regressions |
 
 **Every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
 
-Each fixed find has a page in [bugs/](bugs/README.md), and the README's known issues have the others.
-
-## Open finds that have no page
-
-| Find | Figures | Cause, by reading |
-|---|---|---|
-| `returning_cluster_hits_other_tenant` | On live llama.cpp, 69 of another tenant's 70 tokens hit | A history is tied to an address, and outlasts any time without a bridge. It needs a mark of the engine's process and counters |
-| `old_router_vouches_for_used_engine` | The same, of a direct user's | The old router drops `has_history` from a cold bridge's note, which then passes for one of 0.2.0's |
-| `purge_passes_lost_mixed_engine` | Exit 0 a second after the bridge's kill | No listing says that an engine may hold anyone's prompts |
-| `fresh_engine_without_counters_is_refused` | Every request gets 503, where 0.2.0 served | No sign of use counts as used. Such a vLLM still counts its HTTP requests |
-| `slow_metrics_refuse_tenants` | 8 of 8 got 429, where 0.2.0 answered | A failed reading of the start time is not shared, so each request waits 5 s for its own |
-| `barred_engine_looks_healthy` | `status` says Healthy | Routers' advice does not cover it |
-| `two_cut_links_refuse_beside_idle_engine` | 429 after 12.3 s, where 0.2.0 answered in 7 s | It is the price of [stopping killers](bugs/killer_of_bridges.md): any bridge that is lost with the request counts against it. The fix stays, since a killer took whole fleets down |
-| `absent_disk_looks_healthy` | Still credited after 20 s | `store/src/files.rs` only logs the absence |
-| `handover_gives_away_reserved_seat` | The quiet tenant gets 429 | A bridge's heir is not told that the engine is shared, so it keeps no reserve |
-| `expired_certificate_looks_healthy` | A restarted worker cannot join | Certificates are read once |
-| `full_disk_stops_upgraded_store` | The store does not serve | It waits until it has written `ledger.old.json` |
-| `codex_demands_are_dropped` | 200 with no search | `prompt/src/formats/responses/tools.rs` takes any `external_web_access` for the routine search |
+Each find has a page in [bugs/](bugs/README.md), and the README's known issues list the open ones.
 
 ## Not traced
 
-- The last record had 19 breaches with no known cause: 8 log lines that did not match around paused routers, 5 refusals during overlapping faults, 3 unstreamed waits of up to 13.8 s, a refusal just under a limit, a request's own work counted as cached, and 121 requests under a limit of 120 after all routers were killed.
+- The record of the first fixes to cells had 19 breaches with no known cause: 8 log lines that did not match around paused routers, 5 refusals during overlapping faults, 3 unstreamed waits of up to 13.8 s, a refusal just under a limit, a request's own work counted as cached, and 121 requests under a limit of 120 after all routers were killed.
 - On 0.2.0, overlapping faults of cells gave waits of 10.8 and 11.8 s, and a moved Responses stream was silent for 17 s.
 - The fault check on cells passed one run of four, on a busy machine. At 80% load it refused 1,303 requests with room.
 - A router of 0.2.0 that takes `share v2=unset` loses v2's promotion in every cell.
 - A final answer's schema is not checked through anchors, escaped references or a root `anyOf`.
 - At one router that is short of memory, batch work got 12 to 21 of 40 answers while interactive work waited.
-- A store whose folder is deleted while it runs does not make it again. A backup of a store with `new-disk`, restored to an empty folder, takes no engine's blocks.
+- A store whose folder is deleted while it runs does not make it again.
 - The plug-in does not decline `--enable-return-routed-experts`.
 - With Hermes's parser, a streamed `tool_search` call with invalid JSON became a finished `{}`, and a stop string within an unstreamed call gave its markup as text.
-- `QUILLPATH_MODEL_ALIAS='a=x,b=y'` is read as one alias. On 0.2.0, a router could not restart once its last tenant had been removed.
+- `QUILLPATH_MODEL_ALIAS='a=x,b=y'` is read as one alias.
+- With `deepseek_r1` and a stop string, two moved streams had one more character of reasoning than the unbroken one. That one itself gave `nk>` as answer text. It was not repeated.
+- After three bridges lost power, two routers gave 503 in place of 429 for 4 s. Three scripts failed to repeat it.
+- After all routers were paused, a drained cell answered 25 requests. Beside 0.2.0, a router that restarted on an old folder sent four to one.
+- `store restore` seems to ignore `ledger.kept.json` after a return to 92908b1b. A repeated removal at a router with an empty folder may close a successor's id.
+- In the simulator, a tenant with half of all the weight gets 40% beside 40 paced tenants.
