@@ -92,3 +92,21 @@ def test_a_purge_of_a_misspelt_key_fails_without_a_tenants_file(nodes):
     assert ask(router, [1] * 40, "acme").status == 200
     assert quillpath("purge", "sk-acme-1", "--admin", router.admin).returncode == 0
     promise(quillpath("purge", "sk-amce-1", "--admin", router.admin).returncode == 1)
+
+
+@known_bug("sliced_prompt_has_no_keep_alives")
+def test_a_stream_gets_keep_alives_while_its_prompt_is_sliced(nodes):
+    def compute(handler, body):
+        handler.open_stream()
+        for end in range(0, len(body["prompt"]), 4000):
+            handler.write(": keep-alive\n\n")
+            handler.rank.prefill(body["prompt"][: end + 4000], body.get("cache_salt"))
+        handler.say("w0 ", "length")
+        return handler.close_stream()
+
+    router, [engine] = bridged(nodes, 1, pace=4000)
+    assert ask(router, ids(1, 300)).status == 200
+    engine.on_request = compute
+    answer = ask(router, ids(2, 100_000), stream=True)
+    assert has_answered(answer, 1), answer.body
+    promise(answer.began < 15, answer.began)

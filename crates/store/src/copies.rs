@@ -46,7 +46,7 @@ const BYTES_PER_STEP: usize = 1 << 20;
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Copies {
     /// How many stores keep each block, on different machines where there are enough. With 2, a
-    /// lost store costs no hits, but the same disks hold half as many blocks
+    /// lost store costs no hits on blocks that have been copied, but the same disks hold half as many
     // One is the default because of that. Choose 2 if the stores are few or have room to spare.
     // See journal/copies.md.
     #[arg(long, value_name = "N", default_value_t = 1)]
