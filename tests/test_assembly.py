@@ -88,3 +88,22 @@ def test_a_request_that_gets_a_role_but_no_seat_is_refused(nodes):
     router = serve(nodes, nodes.engine(Chatting, after_role=lambda _: seated.wait(30)))
     assert ask(router, timeout=20, **CHAT).status == 429
     seated.set()
+
+
+class VllmWithoutGauges(Chatting):
+    owner, has_tool_parser = "vllm", False
+
+    def metrics(self):
+        return b""
+
+    def on_probe(self, handler, body):
+        if "tools" in body and not self.has_tool_parser:
+            return handler.reply({"error": {"message": "it needs --tool-call-parser"}}, 400)
+        return self.on_request(handler, body)
+
+
+@pytest.mark.parametrize(("has_tool_parser", "stream"), [(True, None), (False, True)])
+def test_chats_are_assembled_only_on_a_vllm_without_a_tool_parser(nodes, has_tool_parser, stream):
+    engine = nodes.engine(VllmWithoutGauges, has_tool_parser=has_tool_parser)
+    assert json.loads(ask(serve(nodes, engine), **CHAT).body) == whole(5)
+    assert [it.get("stream") for it in engine.seen] == [stream]

@@ -114,9 +114,13 @@ def test_a_quiet_tenant_is_answered_as_a_flood_of_long_prompts_reaches_an_engine
     promise(answer.is_whole, answer.body)
 
 
-@known_bug("split_flood_delays_others")
-def test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair(nodes, pool):
-    settings = {"owner": "sglang", "exchange": Exchange(), "pace": 4000}
+@pytest.mark.parametrize(
+    "owner", ["vllm", pytest.param("sglang", marks=known_bug("split_flood_delays_others"))]
+)
+def test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair(
+    nodes, pool, owner
+):
+    settings = {"owner": owner, "exchange": Exchange(), "pace": 4000}
     engines = [nodes.engine(Paired, role=it, **settings) for it in ("prefill", "decode")]
     answer = ask_as_a_flood_begins(nodes, pool, engines, 30_000)
     promise(answer.is_whole and answer.began < 3, (answer.status, answer.began))

@@ -2,9 +2,10 @@
 
 from concurrent.futures import as_completed
 
+import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask, known_bug, live_at, metric, promise
 
 
 def test_streams_outlast_their_worker_when_the_only_other_is_full(nodes, pool):
@@ -41,6 +42,38 @@ def test_streams_outlast_their_worker_when_the_only_other_is_full(nodes, pool):
             text += ask(router, prompt, max_tokens=400, stream=True, headers=last).text
         assert text == expected(prompt, 400, "default")
     promise(all(it.is_whole for it in answers), "a client had to resume its stream")
+
+
+@pytest.mark.parametrize("stream", [True, False])
+def test_an_answer_beside_moved_streams_ends_whole_and_pays_once(nodes, pool, stream):
+    """Its worker has room for only one of the two beside it, and it lasts for 14 s."""
+    nodes.list_tenants(quiet="", moved="")
+    router, seen = nodes.router(), set()
+    doomed = nodes.worker("--speed", 100, "--decode-tokens-per-s", 0.05)
+    nodes.ready()
+    for seed in range(2):
+        note = {"stream": True, "on_event": lambda _, seed=seed: seen.add(seed)}
+        pool.submit(ask, router, prompt_of(seed, 25_600), "moved", max_tokens=1000, **note)
+    eventually(lambda: len(seen) == 2, "their first tokens")
+    other = nodes.worker("--blocks-per-worker", 3_000, "--speed", 10, "--decode-tokens-per-s", 2)
+    nodes.ready()
+    doomed.process.terminate()
+    eventually(lambda: doomed.name not in live_at(router), "a drain")
+    prompt = prompt_of("quiet", 25_600)
+    answer = pool.submit(ask, router, prompt, "quiet", max_tokens=280, stream=stream, timeout=90)
+    eventually(
+        lambda: metric(other, 'worker_tokens_total{source="computed"}') >= 25_000, "its prompt"
+    )
+    doomed.kill()
+    assert answer.result().status == 200
+    assert answer.result().text == expected(prompt, 280, "quiet")
+
+    def lines():
+        return [it for it in nodes.logged(router) if it["tenant"] == "quiet"]
+
+    eventually(lines, "its line")
+    router.kill()
+    assert [it["prompt_tokens"]["computed"] for it in lines()] == [25_600]
 
 
 @known_bug("moved_stream_finds_no_memory")

@@ -29,21 +29,24 @@ def test_an_unstreamed_answer_is_kept_though_its_first_token_was_predicted_late(
 
 
 @pytest.mark.parametrize(
-    ("owner", "tokens", "logprobs"),
+    ("owner", "tokens", "logprobs", "is_text"),
     [
-        ("vllm", 300, None),
-        ("vllm", 3000, None),
-        ("other", 300, None),
-        pytest.param("other", 300, 1, marks=known_bug("quick_prompt_holds_others")),
+        ("vllm", 300, None, False),
+        ("vllm", 3000, None, False),
+        ("vllm", 300, None, True),
+        ("vllm", 3000, None, True),
+        ("other", 300, None, True),
+        pytest.param("other", 300, 1, True, marks=known_bug("quick_prompt_holds_others")),
     ],
 )
 def test_a_request_is_not_refused_for_a_long_prompt_that_has_ended_unseen(
-    nodes, owner, tokens, logprobs
+    nodes, owner, tokens, logprobs, is_text
 ):
-    """It is text that the engine cannot count, since slices would show the new pace."""
+    """Text that the engine cannot count has no slices, which would show the new pace."""
     router, [engine] = bridged(nodes, 1, owner=owner, has_events=False, pace=5000)
     engine.pace = 1_000_000
-    in_background(lambda: ask(router, " one" * 120_000, max_tokens=1000, logprobs=logprobs))
+    prompt = " one" * 120_000 if is_text else ids(0, 120_000)
+    in_background(lambda: ask(router, prompt, max_tokens=1000, logprobs=logprobs))
     eventually(lambda: engine.seen, "the long prompt to be sent")
     answer = ask(router, ids(1, tokens))
     promise(has_answered(answer, 4), answer.body)

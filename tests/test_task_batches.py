@@ -159,3 +159,17 @@ def test_an_engine_that_only_embeds_tokenizes(nodes):
     router = serve(nodes, nodes.engine(Serving, paths=[EMBED], on_probe=tokenize))
     answer = ask(router, "a b c", path="/tokenize")
     assert answer.status == 200, answer.body
+
+
+def test_a_batch_that_is_cancelled_as_it_waits_behind_another_costs_nothing(nodes, pool):
+    """Its client leaves. A router cancels it in the same way at its deadline."""
+    router = serve(nodes, engine := nodes.engine(Pooling))
+    engine.pace, batch = 30, [text(1)] * 900
+    first = pool.submit(send, router, EMBED, input=batch)
+    eventually(lambda: engine.ranks[0].waiting, "the first to be scored")
+    send(router, EMBED, input=batch, timeout=4)
+    eventually(lambda: nodes.logged(router), "the second's line")
+    engine.pace = 100_000
+    assert first.result().status == 200
+    eventually(lambda: len(nodes.logged(router)) == 2, "the first's line")
+    assert [it["prompt_tokens"]["computed"] > 0 for it in nodes.logged(router)] == [False, True]

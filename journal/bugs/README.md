@@ -4,6 +4,7 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 
 ## The client API and conversions
 
+- [A chat that was made from a stream differed from the engine's own](assembled_chat_differs_with_tool_parser.md)
 - [A bare `</think>` cut an earlier answer](bare_tag_cuts_answer.md)
 - [A call that ran out after its name looked finished](call_cut_after_name_looks_whole.md)
 - [An unstreamed call that vLLM had cut or aborted arrived as a finished one](call_cut_at_engines_own_limit.md)
@@ -460,6 +461,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Following a peer's compute counted as waiting](copy_from_computing_peer_counts_as_wait.md)
 - [A crowd on one long prompt froze one worker after another](crowd_freezes_worker.md)
 - [A router that was cut off while it shed load went on saying 429](cut_off_router_says_busy.md)
+- [Unstreamed answers were thrown away for streams that had lost their worker](displaced_answer_is_refused_late.md)
+- [A 0.2.0 router's streams were cut to make room for moved ones](displaced_stream_is_cut.md)
 - [A long order's own way to a distant worker counted as silence](distant_order_taken_for_silence.md)
 - [A job that seemed sure to be late moved to workers that stall more](doomed_job_moves_to_worse_worker.md)
 - [A router that gets no CPU refuses late](frozen_router_refuses_late.md)
@@ -542,6 +545,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Some cancelled streams were charged far too little](cancelled_stream_undercharged.md)
 - [A router that stopped cleanly lost answered requests' lines](clean_stop_loses_log_lines.md)
 - [A step of the wall clock across a restart gave a fresh minute](clock_jump_gives_fresh_minute.md)
+- [A stream paid for its prompt each time that it made room for another](displaced_stream_pays_for_every_turn.md)
 - [A request that had ended got the next one refused](ended_request_is_still_open.md)
 - [An engine's errors were logged with no cause, or as a token](engine_errors_logged_wrongly.md)
 - [A failed stream's line had no cause](failed_line_has_no_cause.md)
@@ -560,6 +564,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router that woke threw away a stopped router's last changes](paused_router_drops_last_news.md)
 - [A pause, a restart or two deaths gave tenants a second minute](paused_router_forgets_limits.md)
 - [Between distant routers, an ended request still counts as open](receipt_wait.md)
+- [A batch that was refused as it waited was charged in full](refused_batch_is_billed_in_full.md)
 - [A client's request id named its request in vLLM](request_ids_collide.md)
 - [A request stayed open for good after a link was reset](reset_link_keeps_request_open.md)
 - [A rolling restart brought a refunded estimate back](restart_brings_estimate_back.md)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hyper::Method;
 use quillpath_caller::{Event, Events};
-use quillpath_core::offer::Reasoning;
+use quillpath_core::offer::{EngineKind, Reasoning};
 use quillpath_core::task::Task;
 use quillpath_engine::trial_salt;
 use serde_json::value::{RawValue, to_raw_value};
@@ -143,7 +143,13 @@ impl Bridge {
             let completion = (path, json!({"prompt": "1, 2, 3,"}));
             for (path, request) in [completion].into_iter().chain(chat) {
                 if !self.state.lock().blanks.contains_key(path) {
-                    let blank = self.compare_with_stream(path, request, 3).await?;
+                    let is_parsed = path == CHAT_PATH
+                        && listing.kind == EngineKind::Vllm
+                        && self.may_parse_calls(request.clone()).await?;
+                    let blank = match is_parsed {
+                        true => None,
+                        false => self.compare_with_stream(path, request, 3).await?,
+                    };
                     self.state.lock().blanks.insert(path, blank.map(Arc::new));
                 }
             }
@@ -154,26 +160,42 @@ impl Bridge {
         }
     }
 
-    async fn compare_with_stream(
-        &self,
-        path: &str,
-        mut request: Value,
-        tokens: u32,
-    ) -> anyhow::Result<Option<Assembly>> {
+    /// Some of vLLM's tool parsers work on chats without tools too, and differently in a stream. Only
+    /// its refusal of a tool shows that it has none.
+    async fn may_parse_calls(&self, mut chat: Value) -> anyhow::Result<bool> {
+        chat["tools"] = json!([{"type": "function", "function": {"name": "count"}}]);
+        let reply = self.whole_reply(CHAT_PATH, self.trial_body(chat, 1)).await?;
+        Ok(!String::from_utf8_lossy(&reply).contains("--tool-call-parser"))
+    }
+
+    fn trial_body(&self, mut request: Value, tokens: u32) -> Bytes {
         request["model"] = self.name_at_engine().into();
         request["cache_salt"] = trial_salt(0).into();
         (request["max_tokens"], request["temperature"]) = (tokens.into(), 0.into());
-        let send = |body| self.engine.send(Method::POST, path, &[], body);
-        let body = Bytes::from(request.to_string());
-        let whole = send(body.clone()).await?;
+        request.to_string().into()
+    }
+
+    async fn whole_reply(&self, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
+        let whole = self.engine.send(Method::POST, path, &[], body).await?;
         anyhow::ensure!(!matches!(whole.status().as_u16(), 408 | 429 | 503), "it is busy");
-        let whole = read_whole(whole.into_body()).await?;
+        read_whole(whole.into_body()).await
+    }
+
+    async fn compare_with_stream(
+        &self,
+        path: &str,
+        request: Value,
+        tokens: u32,
+    ) -> anyhow::Result<Option<Assembly>> {
+        let body = self.trial_body(request, tokens);
+        let whole = self.whole_reply(path, body.clone()).await?;
         let whole: Value = serde_json::from_slice(&whole).unwrap_or_default();
         let has = |name| !whole["choices"][0][name].is_null();
         if (has("message"), has("text")) != (path == CHAT_PATH, path != CHAT_PATH) {
             return Ok(None);
         }
-        let stream = send(as_stream(body).expect("it is plain")).await?;
+        let body = as_stream(body).expect("it is plain");
+        let stream = self.engine.send(Method::POST, path, &[], body).await?;
         if !is_event_stream(&stream) {
             return Ok(None);
         }

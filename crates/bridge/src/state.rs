@@ -135,6 +135,7 @@ pub struct State {
 /// Dropping it cancels the job.
 pub struct Handle {
     _wanted: oneshot::Sender<()>,
+    ticket: Ticket,
     tokens: Option<oneshot::Sender<Vec<u32>>>,
     pub kv_ticket: Option<oneshot::Sender<Unused>>,
     /// The time in which that ticket's blocks should come.
@@ -515,8 +516,15 @@ impl Bridge {
         state.turns.insert(ticket, give_turn);
         let loading = state.join_loads(&mut relay, cached_anywhere > held);
         let (give_tokens, kv_ticket, copy) = (Some(give_tokens), None, None);
-        let handle =
-            Handle { _wanted: wanted, tokens: give_tokens, kv_ticket, copy, computed: 0, loading };
+        let handle = Handle {
+            _wanted: wanted,
+            ticket,
+            tokens: give_tokens,
+            kv_ticket,
+            copy,
+            computed: 0,
+            loading,
+        };
         state.jobs.insert((router.id(), id), handle);
         let stamp = state.mirror.admit(&relay.short_hashes);
         if relied_on.is_some() && !state.mirror.shares_blocks() {
@@ -574,7 +582,16 @@ impl Holder for Bridge {
                 job.and_then(|job| job.send(tokens).ok());
             }
             Order::Cancel => {
-                let computed = self.state.lock().end_job((router.id(), id));
+                let (mut state, job) = (self.state.lock(), (router.id(), id));
+                let waits =
+                    state.jobs.get(&job).is_some_and(|it| state.queue.awaits_scoring(it.ticket));
+                let mut computed = state.end_job(job);
+                drop(state);
+                if waits {
+                    // A cancellation's own count only ever raises the charge.
+                    computed = 0;
+                    router.send(id, Update::Computed(0));
+                }
                 router.send(id, Update::Cancelled { computed });
             }
             Order::Run(_) => router.send(id, Update::Failed),

@@ -74,6 +74,8 @@ pub struct Search<'a> {
     pub is_shedding: bool,
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,
+    /// Only a stream is accepted before its end.
+    pub is_streamed: bool,
     /// It has not looked before.
     pub is_first: bool,
     /// It has a worker, and only looks for a better one.
@@ -513,8 +515,14 @@ impl Choice<'_> {
         let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
         let max_wait = seconds(max_wait_s + SURPRISE_S);
         let patience_s = estimate.compute.is_long.then(|| search.left_s(&estimate));
-        let terms =
-            Terms { rank, max_wait, standing, patience_s, may_displace: search.may_displace() };
+        let terms = Terms {
+            rank,
+            max_wait,
+            standing,
+            patience_s,
+            may_displace: search.may_displace(),
+            takes_turns: search.is_streamed,
+        };
         {
             let Common { memory, claim, .. } = &mut *pool.common.lock();
             memory.observe(paces.copy_s(0, tokens.store as usize));

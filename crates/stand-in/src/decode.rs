@@ -29,6 +29,7 @@ pub struct Answer {
     pub unsent: Range<u32>,
     pub pin: Pin,
     pub timing: Timing,
+    pub takes_turns: bool,
 }
 
 /// When one answer's tokens leave.
@@ -124,9 +125,15 @@ impl Decoder {
         self.answers.contains_key(&ticket)
     }
 
-    /// The answer that has run here for longest.
+    /// The blocks of each prompt whose answer takes no turns.
+    pub fn staying(&self) -> impl Iterator<Item = usize> + Clone {
+        self.answers.values().filter(|(_, it)| !it.takes_turns).map(|(_, it)| it.pin.position())
+    }
+
+    /// Of the answers that take turns, the one that has run here for longest.
     pub fn eldest(&self) -> Option<Ticket> {
-        self.answers.iter().min_by_key(|(_, (_, it))| it.timing.began).map(|(&ticket, _)| ticket)
+        let answers = self.answers.iter().filter(|(_, (_, it))| it.takes_turns);
+        answers.min_by_key(|(_, (_, it))| it.timing.began).map(|(&ticket, _)| ticket)
     }
 
     /// Keeps `answer` and its pin until its last token is sent.
@@ -217,7 +224,7 @@ mod tests {
             let (start, batch) = (Time::from_nanos(start_us * 1000), Duration::from_millis(batch_ms));
             let (timing, mut now, mut times) = (Timing::new(start, Some(pace), batch), start, vec![]);
             let (seed, pin) = (Seed([0; 32]), Pin::before(0));
-            let mut answer = Answer { seed, unsent: 0..count as u32, pin, timing };
+            let mut answer = Answer { takes_turns: true, seed, unsent: 0..count as u32, pin, timing };
             loop {
                 times.resize(times.len() + answer.take_due(now).len(), now);
                 if times.len() == count {
@@ -240,7 +247,7 @@ mod tests {
         for (id, tokens) in [(0, 131_072), (1, 2_000)] {
             let timing = Timing::new(Time::ZERO, None, Duration::ZERO);
             let (seed, pin) = (Seed([0; 32]), Pin::before(0));
-            let answer = Answer { seed, unsent: 0..tokens, pin, timing };
+            let answer = Answer { takes_turns: true, seed, unsent: 0..tokens, pin, timing };
             decoder.carry_on(Time::ZERO, (Caller(0), JobId(id)), answer, &mut cache);
         }
         for micros in 1..=4 {
@@ -258,7 +265,7 @@ mod tests {
             for id in 0..20 {
                 let timing = Timing::new(at(1023), Some(50.0), Duration::from_millis(90));
                 let (seed, pin) = (Seed([0; 32]), Pin::before(0));
-                let answer = Answer { seed, unsent: 0..tokens, pin, timing };
+                let answer = Answer { takes_turns: true, seed, unsent: 0..tokens, pin, timing };
                 decoder.carry_on(at(1003), (Caller(0), JobId(id)), answer, &mut cache);
             }
             assert_eq!(Vec::from_iter(decoder.ticks.iter().map(|it| it.0)), [due; 20]);

@@ -56,7 +56,7 @@ impl<K: Kernel> Worker<K> {
         }
         let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
         job.shared_to = others.map(|other| job.common_blocks(other)).max().unwrap_or(0);
-        let may_displace = job.terms.may_displace && self.has_room_without_answers(&job);
+        let may_displace = job.terms.may_displace && self.has_room_without_streams(&job);
         if may_displace {
             load.memory = Occupancy::default();
         }
@@ -83,8 +83,8 @@ impl<K: Kernel> Worker<K> {
         }
     }
 
-    fn has_room_without_answers(&self, job: &PrefillJob) -> bool {
-        let prompts = self.jobs.iter().map(PrefillJob::end);
+    fn has_room_without_streams(&self, job: &PrefillJob) -> bool {
+        let prompts = self.jobs.iter().map(PrefillJob::end).chain(self.decoder.staying());
         let largest = prompts.clone().max().unwrap_or(0) as u64;
         let used = (prompts.sum::<usize>() as u64).min(self.memory().used);
         let memory = Occupancy { used, largest, limit: self.cache.capacity() as u64 };

@@ -330,7 +330,8 @@ impl<K: Kernel> Worker<K> {
             TokenSources { fast, computed: computed + job.rest().len() as u32, ..job.got };
         let own = self.own_time(&job);
         let timing = Timing::new(now, self.decode_pace, job.batch);
-        let mut answer = Answer { seed, unsent: job.output, pin: job.pin, timing };
+        let takes_turns = job.terms.takes_turns;
+        let mut answer = Answer { seed, unsent: job.output, pin: job.pin, timing, takes_turns };
         let tokens = answer.take_due(now);
         let token_time = answer.timing.gap();
         if let Some(at) = job.fetched_at {

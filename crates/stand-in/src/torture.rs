@@ -182,7 +182,7 @@ fn step() -> impl Strategy<Value = Step> {
             max_wait: Duration::from_millis(wait),
             standing: Standing { priority: priorities[priority], ..Standing::default() },
             patience_s: Some(wait as f32 / 1000.0),
-            may_displace: false,
+            ..Terms::default()
         });
     prop_oneof![
         8 => (job(), pick(), pick(), pick(), plan(), terms, lie()).prop_map(

@@ -21,6 +21,8 @@ struct Reading {
     jobs: Vec<Job>,
     open_jobs: u32,
     has_races: bool,
+    /// Its answer was handed back, and has yet to go on.
+    is_displaced: bool,
 }
 
 #[derive(Default)]
@@ -29,6 +31,7 @@ struct Job {
     /// It began while an earlier one was open.
     is_racing: bool,
     has_answered: bool,
+    is_free: bool,
 }
 
 /// One job's part. A backend keeps it for as long as the job's worker may have more to report.
@@ -50,7 +53,8 @@ impl Meter {
         let mut reading = self.0.reading.lock();
         let is_racing = reading.has_races && reading.open_jobs > 0;
         reading.open_jobs += 1;
-        reading.jobs.push(Job { is_racing, ..Job::default() });
+        let is_free = reading.is_displaced;
+        reading.jobs.push(Job { is_racing, is_free, ..Job::default() });
         JobMeter { meter: self.clone(), place: reading.jobs.len() - 1 }
     }
 
@@ -65,9 +69,15 @@ impl Meter {
         self.0.reading.lock().jobs.last_mut().into_iter().for_each(|it| it.is_racing = true);
     }
 
+    /// A stand-in has handed the answer back to make room for another. Bringing it back is free.
+    pub fn note_displacement(&self) {
+        self.0.reading.lock().is_displaced = true;
+    }
+
     pub(super) fn computed(&self) -> u32 {
         let paid = |race: &[Job]| {
-            race.iter().max_by_key(|it| (it.has_answered, it.computed)).map_or(0, |it| it.computed)
+            let charged = race.iter().filter(|it| !it.is_free);
+            charged.max_by_key(|it| (it.has_answered, it.computed)).map_or(0, |it| it.computed)
         };
         let jobs = &self.0.reading.lock().jobs;
         jobs.chunk_by(|_, next| next.is_racing).map(paid).fold(0, u32::saturating_add)
@@ -104,7 +114,8 @@ impl JobMeter {
 
     /// The same as its stand-in answers. In a race, the first to do so is paid.
     pub fn began(self, computed: u32) {
-        let jobs = &mut self.meter.0.reading.lock().jobs;
+        let Reading { jobs, is_displaced, .. } = &mut *self.meter.0.reading.lock();
+        *is_displaced = false;
         let has_answered = !jobs.iter().any(|it| it.has_answered);
         jobs[self.place] = Job { computed, has_answered, ..jobs[self.place] };
     }

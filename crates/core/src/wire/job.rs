@@ -245,6 +245,9 @@ pub struct Terms {
     /// to make room, so that they take turns.
     #[serde(default)]
     pub may_displace: bool,
+    /// Its answer may be handed back for such a one, since it can displace others in its turn.
+    #[serde(default)]
+    pub takes_turns: bool,
 }
 
 /// A client's request, whole, for a real engine.

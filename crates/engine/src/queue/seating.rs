@@ -209,6 +209,16 @@ impl Queue {
         (has_begun || gauges.waiting <= self.decoding() + self.beginning(|_| true)).then_some(sent)
     }
 
+    /// Whether a request waits in such an engine behind that one.
+    pub fn awaits_scoring(&self, ticket: Ticket) -> bool {
+        let sent = match self.jobs.get(&ticket) {
+            Some(job) => job.turn.map(|it| it.sent),
+            None => self.answers.get(&ticket).and_then(|it| it.hidden).map(|it| it.sent),
+        };
+        self.seats.gauges.is_some_and(|it| it.waiting > 0)
+            && self.being_scored().zip(sent).is_some_and(|(scored, sent)| scored < sent)
+    }
+
     /// Marks the turns that the engine must be computing, by its counts.
     pub(super) fn find_running(&mut self, now: Time) {
         let Some(gauges) = self.seats.gauges else { return };

@@ -10,7 +10,7 @@ use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{Order, Slot, UNREPORTED_TOKENS, Update};
 use smallvec::SmallVec;
 
-use quillpath_api::{Backlog, Request, UNREAD_UPDATES};
+use quillpath_api::{Backlog, Meter, Request, UNREAD_UPDATES};
 use quillpath_node::cores::{self, Seat};
 
 /// An engine's first token may follow a piece that gives only the role.
@@ -37,6 +37,7 @@ pub struct Inbox {
     /// The tokens that a stand-in has yet to send, and the pieces that any worker has sent.
     owed: usize,
     pieces: usize,
+    meter: Option<Meter>,
 }
 
 /// The request's end. It ends when its inbox is dropped.
@@ -66,7 +67,8 @@ pub fn open(request: &Request, order: &Order) -> (Inbox, Updates) {
     let queue = Arc::new(Mutex::new(Queue { memory, ..Queue::default() }));
     let owed = if let Order::Run(job) = order { job.output.len() } else { 0 };
     let updates = Updates(queue.clone());
-    (Inbox { queue, taken: 0, batch: request.batch, owed, pieces: 0 }, updates)
+    let meter = request.meter.clone();
+    (Inbox { queue, taken: 0, batch: request.batch, owed, pieces: 0, meter }, updates)
 }
 
 /// A whole response is counted when it is taken, which is at once.
@@ -83,6 +85,9 @@ impl Inbox {
     /// Returns false if the client has left too much unread.
     pub fn put(&mut self, update: Update) -> bool {
         self.taken += u64::from(update.is_numbered());
+        if matches!(update, Update::Refused(_)) && self.pieces > 0 && self.owed > 0 {
+            self.meter.iter().for_each(Meter::note_displacement);
+        }
         let may_wait = self.is_midstream(&update) && !self.batch.is_zero();
         self.add(News::Update(update), may_wait)
     }

@@ -117,6 +117,7 @@ impl Request {
             offered_s: 0.0,
             is_shedding: false,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
+            is_streamed: self.demands.is_streamed,
             is_first: self.ticket.is_none(),
             is_placed: self.attempts.lead.is_some(),
             lender: self.attempts.lead.as_ref().filter(|it| !it.is_doubted).map(|it| it.slot),

@@ -182,9 +182,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "cold_prompt_beside_several_floods")]
     fn a_quiet_tenants_turns_keep_their_limits_as_five_floods_of_turns_begin() {
-        let trials = Trials { only: vec!["flood-turns-from-5$".into()], seeds: vec![11, 13] };
+        let finding = find("flood-turns-from-5");
+        assert!(finding.holds(), "{finding}");
+    }
+
+    #[test]
+    #[should_panic(expected = "cold_prompt_beside_several_floods")]
+    fn a_quiet_tenants_turns_keep_their_limits_however_five_floods_of_turns_begin() {
+        let trials = Trials { only: vec!["flood-turns-from-5$".into()], seeds: vec![13] };
         for finding in trials.run() {
             assert!(finding.holds(), "cold_prompt_beside_several_floods: {finding}");
         }
