@@ -13,4 +13,4 @@ In the case of two cold prompts, it had had as much service as each flood, and h
 - Forgiving a tenant that has nothing waiting ten times as fast, and not four times. Seven held, and so did the scheduler's test. But beside 40 small tenants that pace themselves, a tenant with half of the weight fell from 40% of the fleet to 34%.
 - Never shedding a tenant with under half of the mean usage, or giving one under its share more time at the end. Neither changed any miss.
 
-**Tests.** `a_quiet_tenants_turns_keep_their_limits_as_five_floods_of_turns_begin` in `sim/src/pressure`, and one in `routing/src/scheduler_tests.rs`, are expected to fail.
+**Tests.** `a_quiet_tenants_turns_keep_their_limits_however_five_floods_of_turns_begin` in `sim/src/pressure`, and one in `routing/src/scheduler_tests.rs`, are expected to fail.

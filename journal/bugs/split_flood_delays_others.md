@@ -15,4 +15,4 @@ It had 1 of 48 requests refused, and 19 of 60 when it asked for half.
 
 **What is left.** An SGLang that has a role is never given slices, and slow copies still queue in order of arrival.
 
-**Tests.** `tests/test_split_overload.py` has slow copies, and may pass or fail. `test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair` in `tests/test_fairness.py`, on SGLang, is expected to fail.
+**Tests.** `tests/test_split_overload.py` has slow copies, and may pass or fail. `test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair` in `tests/test_fairness.py`, on SGLang, is expected to fail. On vLLM it may pass or fail: in three of five runs on a crowded machine, the quiet tenant waited about 5 s.
