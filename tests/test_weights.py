@@ -5,7 +5,7 @@ import threading
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, status_of
+from fleet import ask, known_bug, promise, status_of
 from pairs import Exchange, Paired
 from spelling import SECRET, SpellingEngine, encode
 from test_engine_history import LEAKY, await_hits
@@ -127,6 +127,48 @@ def test_a_stream_that_began_before_its_adapters_print_was_taken_moves_too(nodes
     assert "kv_transfer_params" in engine.seen[-1]
 
 
+def test_no_stream_is_finished_by_weights_that_were_reloaded_in_place(nodes):
+    def reload(handler, _, tokens):
+        if tokens == 12:
+            engine.weights, engine.scripts = "tuned", [NEW]
+        return tokens == 12
+
+    router, engine = nodes.router(), nodes.engine(TunedSpeller, scripts=[OLD], on_token=reload)
+    nodes.bridge(engine)
+    nodes.ready()
+    answer = ask(router, **CHAT)
+    assert is_cut(answer) and OLD.startswith(answer.text)
+
+
+@pytest.mark.parametrize(
+    "reloads_at", [0, pytest.param(6, marks=known_bug("reloaded_weights_share_stream"))]
+)
+def test_the_old_weights_finish_no_stream_of_an_engine_that_has_reloaded(nodes, reloads_at):
+    def on_token(handler, _, tokens):
+        if tokens == reloads_at:
+            writer.weights = "tuned"
+        if tokens == 12:
+            # From now on it stands for an engine that has not reloaded.
+            writer.weights, writer.scripts = "stock", [OLD]
+        return tokens == 12
+
+    script = OLD[:8] + NEW if reloads_at else NEW
+    router, writer = nodes.router(), nodes.engine(TunedSpeller, scripts=[script], on_token=on_token)
+    nodes.bridge(writer)
+    nodes.ready()
+    if not reloads_at:
+        writer.weights = "tuned"
+    answer = ask(router, **CHAT)
+    assert "new" in answer.text
+    promise("new old" not in answer.text, answer.text)
+
+
+@known_bug("chat_tokens_tuning_passes_probe")
+def test_no_chat_is_finished_by_weights_that_differ_only_in_chats(nodes):
+    answer, _ = moved(nodes, {"scripts": [OLD]}, {"scripts": [NEW]})
+    promise(OLD.startswith(answer.text) or NEW.startswith(answer.text), answer.text)
+
+
 def test_no_probe_asks_for_the_odds_of_a_prompt_which_kills_vllm_beside_adapters(nodes):
     def show_weights(body):
         fields.update(body)
@@ -157,6 +199,14 @@ def test_an_adapter_that_is_replaced_in_place_is_not_split_with_the_old_one(node
     for seed, prefiller.tuning in enumerate(["first", "second"]):
         assert ask(router, prompt_of(seed, 4000), model="sql").text == ANSWER
         assert len(prefiller.exchange.used) == 1
+
+
+@pytest.mark.parametrize("side", [0, 1])
+def test_weights_that_are_reloaded_in_place_are_not_split_with_the_old_ones(nodes, side):
+    router, engines = split_fleet(nodes, "vllm", [("prefill", {}), ("decode", {})])
+    for seed, engines[side].weights in enumerate(["stock", "tuned"]):
+        assert ask(router, prompt_of(seed, 4000), model="coder").text == ANSWER
+        assert len(engines[0].exchange.used) == 1
 
 
 def test_an_engine_that_comes_back_with_other_weights_loses_its_partner(nodes):

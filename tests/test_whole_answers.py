@@ -10,7 +10,7 @@ from cluster import eventually
 from engine import Engine
 from fleet import ask, in_background, known_bug, pair, promise
 from spelling import SECRET, SpellingEngine, encode
-from test_moved_streams import is_cut, told
+from test_moved_streams import told
 
 CHAT = {"model": "coder", "messages": [{"role": "user", "content": "hi"}]}
 
@@ -235,11 +235,87 @@ class Endless(SpellingEngine):
         return [ord(str(at % 10)) for at in range(len(prompt), self.window)]
 
 
-@pytest.mark.parametrize("fields", [{}, {"stream": True, "temperature": 0}, {"stream": True}])
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"stream": True, "temperature": 0},
+        pytest.param({"stream": True}, marks=known_bug("no_room_for_answer")),
+    ],
+)
 def test_an_answer_does_not_end_at_a_smaller_window_than_the_fleets_largest(nodes, fields):
     answer = ask(with_two_windows(nodes, Filling)[0], **CHAT | fields)
-    can_move = fields != {"stream": True}
-    assert answer.is_whole and len(answer.text.split()) == 1024 - 20 if can_move else is_cut(answer)
+    assert answer.is_whole
+    promise(len(answer.text.split()) == 1024 - 20)
+
+
+def test_a_stream_that_cannot_move_is_not_broken_at_a_smaller_window(nodes):
+    answer = ask(with_two_windows(nodes, Filling)[0], **CHAT, stream=True)
+    assert answer.is_whole and len(answer.text.split()) >= 1000 - 20
+
+
+@known_bug("full_window_awaits_lost_engine")
+def test_an_answer_that_fills_the_largest_window_that_is_left_is_given(nodes):
+    router = nodes.router()
+    engines = [nodes.engine(Filling, window=it, token_time=0) for it in (1000, 1024)]
+    _, largest = map(nodes.bridge, engines)
+    nodes.ready()
+    largest.kill()
+    promise(ask(router, **CHAT).is_whole)
+
+
+ON_A_CPU = {"adapters": ["sql"], "block": 128, "was_given_block": False, "token_time": 0.1}
+
+
+def test_weights_are_probed_again_as_soon_as_a_cpus_adapters_rest(nodes):
+    def weights_of(model):
+        probed.append(model)
+        return model
+
+    router, probed = nodes.router(), []
+    engine = nodes.engine(weights_of=weights_of, **ON_A_CPU)
+    nodes.bridge(engine)
+    nodes.ready()
+
+    def change_path(*_):
+        cards = [it | {"root": "/other"} for it in engine.cards()]
+        engine.cards = lambda: cards
+        probed.clear()
+
+    engine.on_request = change_path
+    assert ask(router, **CHAT | {"model": "sql"}, max_tokens=145, stream=True).is_whole
+    eventually(lambda: "coder" in probed, "a probe", 8)
+
+
+def test_a_request_that_awaits_its_shift_goes_to_an_idle_engine(nodes):
+    router, prompt = nodes.router(), list(range(300, 4300))
+    engines = [nodes.engine(**ON_A_CPU | {"adapters": it, "pace": 20_000}) for it in (["sql"], [])]
+    nodes.bridge(engines[0])
+    nodes.ready()
+    assert ask(router, prompt, model="coder").is_whole
+    nodes.bridge(engines[1])
+    nodes.ready()
+    tuned = in_background(lambda: ask(router, [1], model="sql", max_tokens=40, stream=True))
+    eventually(lambda: len(engines[0].seen) == 2, "the adapter's stream")
+    assert ask(router, prompt, model="coder").is_whole
+    tuned.join()
+    assert len(engines[1].seen) == 1
+
+
+@known_bug("moved_stream_dies_awaiting_shift")
+def test_a_long_stream_of_an_adapter_on_a_cpu_keeps_no_request_for_its_model_out(nodes):
+    router = nodes.router()
+    engine = nodes.engine(**ON_A_CPU)
+    bridge = nodes.bridge(engine)
+    nodes.ready()
+    long = CHAT | {"model": "sql", "max_tokens": 900, "stream": True}
+    tuned = in_background(lambda: ask(router, **long))
+    eventually(lambda: engine.seen, "the adapter's stream")
+    answer = ask(router, **CHAT)
+    bridge.kill()
+    engine.stop()
+    tuned.join()
+    promise(answer.is_whole)
 
 
 def test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest(nodes):

@@ -782,6 +782,13 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [rotate_prints_dead_key](rotate_prints_dead_key.md)
 - [rotate_succeeds_but_mount_keeps_key](rotate_succeeds_but_mount_keeps_key.md)
 - [A moved stream came from two sets of weights](same_path_other_weights.md)
+- [Weights that were reloaded in place shared a stream with the old ones](reloaded_weights_share_stream.md)
+- [After a pause, an engine with adapters went a minute without its print](paused_lora_engine_loses_its_print.md)
+- [A request waited for an adapter's stream beside an idle engine](waiting_shift_holds_up_requests.md)
+- [A long answer of an adapter keeps its model's requests off a CPU](moved_stream_dies_awaiting_shift.md)
+- [A stream that could not move got an error at a full window](full_window_breaks_unmovable_stream.md)
+- [An answer that fills a smaller window fails while the largest is lost](full_window_awaits_lost_engine.md)
+- [Weights that differ only in a chat's special tokens pass the probe](chat_tokens_tuning_passes_probe.md)
 - [Streams with a seed, a penalty or a grammar ended with their engine](bound_streams_cannot_move.md)
 - [An engine's stream ends with its router](engine_stream_dies_with_router.md)
 - [Chats with tools got a 400 on templates that print none](fitted_tools_are_refused.md)

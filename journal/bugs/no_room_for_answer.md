@@ -17,7 +17,7 @@ were cut whenever the large engines were full or restarting. That search is gone
 The flag reserves room and sets no `max_tokens`: that would cut answers which the chosen engine could finish.
 
 **The last sixteenth.** The router tells the bridge the window that the answer is owed. If a smaller one ends it, the bridge leaves the end out and says so, and the request then needs the full window.
-A stream moves there, and an unstreamed answer begins again. A stream that cannot move ends with an error. `--answer-room N` is the operator's word that an answer is owed only N tokens, so it may still end at any window that gives those.
+A stream moves there, and an unstreamed answer begins again. A stream that cannot move [still ends there](full_window_breaks_unmovable_stream.md), which is open. `--answer-room N` is the operator's word that an answer is owed only N tokens, so it may still end at any window that gives those.
 
 **Tests.** `test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest` and its neighbours, `test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles`, `test_an_answer_without_a_limit_is_not_cut_while_the_larger_engine_restarts`,
 `test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt` and `a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it`.

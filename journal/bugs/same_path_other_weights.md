@@ -26,5 +26,5 @@ Its bound on the mean difference also took the ten-step fine-tune for the stock 
 
 **Tests.** `tests/test_weights.py` and `prints_tell_tuning_from_rounding_of_the_same_size`.
 
-**Cost.** About 1,900 prompt tokens at each start of an engine, which took 3 s on one core, and one short prompt a minute. The print adds about 900 bytes to each report of load and to the start of each trail.
+**Cost.** About 1,900 prompt tokens at each start of an engine, which took 3 s on one core, and one short prompt a minute, with [more under load](reloaded_weights_share_stream.md). The print adds about 900 bytes to each report of load and to the start of each trail.
 Engines with another data type no longer share answers without a version, and kernels with a bias of their own could part them too. No GPU was tried. A split SGLang needs a version, since its decoder computes no prompt.

@@ -354,7 +354,7 @@ impl RelayJob {
             return Ok(self.reject(403, message));
         }
         // Another engine may have room in the rest of its time.
-        let joining = Box::pin(self.bridge.join_shift(adapter.is_some()));
+        let joining = Box::pin(self.await_shift());
         let Ok(place) = timeout(self.relay.time_left * 3 / 4, joining).await else {
             return Ok(self.hand_back());
         };

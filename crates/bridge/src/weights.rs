@@ -8,14 +8,17 @@ use anyhow::{Context, Result};
 use quillpath_core::Time;
 use quillpath_core::task::Task;
 use quillpath_core::weights::{Print, Weights};
+use quillpath_core::wire::Leg;
 use quillpath_node::clock::now;
 use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
 use super::engine::{Listing, Odds, TEXTS, VARIANTS};
 use super::health::INTERVAL;
 use super::job::RelayJob;
+use super::state::State;
 
 /// An engine serves after so long without its print, or after the second if requests wait for it.
 const HEAD_STARTS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(2)];
@@ -25,6 +28,12 @@ const REQUESTS_PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Weights can be replaced while an engine runs.
 const RECHECK: Duration = Duration::from_secs(60);
+/// So a stream that begins has them looked at too, unless another did within this time.
+const GLANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// A request goes on with the model's latest print after so long.
+const GLANCE_PATIENCE: Duration = Duration::from_secs(1);
+/// No rounding moves a glance's log-probabilities by so much, on average.
+const MOST_ROUNDING: f64 = 0.4;
 
 /// What is known of the weights of the bridge's model, and of each of its adapters.
 #[derive(Default)]
@@ -33,6 +42,8 @@ pub struct Scales {
     pub print: Option<Print>,
     checked_at: Option<Time>,
     doubted_at: Option<Time>,
+    /// When a request last had it checked.
+    asked_at: Option<Time>,
     /// Each is locked while the engine is asked, so that all who wait for that share the next answer.
     readings: HashMap<Option<String>, Arc<Mutex<Reading>>>,
 }
@@ -95,7 +106,8 @@ impl Bridge {
     }
 
     async fn check_model(&self) -> Result<()> {
-        let _place = self.shifts.spare_place().context("adapters are in use")?;
+        // That adapters are in use is no failure, and no reason to try less often.
+        let Some(_place) = self.shifts.spare_place() else { return Ok(()) };
         self.check_print(None).await.map(drop)
     }
 
@@ -112,7 +124,7 @@ impl Bridge {
         };
         let mut reading = reading.lock().await;
         if reading.checked_at <= Some(due) {
-            self.renew(&mut reading, &model).await?;
+            self.renew(&mut reading, &model, adapter.is_none()).await?;
         }
         if adapter.is_none() {
             self.change(|state| {
@@ -123,7 +135,7 @@ impl Bridge {
         Ok(reading.print.clone())
     }
 
-    async fn renew(&self, reading: &mut Reading, model: &str) -> Result<()> {
+    async fn renew(&self, reading: &mut Reading, model: &str, is_base: bool) -> Result<()> {
         // It stays unchecked if this fails.
         let (asked, is_doubted) =
             (now(), reading.checked_at.take() <= self.state.lock().scales.doubted_at);
@@ -136,6 +148,10 @@ impl Bridge {
             let sample = self.counted(1, self.engine.sample(model)).await?;
             (reading.print, reading.glance) = (sample.as_deref().map(Print::of_sample), glance);
         } else if distance > reading.slack {
+            if is_base && !is_doubted && distance > MOST_ROUNDING * glance.0.len() as f64 {
+                // The old print must not be used while the new one is taken.
+                self.change(|state| (state.scales.print, state.scales.checked_at) = (None, None));
+            }
             let print = self.take_print(model).await?;
             match Print::compare(&print, &reading.print) {
                 // That much was only this engine's rounding, which changes with its batches.
@@ -179,24 +195,49 @@ impl RelayJob {
         reading.print.clone().filter(|_| reading.checked_at > scales.doubted_at)
     }
 
-    async fn find_weights(&self) -> Weights {
+    /// The check outlasts a request that cannot wait for it, and so serves later ones.
+    fn start_check(&self) -> JoinHandle<Result<Option<Print>>> {
         let (bridge, adapter) = (self.bridge.clone(), self.relay.adapter.clone());
-        let version = self.bridge.args.weights_version.as_deref();
-        let label = |it: &Listing| Some(it.label(version?, self.relay.adapter.as_deref()));
-        {
-            let state = bridge.state.lock();
-            if adapter.is_none() && !state.listing.is_adapter() {
-                let print = state.scales.print.clone().filter(|_| state.scales.is_current());
-                return Weights { label: label(&state.listing), print };
-            }
-        }
-        // An adapter can be replaced at any time, and vLLM reads its files again after evicting it.
-        // The check outlasts a request that cannot wait for it, and so serves later ones.
         let place = self.shift.get().cloned();
-        let checking = tokio::spawn(async move {
+        tokio::spawn(async move {
             let _place = place;
             bridge.check_print(adapter.as_deref()).await
-        });
+        })
+    }
+
+    /// A stream that begins on a busy engine does not wait for the check. Its trail follows that.
+    async fn models_print(&self) -> Option<Print> {
+        let is_moved = !self.relay.trail.is_empty();
+        let is_shared = is_moved || self.relay.leg != Leg::default();
+        let patience = {
+            let State { scales, jobs, listing, .. } = &mut *self.bridge.state.lock();
+            let is_due = self.bridge.takes_print(listing, None)
+                && (is_shared || scales.asked_at.is_none_or(|at| now() - at > GLANCE_INTERVAL));
+            is_due.then(|| {
+                scales.asked_at = Some(now());
+                match scales.is_current() {
+                    true if is_shared || jobs.len() == 1 => GLANCE_PATIENCE,
+                    false if is_moved => REQUESTS_PATIENCE[0],
+                    _ => Duration::ZERO,
+                }
+            })
+        };
+        if let Some(patience) = patience {
+            _ = timeout(patience, self.start_check()).await;
+        }
+        let scales = &self.bridge.state.lock().scales;
+        scales.print.clone().filter(|_| scales.is_current())
+    }
+
+    async fn find_weights(&self) -> Weights {
+        let version = self.bridge.args.weights_version.as_deref();
+        let label = |it: &Listing| Some(it.label(version?, self.relay.adapter.as_deref()));
+        if self.relay.adapter.is_none() && !self.bridge.state.lock().listing.is_adapter() {
+            let print = self.models_print().await;
+            return Weights { label: label(&self.bridge.state.lock().listing), print };
+        }
+        // An adapter can be replaced at any time, and vLLM reads its files again after evicting it.
+        let checking = self.start_check();
         let patience = REQUESTS_PATIENCE[usize::from(!self.relay.trail.is_empty())];
         let print = async { timeout(patience, checking).await.ok()?.ok()?.ok()? };
         let label = async {

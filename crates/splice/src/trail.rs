@@ -174,6 +174,15 @@ impl Trail {
         }
     }
 
+    /// Drops the print of its weights, unless that is still the `latest`.
+    pub fn drop_old_print(&mut self, latest: Option<&Print>) {
+        if let Some(Weights { print, .. }) = &mut self.head.shown
+            && print.take_if(|it| Some(&*it) != latest).is_some()
+        {
+            self.sent = None;
+        }
+    }
+
     pub fn bond(&self) -> Bond {
         self.tracing.bond
     }

@@ -211,6 +211,9 @@ impl<'a> Outbox<'a> {
         state.pulse.stepped(now);
         state.queue.heard(now, job.ticket, take(&mut self.unheard));
         self.is_awaited = !state.turns.is_empty();
+        if let Some(trail) = self.trail.as_mut().filter(|_| job.relay.adapter.is_none()) {
+            trail.drop_old_print(state.scales.print.as_ref());
+        }
         let is_leaving = state.is_stopping || state.is_resting;
         drop(state);
         if is_leaving && self.can_move && self.moves_quickly() {

@@ -107,7 +107,9 @@ impl<'a> Stream<'a> {
         let job = self.job;
         match self.read(first, &mut events).await {
             Ok(Ending::Done) => {
-                if let Some(last) = job.out_of_room(&self.choices, self.usage.as_ref()) {
+                if self.outbox.may_go_elsewhere()
+                    && let Some(last) = job.out_of_room(&self.choices, self.usage.as_ref())
+                {
                     return Ok(last);
                 }
                 job.release_slot().await;

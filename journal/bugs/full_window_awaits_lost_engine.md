@@ -1,0 +1,11 @@
+# An answer that fills a smaller window fails while the largest is lost
+
+**Found by** an independent test (by a model), on live vLLM 0.32.
+
+**How it showed.** The bridge of the largest engine had just been killed. Streams that filled the smaller window ended in errors, and unstreamed chats got a 503. 0.2.0 ended both with `length`.
+
+**Cause.** Such an answer is [owed the largest window](no_room_for_answer.md), and a lost engine's still counts while it is awaited.
+
+**Still open.** No fix has been tried. The router could keep the first engine's ending, and give it if the larger does not return in time.
+
+**Test.** `test_an_answer_that_fills_the_largest_window_that_is_left_is_given` is expected to fail.
