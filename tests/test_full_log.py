@@ -1,5 +1,6 @@
 """A request log whose disk fails loses no line of a request that was answered."""
 
+import json
 import os
 import shutil
 
@@ -55,3 +56,38 @@ def test_lines_that_waited_for_the_disk_are_written_once_after_a_kill(nodes, fau
     router.start()
     eventually(lambda: not spool.exists(), "the copies to go")
     promise_soon(lambda: log.read_text().count('"answered"') == 3, "three lines")
+
+
+def test_lines_that_a_slow_pipe_has_taken_are_not_written_again_after_a_stop(nodes):
+    os.mkfifo(log := nodes.folder / "log")
+    users = [f"{it:04}" * 250 for it in range(200)]
+    with open(os.open(log, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
+        router, _ = nodes.router("--request-log", log), nodes.worker("--speed", 100)
+        nodes.ready()
+        assert {ask(router, [1], max_tokens=1, user=it).status for it in users} == {200}
+        piped = b"".join(eventually(lambda: pipe.read(40_000), "lines") for _ in range(2))
+        router.stop()
+        piped += pipe.read()
+    log.unlink()
+    router.start()
+    eventually(lambda: log.exists() and log.read_bytes(), "the other lines")
+    router.stop()
+    logged = [json.loads(it)["user"][:4] for it in (piped + log.read_bytes()).splitlines()]
+    assert sorted(logged) == [it[:4] for it in users]
+
+
+def test_lines_that_come_while_the_spool_is_restored_are_spooled_too(nodes):
+    log, spool = nodes.folder / "log", nodes.folder / "own" / "unlogged.jsonl"
+    spool.parent.mkdir()
+    os.mkfifo(spool)
+    router, _ = nodes.router("--request-log", log, "--data", spool.parent), nodes.worker()
+    nodes.ready()
+    log.unlink(), log.symlink_to("gone/log")
+    with open(spool, "w") as slow:
+        assert {ask(router, [1], max_tokens=1).status for _ in range(3)} == {200}
+        spool.unlink()
+        slow.write('{"outcome":"answered"}\n')
+    eventually(lambda: spool.exists() and spool.read_text().count("answered") == 4, "copies")
+    router.kill(), log.unlink(), router.start()
+    eventually(lambda: not spool.exists(), "the copies to go")
+    assert log.read_text().count('"answered"') == 4

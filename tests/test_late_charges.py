@@ -1,11 +1,12 @@
 """Tenants are charged for work that goes on out of sight, or for long."""
 
+import signal
 import time
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, metric, promise
+from fleet import ask, known_bug, metric, promise
 from test_stalls import cached_tokens
 
 
@@ -23,6 +24,38 @@ def test_a_new_prompt_is_no_hit_although_its_first_worker_was_cut_off_and_saved_
     first, proxy = eventually(busy, "the first blocks")
     with proxy.cut():
         assert answer.result().status == 200 and answer.result().worker != first.name
+    promise(cached_tokens(answer.result()) == 0, answer.result().body)
+
+
+@pytest.mark.parametrize("size", [1008, 1600])
+def test_a_stored_prompt_is_a_hit_although_its_first_worker_was_lost(nodes, pool, size):
+    router, first, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    assert ask(router, prompt := prompt_of(1, size + 1), max_tokens=1).status == 200
+    eventually(lambda: metric(store, "store_blocks") >= size // 16, "the save")
+    first.restart(), nodes.ready()
+    first.process.send_signal(signal.SIGSTOP)
+    answer = pool.submit(ask, router, prompt, max_tokens=1)
+    second = nodes.worker("--speed", 0.2).answers("/live")
+    first.kill()
+    billed = len(prompt) - cached_tokens(answer.result())
+    eventually(
+        lambda: metric(second, 'worker_tokens_total{source="computed"}') == billed, "a match"
+    )
+
+
+@known_bug("cut_off_try_counts_as_cached")
+def test_a_short_prompt_is_no_hit_although_a_worker_that_never_reported_saved_it(nodes, pool):
+    router, store = nodes.router(), nodes.store()
+    proxy = nodes.proxy(router.listen)
+    first = nodes.worker("--routers", proxy.address, "--prefill-tokens-per-s", 400)
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 1009), max_tokens=1)
+    eventually(lambda: metric(first, "worker_blocks"), "the first blocks")
+    with proxy.cut():
+        eventually(lambda: metric(store, "store_blocks"), "the save", 8)
+        nodes.worker("--speed", 0.2)
+        assert answer.result().status == 200
     promise(cached_tokens(answer.result()) == 0, answer.result().body)
 
 

@@ -1,7 +1,6 @@
 """A command succeeds only once every cell, store and router has it, and then it lasts."""
 
 import json
-import os
 import random
 import re
 import shutil
@@ -121,9 +120,10 @@ def test_another_cells_store_does_not_confirm_for_a_namesake_from_before_cells(w
 def test_a_store_on_another_folder_does_not_confirm_for_its_own(nodes, ending):
     router, _, store = filled(nodes)
     folders = [Path(store.data).resolve(), nodes.folder.resolve() / "another"]
-    own, another = (f"{store.name}:{it}@{os.statvfs(nodes.folder).f_fsid:x}" for it in folders)
     store.restart("--data", folders[1]), nodes.ready()
-    assert pending(purge(router, "acme")) == [own] and forget(router, another) == 1
+    (awaited,) = pending(purge(router, "acme"))
+    own, another = (f"{store.name}:{it}@{awaited.partition('@')[2]}" for it in folders)
+    assert awaited == own and forget(router, another) == 1
     if ending == "returns":
         store.restart("--data", folders[0]), nodes.ready()
         assert pending(purge(router, "acme")) == [another] and forget(router, another) == 0
@@ -146,6 +146,41 @@ def test_a_store_confirms_for_a_folder_that_was_moved_or_emptied(nodes, change):
         empty(nodes, store), store.start()
     nodes.ready()
     assert purge(router, "acme").returncode == 0
+
+
+@known_bug("moved_then_emptied_store_fails_purges")
+def test_a_store_confirms_for_a_folder_that_was_moved_and_later_emptied(nodes):
+    router, _, store = filled(nodes)
+    store.stop()
+    store.start("--data", moved := Path(store.data).rename(nodes.folder / "moved")), nodes.ready()
+    store.stop(), shutil.rmtree(moved), store.start("--data", moved), nodes.ready()
+    promise(purge(router, "acme").returncode == 0)
+
+
+@known_bug("namesake_confirms_for_lost_store")
+def test_a_store_does_not_confirm_for_a_folder_that_was_renamed_away(nodes):
+    router, _, store = filled(nodes)
+    store.stop(), Path(store.data).rename(nodes.folder / "away"), store.start(), nodes.ready()
+    promise(awaits(purge(router, "acme"), store.name))
+
+
+def test_a_store_confirms_for_a_wiped_volume_but_not_for_another_of_the_same_disk(nodes):
+    def run_on(volume):
+        (source := nodes.folder / volume).mkdir()
+        script = f'mount --bind "{source}" "{data}" && exec "$0" "$@"'
+        store.argv[:] = ["unshare", "-rm", "sh", "-c", script, *argv]
+        store.start("--data", data / "store"), nodes.ready()
+
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("needs user namespaces")
+    router, _, store = filled(nodes)
+    argv, data = list(store.argv), nodes.folder / "mount point"
+    store.stop(), data.mkdir()
+    eventually(lambda: forget(router, store.name) == 0, "the store to be forgotten")
+    run_on("usual"), store.stop(), shutil.rmtree(nodes.folder / "usual"), run_on("usual")
+    assert purge(router, "acme").returncode == 0
+    store.stop(), run_on("other")
+    assert [it.rpartition("/")[2] for it in pending(purge(router, "acme"))] == ["usual"]
 
 
 def test_a_store_on_a_bare_mount_point_does_not_confirm_for_its_disk(nodes):

@@ -142,4 +142,5 @@ def test_a_log_that_hangs_is_reported_at_once_and_its_lines_are_kept_at_a_stop(t
         eventually(lambda: "the lines that wait are kept" in said(), "it to say what it keeps")
         (spool,) = cluster.folder.rglob("unlogged.jsonl")
         piped = os.read(pipe, 1 << 16).decode().split("\n")[:-1]
-        assert len({*piped, *spool.read_text().split()}) == 100
+        lines = piped + spool.read_text().split()
+        assert len(lines) == len(set(lines)) == 100

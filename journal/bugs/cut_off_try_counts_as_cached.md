@@ -6,7 +6,7 @@
 
 **Cause.** The router took back only the worker's last report and a margin, but the worker went on computing and saving.
 
-**Fix.** Once a stand-in has fallen silent or lost its link, only what was cached or in flight before the first try counts as a hit.
+**Fix.** Once a stand-in has fallen silent or lost its link, only what was cached or in flight before the first try counts as a hit, unless [the hits end within the next chunk](lost_worker_bills_true_hits.md).
 
 **Test.** The first test of `tests/test_late_charges.py`.
 

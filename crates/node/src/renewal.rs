@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use tokio_rustls::rustls::CertificateError::{Expired, ExpiredContext};
+use tokio_rustls::rustls::CertificateError::{
+    self, Expired, ExpiredContext, NotValidYet, NotValidYetContext,
+};
 use tokio_rustls::rustls::client::verify_server_cert_signed_by_trust_anchor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
 use tokio_rustls::rustls::server::ParsedCertificate;
@@ -31,10 +33,14 @@ impl<T: Clone + Send + 'static> Renewed<T> {
     /// Loads now, and whenever `files` change, of which the certificate's is the first. A thread
     /// reads them, so a disk that hangs holds up no handshake.
     pub(crate) fn follow(
-        files: Vec<PathBuf>,
+        mut files: Vec<PathBuf>,
         load: impl Fn() -> Result<Loaded<T>> + Send + 'static,
     ) -> Result<Self> {
         let name = files[0].display().to_string();
+        // A pipe can be read only once.
+        if !files.iter().all(|it| it.is_file()) {
+            files.clear();
+        }
         let read = move || Vec::from_iter(files.iter().map(|it| std::fs::read(it).ok()));
         let mut in_use = read();
         let renewed = Self(Arc::new(load()?.into()));
@@ -44,7 +50,7 @@ impl<T: Clone + Send + 'static> Renewed<T> {
             while let Some(renewed) = weak.upgrade().map(Self) {
                 let contents = read();
                 // Refused files are tried again, since a certificate may not be valid yet.
-                match (contents != in_use).then(&load) {
+                match (contents != in_use).then(|| renewed.check_successor(load()?)) {
                     Some(Ok(loaded)) => {
                         (*renewed.0.lock(), in_use, refused) = (loaded, contents, None);
                         info!("read the certificate {name} again");
@@ -71,11 +77,34 @@ impl<T: Clone + Send + 'static> Renewed<T> {
     }
 
     pub fn has_expired(&self) -> bool {
-        let (certificate, nobody) = (self.0.lock().1.clone(), RootCertStore::empty());
-        // Its dates are checked before its issuer is looked for.
-        let verdict = ParsedCertificate::try_from(&certificate).and_then(|it| {
-            verify_server_cert_signed_by_trust_anchor(&it, &nobody, &[], UnixTime::now(), &[])
-        });
-        matches!(verdict, Err(Error::InvalidCertificate(Expired | ExpiredContext { .. })))
+        matches!(first_fault(&self.certificate()), Some(Expired | ExpiredContext { .. }))
     }
+
+    fn certificate(&self) -> CertificateDer<'static> {
+        self.0.lock().1.clone()
+    }
+
+    fn check_successor(&self, next: Loaded<T>) -> Result<Loaded<T>> {
+        ensure!(
+            is_in_date(&next.1) || !is_in_date(&self.certificate()),
+            "the new one has expired, or is not valid yet"
+        );
+        Ok(next)
+    }
+}
+
+fn is_in_date(certificate: &CertificateDer) -> bool {
+    !matches!(
+        first_fault(certificate),
+        Some(Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. })
+    )
+}
+
+/// Its dates are checked before its issuer is looked for.
+fn first_fault(certificate: &CertificateDer) -> Option<CertificateError> {
+    let nobody = RootCertStore::empty();
+    let verdict = ParsedCertificate::try_from(certificate).and_then(|it| {
+        verify_server_cert_signed_by_trust_anchor(&it, &nobody, &[], UnixTime::now(), &[])
+    });
+    if let Err(Error::InvalidCertificate(fault)) = verdict { Some(fault) } else { None }
 }

@@ -13,7 +13,7 @@ use quillpath_core::wire::{
     EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, MAX_SENT_WEIGHT, Order, Progress, Rank,
     Relay, Slot, TokenSources,
 };
-use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Time};
 use quillpath_prompt::{Folded, Prompt};
 use quillpath_routing::{
     self as routing, AttemptId, Command, Demands, Head, Input, Obstacle, Output, Pool, Query,
@@ -65,6 +65,8 @@ struct Context {
     ended: EarlierTries,
     /// The prompt's tokens that other requests were computing before the first of them.
     in_flight: u32,
+    /// Those that were cached or in flight, once a stand-in has been lost before the answer began.
+    known_before_loss: Option<u32>,
     /// Of those before its prefiller's, while it is with a decoder. The two count as one try.
     before_prefill: Option<EarlierTries>,
     /// That of the engine which gives the answer.
@@ -159,6 +161,7 @@ impl Driver {
             cut_off: Vec::new(),
             ended: spent.tries,
             in_flight: 0,
+            known_before_loss: None,
             offer: None,
             before_prefill: None,
             has_tokens: true,
@@ -377,6 +380,7 @@ impl Driver {
             Command::Forget(id) => _ = context.take_job(id).map(OpenJob::forget),
             Command::Count(error) => {
                 if matches!(error, routing::AttemptError::Silent | routing::AttemptError::LinkLost)
+                    && self.worker.is_none()
                 {
                     context.doubt_last_report();
                 }
@@ -450,8 +454,7 @@ impl Context {
     /// work before its engine does it.
     fn doubt_last_report(&mut self) {
         if !self.model.spec.is_engine() {
-            let computed = self.request.prompt.token_count() as u32;
-            self.ended = EarlierTries { computed, cached: self.ended.cached.max(self.in_flight) };
+            self.known_before_loss.get_or_insert(self.ended.cached.max(self.in_flight));
         }
     }
 
@@ -536,7 +539,7 @@ impl Context {
                 adapter: self.request.needs.adapter.clone(),
                 alias: self.request.needs.alias.clone(),
                 cached_anywhere: route.held_anywhere.max(route.shared) * BLOCK_TOKENS as u32,
-                is_evicted: route.held_anywhere < route.held + quillpath_core::CHUNK_BLOCKS as u32,
+                is_evicted: route.held_anywhere < route.held + CHUNK_BLOCKS as u32,
                 plan: route.plan,
                 is_notice: output.is_empty(),
                 short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
@@ -595,7 +598,10 @@ impl Answer for Driver {
     }
 
     fn earlier_tries(&self) -> EarlierTries {
-        self.earlier
+        let (hits, chunk) = (self.sources().cached(), (CHUNK_BLOCKS * BLOCK_TOKENS) as u32);
+        // The index never knows a last, partial chunk, so hits within it show no unreported work.
+        let doubted = self.context.known_before_loss.filter(|known| hits / chunk > known / chunk);
+        doubted.map_or(self.earlier, |cached| EarlierTries { computed: hits, cached })
     }
 
     fn relay_head(&self) -> Option<(u16, &str)> {

@@ -32,6 +32,8 @@ const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
 /// Five seconds of a busy router's lines. Past this, the router takes no new request.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const LONGEST_LINE: u64 = 1 << 20;
+/// A pipe takes a write of up to this size whole, or not at all.
+const PIPE_BUF: usize = 4096;
 
 /// A thread of its own writes all the lines that have come since its last write.
 pub struct RequestLog {
@@ -48,6 +50,12 @@ struct Unwritten {
     lines: Vec<u8>,
     /// The size of all that were written before them.
     offset: usize,
+    /// So many of their bytes are in a pipe already, though the write goes on.
+    piped: usize,
+    /// Those that an earlier run left have been added.
+    is_restored: bool,
+    /// The rest are left to the next run.
+    is_closed: bool,
     /// How many lines have been added, written or not.
     added: u64,
     /// The lines dropped since a write last succeeded.
@@ -57,7 +65,18 @@ struct Unwritten {
     failure: Option<String>,
 }
 
+/// How many lines a log has been given, and how many bytes it has written.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    added: u64,
+    offset: usize,
+}
+
 impl Unwritten {
+    fn progress(&self) -> Progress {
+        Progress { added: self.added, offset: self.offset + self.piped }
+    }
+
     fn is_full(&self) -> bool {
         self.lines.len() >= MAX_UNWRITTEN_BYTES
     }
@@ -125,8 +144,8 @@ impl RequestLog {
 
     async fn is_spooled_within(&self, time: Duration) -> bool {
         let Some(spool) = &self.spool else { return false };
-        let added = self.unwritten.lock().added;
-        timeout(time, spool.takes(added)).await == Ok(true)
+        let progress = self.unwritten.lock().progress();
+        timeout(time, spool.reaches(progress)).await == Ok(true)
     }
 
     async fn is_written_within(&self, time: Duration) -> bool {
@@ -144,9 +163,12 @@ impl RequestLog {
     }
 
     pub async fn close(&self) {
-        if !self.is_written_within(LAST_WRITE_TIME).await {
+        let is_written = self.is_written_within(LAST_WRITE_TIME).await;
+        self.unwritten.lock().is_closed = !is_written;
+        // The spool must also drop the lines that have just been written.
+        let is_spooled = self.is_spooled_within(WRITE_TIME).await;
+        if !is_written {
             let problem = self.unwritten.lock().trouble().unwrap_or("the disk is slow".into());
-            let is_spooled = self.is_spooled_within(WRITE_TIME).await;
             let fate = if is_spooled { "kept for its next start" } else { "lost" };
             self.report(&format!(
                 "{problem}; the router stops, and the lines that wait are {fate}"
@@ -167,19 +189,19 @@ impl RequestLog {
     fn write(&self) -> ! {
         loop {
             let mut unwritten = self.unwritten.lock();
-            self.has_lines.wait_while(&mut unwritten, |it| it.lines.is_empty());
+            self.has_lines.wait_while(&mut unwritten, |it| it.lines.is_empty() || it.is_closed);
             let (mut lines, added) = (unwritten.lines.clone(), unwritten.added);
             let taken = lines.len();
             unwritten.writing_since = Some(Instant::now());
             let outcome = MutexGuard::unlocked(&mut unwritten, || self.append(&mut lines));
-            let written = if outcome.is_ok() { taken } else { taken - lines.len() };
+            let written = taken - lines.len();
             if written > 0 {
                 unwritten.lines = unwritten.lines.split_off(written);
                 unwritten.offset += written;
             }
-            unwritten.writing_since = None;
+            (unwritten.writing_since, unwritten.piped) = (None, 0);
             unwritten.failure = outcome.as_ref().err().map(io::Error::to_string);
-            if outcome.is_err() {
+            if written < taken {
                 drop(unwritten);
                 std::thread::sleep(INTERVAL);
                 continue;
@@ -200,13 +222,16 @@ impl RequestLog {
     /// be rotated by renaming.
     fn append(&self, lines: &mut Vec<u8>) -> io::Result<()> {
         let mut file = open(&self.path)?;
-        let written = file.write(lines)?;
         if !file.metadata()?.is_file() {
-            return file.write_all(&lines[written..]);
+            let outcome = self.feed(&mut file, lines);
+            lines.drain(..self.unwritten.lock().piped);
+            return outcome;
         }
+        let written = file.write(lines)?;
         if written == lines.len() {
             // The lines are in the file whatever comes of this, and must not be written twice.
             _ = mend_seam(&mut file, lines);
+            lines.clear();
             return Ok(());
         }
         let whole = lines[..written].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
@@ -215,6 +240,23 @@ impl RequestLog {
             take_back(&mut file, written - whole)?;
         }
         Err(io::ErrorKind::StorageFull.into())
+    }
+
+    /// Writes a few lines at a time, so that it is known which ones a `pipe` that hangs has taken.
+    fn feed(&self, pipe: &mut File, mut lines: &[u8]) -> io::Result<()> {
+        while !lines.is_empty() && !self.unwritten.lock().is_closed {
+            let mut size = 0;
+            for line in lines.split_inclusive(|&byte| byte == b'\n') {
+                if size > 0 && size + line.len() > PIPE_BUF {
+                    break;
+                }
+                size += line.len();
+            }
+            pipe.write_all(&lines[..size])?;
+            self.unwritten.lock().piped += size;
+            lines = &lines[size..];
+        }
+        Ok(())
     }
 }
 

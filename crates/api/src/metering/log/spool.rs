@@ -1,7 +1,7 @@
 //! A copy, in the router's own folder, of the lines that wait for the log's disk.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
@@ -11,14 +11,17 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tracing::error;
 
-use super::{INTERVAL, REMINDER, RequestLog, WRITE_TIME, open};
+use super::{INTERVAL, Progress, REMINDER, RequestLog, WRITE_TIME, open};
+
+/// No two requests have the same line.
+type Lines = BTreeSet<Vec<u8>>;
 
 pub struct Spool {
     path: PathBuf,
     work: Mutex<Work>,
     has_work: Condvar,
-    /// So many of the log's lines are either written or here.
-    kept: watch::Sender<u64>,
+    /// The file has just the lines that waited at this point.
+    kept: watch::Sender<Progress>,
 }
 
 #[derive(Default)]
@@ -34,39 +37,54 @@ impl Spool {
         Self { path: data.join("unlogged.jsonl"), work, has_work, kept }
     }
 
-    /// Waits until the first so many `lines` are safe, unless this disk fails or hangs too.
-    pub async fn takes(&self, lines: u64) -> bool {
+    /// Waits until the file has caught up with the `log`, unless this disk fails or hangs too.
+    pub async fn reaches(&self, log: Progress) -> bool {
         if self.work.lock().since.is_some_and(|it| it.elapsed() >= WRITE_TIME) {
             return false;
         }
         self.work.lock().is_wanted = true;
         self.has_work.notify_one();
-        self.kept.subscribe().wait_for(|&kept| kept >= lines).await.is_ok()
+        let has_caught_up = |it: &Progress| it.added >= log.added && it.offset >= log.offset;
+        self.kept.subscribe().wait_for(has_caught_up).await.is_ok()
     }
 
-    /// Copies lines while the `log` is in trouble, and removes the copy once it has them all.
+    /// Gives the `log` what an earlier run left. That can take minutes, so new lines do not wait for it.
     pub fn keep_for(&self, log: &RequestLog) -> ! {
         self.work.lock().since = Some(Instant::now());
-        // The log's offset at which the file ends, if there is one.
-        let mut end = self.restore(log);
+        let earlier = self.patiently(|| self.read());
+        let text = earlier.as_ref().map(joined);
+        std::thread::scope(|scope| {
+            if let Some(lines) = earlier {
+                scope.spawn(|| self.restore(log, lines));
+            }
+            self.follow(log, text)
+        })
+    }
+
+    /// Copies lines while the `log` is in trouble, and drops each copy once it has that line.
+    fn follow(&self, log: &RequestLog, mut earlier: Option<Vec<u8>>) -> ! {
+        // The log's offsets of the lines that belong in the file, and whether it has others too.
+        let (mut held, mut is_stale) = (0..0_usize, false);
         loop {
             let is_wanted = std::mem::take(&mut self.work.lock().is_wanted);
             let unwritten = log.unwritten.lock();
-            let (offset, added) = (unwritten.offset, unwritten.added);
-            let from = end.unwrap_or(0).max(offset);
-            let is_needed = is_wanted || unwritten.trouble().is_some();
-            let lines = is_needed.then(|| unwritten.lines[from - offset..].to_vec());
+            let progress @ Progress { offset, .. } = unwritten.progress();
+            let waiting = &unwritten.lines[unwritten.piped..];
+            let is_just_restored = earlier.take_if(|_| unwritten.is_restored).is_some();
+            is_stale |= is_just_restored || held.start < held.end.min(offset);
+            let is_needed = is_wanted || is_just_restored || unwritten.trouble().is_some();
+            let copied = held.end.saturating_sub(offset);
+            let end = if is_needed { waiting.len() } else { copied };
+            let lines = waiting[if is_stale { 0 } else { copied }..end].to_vec();
             drop(unwritten);
-            end.take_if(|end| *end <= offset).inspect(|_| _ = std::fs::remove_file(&self.path));
-            let is_sound = lines.filter(|it| !it.is_empty()).is_none_or(|lines| {
-                let Ok(mut file) = open(&self.path) else { return false };
-                // An earlier write may have left half a line.
-                let outcome = file.write_all(&[&b"\n"[..], &lines].concat());
-                end = Some(from + if outcome.is_ok() { lines.len() } else { 0 });
-                outcome.is_ok()
-            });
+            let is_sound = if is_stale {
+                self.replace(&[earlier.as_deref().unwrap_or_default(), &lines].concat()).is_ok()
+            } else {
+                lines.is_empty() || self.append(&lines).is_ok()
+            };
+            (held, is_stale) = (offset..offset + end, !is_sound);
             if is_needed && is_sound {
-                self.kept.send_replace(added);
+                self.kept.send_replace(progress);
             }
             let mut work = self.work.lock();
             work.since.take_if(|_| is_sound);
@@ -75,39 +93,66 @@ impl Spool {
         }
     }
 
-    /// Gives the `log` what an earlier run left, and returns the offset at which that ends.
-    fn restore(&self, log: &RequestLog) -> Option<usize> {
-        let lines = loop {
-            match self.lines_missing_from(&log.path) {
-                Ok(lines) => break lines?,
+    fn append(&self, lines: &[u8]) -> io::Result<()> {
+        // An earlier run may have left half a line.
+        open(&self.path)?.write_all(&[b"\n", lines].concat())
+    }
+
+    fn replace(&self, lines: &[u8]) -> io::Result<()> {
+        if lines.is_empty() {
+            return if self.path.try_exists()? { fs::remove_file(&self.path) } else { Ok(()) };
+        }
+        let next = self.path.with_extension("next");
+        let mut file = open(&next)?;
+        file.set_len(0)?;
+        file.write_all(lines).inspect_err(|_| _ = fs::remove_file(&next))?;
+        fs::rename(next, &self.path)
+    }
+
+    fn read(&self) -> io::Result<Option<Lines>> {
+        if !self.path.try_exists()? {
+            return Ok(None);
+        }
+        let mut lines: Lines = lines_of(&self.path)?.collect::<io::Result<_>>()?;
+        lines.retain(|line| serde_json::from_slice::<IgnoredAny>(line).is_ok());
+        Ok(Some(lines))
+    }
+
+    /// Gives the `log` the `lines` that it lacks. A write that hung may have been made after all.
+    fn restore(&self, log: &RequestLog, mut lines: Lines) {
+        self.patiently(|| {
+            if log.path.is_file() {
+                for line in lines_of(&log.path)? {
+                    lines.remove(line?.trim_ascii());
+                }
+            }
+            Ok(())
+        });
+        let text = joined(&lines);
+        let mut unwritten = log.unwritten.lock();
+        unwritten.lines.extend(text);
+        unwritten.added += lines.len() as u64;
+        unwritten.is_restored = true;
+        log.has_lines.notify_one();
+    }
+
+    fn patiently<T>(&self, mut read: impl FnMut() -> io::Result<T>) -> T {
+        loop {
+            match read() {
+                Ok(it) => return it,
                 Err(error) => {
                     error!("cannot add {} to the request log: {error}", self.path.display())
                 }
             }
             std::thread::sleep(REMINDER);
-        };
-        let mut unwritten = log.unwritten.lock();
-        for line in lines {
-            unwritten.lines.extend(line.into_iter().chain(*b"\n"));
-            unwritten.added += 1;
         }
-        log.has_lines.notify_one();
-        Some(unwritten.offset + unwritten.lines.len())
     }
+}
 
-    /// A write that hung may have been made after all. No two requests have the same line.
-    fn lines_missing_from(&self, log: &Path) -> io::Result<Option<BTreeSet<Vec<u8>>>> {
-        if !self.path.try_exists()? {
-            return Ok(None);
-        }
-        let lines_of = |path| File::open(path).map(|file| BufReader::new(file).split(b'\n'));
-        let mut lines: BTreeSet<_> = lines_of(&*self.path)?.collect::<io::Result<_>>()?;
-        lines.retain(|line| serde_json::from_slice::<IgnoredAny>(line).is_ok());
-        if log.is_file() {
-            for line in lines_of(log)? {
-                lines.remove(line?.trim_ascii());
-            }
-        }
-        Ok(Some(lines))
-    }
+fn lines_of(path: &Path) -> io::Result<io::Split<BufReader<File>>> {
+    Ok(BufReader::new(File::open(path)?).split(b'\n'))
+}
+
+fn joined(lines: &Lines) -> Vec<u8> {
+    lines.iter().flat_map(|line| line.iter().chain(b"\n")).copied().collect()
 }
