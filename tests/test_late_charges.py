@@ -46,15 +46,17 @@ def test_a_stored_prompt_is_a_hit_although_its_first_worker_was_lost(nodes, pool
 
 @known_bug("cut_off_try_counts_as_cached")
 def test_a_short_prompt_is_no_hit_although_a_worker_that_never_reported_saved_it(nodes, pool):
-    router, store = nodes.router(), nodes.store()
+    router, store = nodes.router("--max-wait-s", 60), nodes.store()
     proxy = nodes.proxy(router.listen)
-    first = nodes.worker("--routers", proxy.address, "--prefill-tokens-per-s", 400)
+    first = nodes.worker("--routers", proxy.address, "--speed", 0.02)
     nodes.ready()
     answer = pool.submit(ask, router, prompt_of(1, 1009), max_tokens=1)
     eventually(lambda: metric(first, "worker_blocks"), "the first blocks")
     with proxy.cut():
-        eventually(lambda: metric(store, "store_blocks"), "the save", 8)
-        nodes.worker("--speed", 0.2)
+        router.process.send_signal(signal.SIGSTOP)
+        nodes.worker("--speed", 0.2).answers("/live")
+        eventually(lambda: metric(store, "store_blocks"), "the save")
+        router.process.send_signal(signal.SIGCONT)
         assert answer.result().status == 200
     promise(cached_tokens(answer.result()) == 0, answer.result().body)
 

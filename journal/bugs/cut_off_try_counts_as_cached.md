@@ -11,3 +11,5 @@
 **Test.** The first test of `tests/test_late_charges.py`.
 
 **Cost.** Such a request is charged for blocks that another computed meanwhile, or that the router had not yet heard of.
+
+**Still open** for a partial chunk that a worker saves before its first report. Doubting that too was tried, and billed true hits. `test_a_short_prompt_is_no_hit_although_a_worker_that_never_reported_saved_it` is expected to fail.

@@ -65,6 +65,8 @@ impl Spool {
     fn follow(&self, log: &RequestLog, mut earlier: Option<Vec<u8>>) -> ! {
         // The log's offsets of the lines that belong in the file, and whether it has others too.
         let (mut held, mut is_stale) = (0..0_usize, false);
+        // It lags behind their end after a write that failed.
+        let mut copied_to = 0_usize;
         loop {
             let is_wanted = std::mem::take(&mut self.work.lock().is_wanted);
             let unwritten = log.unwritten.lock();
@@ -73,8 +75,8 @@ impl Spool {
             let is_just_restored = earlier.take_if(|_| unwritten.is_restored).is_some();
             is_stale |= is_just_restored || held.start < held.end.min(offset);
             let is_needed = is_wanted || is_just_restored || unwritten.trouble().is_some();
-            let copied = held.end.saturating_sub(offset);
-            let end = if is_needed { waiting.len() } else { copied };
+            let copied = copied_to.saturating_sub(offset);
+            let end = if is_needed { waiting.len() } else { held.end.saturating_sub(offset) };
             let lines = waiting[if is_stale { 0 } else { copied }..end].to_vec();
             drop(unwritten);
             let is_sound = if is_stale {
@@ -82,7 +84,10 @@ impl Spool {
             } else {
                 lines.is_empty() || self.append(&lines).is_ok()
             };
-            (held, is_stale) = (offset..offset + end, !is_sound);
+            held = offset..offset + end;
+            if is_sound {
+                (copied_to, is_stale) = (held.end, false);
+            }
             if is_needed && is_sound {
                 self.kept.send_replace(progress);
             }
