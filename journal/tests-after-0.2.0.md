@@ -16,6 +16,9 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 | 57289786: templates, moves, the plug-in and groups, on live vLLM, llama.cpp and SGLang | 27 chats on 69 templates. Of 1,088 cuts, 976 gave the unbroken answer, 110 an error, and 2 differed (see below) | 5, with 3 regressions |
 | 57289786: 71 random histories of commands and faults | No confirmed command was undone, but for the finds | 10, with 4 regressions |
 | 1824dc28: the second fixes to isolation and versions, also live | 19 restarts of bridges, and 63 random steps of shares in one to three cells | 8, with 4 regressions |
+| 1824dc28: those to stores, keys, bills and certificates | 61,069 answers through 27 restarts of stores, and 8,497 through 25 renewals | 7, with 5 regressions |
+| 83487a40: the probe of weights and moves, on live vLLM and llama.cpp | 190 answers beside adapters, and 116 moves with a seed, a penalty or a grammar | 6, with 4 regressions |
+| 83487a40: tasks, unstreamed answers and overload, also live | 142 responses equalled the engine's own, but for errors' wording, `/tokenize` and deliberate refusals | 5, with 4 regressions |
 
 **Every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
 
@@ -38,3 +41,6 @@ Each find has a page in [bugs/](bugs/README.md), and the README's known issues l
 - After all routers were paused, a drained cell answered 25 requests. Beside 0.2.0, a router that restarted on an old folder sent four to one.
 - `store restore` seems to ignore `ledger.kept.json` after a return to 92908b1b. A repeated removal at a router with an empty folder may close a successor's id.
 - In the simulator, a tenant with half of all the weight gets 40% beside 40 paced tenants.
+- Two of ten sampled moves with a penalty ended in errors, and four of five with a seed and `logprobs`.
+- In a cold start through bridges, an unstreamed prompt was once refused after 12.8 s. That has not come back since [the fix of the load](bugs/tenant_changes_overload_engines.md) in that run.
+- `test_an_unstreamed_answer_outlasts_a_pause_in_which_its_router_is_given_up` once lost its connection, and then passed 111 runs.

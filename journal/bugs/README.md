@@ -647,7 +647,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [bad_file_keeps_router_down](bad_file_keeps_router_down.md)
 - [Batch work took memory that interactive work awaited at another router](batch_takes_memory_from_other_router.md)
 - [block_comment_keeps_key](block_comment_keeps_key.md)
-- [Three blurred trials barred a sound engine](blurred_trials_bar_sound_engine.md)
+- [Blurred trials barred a sound engine](blurred_trials_bar_sound_engine.md)
+- [Streams with a seed, a penalty or a grammar ended with their engine](bound_streams_cannot_move.md)
 - [A moved stream doubled a budget's closing phrase](budget_phrase_written_twice.md)
 - [A cache behind engines outlives every record (open)](cache_behind_outlives_every_record.md)
 - [A cell of canaries ignored their share](canary_cell_ignores_its_share.md)
@@ -663,9 +664,11 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [chart_rollback_restores_keys](chart_rollback_restores_keys.md)
 - [chart_undo_leaves_tenant_barred](chart_undo_leaves_tenant_barred.md)
 - [chart_writes_file_that_routers_refuse](chart_writes_file_that_routers_refuse.md)
+- [Weights that differ only in a chat's special tokens pass the probe](chat_tokens_tuning_passes_probe.md)
 - [A `chmod` of a linked tenants file stops a router](chmod_while_down_stops_router.md)
 - [A closed connection between cells ended every engine's stream on it](closed_cell_link_ends_engine_streams.md)
 - [closed_output_aborts_removal](closed_output_aborts_removal.md)
+- [Codex's web search and grammars are left out with no error](codex_demands_are_dropped.md)
 - [A lost store cost hits although its copies were there](copy_on_other_host_is_not_read.md)
 - [`/tokenize` gave another version's tokens](counts_ignore_version_header.md)
 - [Stored blocks are named by every flag of the processor](cpu_flags_hide_stored_blocks.md)
@@ -673,27 +676,35 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Requests are refused with room around a cell's loss](cut_cell_refuses.md)
 - [A cut link doubled a limit](cut_link_doubles_limit.md)
 - [A router behind a rejecting firewall counted as stopped](cut_off_node_misses_purge.md)
+- [A cut-off worker's work was reported as a hit](cut_off_try_counts_as_cached.md)
 - [A damaged record was read as an empty one](damaged_record_loads_as_empty.md)
 - [deleted_entry_lifts_models](deleted_entry_lifts_models.md)
 - [An engine's leak was forgotten while its address was out of DNS](dns_blink_forgets_leak.md)
 - [A drain was confirmed while the cell kept most sessions](drained_cell_keeps_stable_version.md)
 - [A drained cell still answered](drained_cell_still_answers.md)
+- [A version that drained multiplied the saturation](draining_version_multiplies_saturation.md)
 - [Dropping `--founder` undid a rollback](dropped_founder_undoes_rollback.md)
 - [Requests are blamed for a cell whose bridges die in turn](dying_cell_blames_its_requests.md)
 - [An embedding was that of another tenant's image](embedding_gets_other_tenants_image.md)
-- [A router with an empty folder believes its first stores (open)](empty_router_believes_any_store.md)
+- [A router with an empty folder believes its first stores](empty_router_believes_any_store.md)
 - [An empty router folder undid a rollback that a store had saved](empty_router_undoes_rollback.md)
+- [An engine's stream ends with its router](engine_stream_dies_with_router.md)
+- [A renewed certificate was never read](expired_certificate_looks_healthy.md)
 - [A removal that got 401 blocked a rotation](failed_remove_blocks_rotate.md)
 - [A failed removal stopped a router that read a hard link](failed_remove_stops_linked_router.md)
 - [An answer broke its strict schema, with status 200](final_answer_breaks_its_schema.md)
 - [A format got a tool's definition of the same name](final_answer_takes_tools_definition.md)
 - [A first tenant hit what direct users had cached](first_tenant_hits_direct_users.md)
+- [Chats with tools got a 400 on templates that print none](fitted_tools_are_refused.md)
 - [The test of requests behind a slow one failed now and then](followers_of_slow_request_flake.md)
 - [Another cluster's backup shuts an engine's tenant out](foreign_backup_bars_engines.md)
 - [Forgetting a drained cell made it fill](forget_undoes_drain.md)
 - [The checks failed on a fresh machine](fresh_ci_cannot_fetch_tokenisers.md)
 - [full_disk_cuts_linked_tenants_file](full_disk_cuts_linked_tenants_file.md)
 - [A store that was upgraded on a full disk did not serve](full_disk_stops_upgraded_store.md)
+- [An answer that fills a smaller window fails while the largest is lost](full_window_awaits_lost_engine.md)
+- [A stream that could not move got an error at a full window](full_window_breaks_unmovable_stream.md)
+- [A gateway that hides `/detokenize` failed converted chats](gateway_without_tokenize_fails_converted.md)
 - [One slip revoked every later tenant](glob_in_slip_revokes_later_tenants.md)
 - [A return to 0.2.0 lost a promotion](going_back_forgets_promotion.md)
 - [A return to 0.2.0 reopened an id that was closed under a former secret](going_back_reopens_removed_id.md)
@@ -704,6 +715,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A cut stream looked whole in HTTP/1.0](http_1_0_cut_looks_whole.md)
 - [A request stays at its second hung engine, beside an idle cell](hung_cell_keeps_its_requests.md)
 - [A hung engine refused requests beside an idle cell](hung_engine_refuses_beside_idle_cell.md)
+- [An idle version hid an overload from the autoscaler](idle_version_hides_overload.md)
 - [keep_after_rename_stays_cold](keep_after_rename_stays_cold.md)
 - [key_name_holds_key](key_name_holds_key.md)
 - [keys_as_tables_cannot_be_rotated](keys_as_tables_cannot_be_rotated.md)
@@ -712,24 +724,30 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request that crashed engines went from cell to cell](killer_request_tours_cells.md)
 - [A split request was answered from another tenant's prompt](lapsed_ticket_reads_other_tenant.md)
 - [A router did not restart after its last tenant was removed](last_removal_keeps_router_down.md)
-- [A purge that is heard late erases newer blocks too (open)](late_purge_erases_newer_blocks.md)
+- [A purge that is heard late erases newer blocks too](late_purge_erases_newer_blocks.md)
 - [A name's new holder was refused beside its own engine](later_holder_refused_beside_own_engine.md)
 - [leftover_original_orphans_mount](leftover_original_orphans_mount.md)
 - [A failing disk cost answered requests their lines](log_loses_lines.md)
+- [A long answer stopped counting against its limit](long_answer_outlives_its_charge.md)
 - [One request closed a bridge's link again and again](long_salt_closes_links.md)
 - [A lost cell led to final errors](lost_cell_gives_final_errors.md)
 - [A lost cell's usage outlasted its minute](lost_cells_usage_outlasts_minute.md)
+- [A lost folder gave a canary other sessions](lost_folder_swaps_canarys_sessions.md)
 - [A running router did not replace a deleted ledger](lost_ledger_is_not_saved_again.md)
+- [A lost worker turned true hits into computed tokens](lost_worker_bills_true_hits.md)
 - [A certificate after a byte-order mark was skipped](marked_pem_loses_certificate.md)
 - [A migration dropped one of a tenant's two caches](migrate_drops_second_cache.md)
 - [A migration brought a removed tenant back](migrate_revives_removed_tenant.md)
 - [A migration took the ids of an earlier cluster secret](migrate_takes_old_secrets_ids.md)
 - [A tenant's `models` barred a listed model's other name](model_list_bars_models_own_alias.md)
 - [An answer that began again had no headers for its limits](moved_answer_lacks_limit_headers.md)
+- [A moved answer's count of reasoning can be off](moved_reasoning_count.md)
 - [A request that changed cells is billed twice](moved_request_is_billed_twice.md)
 - [A router that had moved turned its own store away](moved_router_turns_own_store_away.md)
 - [A router that had moved lost the list of members](moved_router_wipes_list_of_members.md)
 - [A moved stream changed its adapter](moved_stream_changes_adapter.md)
+- [A long answer of an adapter keeps its model's requests off a CPU](moved_stream_dies_awaiting_shift.md)
+- [Purges fail after a store's folder is moved and later emptied](moved_then_emptied_store_fails_purges.md)
 - [Another cell's store confirmed for one of the same name](namesake_confirms_for_lost_store.md)
 - [A new cell gave a canary every session](new_cell_gives_canary_every_session.md)
 - [Moving a router's port dropped two nodes' records](new_router_list_drops_claims.md)
@@ -739,9 +757,14 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router of 0.2.0 was referred to cells that it never asked](old_router_cannot_follow_referral.md)
 - [An omitted model was judged again at the home](omitted_model_is_judged_at_home.md)
 - [Another cell's lost name got 404](other_cells_lost_name_gives_404.md)
-- [Refusals go on after an overload of conversations](overload_hurts_begun_sessions.md)
+- [The engine's template cut an answer at a tag that it mentioned](other_template_cuts_at_mentioned_tag.md)
+- [A store on another volume confirmed a purge for its usual one](other_volume_confirms_purge.md)
+- [A receiver's authority was ignored](otlp_certificate_is_ignored.md)
+- [Refusals go on after an overload of conversations (open)](overload_hurts_begun_sessions.md)
 - [An overloaded router neither answered nor refused](overloaded_router_refuses_late.md)
 - [pasted_space_revokes_listed_keys](pasted_space_revokes_listed_keys.md)
+- [After a pause, an engine with adapters went a minute without its print](paused_lora_engine_loses_its_print.md)
+- [A node whose key came from a pipe did not start](piped_key_stops_node.md)
 - [A tenant could plant a vector under another's image](planted_vector_answers_unlabelled_image.md)
 - [A prune passed over a cell whose tenants file had a mistake](prune_skips_cell_with_bad_file.md)
 - [A prune left what only another cell held](prune_skips_other_cells.md)
@@ -752,14 +775,15 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A store confirmed a purge before its disk was mounted](purge_misses_unmounted_disk.md)
 - [A purge was confirmed while a leaky engine held the prompts](purge_spares_mixed_engine.md)
 - [A purged stream was logged as cancelled](purged_stream_is_logged_as_cancelled.md)
+- [Requests that were queued for a hung engine stayed in its cell](queued_request_stays_in_hung_cell.md)
 - [A quiet tenant was refused as a flood reached a new bridge](quiet_refused_as_engine_flood_begins.md)
 - [A quiet tenant was refused while the reserved memory was free](quiet_tenant_barred_from_reserve.md)
-- [Requests that were queued for a hung engine stayed in its cell](queued_request_stays_in_hung_cell.md)
 - [A failed read made a restore drop the folder's purges](read_error_drops_folders_purges.md)
 - [A moved stream gave reasoning as its answer](reasoning_comes_as_answer.md)
 - [Cells took a refund off twice, and admitted too much](refund_passes_for_expiry.md)
 - [A tenant got a 403 just after an engine for it had joined](refused_while_engine_joins.md)
 - [Five tests failed in one run of the checks](refused_work_fails_five_tests.md)
+- [Weights that were reloaded in place shared a stream with the old ones](reloaded_weights_share_stream.md)
 - [remove_after_hand_edit_spares_old_key](remove_after_hand_edit_spares_old_key.md)
 - [A replaced router gave a fresh minute](replaced_cell_router_gives_fresh_minute.md)
 - [Repaired copies are evicted before older blocks](replaced_store_sheds_second_copies.md)
@@ -782,20 +806,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [rotate_prints_dead_key](rotate_prints_dead_key.md)
 - [rotate_succeeds_but_mount_keeps_key](rotate_succeeds_but_mount_keeps_key.md)
 - [A moved stream came from two sets of weights](same_path_other_weights.md)
-- [Weights that were reloaded in place shared a stream with the old ones](reloaded_weights_share_stream.md)
-- [After a pause, an engine with adapters went a minute without its print](paused_lora_engine_loses_its_print.md)
-- [A request waited for an adapter's stream beside an idle engine](waiting_shift_holds_up_requests.md)
-- [A long answer of an adapter keeps its model's requests off a CPU](moved_stream_dies_awaiting_shift.md)
-- [A stream that could not move got an error at a full window](full_window_breaks_unmovable_stream.md)
-- [An answer that fills a smaller window fails while the largest is lost](full_window_awaits_lost_engine.md)
-- [Weights that differ only in a chat's special tokens pass the probe](chat_tokens_tuning_passes_probe.md)
-- [Streams with a seed, a penalty or a grammar ended with their engine](bound_streams_cannot_move.md)
-- [An engine's stream ends with its router](engine_stream_dies_with_router.md)
-- [Chats with tools got a 400 on templates that print none](fitted_tools_are_refused.md)
-- [A gateway that hides `/detokenize` failed converted chats](gateway_without_tokenize_fails_converted.md)
-- [The engine's template cut an answer at a tag that it mentioned](other_template_cuts_at_mentioned_tag.md)
 - [A sampled stream cannot move past reasoning whose end a parser misses](sampled_stream_dies_after_spelt_tag.md)
-- [A moved answer's count of reasoning can be off](moved_reasoning_count.md)
+- [Short prompts halved saturation](saturation_halves_with_short_prompts.md)
 - [Saves made an absent folder anew, and its blocks were lost](saves_lose_blocks_of_absent_folder.md)
 - [One schema held a router's thread for minutes](schema_check_holds_router.md)
 - [A streamed batch closed its link](scored_batch_breaks_link.md)
@@ -805,25 +817,33 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A cell of 0.2.0 confirmed a share that it lacked](share_confirmed_before_old_cell_has_it.md)
 - [A rollback succeeded while a cell was cut off](share_skips_other_cells.md)
 - [A silent home held a request past its deadline](silent_home_holds_request.md)
+- [A prompt that is sliced has no keep-alives](sliced_prompt_has_no_keep_alives.md)
 - [Engines paired by an adapter's name](split_adapters_pair_by_name.md)
+- [Lines that had waited were logged twice after a restart](spool_bills_twice.md)
+- [Lines that came just after a restart never reached the spool](spool_skips_lines_after_restart.md)
 - [stale_link_is_unreported](stale_link_is_unreported.md)
 - [A racer that was behind cancelled the worker that was ahead](stale_racer_cancels_live_worker.md)
+- [A canary that stalled looked as good as the stable version](stalling_canary_looks_perfect.md)
 - [Moves and races fed a shortage of CPU](starved_fleet_feeds_its_shortage.md)
 - [A stopped router stayed on other cells' lists](stopped_router_stays_listed_in_other_cells.md)
 - [A stopping bridge lost its running answers](stopping_bridge_loses_request.md)
 - [A store's secret was enough to purge, close ids and redefine models](store_can_forge_ledger.md)
+- [A stray mark still revoked later tenants](stray_mark_revokes_inline_tenants.md)
 - [A router that slept through a purge went on with its stream](stream_outlives_confirmed_purge.md)
 - [Stuttering workers cut accepted streams](stuttering_workers_cut_streams.md)
 - [Part of a tag joined the reasoning](tag_name_joins_reasoning.md)
 - [A tenant that kept to one router lost its share](tenant_at_one_router_loses_share.md)
 - [The third cell was not asked](third_cell_is_not_asked.md)
+- [Tracing stopped a router that had no certificates](tracing_stops_router_in_image.md)
 - [Two cut links refuse a request beside an idle engine](two_cut_links_refuse_beside_idle_engine.md)
 - [A store is credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
 - [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
+- [A certificate outside its dates replaced one that worked](unusable_renewal_replaces_good_certificate.md)
 - [An upgraded cluster of stand-ins answered only 503](upgraded_router_needs_founder.md)
 - [`usage` misread logs that other tools had saved](usage_misreads_log.md)
+- [A request waited for an adapter's stream beside an idle engine](waiting_shift_holds_up_requests.md)
 - [A router that woke ended its forwarded streams](woken_router_ends_forwarded_streams.md)
 - [The engine's template dropped text unseen](wrong_template_drops_text.md)
