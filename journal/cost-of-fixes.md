@@ -172,3 +172,20 @@ Streamed chats went through 2,400 stand-in workers and four routers on one 32-co
 
 The medians of CPU are 1 to 3% higher, which is less than the runs differ among themselves. The host held the first run of 41f27eb5 up badly, and the last of 327b392a a little.
 This has no bridges or cells, so their fixes are not timed. Nor are the few commits that followed.
+
+## The second fixes after 0.2.0
+
+The same comparison, of 41f27eb5 with a524a6ea. That has the last token sent at once again, and routers that exchange their traffic. The repairs that followed its independent tests were not timed.
+No answer was wrong, and no request failed.
+
+| | 41f27eb5 | a524a6ea |
+|---|---|---|
+| At 1,500/s: routers' CPU-ms a chat | 3.72, 3.39, 3.39 | 3.66, 3.54, 3.47 |
+| Workers' | 4.80, 4.18, 4.08 | 4.67, 4.41, 4.33 |
+| Extra wait at p99, ms | 37, 16, 15 | 22, 15, 16 |
+| At 4,500/s: routers' CPU-ms a chat | 2.55, 2.46, 2.55 | 2.53, 2.48, 2.54 |
+| Workers' | 3.27, 2.53, 3.08 | 2.86, 2.98, 2.69 |
+| Extra wait at p99, ms | 1,869, 84, 558 | 243, 161, 180 |
+| Refused at 4,500/s | 2,659, 0, 0 | none |
+
+At 1,500/s the medians rose by 4% for routers and 6% for workers, which is within the spread of the runs. The host was short of CPU in the run that refused.

@@ -19,6 +19,7 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 | 1824dc28: those to stores, keys, bills and certificates | 61,069 answers through 27 restarts of stores, and 8,497 through 25 renewals | 7, with 5 regressions |
 | 83487a40: the probe of weights and moves, on live vLLM and llama.cpp | 190 answers beside adapters, and 116 moves with a seed, a penalty or a grammar | 6, with 4 regressions |
 | 83487a40: tasks, unstreamed answers and overload, also live | 142 responses equalled the engine's own, but for errors' wording, `/tokenize` and deliberate refusals | 5, with 4 regressions |
+| a524a6ea: the second fixes to cells | 18 streams through repeated resets, 90 requests through rolling restarts, and the bills of 96 | 3, with 2 regressions |
 
 **Every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
 
@@ -44,3 +45,4 @@ Each find has a page in [bugs/](bugs/README.md), and the README's known issues l
 - Two of ten sampled moves with a penalty ended in errors, and four of five with a seed and `logprobs`.
 - In a cold start through bridges, an unstreamed prompt was once refused after 12.8 s. That has not come back since [the fix of the load](bugs/tenant_changes_overload_engines.md) in that run.
 - `test_an_unstreamed_answer_outlasts_a_pause_in_which_its_router_is_given_up` once lost its connection, and then passed 111 runs.
+- With no spare cell, killing two of a home's three routers refused 4 of 18 requests, as on 0.2.0. `ROUTERS_TRIED` is 2.

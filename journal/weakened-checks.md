@@ -20,8 +20,13 @@ Without its flag the old test fails, but its script is then no vLLM. It runs a r
 So the second test uses the engine of `tests/stepping.py`, which has one scheduler, and now puts requests back.
 Its first form preempted at once, and failed in 14 of 16 runs. That case is now a test on a virtual clock, which always fails. The form that first lets the bridge read the gauges passed 32 of 32.
 
-## The slowed fleet is not steady
+## The slowed fleet was not steady
 
 `bench/run faults --quick --bridged --only slow-fleet` never breached `tenants` in 34 runs. But 13 of them failed other checks, which its test has never excused, on a machine with two to five times as many tasks as cores.
-In ten, one or two unstreamed answers took 10.02 to 11.21 s. In five, only 89.5 to 94.6% of requests were answered after the cold start, against 95%. Neither was traced, and no limit was changed.
-0.2.0 passed 15 runs of 15, and answered at least 99.6%. So this looks like a regression, though the builds' profiles may also have differed.
+In ten, one or two unstreamed answers took 10.02 to 11.21 s. In five, only 89.5 to 94.6% of requests were answered after the cold start, against 95%. No limit was changed.
+0.2.0 passed 15 runs of 15, and answered at least 99.6%. It was [a regression](bugs/tenant_changes_overload_engines.md), and 21 runs of 21 passed after its fix.
+
+## A second reading
+
+An independent reader (a model) found the checks as strict as before, with three exceptions. The woken router's and the race's are pinned exactly, but at the eased values. The preemption test waits for five readings of the gauges.
+And `test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before` still has the timing that 28c8b4b9 gave it.

@@ -1,9 +1,13 @@
 """What becomes of forwarded requests when a connection between two cells closes."""
 
+import http.client
+import json
+import socket
 import threading
 import time
 
 import pytest
+from clients import KEYS
 from cluster import eventually
 from fleet import ask, known_bug, promise
 from test_stalls import has_answered
@@ -125,3 +129,77 @@ def test_a_request_is_refused_in_time_if_its_home_falls_silent_near_its_deadline
     with world.cut("ab"):
         assert answer.result().status in (429, 503)
     promise(answer.result().ended <= 10, answer.result().ended)
+
+
+def test_a_link_that_closes_does_not_count_as_a_failed_engine(world, pool):
+    def hold(handler, body):
+        if body["prompt"] == [1] and len(held) < 2:
+            held.append(bridges[handler.engine])
+            return is_over.wait()
+
+    held, is_over = [], threading.Event()
+    world.start("ab", worker=None)
+    a, b = world.cells.values()
+    a.worker()
+    bridges = {it: b.bridge(it) for it in [b.engine(on_request=hold) for _ in range(3)]}
+    world.callback(is_over.set)
+    world.ready()
+    answer = pool.submit(ask, world["a"], [1], "acme", model="coder", max_tokens=4)
+    eventually(lambda: held, "the first try")
+    # This answer follows the home's word that an engine has the request.
+    assert ask(world["a"], [2], "acme", model="coder", max_tokens=4).status == 200
+    world.proxies["a", "b"][0].reset()
+    eventually(lambda: len(held) == 2 or answer.done(), "the second try")
+    held[-1].kill()
+    assert has_answered(answer.result(), 4), answer.result().body
+
+
+@known_bug("two_lost_routers_refuse_beside_idle_cell")
+def test_a_request_that_loses_two_routers_by_chance_is_answered_by_a_third(world, pool):
+    def hold(handler, _):
+        if len(held) < 2:
+            held.append(cells[handler.engine])
+            return is_over.wait()
+
+    held, is_over = [], threading.Event()
+    world.start("abcd", worker=None)
+    world.cells["a"].worker()
+    cells = {world.cells[it].engine(on_request=hold): it for it in "bcd"}
+    for engine, name in cells.items():
+        world.cells[name].bridge(engine)
+    world.callback(is_over.set)
+    world.ready()
+    answer = pool.submit(ask, world["a"], [1], "acme", model="coder", max_tokens=4)
+    for turn in range(2):
+        eventually(lambda it=turn: len(held) > it, "an engine to get it")
+        world[held[turn]].kill()
+    assert answer.result().status in (200, 503), answer.result().body
+    promise(has_answered(answer.result(), 4), answer.result().body)
+
+
+@known_bug("slow_reader_loses_kept_stream")
+def test_an_engines_stream_outlasts_a_link_that_closes_while_its_client_is_behind(world):
+    def answer(handler, _):
+        handler.open_stream()
+        for number in range(800):
+            handler.say("x" * 1000, "length" if number == 799 else None)
+        handler.close_stream({"prompt_tokens": 1, "completion_tokens": 800})
+        return True
+
+    engine_in(world, "b", on_request=answer)
+    link = http.client.HTTPConnection(world["a"].url.removeprefix("http://"))
+    link.sock = world.enter_context(socket.socket())
+    link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+    link.sock.connect((link.host, link.port))
+    body = json.dumps({"model": "coder", "prompt": [1], "stream": True, "max_tokens": 800})
+    link.request("POST", "/v1/completions", body, {"authorization": f"Bearer {KEYS['acme']}"})
+    reply, text = link.getresponse(), b""
+    # At 8 kB a second, what the first router has takes longer to read than a stream is kept.
+    for step in range(150):
+        text += reply.read(800)
+        time.sleep(0.1)
+        if step == 30:
+            world.proxies["a", "b"][0].reset()
+    text += reply.read()
+    assert reply.status == 200
+    promise(text.endswith(b"data: [DONE]\n\n"), text[-200:])

@@ -667,6 +667,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Weights that differ only in a chat's special tokens pass the probe](chat_tokens_tuning_passes_probe.md)
 - [A `chmod` of a linked tenants file stops a router](chmod_while_down_stops_router.md)
 - [A closed connection between cells ended every engine's stream on it](closed_cell_link_ends_engine_streams.md)
+- [A closed link counted as a broken engine](closed_link_counts_as_broken_engine.md)
 - [closed_output_aborts_removal](closed_output_aborts_removal.md)
 - [Codex's web search and grammars are left out with no error](codex_demands_are_dropped.md)
 - [A lost store cost hits although its copies were there](copy_on_other_host_is_not_read.md)
@@ -818,6 +819,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A rollback succeeded while a cell was cut off](share_skips_other_cells.md)
 - [A silent home held a request past its deadline](silent_home_holds_request.md)
 - [A prompt that is sliced has no keep-alives](sliced_prompt_has_no_keep_alives.md)
+- [A slow reader loses its stream with a link between cells](slow_reader_loses_kept_stream.md)
 - [Engines paired by an adapter's name](split_adapters_pair_by_name.md)
 - [Lines that had waited were logged twice after a restart](spool_bills_twice.md)
 - [Lines that came just after a restart never reached the spool](spool_skips_lines_after_restart.md)
@@ -837,6 +839,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Tracing stopped a router that had no certificates](tracing_stops_router_in_image.md)
 - [Two cut links refuse a request beside an idle engine](two_cut_links_refuse_beside_idle_engine.md)
 - [A store is credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
+- [A request that loses two routers is refused beside an idle cell](two_lost_routers_refuse_beside_idle_cell.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)

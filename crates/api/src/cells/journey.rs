@@ -257,6 +257,8 @@ impl<B: Backend> Journey<B> {
     /// The link has closed. Fails if the request may now reach no other engine.
     async fn count_lost_router(&mut self) -> Result<(), ApiError> {
         let until = self.deadline().min(clock::now() + SILENCE);
+        // The next home cannot take a fault back, so even the first waits, if there is time.
+        let first_until = (self.deadline() - SILENCE).min(clock::now() + SILENCE / 2);
         let progress = self.progress.as_mut().filter(|it| it.is_at_engine && self.sent.is_none());
         let Some((progress, router)) = progress.zip(self.router.take()) else { return Ok(()) };
         let others = usize::from(progress.spent.faults).saturating_sub(self.lost_routers.len());
@@ -265,10 +267,11 @@ impl<B: Backend> Journey<B> {
             // One that answers again had only lost its link.
             self.lost_routers.retain(|it| !self.cells.hears(it));
             let faults = others + self.lost_routers.len();
-            if faults < MAX_FAULTS {
+            let is_settled = self.lost_routers.is_empty() || clock::now() >= first_until;
+            if faults < MAX_FAULTS && is_settled {
                 (progress.spent.faults, self.past.spent.faults) = (faults as u8, faults as u8);
                 return Ok(());
-            } else if clock::now() >= until {
+            } else if faults >= MAX_FAULTS && clock::now() >= until {
                 return Err(lost());
             }
             tokio::time::sleep(TICK).await;
