@@ -6,7 +6,7 @@ import time
 import pytest
 from cluster import eventually
 from engine import Engine, Rank
-from fleet import Fleet, ask, credit, known_bug, own_host, pair, promise
+from fleet import Broken, Fleet, ask, credit, known_bug, own_host, pair, promise
 from test_stalls import (
     bridged,
     cached_tokens,
@@ -81,10 +81,29 @@ def test_a_rank_on_another_host_is_credited_with_what_it_holds(nodes):
     promise(credit(router, prompt))
 
 
-@pytest.mark.long
 @known_bug("second_ask_blocks_next_request")
+def test_two_slow_requests_leave_a_third_engine_to_a_quick_one(nodes, pool):
+    def take_a_slow_step(handler, body):
+        if body["prompt"] != quick:
+            stalled.add(handler.engine)
+            handler.rank.awake.clear()
+
+    quick, stalled = ids(0, 300), set()
+    router, engines = bridged(nodes, 3, on_request=take_a_slow_step)
+    for engine in engines:
+        nodes.callback(engine.ranks[0].awake.set)
+    for count in (1, 2):
+        slow = pool.submit(ask, router, ids(count, 300), stream=True)
+        eventually(lambda it=count, slow=slow: len(stalled) > it or slow.done(), "its asks")
+    answer = ask(router, quick, stream=True)
+    assert answer.status in (200, 429, 503), answer.body
+    promise(has_answered(answer, 4), answer.body)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="second_ask_blocks_next_request", raises=Broken, strict=False)
 def test_a_mix_with_long_delays_is_answered_as_it_is_directly(tmp_path, pool):
-    """The first delays lose a request only now and then, and the last lose several in every run."""
+    """The first delays lose a request only now and then, and the last in most runs."""
     first, longer = {"kernel": 3.5, "adapter": 2.5}, {"kernel": 6, "adapter": 5}
     lost = {}
     for seed, delays in [(1, first), (2, first), (3, longer)]:

@@ -23,6 +23,8 @@ On seeds 3 to 8 with the longer delays, single runs lost 3, 1, 3, 6, 0 and 12 re
 
 **Tests.** `test_two_slow_requests_are_answered_by_two_engines` and `test_a_slow_step_in_one_of_two_engines_leaves_the_other_to_other_requests` now pass. `test_a_mix_with_long_delays_is_answered_as_it_is_directly` is expected to fail. It runs the seeded mix with its first delays (4, 3.5 and 2.5 s), which had been shortened after it failed, and with longer ones (4, 6 and 5 s). The first delays lose a request only now and then, so alone they make neither a steady pass nor a steady failure. The longer ones lose about a quarter.
 
+**That mark was unsteady.** It was strict, and the mix once lost nothing and so failed a whole check, as the zeros above foretold. `test_two_slow_requests_leave_a_third_engine_to_a_quick_one` now has the strict mark, with a trigger that always fails. The mix is unchanged beside it, and may pass.
+
 On paper, with a second ask after h seconds and steps of s, the next request is lost once 2s - h passes 9.3, and a request in a hung engine once h + s does. Asking at 5 s would pass the test of two slow requests, but would lose the request of [hung_spare_displaces_live_attempt](hung_spare_displaces_live_attempt.md) if that may have caused the hang.
 
 **Tried and dropped: always asking later.** A request that may be the cause waited 5 s or 6.8 s before its second ask. These are single runs on real processes, on a busy machine.
