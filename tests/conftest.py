@@ -1,3 +1,4 @@
+import gc
 import os
 import signal
 import subprocess
@@ -12,6 +13,14 @@ from world import World
 
 # Most scripted engines render no chats. Tests of the check give their bridges `UNTRUSTED`.
 os.environ["QUILLPATH_TRUST_TEMPLATE"] = "true"
+
+
+def pytest_collection_finish():
+    """Engines, proxies and clients are threads here, and all stand still while garbage is sought.
+
+    To search the imported modules and the collected tests too would take 0.4 s each time.
+    """
+    gc.freeze()
 
 
 @pytest.fixture(autouse=True, scope="module")
