@@ -11,7 +11,7 @@ from clients import quillpath
 from cluster import eventually, request
 from fleet import ask
 from tenancy import id_of
-from test_isolation import serve, statuses, tokens, verdict
+from test_isolation import fall_silent, serve, statuses, tokens, verdict
 
 LLAMA = {"owner": "llamacpp", "honours_salts": False}
 LEAKY = {"honours_salts": False, "has_events": False}
@@ -40,8 +40,7 @@ def purge(router, tenant):
 
 
 def find_out(engine, bridge):
-    engine.thawed.clear()
-    bridge.says("stopped answering")
+    fall_silent(engine, bridge)
     engine.thawed.set()
     eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
 

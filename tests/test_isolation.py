@@ -39,6 +39,12 @@ def verdict(bridge):
     return [it for it in names if metric(bridge, f'bridge_salt_check{{result="{it}"')]
 
 
+def fall_silent(engine, bridge):
+    before = bridge.log().count("stopped answering")
+    engine.thawed.clear()
+    eventually(lambda: bridge.log().count("stopped answering") > before, "the bridge to notice")
+
+
 def statuses(router):
     return [ask(router, tokens(40), it, max_tokens=1).status for it in ("acme", "globex")]
 
@@ -193,8 +199,7 @@ def test_an_engine_that_is_replaced_behind_a_held_port_is_tried_again(nodes, sig
     router, bridge = serve(nodes, engine, f"--engine=http://{proxy.address}", "--let-engine-idle")
     assert statuses(router) == [200, 200]
     if sign == "silence":
-        engine.thawed.clear()
-        eventually(lambda: "stopped answering" in bridge.log(), "the silence to be noticed")
+        fall_silent(engine, bridge)
         engine.honours_salts = False
         engine.thawed.set()
     else:

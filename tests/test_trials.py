@@ -11,7 +11,15 @@ from cluster import binary, eventually
 from engine import Engine, Handler
 from fleet import ask, promise
 from tenancy import id_of
-from test_isolation import close_silent_connections, serve, statuses, tokens, usage, verdict
+from test_isolation import (
+    close_silent_connections,
+    fall_silent,
+    serve,
+    statuses,
+    tokens,
+    usage,
+    verdict,
+)
 
 TRUST = "--trust-engine-cache"
 
@@ -47,10 +55,24 @@ def retrials(bridge):
 def freeze(engine, bridge):
     """Has the engine fall silent until its bridge doubts it."""
     before = retrials(bridge)
-    engine.thawed.clear()
-    eventually(lambda: "stopped answering" in bridge.log(), "the silence to be noticed")
+    fall_silent(engine, bridge)
     engine.thawed.set()
     eventually(lambda: retrials(bridge) > before, "another trial")
+
+
+def test_an_engine_is_not_listed_as_serving_while_it_is_tried_again(nodes):
+    engine, may_end = nodes.engine(), threading.Event()
+    _, bridge = serve(nodes, engine)
+    engine.on_probe = lambda _, body: len(body.get("prompt", [])) > 100 and not may_end.wait(60)
+
+    def state():
+        return bridge.call("/engines").json()[0]["state"]
+
+    freeze(engine, bridge)
+    bridge.answers("/ready")
+    assert state() == "joined"
+    may_end.set()
+    eventually(lambda: state() == "serving", "the trial's end")
 
 
 #: The operator has vouched for it wrongly, or the engine denies it.

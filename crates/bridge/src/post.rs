@@ -14,6 +14,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_core::wire::{Member, Role};
+use quillpath_engine::SaltCheck;
 use quillpath_node::ledger::unix_time;
 use quillpath_node::link::Network;
 use quillpath_node::uplink::Uplink;
@@ -134,9 +135,15 @@ impl Post {
         }
     }
 
-    pub fn is_serving(&self) -> bool {
+    /// Also during a repeated trial, for which requests wait.
+    pub fn is_ready(&self) -> bool {
         let ranks = self.ranks();
         !ranks.is_empty() && ranks.iter().all(|rank| rank.is_ready())
+    }
+
+    pub fn is_serving(&self) -> bool {
+        let is_on_trial = |rank: &Bridge| rank.state.lock().isolation.check() == SaltCheck::Pending;
+        !self.ranks().iter().any(|rank| is_on_trial(rank)) && self.is_ready()
     }
 
     pub fn standing(&self) -> Standing {

@@ -136,10 +136,9 @@ impl Post {
 
     /// It is none until the engine has joined.
     fn report(&self) -> Option<(Tending, Past)> {
-        let (ranks, mut is_tried) = (self.ranks(), true);
+        let (ranks, is_serving) = (self.ranks(), self.is_serving());
         let pasts = ranks.iter().map(|rank| {
             let state = rank.state.lock();
-            is_tried &= state.isolation.check() != SaltCheck::Pending;
             let lets_hits_pass = state.queue.passing().or(state.inherited_passing);
             let (era, seats) = (state.mirror.drawn_era(), state.queue.known_seats());
             // Any other engine tells them, so nothing would correct an old number.
@@ -147,7 +146,7 @@ impl Post {
             Past { era, lets_hits_pass, seats, ..state.isolation.past() }
         });
         let past = pasts.reduce(Past::and)?;
-        Some((if is_tried && self.is_serving() { Tending::Serving } else { Tending::Joined }, past))
+        Some((if is_serving { Tending::Serving } else { Tending::Joined }, past))
     }
 }
 
