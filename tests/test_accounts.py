@@ -16,6 +16,7 @@ import pytest
 import tenancy
 from clients import prompt_of
 from cluster import ROOT, binary, eventually
+from distance import Distance
 from engine import MODEL
 from fleet import ask, credit, in_background, key, known_bug, metric, promise
 from tenancy import purge
@@ -47,10 +48,10 @@ def statuses(*routers):
 
 def proxied(nodes, count, limit="requests_per_minute = 1"):
     """Routers that have linked, and the proxies through which they reach each other."""
-    proxies = []
+    distance, proxies = Distance(nodes), []
 
     def behind_proxy(address):
-        proxies.append(nodes.proxy(address))
+        proxies.append(distance.proxy(address))
         return ["--advertise", proxies[-1].address]
 
     routers = limited(nodes, count, limit, behind_proxy)

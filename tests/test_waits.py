@@ -6,6 +6,7 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
+from distance import Distance
 from fleet import ask, known_bug, metric, promise
 
 BATCH = 'priority = "batch"'
@@ -17,10 +18,10 @@ def open_jobs(worker):
 
 def test_slow_links_between_routers_cost_a_request_one_wait(nodes):
     """The prompts take 1 s, and their jobs ask for a new plan six times."""
-    proxies = []
+    distance, proxies = Distance(nodes), []
     for _ in range(8):
         listen = nodes.address()
-        proxies.append(nodes.proxy(listen))
+        proxies.append(distance.proxy(listen))
         flags = ["--advertise", proxies[-1].address, "--partition-from-workers", 1]
         nodes.router(*flags, listen=listen)
     nodes.worker()
