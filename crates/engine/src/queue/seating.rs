@@ -98,10 +98,16 @@ impl Queue {
             });
             let is_before =
                 |job: &QueuedJob| job.turn.is_some_and(|it| !it.is_aside && it.sent < hidden.sent);
+            // A later request ran beside these or passed them. Either way, they leave a seat.
+            let followed = earlier
+                .clone()
+                .filter(|it| it.hidden.is_some_and(|it| it.sent < self.latest_served));
+            let shown = 1 + followed.count() as u32;
+            let seats = self.seats.known().unwrap_or(shown).max(self.seats.proven());
             let taken = earlier.map(|it| it.seats).sum::<u32>() + self.beginning(is_before);
             return !hidden.is_seated
                 && !hidden.is_aside
-                && taken + self.seats.strangers() >= self.seats.proven();
+                && taken + self.seats.strangers() >= seats;
         }
         // A stream can wait there, unless it would get a seat that a quiet tenant should have.
         let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some_and(|it| !it.is_long));
@@ -285,6 +291,37 @@ mod tests {
             queue.next_turn(at(millis), |_| false);
             !queue.is_in_the_way(at(millis), whole)
         })
+    }
+
+    /// A request comes just after a step, and waits. Then one of it and a later request runs.
+    fn is_later_one_kept(is_probe_served: bool) -> bool {
+        let mut queue = Queue::default();
+        let read = |queue: &mut Queue, millis, running, waiting, steps| {
+            queue.next_turn(at(millis), |_| false);
+            let gauges = Gauges { running, waiting, progress: Some(steps), ..Gauges::default() };
+            queue.observe(at(millis), Some(gauges));
+        };
+        let send = |queue: &mut Queue, millis| {
+            let ticket = queue.admit(at(millis), entry("acme", 300)).unwrap();
+            queue.ready(ticket, false, false);
+            queue.next_turn(at(millis), |_| false).unwrap().0
+        };
+        read(&mut queue, 0, 0, 0, 0);
+        send(&mut queue, 100);
+        read(&mut queue, 400, 0, 1, 1);
+        read(&mut queue, 800, 0, 1, 1);
+        if is_probe_served {
+            queue.served_own(at(860), at(850), 1);
+        }
+        let later = send(&mut queue, 900);
+        read(&mut queue, 1200, 1, 1, 16);
+        !queue.is_in_the_way(at(1200), later)
+    }
+
+    #[test]
+    fn a_request_that_a_probe_has_followed_takes_no_later_answers_seat() {
+        assert!(is_later_one_kept(true));
+        assert!(!is_later_one_kept(false), "the first may have begun in the only seat");
     }
 
     #[test]
