@@ -585,6 +585,54 @@ def test_a_streamed_call_that_turns_out_to_be_no_json_is_not_finished(nodes, res
     assert "not valid JSON" in answer.events[-1][2]["error"]["message"]
 
 
+def calls_as_told(nodes):
+    """Asks for a response whose engine calls its last tool, with arguments made from its schema."""
+
+    def on_request(handler, body):
+        tool = body["tools"][-1]["function"]
+        call = {"name": tool["name"], "arguments": told[-1](tool["parameters"])}
+        message = {"tool_calls": [{"id": "call_1", "function": call}]}
+        return handler.reply({"choices": [{"message": message, "finish_reason": "tool_calls"}]})
+
+    def send(arguments, tool, **fields):
+        told.append(arguments)
+        return ask(router, path="/v1/responses", input="Go.", tools=[tool], **fields)
+
+    (router, _), told = bridged(nodes, 1, on_request=on_request), []
+    return send
+
+
+def test_a_response_completes_no_call_with_an_input_that_the_model_did_not_give(nodes):
+    send, custom = calls_as_told(nodes), {"type": "custom", "name": "shell"}
+    for given in ['{"input": "ls -l"}', '"ls -l"', "ls -l"]:
+        answer = send(lambda _, it=given: it, custom)
+        assert json.loads(answer.body)["output"][0]["input"] == "ls -l"
+    for given in ['{"input": "a\nb"}', '{"input": "grep \\d"}', '{"command": "ls"}']:
+        assert send(lambda _, it=given: it, custom).status == 502
+    given = '{"query": "a "b" c"}'
+    answer = send(lambda _: given, {"type": "tool_search", "execution": "client"})
+    assert json.loads(answer.body)["output"][0]["arguments"] == {"INVALID_JSON": given}
+
+
+def test_a_format_beside_tools_keeps_the_types_that_it_inherits(nodes):
+    def as_parsed_from_tags(schema):
+        name, value = ("answer", {"n": 3}) if "answer" in schema["properties"] else ("n", 3)
+        has_type = "type" in schema["properties"].get(name, {})
+        return json.dumps({name: value if has_type else json.dumps(value)})
+
+    send = calls_as_told(nodes)
+    base = {"type": "object", "properties": {"n": {"type": "integer"}}}
+    own = {"type": "object", "properties": {"x": {"type": "integer"}}}
+    schemas = [own | {it: [base]} for it in ("allOf", "anyOf", "oneOf")]
+    schemas.append(own | {"$ref": "#/$defs/base", "$defs": {"base": base}})
+    anchored = {"$defs": {"count": {"$anchor": "count", "type": "integer"}}}
+    schemas.append(base | {"properties": {"n": {"$ref": "#count"}}} | anchored)
+    for schema in [base, *schemas]:
+        text = {"format": {"type": "json_schema", "name": "result", "schema": schema}}
+        answer = send(as_parsed_from_tags, {"type": "function", "name": "look"}, text=text)
+        assert json.loads(json.loads(answer.body)["output"][0]["content"][0]["text"]) == {"n": 3}
+
+
 @pytest.mark.parametrize(
     ("opening", "kind"), [("It is", "text"), ("<think></think>It", "text"), ("<think>", "thinking")]
 )

@@ -19,7 +19,7 @@ use crate::formats::Translation;
 use crate::json::{self, Record, list, read, typed};
 use crate::schema_check::fits;
 use crate::schema_names::kept_apart;
-use crate::schema_types::{DEFINITIONS, with_types};
+use crate::schema_types::{CHOICES, DEFINITIONS, with_types};
 use crate::text::utf8;
 
 const DESCRIPTION: &str = "Gives the user your final answer, and ends your turn. Call it by itself, \
@@ -119,9 +119,22 @@ pub(crate) fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool
     // Many models write each argument between tags, which can be only those that are named.
     let has_arguments = schema.get("type").and_then(Value::as_str) == Some("object")
         && schema.get("properties").and_then(Record::of).is_some_and(|it| !it.fields().is_empty());
-    let argument = (!has_arguments).then_some("answer");
+    let text = json::compact(&schema.clone().into());
+    let targets = Vec::from_iter(utf8(&text).split(r##""$ref":"#"##).skip(1));
+    let is_anchor = |target: &&str| !target.starts_with(['/', '"']);
+    let is_defined = |path: &str| DEFINITIONS.iter().any(|it| path.starts_with(&format!("/{it}/")));
+    let can_wrap = targets.iter().all(|it| is_defined(it) || is_anchor(it));
+    // Their parsers look for an argument's type only under `properties`.
+    let hides_types = targets.iter().any(is_anchor)
+        || CHOICES.iter().chain(&["$ref"]).any(|it| schema.get(it).is_some());
+    if !has_arguments && !can_wrap {
+        return Err(Fault::new(
+            "beside tools, a `format` whose schema has no `properties` may refer only to its `$defs`",
+        ));
+    }
+    let argument = (!has_arguments || hides_types && can_wrap).then_some("answer");
     let parameters = match argument {
-        Some(argument) => wrapped(&schema, argument)?,
+        Some(argument) => wrapped(&schema, argument),
         None => schema,
     };
     let tools = chat.tools.iter().flatten().map(|it| &it.function);
@@ -139,18 +152,11 @@ pub(crate) fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool
 }
 
 /// An object whose one member has `schema`. Definitions stay at the top, where references lead.
-fn wrapped(schema: &Record, member: &str) -> Result<Record, Fault> {
-    let text = json::compact(&schema.clone().into());
-    let is_defined = |path: &str| DEFINITIONS.iter().any(|it| path.starts_with(&format!("/{it}/")));
-    if !utf8(&text).split(r##""$ref":"#"##).skip(1).all(is_defined) {
-        return Err(Fault::new(
-            "beside tools, a `format` whose schema has no `properties` may refer only to its `$defs`",
-        ));
-    }
+fn wrapped(schema: &Record, member: &str) -> Record {
     let names = schema.fields().iter().map(|(name, _)| &**name);
     let own = Vec::from_iter(names.filter(|it| !DEFINITIONS.contains(it)));
     let members = Record::default().with(member, Record::default().with_fields(schema, &own));
-    Ok((typed("object").with("properties", members).with("required", list([member])))
+    (typed("object").with("properties", members).with("required", list([member])))
         .with("additionalProperties", false)
-        .with_fields(schema, &DEFINITIONS))
+        .with_fields(schema, &DEFINITIONS)
 }

@@ -24,22 +24,21 @@ const PATTERNED_BYTES: usize = 256;
 pub(crate) fn fits(schema: &str, arguments: &HashMap<String, &RawValue>) -> bool {
     // JSON allows numbers and halves of characters that a `Value` cannot hold. Those go unchecked.
     let root: Value = from_str(schema).unwrap_or_default();
-    let others = match root.get("patternProperties") {
-        Some(_) => &Value::Null,
-        None => &root["additionalProperties"],
+    let outline = |json: &RawValue| match json.get().as_bytes()[0] {
+        b'[' => Some(json!([])),
+        b'{' => Some(json!({})),
+        _ => from_str(json.get()).ok(),
     };
-    let mut check = Check { root: &root, steps: 0, patterns: 0 };
-    let required = root["required"].as_array().into_iter().flatten();
-    required.filter_map(Value::as_str).all(|name| arguments.contains_key(name))
-        && arguments.iter().all(|(name, json)| {
-            let outline = match json.get().as_bytes()[0] {
-                b'[' => Some(json!([])),
-                b'{' => Some(json!({})),
-                _ => from_str(json.get()).ok(),
-            };
-            outline
-                .is_none_or(|it| check.fits(root["properties"].get(name).unwrap_or(others), &it, 0))
-        })
+    let arguments = arguments.iter().map(|(name, json)| (&**name, outline(json))).collect();
+    Check { root: &root, steps: 0, patterns: 0 }.fits(&root, Part::All(&arguments), 0)
+}
+
+type Arguments<'a> = HashMap<&'a str, Option<Value>>;
+
+#[derive(Clone, Copy)]
+enum Part<'a> {
+    All(&'a Arguments<'a>),
+    One(&'a Value),
 }
 
 struct Check<'a> {
@@ -49,28 +48,52 @@ struct Check<'a> {
 }
 
 impl Check<'_> {
-    fn fits(&mut self, schema: &Value, value: &Value, depth: usize) -> bool {
+    fn fits(&mut self, schema: &Value, part: Part, depth: usize) -> bool {
+        let text = if let Part::One(value) = part { value.as_str() } else { None };
         let list = |name| schema[name].as_array().map_or(&[][..], Vec::as_slice);
         let (root, path) = (self.root, schema["$ref"].as_str().unwrap_or_default());
         let items: usize =
             ["type", "enum", "allOf", "anyOf", "oneOf"].map(|it| list(it).len()).iter().sum();
-        let text_steps = value.as_str().map_or(0, str::len) / (STEP_BYTES * STEP_ITEMS);
+        let text_steps = text.map_or(0, str::len) / (STEP_BYTES * STEP_ITEMS);
         self.steps += (1 + items / STEP_ITEMS) * (1 + text_steps) + path.len() / STEP_BYTES;
         if self.steps > MOST_STEPS
             || depth > MOST_DEPTH
             || *schema == false
-            || !is_allowed(schema, value)
-            || value.as_str().is_some_and(|text| self.has_added_space(schema, text))
+            || !match part {
+                Part::All(arguments) => self.has_members(schema, arguments, depth),
+                Part::One(value) => is_allowed(schema, value),
+            }
+            || text.is_some_and(|text| self.has_added_space(schema, text))
         {
             return false;
         }
         let target = path.strip_prefix('#').and_then(|it| root.pointer(it));
-        let mut fits = |other| self.steps <= MOST_STEPS && self.fits(other, value, depth + 1);
+        // A parser makes a string of whatever it cannot find a type for.
+        let may_be_other = |text| from_str::<&RawValue>(text).is_ok();
+        if target.is_none() && !path.is_empty() && text.is_some_and(may_be_other) {
+            return false;
+        }
+        let mut fits = |other| self.steps <= MOST_STEPS && self.fits(other, part, depth + 1);
         // Engines take `oneOf` for `anyOf`.
         list("allOf").iter().chain(target).all(&mut fits)
             && [list("anyOf"), list("oneOf")]
                 .iter()
                 .all(|it| it.is_empty() || it.iter().any(&mut fits))
+    }
+
+    fn has_members(&mut self, schema: &Value, arguments: &Arguments, depth: usize) -> bool {
+        let others = match schema.get("patternProperties") {
+            Some(_) => &Value::Null,
+            None => &schema["additionalProperties"],
+        };
+        let required = schema["required"].as_array().map_or(&[][..], Vec::as_slice);
+        self.steps += required.len() / STEP_ITEMS;
+        required.iter().filter_map(Value::as_str).all(|name| arguments.contains_key(name))
+            && arguments.iter().all(|(name, outline)| {
+                let schema = schema["properties"].get(name).unwrap_or(others);
+                self.steps += usize::from(outline.is_none());
+                outline.as_ref().is_none_or(|it| self.fits(schema, Part::One(it), depth))
+            })
     }
 
     /// A grammar allows white space between an argument and its tags, which a parser may keep.
@@ -131,6 +154,7 @@ mod tests {
             (json!({"pattern": "^[a-z]+$"}), r#""x""#, r#""\nx""#),
             (json!({"maxLength": 2}), r#"" é""#, r#"" é ""#),
             (json!({"$ref": "#/$defs/x"}), "{}", r#""{}""#),
+            (json!({"$ref": "#elsewhere"}), r#""three""#, r#""3""#),
             (json!({"type": ["number", "null"]}), "1e999", r#""1""#),
             (json!({"anyOf": [{"const": [1]}, {"type": "null"}]}), "[1]", "1"),
         ] {
@@ -140,6 +164,16 @@ mod tests {
         assert!(!fits(r#"{"required": ["a"]}"#, &HashMap::new()));
         let extra = from_str(r#"{"a": 1}"#).unwrap();
         assert!(fits("{}", &extra) && !fits(r#"{"additionalProperties": false}"#, &extra));
+    }
+
+    #[test]
+    fn arguments_that_the_root_inherits_are_checked() {
+        let base = json!({"properties": {"n": {"type": "integer"}}});
+        let choices = ["allOf", "anyOf", "oneOf"].map(|it| json!({it: [base]}));
+        for root in choices.into_iter().chain([json!({"$ref": "#/x", "x": base})]) {
+            let takes = |it| fits(&root.to_string(), &from_str(it).unwrap());
+            assert_eq!([r#"{"n": 3}"#, r#"{"n": "3"}"#].map(takes), [true, false], "{root}");
+        }
     }
 
     #[test]

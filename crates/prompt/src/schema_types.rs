@@ -12,7 +12,7 @@ use crate::json::{Record, list, read};
 use crate::text::Text;
 
 pub(crate) const DEFINITIONS: [&str; 2] = ["$defs", "definitions"];
-const CHOICES: [&str; 3] = ["anyOf", "oneOf", "allOf"];
+pub(crate) const CHOICES: [&str; 3] = ["anyOf", "oneOf", "allOf"];
 const TYPES: [&str; 7] = ["object", "array", "string", "number", "integer", "boolean", "null"];
 /// Definitions that refer to others are followed so far.
 const LINKS: usize = 4;

@@ -210,14 +210,17 @@ impl Blocks {
         let has_run_out = *finish == Finish::Length;
         self.calls.iter_mut().for_each(Call::settle_rest);
         let answer = self.answer(matches!(finish, Finish::Stop(_)))?;
-        if self.written > 0 && !has_run_out && self.calls[0].is_unfit(writer) {
-            let message = "the model wrote a call whose arguments are not valid JSON";
+        let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
+        let finished = &self.calls[..cut.unwrap_or(self.calls.len())];
+        if self.written > 0 && !has_run_out && self.calls[0].is_unfit(writer)
+            || finished.iter().any(|it| !writer.format.can_give_call(&it.name, &it.arguments))
+        {
+            let message = "the model wrote a call whose arguments are not valid JSON for its tool";
             return Err(ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message));
         }
         if self.written > 0 && self.calls[0].arguments.len() > self.written {
             writer.delta(&self.calls[0].arguments[self.written..]);
         }
-        let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
         let calls = take(&mut self.calls).into_iter().enumerate();
         for (at, call) in calls.skip(usize::from(self.written > 0)) {
             // Clients take every block but the last for whole.

@@ -133,6 +133,11 @@ pub trait Format: Send {
         false
     }
 
+    /// Whether a finished call can be given with the input that the model meant.
+    fn can_give_call(&self, _function: &str, _arguments: &str) -> bool {
+        true
+    }
+
     /// Whether a call's id will go back to an engine as the client sends it.
     fn keeps_call_ids(&self) -> bool {
         false

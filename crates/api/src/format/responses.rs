@@ -1,7 +1,7 @@
 //! OpenAI's Responses API.
 
 use quillpath_prompt::{ToolAlias, ToolKind, pack_reasoning};
-use serde_json::Value;
+use serde_json::{Value, from_str, json};
 
 use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, is_cut, unix_seconds};
 use crate::error::ApiError;
@@ -60,19 +60,21 @@ impl Responses {
 
     /// The model knows every tool as a function. The client gets back the kind that it offered.
     fn write_call(&self, out: &mut Sink, id: &str, function: &str, arguments: &str) {
-        let parsed = || serde_json::from_str::<Value>(arguments).ok().filter(Value::is_object);
         match self.kind_of(function) {
             ToolKind::Function => {
                 out.put(r#","type":"function_call","arguments":"#).json(arguments)
             }
             ToolKind::Custom => {
-                let parsed = parsed().unwrap_or_default();
                 out.put(r#","type":"custom_tool_call","input":"#);
-                out.json(parsed["input"].as_str().unwrap_or(arguments))
+                out.json(&custom_input(arguments).unwrap_or_default())
             }
             ToolKind::Search => {
                 out.put(r#","type":"tool_search_call","execution":"client","arguments":"#);
-                out.json(&parsed().unwrap_or(Value::Object(Default::default())))
+                out.json(&match from_str(arguments) {
+                    Ok(object @ Value::Object(_)) => object,
+                    _ if arguments.is_empty() => json!({}),
+                    _ => json!({"INVALID_JSON": arguments}),
+                })
             }
         };
         let alias = self.alias(function);
@@ -169,6 +171,15 @@ impl Responses {
     }
 }
 
+/// The model is asked for an object with one string. Some give just the string, or its bare text.
+fn custom_input(arguments: &str) -> Option<String> {
+    if !arguments.trim_start().starts_with(['{', '"']) {
+        return Some(arguments.into());
+    }
+    let given: Value = from_str(arguments).ok()?;
+    given.get("input").unwrap_or(&given).as_str().map(String::from)
+}
+
 fn status(finish: &Finish) -> &'static str {
     if matches!(finish, Finish::Stop(_)) { "completed" } else { "incomplete" }
 }
@@ -219,6 +230,12 @@ impl Format for Responses {
             self.text_event(out, delta).put(r#","delta":"#).json(text).end_event();
         }
         self.items.last_mut().expect("a delta follows its block").1.push_str(text);
+    }
+
+    fn can_give_call(&self, function: &str, arguments: &str) -> bool {
+        self.kind_of(function) != ToolKind::Custom
+            || matches!(arguments.trim(), "" | "{}")
+            || custom_input(arguments).is_some()
     }
 
     fn skip(&mut self, deltas: u32) {
