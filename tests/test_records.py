@@ -7,7 +7,10 @@ from pathlib import Path
 
 import pytest
 from cluster import eventually
+from fleet import known_bug, promise
+from tenancy import list_keys, takes
 from test_first_tenant import await_service, serve, served, status
+from test_removals import remove
 
 
 def flip_a_bit(data):
@@ -60,10 +63,29 @@ def test_default_folders_stay_the_same_when_a_router_moves_to_another_port(nodes
     assert [status(router, it) for it in ("bob", "ann")] == [403, 200]
 
 
-def test_two_routers_do_not_share_a_default_folder(nodes):
-    first = router_without_data(nodes).answers("/live")
-    second = router_without_data(nodes, "--name", first.name)
-    assert second.process.wait(30) == 1 and second.says("--data")
+def test_namesake_routers_of_other_clusters_each_keep_their_own_removals(nodes):
+    def start(cluster):
+        nodes.tenants = nodes.folder / f"{cluster}.toml"
+        list_keys(nodes, acme="keys = ['a']\nid = 'one'", other="keys = ['o']\nid = 'two'")
+        flags = ["--name", "router", "--tenants", nodes.tenants]
+        router = router_without_data(nodes, *flags).answers("/live")
+        nodes.worker("--routers", router.listen).answers("/ready")
+        return router.answers("/ready")
+
+    first = start("first")
+    remove(nodes, first, "acme")
+    assert takes(start("beside"), "a")
+    [it.kill() for it in nodes.nodes]
+    assert takes(start("later"), "a")
+    moved = start("first")
+    assert takes(moved, "o") and not takes(moved, "a")
+
+
+@known_bug("keyless_router_moves_without_records")
+def test_a_router_without_files_keeps_its_folder_when_all_its_addresses_change(nodes):
+    for _ in range(2):
+        router_without_data(nodes, "--name", "router").answers("/live").kill()
+    promise(len(list(Path(os.environ["XDG_STATE_HOME"]).glob("*/router.router*"))) == 1)
 
 
 def test_a_new_default_folder_is_also_where_release_0_2_0_would_look(nodes):

@@ -15,3 +15,5 @@
 **Cost.** Routers of one name and user on one host need `--data`.
 
 **A regression, found by review.** Of two clusters that 0.2.0 had run on one host with the same names, the second to be upgraded got the first's folder, or could not start. A folder of 0.2.0 for a node's own address now comes first. So a node that goes back to an address that it had under 0.2.0 finds the folder that it had there, as it did then.
+
+**Later replaced** by [one rule for routers and bridges](namesakes_share_default_folder.md), with its own tests and costs.

@@ -13,3 +13,5 @@
 **Test.** `test_namesake_bridges_of_two_clusters_keep_their_own_tenants`, and `namesakes_keep_their_own_folders_through_changes_of_place_and_secret`.
 
 **Cost.** A namesake with the same secret, or one that first starts while the other is stopped, looks just like a bridge that has moved, and still needs `--data`. So does the second bridge if its routers and secret change at once.
+
+**Later replaced** by [one rule for routers and bridges](namesakes_share_default_folder.md), with its own tests and costs.

@@ -6,15 +6,14 @@ use anyhow::Context;
 use k8s_openapi::api::coordination::v1::Lease;
 use kube::Api;
 use quillpath_core::ledger::{Claim, Claims};
-use quillpath_core::model::ModelSpec;
-use quillpath_node::link::Network;
-use quillpath_node::state::{DefaultFolders, StateFile, on_own_thread};
+use quillpath_node::default_folder::{Seeker, Traits};
+use quillpath_node::state::{StateFile, on_own_thread};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Args;
-use super::sources::PodId;
+use super::sources::{PodId, Source};
 
 const FILE: &str = "claims.json";
 const ANNOTATION: &str = "quillpath/tenant";
@@ -36,17 +35,18 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// No file is written until there is a claim, so most bridges need no disk.
-    pub fn open(args: &Args, network: &Network) -> anyhow::Result<Self> {
+    /// No write has to succeed until there is a claim, so most bridges need no disk.
+    pub fn open(args: &Args, sources: &[Source]) -> anyhow::Result<Self> {
         let mut routers = args.holder.routers.clone();
         routers.sort();
         let (name, place) = (&args.holder.node.name, routers.join(","));
-        let secret = network.keyed(ModelSpec::engine(name)).key_seed.0;
-        let cluster = (place.as_bytes(), &secret[..]);
-        let default =
-            || Some(DefaultFolders::of_user()?.beside_namesakes("bridge", name, FILE, cluster));
-        let given = args.data.clone().map(|it| Ok((it, None)));
-        let (folder, lock) = given.or_else(default).transpose()?.unzip();
+        let door = Some(Vec::from_iter(sources.iter().map(Source::to_string)).join(","));
+        let traits = Traits::new(None, &[&args.holder.node.link.cluster_secret_file], door);
+        let places = &[place.as_bytes()];
+        let (folder, lock) = match &args.data {
+            Some(folder) => (Some(folder.clone()), None),
+            None => Seeker { role: "bridge", name, record: FILE, places, traits }.find()?.unzip(),
+        };
         let file = folder.map(|it| StateFile::new(&it, FILE));
         let found = file.as_ref().filter(|it| it.stamp().is_some());
         let saved: Claims = found.map(StateFile::load).transpose()?.unwrap_or_default();

@@ -145,7 +145,7 @@ pub struct Args {
     pub tenant_id: Option<String>,
 
     /// Folder in which to remember whose prompts lie in engines that ignore cache_salt [default:
-    /// ~/.local/state/quillpath/NAME.bridge]
+    /// one under ~/.local/state/quillpath]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
 
@@ -291,11 +291,12 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     };
     let crew = Arc::new(Crew::default());
     let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.iter().cloned());
+    let sources = Vec::from_iter(sources);
     let (mut rolls, deeds) = match &args.pods.engine_selector {
         Some(selector) => args.pods.follow(selector).await?,
         None => (
-            sources::follow(&Vec::from_iter(sources)).map(Ok).boxed(),
-            Deeds::Folder(Folder::open(&args, &network)?.into()),
+            sources::follow(&sources).map(Ok).boxed(),
+            Deeds::Folder(Folder::open(&args, &sources)?.into()),
         ),
     };
     let notice = args.group.as_ref().map(|_| Notice::default());

@@ -11,7 +11,7 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::FutureExt;
 use quillpath_core::model::ModelSpec;
 
@@ -25,10 +25,10 @@ use quillpath_cells::{CellArgs, Cells};
 use quillpath_directory::{Directory, DirectoryArgs};
 use quillpath_node::args::NodeArgs;
 use quillpath_node::clock;
+use quillpath_node::default_folder::{Seeker, Traits};
 use quillpath_node::ledger::{bar_earlier_routers, unix_time};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
-use quillpath_node::state::{DefaultFolders, create_folder};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -36,7 +36,7 @@ pub struct Args {
     pub node: NodeArgs,
 
     /// Folder in which to remember models' definitions, purges and usage across restarts
-    /// [default: ~/.local/state/quillpath/NAME.router]
+    /// [default: one under ~/.local/state/quillpath]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
 
@@ -56,9 +56,9 @@ pub async fn run(args: Args) -> Result<()> {
     let ledger = directory.ledger().clone();
     let network = Network::new(&args.node.link)?.for_routers();
     ledger.belong_to(&network);
-    let (data, _lock) = match &args.data {
+    let (data, lock) = match &args.data {
         Some(folder) => (Some(folder.clone()), None),
-        None => default_folder(&args.node.name, &network)?.unzip(),
+        None => default_folder(&args, &network)?.unzip(),
     };
     if let Some(folder) = &data {
         args.api.tenants.iter().try_for_each(|file| ensure_migrated(file, folder))?;
@@ -133,36 +133,31 @@ pub async fn run(args: Args) -> Result<()> {
     admin::serve(&args.node, parts, registry).await?;
     tracing::info!("serving clients on {}", api.address());
     let leaving = monitor.clone();
-    let stop = stop.map(|()| leaving.note_leaving());
+    let stop = stop.map(|()| {
+        // A namesake that starts from now on may be this router at new addresses.
+        drop(lock);
+        leaving.note_leaving()
+    });
     monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
     directory.sign_off().await;
     Ok(())
 }
 
-/// The same name is the same router, whatever its address and secret. The file is the folder's lock.
-fn default_folder(name: &str, network: &Network) -> Result<Option<(PathBuf, File)>> {
-    let address = network.advertised();
+/// The file is the folder's lock.
+fn default_folder(args: &Args, network: &Network) -> Result<Option<(PathBuf, Option<File>)>> {
+    let (name, address) = (&args.node.name, network.advertised());
     // Releases 4998ff3 and 9bb35fe named it after the secret too.
     let keyed =
         [&network.keyed(ModelSpec::engine(name)).key_seed.0[..], address.as_bytes()].concat();
-    let find =
-        |it: DefaultFolders| it.of("router", name, "ledger.json", &[address.as_bytes(), &keyed]);
-    let open = |folder: PathBuf| {
-        let opened = create_folder(&folder).and_then(|()| File::open(&folder));
-        Ok((opened.with_context(|| format!("cannot make {}", folder.display()))?, folder))
-    };
-    let found = DefaultFolders::of_user().map(find).transpose()?;
-    match found.context("there is no home folder").and_then(open) {
-        Ok((lock, folder)) => {
-            lock.try_lock().with_context(|| {
-                format!("another router has {}. Give this one a --data folder", folder.display())
-            })?;
-            Ok(Some((folder, lock)))
-        }
-        // A container may have nowhere to write, and other nodes have the ledger too.
-        Err(error) => {
-            tracing::warn!("give this router a --data folder: {error:#}");
-            Ok(None)
-        }
+    let files = [&args.node.link.cluster_secret_file, &args.api.tenants];
+    let door = (args.api.http.port() != 0).then(|| args.api.http.to_string());
+    let traits = Traits::new(args.cells.cell.clone(), &files, door);
+    let places = &[address.as_bytes(), &keyed];
+    let found = Seeker { role: "router", name, record: "ledger.json", places, traits }.find()?;
+    // A container may have nowhere to write, and other nodes have the ledger too.
+    let found = found.filter(|it| it.0.is_dir());
+    if found.is_none() {
+        tracing::warn!("give this router a --data folder: it cannot make one in a home folder");
     }
+    Ok(found)
 }

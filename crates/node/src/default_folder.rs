@@ -1,0 +1,282 @@
+//! The folders of nodes without `--data`.
+//!
+//! Names are unique only within a cluster, and addresses change. So each folder notes how its node
+//! was last started, and a node takes that of the namesake which it most resembles.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::state::{StateFile, create_folder};
+
+const TRAITS: &str = "node.json";
+
+/// Where nodes keep what has no folder of its own. None if the user has no home.
+pub fn state_home() -> Option<PathBuf> {
+    let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+        .filter(|folder| folder.is_absolute())
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    Some(state.join("quillpath"))
+}
+
+/// What tells a node from its namesakes when its place changes.
+#[derive(Serialize, Deserialize)]
+pub struct Traits {
+    cell: Option<String>,
+    /// The paths of its cluster's secret and tenants file. Their contents may change, or be copied.
+    files: Vec<String>,
+    /// Where a router's clients find it, or where a bridge finds its engines.
+    door: Option<String>,
+}
+
+impl Traits {
+    pub fn new(cell: Option<String>, files: &[&Option<PathBuf>], door: Option<String>) -> Self {
+        // A link may be given another target, and a file may be reached by another link.
+        let spellings = |path| [std::path::absolute(path), fs::canonicalize(path)];
+        let files = files.iter().copied().flatten().flat_map(spellings).flatten();
+        Self { cell, files: files.map(|it| it.display().to_string()).collect(), door }
+    }
+
+    fn has_a_file_of(&self, last: &Self) -> bool {
+        self.cell.as_ref().zip(last.cell.as_ref()).is_none_or(|(one, other)| one == other)
+            && self.files.iter().any(|it| last.files.contains(it))
+    }
+
+    fn has_the_door_of(&self, last: &Self) -> bool {
+        let may_be_its_cluster = last.files.is_empty() || self.has_a_file_of(last);
+        self.door.is_some() && self.door == last.door && may_be_its_cluster
+    }
+}
+
+/// A node in search of its folder.
+pub struct Seeker<'a> {
+    pub role: &'a str,
+    pub name: &'a str,
+    /// The file that it must not lose.
+    pub record: &'a str,
+    /// What earlier releases named its folder after, beginning with release 0.2.0.
+    pub places: &'a [&'a [u8]],
+    pub traits: Traits,
+}
+
+struct Namesake {
+    folder: PathBuf,
+    /// None if only an earlier release has used it.
+    traits: Option<Traits>,
+    was_here: bool,
+}
+
+impl Seeker<'_> {
+    /// Its folder, and a lock that tells namesakes that it runs. It has no lock if it has nowhere to
+    /// write, and no folder either if it has no home.
+    pub fn find(&self) -> Result<Option<(PathBuf, Option<File>)>> {
+        let find = |home: PathBuf| {
+            self.find_in(&home).with_context(|| {
+                format!("cannot use {}. Give this {} a --data folder", home.display(), self.role)
+            })
+        };
+        state_home().map(find).transpose()
+    }
+
+    fn find_in(&self, home: &Path) -> Result<(PathBuf, Option<File>)> {
+        let (folder, lock) = self.choose(home)?;
+        // A node may have nowhere to write, and then has nothing to find again.
+        _ = StateFile::new(&folder, TRAITS).save(&self.traits);
+        _ = self.link_place(home, &folder);
+        Ok((folder, lock))
+    }
+
+    fn choose(&self, home: &Path) -> Result<(PathBuf, Option<File>)> {
+        let namesakes = self.namesakes(home)?;
+        let rank = |it: &Namesake| {
+            let likeness = self.likeness(it, namesakes.len() == 1);
+            let started = StateFile::new(&it.folder, TRAITS).stamp().map(|it| (it.1, it.2));
+            likeness.contains(&true).then_some((likeness, started))
+        };
+        let mut ranked = Vec::from_iter(namesakes.iter().filter_map(|it| Some((rank(it)?, it))));
+        ranked.sort_by_key(|it| it.0);
+        for (_, Namesake { folder, traits, was_here }) in ranked.into_iter().rev() {
+            let lock = match lock(folder) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => None,
+                lock => Some(lock?),
+            };
+            match traits.as_ref().filter(|it| lock.is_none() && !self.traits.has_the_door_of(it)) {
+                // Nobody has it, or this node is replacing the one that does.
+                None => return Ok((folder.clone(), lock)),
+                // A new namesake was taken for this node while it was stopped.
+                Some(running) if *was_here && running.door != self.traits.door => {
+                    let (own, record) = (self.new_folder(home), folder.join(self.record));
+                    if record.try_exists()? {
+                        StateFile::new(&own.0, self.record).copy_from(&record)?;
+                    }
+                    return Ok(own);
+                }
+                Some(_) => {}
+            }
+        }
+        if namesakes.iter().any(|it| it.traits.is_none()) {
+            tracing::warn!(
+                "an earlier release has left folders named {}-* in {}, for other addresses. If one \
+                 is this {}'s, give it as --data",
+                self.name,
+                home.display(),
+                self.role
+            );
+        }
+        Ok(self.new_folder(home))
+    }
+
+    /// The signs that a folder is this node's, the surest first.
+    fn likeness(&self, namesake: &Namesake, is_the_only_one: bool) -> [bool; 5] {
+        let last = namesake.traits.as_ref();
+        [
+            last.is_none() && namesake.was_here,
+            last.is_some_and(|it| self.traits.has_a_file_of(it)),
+            namesake.was_here,
+            last.is_some_and(|it| self.traits.has_the_door_of(it)),
+            last.is_none() && is_the_only_one && !self.traits.files.is_empty(),
+        ]
+    }
+
+    fn namesakes(&self, home: &Path) -> io::Result<Vec<Namesake>> {
+        let entries = match fs::read_dir(home) {
+            Err(_) if !home.is_dir() => return Ok(Vec::new()),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let led_to = |place| fs::canonicalize(home.join(self.name_at(place))).ok();
+        let here = Vec::from_iter(self.places.iter().copied().filter_map(led_to));
+        let namesake = |entry: fs::DirEntry| {
+            let (folder, name) = (entry.path(), entry.file_name());
+            let rest = name.to_str()?.strip_prefix(self.name)?;
+            let is_listed = match rest.strip_prefix('-') {
+                Some(digest) => {
+                    hex::decode(digest).is_ok_and(|it| it.len() == 8)
+                        && folder.join(self.record).try_exists().unwrap_or(true)
+                }
+                None => {
+                    let unnumbered = rest.trim_end_matches(|it: char| it.is_ascii_digit());
+                    unnumbered.strip_prefix('.') == Some(self.role)
+                }
+            };
+            (is_listed && !folder.read_link().is_ok_and(|it| it.iter().count() == 1)).then(|| {
+                let was_here = fs::canonicalize(&folder).is_ok_and(|it| here.contains(&it));
+                Namesake { traits: StateFile::new(&folder, TRAITS).peek(), folder, was_here }
+            })
+        };
+        Ok(entries.into_iter().filter_map(namesake).collect())
+    }
+
+    fn new_folder(&self, home: &Path) -> (PathBuf, Option<File>) {
+        let first = format!("{}.{}", self.name, self.role);
+        let (mut folder, mut number) = (home.join(&first), 1);
+        while (create_folder(home).is_ok())
+            && fs::create_dir(&folder).is_err_and(|it| it.kind() == ErrorKind::AlreadyExists)
+        {
+            number += 1;
+            folder = home.join(format!("{first}{number}"));
+        }
+        let lock = lock(&folder).ok();
+        (folder, lock)
+    }
+
+    /// The link also leads release 0.2.0 to the folder, if the node is rolled back.
+    fn link_place(&self, home: &Path, folder: &Path) -> io::Result<()> {
+        let link = home.join(self.name_at(self.places[0]));
+        if link != folder && link.is_symlink() {
+            fs::remove_file(&link)?;
+        }
+        _ = symlink(folder.strip_prefix(home).unwrap_or(folder), link);
+        File::open(home)?.sync_all()
+    }
+
+    fn name_at(&self, place: &[u8]) -> String {
+        format!("{}-{}", self.name, hex::encode(&Sha256::digest(place)[..8]))
+    }
+}
+
+fn lock(folder: &Path) -> io::Result<File> {
+    let file = File::open(folder)?;
+    file.try_lock()?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::{TempDir, tempdir};
+
+    use super::*;
+
+    /// Starts a node whose file, place and door are those three letters. A hyphen is no file.
+    fn start(home: &TempDir, cell: Option<&str>, how: &str) -> (PathBuf, Option<File>) {
+        let file = Some(PathBuf::from(&how[..1])).filter(|it| it != "-");
+        let traits = Traits::new(cell.map(Into::into), &[&file], Some(how[2..].into()));
+        let places = &[&how.as_bytes()[1..2]];
+        let seeker = Seeker { role: "router", name: "one", record: "record", places, traits };
+        let found = seeker.find_in(home.path()).unwrap();
+        if !found.0.join("record").exists() {
+            fs::write(found.0.join("record"), how).unwrap();
+        }
+        found
+    }
+
+    /// How the node was started that wrote the record which this one finds.
+    fn found(home: &TempDir, how: &str) -> String {
+        fs::read_to_string(start(home, None, how).0.join("record")).unwrap()
+    }
+
+    #[test]
+    fn a_node_keeps_its_folder_through_each_change_and_a_new_cluster_gets_its_own() {
+        let home = tempdir().unwrap();
+        let clusters = ["a11", "b22", "-33", "-44"];
+        assert_eq!(clusters.map(|it| found(&home, it)), clusters);
+        // The first two swap their addresses.
+        assert_eq!(["a22", "b11", "-53", "-46"].map(|it| found(&home, it)), clusters);
+        assert_eq!(["c27", "b88", "d93", "-46"].map(|it| found(&home, it)), clusters);
+    }
+
+    #[test]
+    fn only_a_replacement_shares_the_folder_of_a_running_namesake() {
+        let home = tempdir().unwrap();
+        let _running = start(&home, None, "a11");
+        assert_eq!(["a21", "a33", "b11"].map(|it| found(&home, it)), ["a11", "a33", "b11"]);
+    }
+
+    #[test]
+    fn a_node_whose_folder_a_namesake_has_taken_keeps_its_record() {
+        let home = tempdir().unwrap();
+        found(&home, "a11");
+        let (taken, _running) = start(&home, None, "a22");
+        assert!(found(&home, "a11") == "a11" && start(&home, None, "a11").0 != taken);
+    }
+
+    #[test]
+    fn cells_share_files_but_no_folder() {
+        let home = tempdir().unwrap();
+        let [before, east, west] = [(None, "a11"), (Some("east"), "a22"), (Some("west"), "a33")]
+            .map(|(cell, how)| start(&home, cell, how).0);
+        assert!(before == east && east != west);
+    }
+
+    #[test]
+    fn an_earlier_releases_folder_is_found_from_any_address_unless_there_are_several() {
+        let with_folders = |places: &[&str]| {
+            let home = tempdir().unwrap();
+            for place in places {
+                let digest = hex::encode(&Sha256::digest(place)[..8]);
+                let folder = home.path().join(format!("one-{digest}"));
+                fs::create_dir(&folder).unwrap();
+                fs::write(folder.join("record"), place).unwrap();
+            }
+            home
+        };
+        assert_eq!(found(&with_folders(&["1"]), "a33"), "1");
+        let home = with_folders(&["1", "2"]);
+        let starts = ["b33", "a11", "a22", "a42", "a11"];
+        assert_eq!(starts.map(|it| found(&home, it)), ["b33", "1", "2", "2", "1"]);
+    }
+}

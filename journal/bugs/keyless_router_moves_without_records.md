@@ -1,0 +1,9 @@
+# A router with no files starts empty if all its addresses change at once
+
+**Found by** review (by a model), while [namesakes were given their own folders](namesakes_share_default_folder.md).
+
+**How it shows.** A router on loopback has no `--data`, secret or tenants file. With a new `--listen` and a new `--http`, it gets a new default folder. It has no keys to revive, and engines with no record give no hits. It lacks its purges, shares and members until another node brings them.
+
+**Given up.** Such a router has just the flags and the disk of a new cluster's router with the same name. Taking it for the old one was tried, and broke every program that starts one cluster after another on free ports.
+
+**Test.** `test_a_router_without_files_keeps_its_folder_when_all_its_addresses_change` is expected to fail.
