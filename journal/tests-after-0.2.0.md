@@ -33,14 +33,14 @@ Each find has a page in [bugs/](bugs/README.md), and the README's known issues l
 - A router of 0.2.0 that takes `share v2=unset` loses v2's promotion in every cell.
 - A final answer's schema is not checked through anchors, escaped references or a root `anyOf`.
 - At one router that is short of memory, batch work got 12 to 21 of 40 answers while interactive work waited.
-- A store whose folder is deleted while it runs does not make it again.
+- A store whose folder is deleted while it runs does not make it again. That proved to be the documented wait for a disk that is away, and the advice in its log ends it.
 - The plug-in does not decline `--enable-return-routed-experts`.
 - With Hermes's parser, a streamed `tool_search` call with invalid JSON became a finished `{}`, and a stop string within an unstreamed call gave its markup as text.
 - `QUILLPATH_MODEL_ALIAS='a=x,b=y'` is read as one alias.
 - With `deepseek_r1` and a stop string, two moved streams had one more character of reasoning than the unbroken one. That one itself gave `nk>` as answer text. It was not repeated.
 - After three bridges lost power, two routers gave 503 in place of 429 for 4 s. Three scripts failed to repeat it.
 - After all routers were paused, a drained cell answered 25 requests. Beside 0.2.0, a router that restarted on an old folder sent four to one.
-- `store restore` seems to ignore `ledger.kept.json` after a return to 92908b1b. A repeated removal at a router with an empty folder may close a successor's id.
+- `store restore` ignored `ledger.kept.json` after a return to 92908b1b, which [is fixed](bugs/restore_drops_kept_removal.md). A repeated removal at a router with an empty folder may close a successor's id.
 - In the simulator, a tenant with half of all the weight gets 40% beside 40 paced tenants.
 - Two of ten sampled moves with a penalty ended in errors, and four of five with a seed and `logprobs`.
 - In a cold start through bridges, an unstreamed prompt was once refused after 12.8 s. That has not come back since [the fix of the load](bugs/tenant_changes_overload_engines.md) in that run.

@@ -1,6 +1,7 @@
 """A command succeeds only once every cell, store and router has it, and then it lasts."""
 
 import json
+import os
 import random
 import re
 import shutil
@@ -28,6 +29,13 @@ def empty(nodes, node):
 def write_checked(path, contents):
     text = json.dumps(contents, separators=(",", ":"))
     path.write_text(f'{{"crc32":{zlib.crc32(text.encode())},"contents":{text}}}')
+
+
+def volume_of(folder):
+    """Its file system's id, and the part of that which is mounted."""
+    argv = ["findmnt", "--noheadings", "--output", "FSROOT", "--target", folder]
+    root = subprocess.check_output(argv, text=True).splitlines()[-1]
+    return f"{os.statvfs(folder).f_fsid:x}{root.rstrip('/')}"
 
 
 def test_a_stopped_store_is_pending_until_it_confirms_or_is_forgotten(nodes):
@@ -121,9 +129,8 @@ def test_a_store_on_another_folder_does_not_confirm_for_its_own(nodes, ending):
     router, _, store = filled(nodes)
     folders = [Path(store.data).resolve(), nodes.folder.resolve() / "another"]
     store.restart("--data", folders[1]), nodes.ready()
-    (awaited,) = pending(purge(router, "acme"))
-    own, another = (f"{store.name}:{it}@{awaited.partition('@')[2]}" for it in folders)
-    assert awaited == own and forget(router, another) == 1
+    own, another = (f"{store.name}:{it}@{volume_of(it)}" for it in folders)
+    assert pending(purge(router, "acme")) == [own] and forget(router, another) == 1
     if ending == "returns":
         store.restart("--data", folders[0]), nodes.ready()
         assert pending(purge(router, "acme")) == [another] and forget(router, another) == 0
@@ -148,23 +155,46 @@ def test_a_store_confirms_for_a_folder_that_was_moved_or_emptied(nodes, change):
     assert purge(router, "acme").returncode == 0
 
 
-@known_bug("moved_then_emptied_store_fails_purges")
 def test_a_store_confirms_for_a_folder_that_was_moved_and_later_emptied(nodes):
     router, _, store = filled(nodes)
     store.stop()
     store.start("--data", moved := Path(store.data).rename(nodes.folder / "moved")), nodes.ready()
     store.stop(), shutil.rmtree(moved), store.start("--data", moved), nodes.ready()
-    promise(purge(router, "acme").returncode == 0)
+    assert purge(router, "acme").returncode == 0
 
 
-@known_bug("namesake_confirms_for_lost_store")
-def test_a_store_does_not_confirm_for_a_folder_that_was_renamed_away(nodes):
+@pytest.mark.parametrize("renamed", ["parent/data", "parent", "parent/data, with no home"])
+def test_a_store_does_not_confirm_for_a_folder_that_was_renamed_away(nodes, renamed):
+    def restart(change):
+        store.stop(), change(nodes.folder / renamed.partition(",")[0])
+        store.start(env=env), nodes.ready()
+
+    data = nodes.folder.resolve() / "parent/data"
+    env = {"XDG_STATE_HOME": "/dev/null"} if "no home" in renamed else {}
+    router, _, store = nodes.router(), nodes.worker(), nodes.store("--data", data, env=env)
+    nodes.ready(), restart(lambda it: it.rename(nodes.folder / "away"))
+    first = f"{store.name}:{data}@{volume_of(data)}"
+    assert pending(purge(router, "acme")) == [first]
+    restart(shutil.rmtree)
+    assert forget(router, first) == 0 and purge(router, "acme").returncode == 0
+
+
+def test_a_store_whose_folder_is_deleted_while_it_runs_recovers_as_its_log_advises(nodes):
     router, _, store = filled(nodes)
-    store.stop(), Path(store.data).rename(nodes.folder / "away"), store.start(), nodes.ready()
-    promise(awaits(purge(router, "acme"), store.name))
+    with store.paused():
+        empty(nodes, store)
+    store.says("blocks-v3/new-disk")
+    Path(store.data, "blocks-v3/new-disk").mkdir(parents=True)
+    eventually(lambda: purge(router, "acme").returncode == 0, "the folder to be read again")
+    assert cached(router, "a", PROMPT) == 0
+    eventually(lambda: on_disk(store, "acme", [PROMPT]), "the save")
+    store.restart(), nodes.ready()
+    assert store.holders("other", PROMPT) and purge(router, "acme").returncode == 0
 
 
-def test_a_store_confirms_for_a_wiped_volume_but_not_for_another_of_the_same_disk(nodes):
+def on_volumes(nodes):
+    """Gives a router, a stopped store, and a way to start that on a new volume."""
+
     def run_on(volume):
         (source := nodes.folder / volume).mkdir()
         script = f'mount --bind "{source}" "{data}" && exec "$0" "$@"'
@@ -177,10 +207,23 @@ def test_a_store_confirms_for_a_wiped_volume_but_not_for_another_of_the_same_dis
     argv, data = list(store.argv), nodes.folder / "mount point"
     store.stop(), data.mkdir()
     eventually(lambda: forget(router, store.name) == 0, "the store to be forgotten")
+    return router, store, run_on
+
+
+def test_a_store_confirms_for_a_wiped_volume_but_not_for_another_of_the_same_disk(nodes):
+    router, store, run_on = on_volumes(nodes)
     run_on("usual"), store.stop(), shutil.rmtree(nodes.folder / "usual"), run_on("usual")
     assert purge(router, "acme").returncode == 0
     store.stop(), run_on("other")
     assert [it.rpartition("/")[2] for it in pending(purge(router, "acme"))] == ["usual"]
+
+
+@known_bug("renamed_volume_is_confirmed_for")
+def test_a_store_does_not_confirm_for_a_volume_that_was_renamed_on_its_host(nodes):
+    router, store, run_on = on_volumes(nodes)
+    run_on("usual"), store.stop(), (nodes.folder / "usual").rename(nodes.folder / "away")
+    run_on("usual")
+    promise(awaits(purge(router, "acme"), store.name))
 
 
 def test_a_store_on_a_bare_mount_point_does_not_confirm_for_its_disk(nodes):

@@ -5,10 +5,11 @@ import json
 import time
 from pathlib import Path
 
-from clients import KEYS, prompt_of
+from clients import KEYS, prompt_of, quillpath
 from cluster import eventually, up
-from fleet import ask, credit, in_background, known_bug, metric, promise
+from fleet import Proxy, ask, credit, in_background, metric, promise
 from releases.record import ENGINE_PROMPT, add_engine, ask_engine
+from tenancy import purge
 
 TOKENS = 16 * 64 * 8
 
@@ -103,12 +104,34 @@ def test_a_store_that_leaves_full_ones_says_how_many_blocks_were_left(nodes):
     assert left > 0 and f" {left} blocks were not copied" in stores[0].log()
 
 
-@known_bug("handover_stops_early")
-def test_a_store_that_exits_with_0_has_handed_everything_over(nodes):
-    router, stores = start(nodes, 2, "--store-blocks", 2_048)
-    prompts = save(router, stores, 16)
-    before = blocks(stores, prompts)
-    promise(stores[0].stop() != 0 or blocks(stores[1:], prompts) == before)
+def test_a_store_retires_only_once_others_have_all_of_its_blocks_on_disk(nodes):
+    router, (leaver, other) = start(nodes, 2, "--store-blocks", 2_048)
+    prompts = save(router, [leaver, other], 16)
+    refused = quillpath("node", "retire", leaver.admin)
+    assert refused.returncode == 1 and "the other stores are full" in refused.stderr
+    written = metric(leaver, "store_written_blocks_total")
+    prompts += save(router, [leaver, other], 3)
+    assert metric(leaver, "store_written_blocks_total") > written
+    before = blocks([leaver], prompts)
+    new = nodes.store().answers("/ready")
+    other.kill()
+    eventually(lambda: quillpath("node", "retire", leaver.admin).returncode == 0, "the new list")
+    new.kill()
+    assert leaver.stop() == 0 and blocks([new.start().answers("/ready")], prompts) >= before
+
+
+def test_a_store_that_leaves_waits_for_a_listed_one_that_refuses_connections(nodes):
+    router, (leaver,) = start(nodes, 1)
+    prompts, address = save(router, [leaver], 4), nodes.address()
+    other = nodes.store("--advertise", address)
+    nodes.ready()
+    # A router sends its list of stores before this, on the same link.
+    assert purge(router, "nobody").returncode == 0
+    leaver.process.terminate()
+    eventually(lambda: "is out of reach" in leaver.log() or not leaver.is_running, "a failed offer")
+    with contextlib.closing(Proxy(address, other.listen)):
+        assert leaver.process.wait(30) == 0
+    assert blocks([other], prompts) == 4 * TOKENS // 16
 
 
 def test_a_store_whose_engine_blocks_are_away_loses_their_credit_and_says_so(nodes):

@@ -1,6 +1,7 @@
 """`quillpath store backup` and `restore`. The store's Rust tests damage each file of a backup."""
 
 import itertools
+import json
 import resource
 import shutil
 import signal
@@ -11,8 +12,9 @@ from pathlib import Path
 import pytest
 from clients import expected, prompt_of, quillpath
 from cluster import binary, eventually
-from fleet import ask, metric
+from fleet import ask, credit, metric
 from tenancy import purge
+from test_members import write_checked
 from test_store_damage import TOKENS, held, on_disk, save
 
 PROMPTS = [prompt_of(number, TOKENS) for number in range(8)]
@@ -84,7 +86,8 @@ def test_a_restore_brings_blocks_back_and_no_purged_ones_even_if_no_router_remem
     assert not on_disk(scene.store, "globex", GLOBEX)
 
 
-def test_a_backups_own_purges_reach_a_folder_that_has_a_ledger_without_them(nodes):
+@pytest.mark.parametrize("fault", [None, "written over", "damaged"])
+def test_a_backups_own_purges_reach_a_folder_that_has_a_ledger_without_them(nodes, fault):
     """What a tenant stores after a purge is out of reach of a cluster that has not heard of it."""
     scene = Scene(nodes)
     scene.store.stop()
@@ -95,12 +98,19 @@ def test_a_backups_own_purges_reach_a_folder_that_has_a_ledger_without_them(node
     save(scene.router, [scene.store], "acme", LATER)
     for node in nodes.nodes:
         node.stop()
+    if fault == "written over":
+        cluster = json.loads((scene.data / "ledger.json").read_text())["contents"]["cluster"]
+        write_checked(scene.data / "ledger.json", {"cluster": cluster, "books": {}, "models": {}})
+    elif fault == "damaged":
+        for path in scene.data / "ledger.json", earlier / "ledger.json", earlier / "owners.json":
+            path.write_text("damage")
     assert restore(back_up(scene.data, nodes.folder / "b"), earlier, "--replace").returncode == 0
     scene.store.start("--data", earlier)
     scene.router.start("--data", nodes.folder / "empty")
     scene.worker.start()
     nodes.ready()
     assert (scene.whole("acme", [LATER]), scene.whole("acme", ACME)) == (1, 0)
+    eventually(lambda: scene.store.name in credit(scene.router, LATER, "acme"), "credit")
 
 
 @pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "kill"])
@@ -221,3 +231,11 @@ def test_a_restore_with_its_folders_swapped_leaves_the_backup_alone(nodes):
     before, refused = tree(scene.backup), restore(scene.data, scene.backup, "--replace")
     assert refused.returncode == 1 and "is a backup" in refused.stderr
     assert tree(scene.backup) == before
+
+
+def test_a_purge_erases_what_a_killed_restore_left_on_a_disk_that_came_late(nodes):
+    router, store = nodes.router(), nodes.store()
+    nodes.worker(), nodes.ready()
+    (draft := Path(store.data, "blocks-v3/restore-draft")).mkdir()
+    (draft / "1").write_text("a block of any tenant's")
+    assert purge(router, "acme").returncode == 0 and not draft.exists()

@@ -14,8 +14,12 @@
 
 ## Beside full stores
 
-**Still open.** A store also exits with 0 when the others have no room for its blocks, so its operator may wipe the only copies. Making room would cost as many other blocks.
+A store also exits with 0 when the others have no room for its blocks, so its operator may wipe the only copies. Making room would cost as many other blocks.
 
-**Tried.** It exited with 1 then. But stores are usually full, and a store cannot tell a restart from a removal, so three plain restarts failed `test_every_promise_holds_through_every_kind_of_fault`. That was undone. A removal needs a command of its own.
+**Tried.** It exited with 1 then. But stores are usually full, and a store cannot tell a restart from a removal, so three plain restarts failed `test_every_promise_holds_through_every_kind_of_fault`. That was undone.
 
-**Test.** `test_a_store_that_exits_with_0_has_handed_everything_over`, which is expected to fail.
+**Fix.** `quillpath node retire` asks a running store to leave for good. It counts only blocks that another store has synced and keeps within its size, since a provisional copy may be dropped at the next write. The store leaves the routers' lists only once all that it had is kept, so a refusal changes nothing for workers. It does not exit, or a supervisor would bring it back.
+
+**Test.** `test_a_store_retires_only_once_others_have_all_of_its_blocks_on_disk`. It replaces an expected failure which asked the same of a plain stop.
+
+**Cost.** One more command. What a failed try has copied stays in the others' free room.

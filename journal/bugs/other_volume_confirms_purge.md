@@ -6,7 +6,7 @@
 
 **Cause.** A folder was named by its path and its file system, which a host's volumes share.
 
-**Fix.** The name also has the part of the file system that is mounted there, from `/proc/self/mountinfo`. A folder that is [renamed away](namesake_confirms_for_lost_store.md) is still confirmed for.
+**Fix.** The name also has the part of the file system that is mounted there, from `/proc/self/mountinfo`. A volume that is [renamed away](renamed_volume_is_confirmed_for.md) is still confirmed for.
 
 **Test.** `test_a_store_confirms_for_a_wiped_volume_but_not_for_another_of_the_same_disk`.
 

@@ -1,6 +1,6 @@
 # A replacement of just the same size can lose a chunk of engines' blocks
 
-**Given up,** after the attempt below. The store that leaves now [exits with 1](handover_stops_early.md), and keeps those blocks. One test asserts what does hold, and another is expected to fail under this name.
+**Given up,** after the attempt below. [`node retire`](handover_stops_early.md) fails then, and the store keeps those blocks. A plain stop only warns. One test asserts what does hold, and another is expected to fail under this name.
 
 **Found by** an independent test of the operator's tools (by a model). 9bb35fe loses more.
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use quillpath_core::Time;
@@ -30,13 +31,20 @@ const FRUITLESS_LOOKS: u32 = 60;
 /// Twice what a purge waits.
 const LONGEST_CONFIRMATION: Duration = Duration::from_secs(10);
 
+/// The one that a store runs on.
+pub struct Folder {
+    pub name: Arc<str>,
+    pub place: Arc<str>,
+    /// The ledger is told once, or a router with an outdated link would keep contradicting others.
+    pub is_placed: AtomicBool,
+}
+
 pub struct Node {
     pub member: Member,
     pub role: Role,
     pub incarnation: Incarnation,
     pub block_secret: Option<SecretId>,
-    /// The name of a store's folder.
-    pub folder: Option<Arc<str>>,
+    pub folder: Option<Folder>,
     pub sender: Sender<FromRouter>,
     /// The editions of the ledger that it has been sent, and has not yet confirmed.
     pub unconfirmed: VecDeque<u64>,
@@ -334,7 +342,7 @@ impl Members {
                 all.pending.push(member.name.clone());
             } else {
                 all.confirmed.push((member.name.clone(), remains.clone()));
-                all.folders.extend(node.folder.clone());
+                all.folders.extend(node.folder.iter().map(|it| it.name.clone()));
                 all.has_store |= *role == Role::Store;
             }
         }

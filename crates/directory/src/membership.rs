@@ -11,7 +11,7 @@ use quillpath_core::wire::ToRouter;
 use tokio::time::timeout;
 
 use super::Directory;
-use super::members::{Members, Node};
+use super::members::{Folder, Members, Node};
 use super::names::CONFIRMATION_TIME;
 use super::purging::{Purging, confirmations_of};
 use quillpath_node::ledger::unix_time;
@@ -44,11 +44,26 @@ impl Directory {
             if !ledger.members.lists(Kind::Store, &cell, &store.name) {
                 self.ledger.change(|it| it.members.list_store(&cell, &store.name, unix_time()));
             }
-            if let Some(folder) = members.store(&store).and_then(|it| it.folder.as_ref())
-                && !ledger.members.lists(Kind::Folder, &cell, folder)
-            {
-                self.ledger.change(|it| it.members.list_folder(&cell, folder, unix_time()));
+            if let Some(folder) = members.store(&store).and_then(|it| it.folder.as_ref()) {
+                self.enrol_folder(&cell, &store.name, folder);
             }
+        }
+    }
+
+    /// Strikes off any folder whose place it has taken, since that one has been deleted.
+    fn enrol_folder(&self, cell: &str, store: &str, Folder { name, place, is_placed }: &Folder) {
+        let members = &self.ledger.get().members;
+        let mut is_listed = members.lists(Kind::Folder, cell, name);
+        if !is_placed.swap(true, Relaxed) {
+            let there = members.folders_at(cell, store, place);
+            is_listed &= there.contains(&name);
+            for gone in there.into_iter().filter(|&it| it != name) {
+                self.ledger
+                    .change(|it| _ = it.members.strike(Kind::Folder, cell, gone, unix_time()));
+            }
+        }
+        if !is_listed {
+            self.ledger.change(|it| it.members.list_folder(cell, name, place, unix_time()));
         }
     }
 
@@ -73,7 +88,8 @@ impl Directory {
     pub async fn forget(&self, cell: Option<&str>, name: &str) -> Result<()> {
         let own = self.cell();
         let cell = cell.unwrap_or(&own);
-        let is_named = |it: &Node| *it.member.name == *name || it.folder.as_deref() == Some(name);
+        let is_named =
+            |it: &Node| *it.member.name == *name || it.folder.iter().any(|it| *it.name == *name);
         let is_here = self.purging.get().is_some_and(|it| *it.name == *name)
             || self.members.lock().iter().any(|(_, it)| is_named(it));
         ensure!(*cell != *own || !is_here, "that node is still linked: stop it first");

@@ -19,7 +19,7 @@ use tracing::{debug, info};
 use super::courier::Courier;
 use super::groups::Groups;
 use super::indexer::{Input, Queue};
-use super::members::Node;
+use super::members::{Folder, Node};
 use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
 use quillpath_node::ledger::unix_time;
@@ -165,7 +165,11 @@ impl Reception {
             };
             let (sender, gone) = (sender.clone(), Default::default());
             let node = Node {
-                folder: folder.map(|it| folder_name(&member.name, &it)),
+                folder: folder.map(|it| Folder {
+                    name: folder_name(&member.name, &it.first),
+                    place: it.now,
+                    is_placed: false.into(),
+                }),
                 member,
                 role,
                 incarnation,

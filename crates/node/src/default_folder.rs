@@ -195,8 +195,13 @@ impl Seeker<'_> {
     }
 
     fn name_at(&self, place: &[u8]) -> String {
-        format!("{}-{}", self.name, hex::encode(&Sha256::digest(place)[..8]))
+        format!("{}-{}", self.name, digest(place))
     }
+}
+
+/// Stands for a place in a file's name.
+pub fn digest(place: &[u8]) -> String {
+    hex::encode(&Sha256::digest(place)[..8])
 }
 
 fn lock(folder: &Path) -> io::Result<File> {

@@ -31,11 +31,14 @@ impl RouterArgs {
         let client = AdminClient::new(self.admin_token_file.as_deref().or(their_token))?;
         let routers = match self.dir {
             Some(_) => listed.into_iter().map(|router| router.admin).collect(),
-            None if self.admin.contains("://") => vec![self.admin.clone()],
-            None => vec![format!("http://{}", self.admin)],
+            None => vec![url_of(&self.admin)],
         };
         Ok((client, routers))
     }
+}
+
+pub fn url_of(admin: &str) -> String {
+    if admin.contains("://") { admin.into() } else { format!("http://{admin}") }
 }
 
 /// The status of the router whose admin API is at the URL `admin`.

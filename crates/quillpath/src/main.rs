@@ -9,6 +9,7 @@ mod names;
 mod node;
 mod output;
 mod process;
+mod retire;
 mod share;
 mod status;
 mod table;

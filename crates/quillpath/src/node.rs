@@ -7,14 +7,18 @@ use serde::de::IgnoredAny;
 use crate::client::RouterArgs;
 use crate::names::ask;
 use crate::output::say;
+use crate::retire;
 
 pub const EXAMPLES: &str = "\
 Examples:
+  quillpath node retire store-2.example:8001
   quillpath node forget store-2 --dir cluster
   quillpath node admit store-0 --admin router:8001";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Have a running store hand all of its blocks over for good, and fail if it cannot
+    Retire(retire::Args),
     /// Give up a store, router or engine that is gone for good, so that commands do not wait for it
     Forget {
         /// The node's name, or a store's former folder as a purge names it
@@ -40,6 +44,7 @@ pub enum Command {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Retire(args) => retire::run(args).await?,
         Command::Forget { node, of_cell, routers } => {
             let order = ForgetNode { node: node.clone(), cell: of_cell };
             ask::<IgnoredAny>(&routers, "/node/forget", &order).await?;

@@ -14,7 +14,7 @@ use super::files::{Files, number_in};
 use super::mark;
 use super::room::Room;
 use super::segment::{options, unless_deleted};
-use quillpath_node::state::{StateFile, create_folder};
+use quillpath_node::state::create_folder;
 
 /// A format's version is in its files' names, where damage to a file cannot change it.
 const ANY_FORMAT: &str = "blocks-v";
@@ -31,35 +31,6 @@ pub const NEXT_SEGMENT: &str = "next-segment";
 pub const DATABASE: &str = "blocks-v1.sqlite";
 /// The database, and then the files that SQLite keeps beside it.
 const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
-
-const FIRST_PLACE: &str = "folder.json";
-const MOUNTS: &str = "/proc/self/mountinfo";
-
-/// Where a store first opened the folder at `path`. Routers know it by that, wherever it is moved.
-/// The file system and the volume tell a folder that was wiped from another that is mounted there.
-pub fn first_place(path: &Path) -> Result<String> {
-    let record = StateFile::new(path, FIRST_PLACE);
-    record.set_aside_if_damaged()?;
-    if let Some(first) = record.load()? {
-        return Ok(first);
-    }
-    let disk = rustix::fs::statvfs(path)?.f_fsid;
-    let place = fs::canonicalize(path)?.display().to_string();
-    let mounts = fs::read(MOUNTS).with_context(|| format!("cannot read {MOUNTS}"))?;
-    let first = format!("{place}@{disk:x}{}", volume_at(&place, &String::from_utf8_lossy(&mounts)));
-    // A full disk must not keep the store from serving, and the next start tries again.
-    _ = record.save(&first);
-    Ok(first)
-}
-
-/// The part of a file system that is mounted at or above `place`. Empty if it is all of it.
-fn volume_at<'a>(place: &str, mounts: &'a str) -> &'a str {
-    let escape = |text: String, it: char| text.replace(it, &format!("\\{:03o}", u32::from(it)));
-    let place = PathBuf::from("\\ \t\n".chars().fold(place.to_owned(), escape));
-    let mounts = mounts.lines().filter_map(|it| it.split(' ').nth(3).zip(it.split(' ').nth(4)));
-    let nearest = mounts.filter(|it| place.starts_with(it.1)).max_by_key(|it| it.1.len());
-    nearest.map_or("", |(root, _)| root.trim_end_matches('/'))
-}
 
 /// What the disk has left.
 #[derive(Clone, Copy)]

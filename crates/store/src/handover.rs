@@ -27,7 +27,7 @@ const ABSENCE: Duration = Duration::from_secs(600);
 /// A run stays for this long after it was passed on, for reads that are looking for it here.
 const OVERLAP: Duration = Duration::from_secs(1);
 /// Bounds the time for which a step holds the lock, and the bytes on a link.
-const RUNS_PER_STEP: usize = 512;
+pub const RUNS_PER_STEP: usize = 512;
 const BYTES_PER_STEP: usize = 4 << 20;
 const SLOTS_PER_STEP: u32 = 16_384;
 /// Each holds a step's bytes, and there is one for each set of keepers.
@@ -108,6 +108,18 @@ async fn move_strays(shard: &Arc<Shard>, peers: &Peers) -> bool {
 
 /// Deletes the runs that all of `stores` keep. A run whose child stays here stays with it.
 async fn give_up(shard: &Shard, peers: &Peers, stores: &[&Member], runs: &[&Listed]) -> Option<()> {
+    let kept = kept_by(shard, peers, stores, runs).await.ok()?;
+    shard.update(|state| kept.into_iter().rev().for_each(|run| state.catalog.discard_leaf(run)));
+    Some(())
+}
+
+/// The runs that all of `stores` now have on disk as their own, within their sizes.
+pub async fn kept_by(
+    shard: &Shard,
+    peers: &Peers,
+    stores: &[&Member],
+    runs: &[&Listed],
+) -> Result<Vec<RunRef>, NoOffer> {
     let named = |it: &&Listed| Some((it.run, shard.state.lock().catalog.write_of(it.run)?));
     let writes: Vec<_> = runs.iter().filter_map(named).collect();
     let offers: Vec<_> = writes.iter().map(|(_, write)| offer(write)).collect();
@@ -118,9 +130,7 @@ async fn give_up(shard: &Shard, peers: &Peers, stores: &[&Member], runs: &[&List
             *is_kept &= usize::from(held) >= write.keys.len();
         }
     }
-    let kept = writes.iter().zip(is_kept).rev().filter(|(_, is_kept)| *is_kept);
-    shard.update(|state| kept.for_each(|((run, _), _)| state.catalog.discard_leaf(*run)));
-    Some(())
+    Ok(writes.iter().zip(is_kept).filter(|it| it.1).map(|((run, _), _)| *run).collect())
 }
 
 /// The most recently used come first, and so parents before their children.

@@ -1,7 +1,7 @@
 //! Copying a store's blocks to the others before it stops.
 //!
 //! Each run goes to its new home, or else to any store that has room. This store keeps its own copy,
-//! because it may only be restarting.
+//! because it may only be restarting. One that *retires* counts only what the others keep as their own.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use quillpath_catalog::{Listed, RunId, RunRef};
 use quillpath_core::placement::Placement;
 use quillpath_core::wire::Member;
+use quillpath_node::uplink::Uplink;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::handover::{copy, list};
+use super::handover::{RUNS_PER_STEP, copy, kept_by, list};
 use super::peers::{NoOffer, Peers};
 use super::shard::Shard;
 
@@ -29,25 +30,15 @@ const PAUSE: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Copies what the stores that stay have room for, and logs what is left. It fails if time runs out
-/// first, or a disk is away. `withdraw` takes this store off the routers' lists.
+/// first, or a disk is away.
 pub async fn leave(
     shard: &Arc<Shard>,
     peers: &Peers,
     limit: Option<Duration>,
-    withdraw: impl FnOnce(),
+    routers: Option<&Uplink>,
 ) -> Result<()> {
-    let (arrived, closed, stalled) = Default::default();
     let progress = &Notify::new();
-    let mut leaving = Leaving {
-        shard,
-        peers,
-        arrived,
-        progress,
-        first_new: RunId(0),
-        closed,
-        stalled,
-        lacks_room: false,
-    };
+    let mut leaving = Leaving::new(shard, peers, routers, progress);
     let (began, was_alone) = (Instant::now(), leaving.known().is_empty());
     // The second round takes what was written during the first.
     let rounds = async {
@@ -57,9 +48,7 @@ pub async fn leave(
     let mut is_late = !ends_in_time(rounds, limit, progress).await;
     let has_heirs = peers.others().iter().any(|store| !leaving.closed.contains(store));
     if has_heirs && shard.metrics.blocks.get() > 0 {
-        withdraw();
-        tracing::info!("serving for a moment more, until workers have stopped asking");
-        sleep(LINGER).await;
+        leaving.withdraw().await;
         let rest = limit.map(|limit| limit.saturating_sub(began.elapsed()).max(LINGER));
         let rest = rest.or(is_late.then_some(LINGER));
         is_late = !ends_in_time(leaving.round(), rest, progress).await;
@@ -69,25 +58,42 @@ pub async fn leave(
             sleep(PAUSE).await;
         }
     }
-    let left: u64 = leaving.left().await.iter().map(|run| u64::from(run.blocks)).sum();
-    let lacks_disk = shard.folder.files.is_away() && shard.metrics.engine_blocks.get() > 0;
-    let why = match limit {
-        Some(_) if is_late => "--handover-s ran out",
-        None if is_late => "the other stores have stalled",
-        _ if lacks_disk => "its blocks-v3 is away",
-        _ if leaving.lacks_room => "the other stores are full",
-        _ => "the other stores are stopping or out of reach",
-    };
+    let left = leaving.blocks_left(|_| true).await;
+    let why =
+        if is_late && limit.is_some() { "--handover-s ran out" } else { leaving.why(is_late) };
     if left > 0 && was_alone {
         tracing::info!("{left} blocks were not copied: no other store");
     } else if left > 0 {
         tracing::warn!("{left} blocks were not copied, and are only in this store's folder: {why}");
         // Stores are usually full, so a lack of room would fail every restart.
         ensure!(
-            !(is_late || lacks_disk),
+            !(is_late || leaving.lacks_disk()),
             "the handover is not finished, so keep this store's disk"
         );
     }
+    Ok(())
+}
+
+/// Succeeds only once other stores keep every block. The store stays on the routers' lists unless they
+/// keep all that it had at first.
+pub async fn retire(
+    shard: &Arc<Shard>,
+    peers: &Peers,
+    routers: Option<&Uplink>,
+    has_withdrawn: &mut bool,
+) -> Result<()> {
+    let progress = &Notify::new();
+    let mut leaving =
+        Leaving { is_for_good: true, ..Leaving::new(shard, peers, routers, progress) };
+    for is_last in [false, true] {
+        if is_last && !std::mem::replace(has_withdrawn, true) {
+            leaving.withdraw().await;
+        }
+        let is_late = !ends_in_time(leaving.round(), None, progress).await;
+        let left = leaving.blocks_left(|run| is_last || run < leaving.first_new).await;
+        ensure!(left == 0, "{left} blocks are only in this store: {}", leaving.why(is_late));
+    }
+    tracing::info!("this store has retired, and other stores have all of its blocks");
     Ok(())
 }
 
@@ -109,6 +115,10 @@ async fn ends_in_time(work: impl Future, limit: Option<Duration>, progress: &Not
 struct Leaving<'a> {
     shard: &'a Arc<Shard>,
     peers: &'a Peers,
+    routers: Option<&'a Uplink>,
+    is_for_good: bool,
+    /// The runs that another store has taken from one that retires, whether or not it keeps them.
+    sent: Mutex<HashSet<RunId>>,
     /// The runs that some other store has.
     arrived: Mutex<HashSet<RunId>>,
     /// Hears of each arrival of a run that is older than the round. New ones may never stop coming.
@@ -122,7 +132,54 @@ struct Leaving<'a> {
     lacks_room: bool,
 }
 
-impl Leaving<'_> {
+impl<'a> Leaving<'a> {
+    fn new(
+        shard: &'a Arc<Shard>,
+        peers: &'a Peers,
+        routers: Option<&'a Uplink>,
+        progress: &'a Notify,
+    ) -> Self {
+        let (is_for_good, sent, arrived, closed, stalled, lacks_room) = Default::default();
+        let first_new = RunId(0);
+        Self {
+            shard,
+            peers,
+            routers,
+            is_for_good,
+            sent,
+            arrived,
+            progress,
+            first_new,
+            closed,
+            stalled,
+            lacks_room,
+        }
+    }
+
+    async fn withdraw(&self) {
+        self.routers.inspect(|it| it.withdraw());
+        tracing::info!("serving for a moment more, until workers have stopped asking");
+        sleep(LINGER).await;
+    }
+
+    fn lacks_disk(&self) -> bool {
+        self.shard.folder.files.is_away() && self.shard.metrics.engine_blocks.get() > 0
+    }
+
+    fn why(&self, is_late: bool) -> &'static str {
+        match is_late {
+            true => "the other stores have stalled or are out of reach",
+            _ if self.lacks_disk() => "its blocks-v3 is away",
+            _ if self.lacks_room => "the other stores are full",
+            _ => "no other store is staying",
+        }
+    }
+
+    /// With no router, the list is old, and the whole cluster may be stopping.
+    fn is_known_to_run(&self, store: &Member) -> bool {
+        self.routers.is_some_and(Uplink::is_ready) && self.peers.others().contains(store)
+    }
+
     /// Copies the runs that there are now, and waits for stalled stores if no other has room.
     async fn round(&mut self) {
         self.first_new = self.shard.state.lock().catalog.next_id();
@@ -148,7 +205,7 @@ impl Leaving<'_> {
             let groups = Placement::new(stores).group(&runs, |listed| listed.chunk);
             let this = &*self;
             let copies = groups.into_iter().map(async |(store, runs)| {
-                let outcome = this.copy_to(&store, &runs).await;
+                let outcome = this.hand_to(&store, &runs).await;
                 (store, outcome)
             });
             let mut outcomes = join_all(copies).await;
@@ -166,6 +223,10 @@ impl Leaving<'_> {
                         may_pass = true;
                         self.stalled.push(store.clone());
                     }
+                    Err(NoOffer::Unreachable) if self.is_known_to_run(&store) => {
+                        tracing::info!("{} is out of reach, and is asked again", store.name);
+                        may_pass = true;
+                    }
                     Err(NoOffer::Refused | NoOffer::Unreachable) => self.closed.push(store.clone()),
                 }
                 tried.push(store);
@@ -179,13 +240,33 @@ impl Leaving<'_> {
         all.into_iter().collect::<HashSet<_>>().into_iter().collect()
     }
 
-    async fn copy_to(&self, store: &Member, runs: &[&Listed]) -> Result<bool, NoOffer> {
-        let arrived = |run: RunRef| {
-            if self.arrived.lock().insert(run.id) && run.id < self.first_new {
-                self.progress.notify_one();
-            }
-        };
-        let attempt = || copy(self.shard, self.peers, store, runs, arrived);
+    fn note(&self, runs: &Mutex<HashSet<RunId>>, run: RunRef) {
+        if runs.lock().insert(run.id) && run.id < self.first_new {
+            self.progress.notify_one();
+        }
+    }
+
+    /// Returns whether `store` had room for all of them.
+    async fn hand_to(&self, store: &Member, runs: &[&Listed]) -> Result<bool, NoOffer> {
+        if !self.is_for_good {
+            return self.copy_to(store, runs, &self.arrived).await;
+        }
+        let mut keeps_all = self.copy_to(store, runs, &self.sent).await?;
+        for runs in runs.rchunks(RUNS_PER_STEP) {
+            let kept = kept_by(self.shard, self.peers, &[store], runs).await?;
+            keeps_all &= kept.len() == runs.len();
+            kept.into_iter().for_each(|run| self.note(&self.arrived, run));
+        }
+        Ok(keeps_all)
+    }
+
+    async fn copy_to(
+        &self,
+        store: &Member,
+        runs: &[&Listed],
+        taken: &Mutex<HashSet<RunId>>,
+    ) -> Result<bool, NoOffer> {
+        let attempt = || copy(self.shard, self.peers, store, runs, |run| self.note(taken, run));
         match attempt().await {
             // The link may have been about to fail for an earlier stall.
             Err(NoOffer::Unreachable) => sleep(PAUSE).await,
@@ -196,6 +277,11 @@ impl Leaving<'_> {
 
     async fn left(&self) -> Vec<Listed> {
         list(self.shard, |listed| !self.arrived.lock().contains(&listed.run.id)).await
+    }
+
+    async fn blocks_left(&self, counts: impl Fn(RunId) -> bool) -> u64 {
+        let runs = self.left().await.into_iter().filter(|it| counts(it.run.id));
+        runs.map(|it| u64::from(it.blocks)).sum()
     }
 
     /// A run's ancestors may have gone to another store than it will.

@@ -22,8 +22,10 @@ mod owners;
 mod parcel;
 mod peers;
 mod pending;
+mod place;
 mod purging;
 mod reader;
+pub mod retiring;
 mod room;
 mod segment;
 mod service;
@@ -144,8 +146,7 @@ pub async fn run(args: Args) -> Result<()> {
         once_readable(&args.data, || set_damaged_ledgers_aside(&args.data)).await?;
         once_readable(&args.data, || uplink.ledger().keep_tenants_in(&args.data)).await?;
         once_readable(&args.data, || shard.keep_seeds_in(&args.data)).await?;
-        let first_place = once_readable(&args.data, || folder::first_place(&args.data)).await?;
-        uplink.declare_folder(first_place.into());
+        uplink.declare_folder(once_readable(&args.data, || place::places_of(&args.data)).await?);
         anyhow::Ok(shard)
     };
     let shard = tokio::select! {
@@ -177,8 +178,9 @@ pub async fn run(args: Args) -> Result<()> {
             held.ranges(prompt).into_iter().map(holding).collect()
         },
     );
-    let linked = uplink.clone();
-    admin::serve(&args.holder.node, registry, move || linked.is_ready(), explain).await?;
+    let (linked, routes) =
+        (uplink.clone(), explain.merge(retiring::route(service.retirement.clone())));
+    admin::serve(&args.holder.node, registry, move || linked.is_ready(), routes).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
 
     let stop = async {
@@ -187,7 +189,7 @@ pub async fn run(args: Args) -> Result<()> {
         uplink.flush().await;
     };
     let limit = args.handover_s.map(|seconds| Duration::from_secs(seconds.into()));
-    let handed_over = service.run(listener, stop, limit, || uplink.withdraw()).await;
+    let handed_over = service.run(listener, stop, limit, Some(&uplink)).await;
     unlink();
     // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
     let (closed, drained) = tokio::sync::oneshot::channel();

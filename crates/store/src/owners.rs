@@ -57,8 +57,6 @@ impl Shard {
 
     /// Reads the seeds that were saved in `folder`, and saves new ones from now on.
     pub(super) fn keep_seeds_in(self: &Arc<Self>, folder: &Path) -> Result<()> {
-        // Only `/explain` needs them.
-        owners_file(folder).set_aside_if_damaged()?;
         let found = read_owners(folder)?;
         *self.seed_file.file.lock() = Some(owners_file(folder));
         let State { seeds, catalog, .. } = &mut *self.state.lock();

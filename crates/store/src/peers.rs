@@ -177,9 +177,9 @@ impl Peers {
     }
 
     /// How many blocks of each chunk `store` has on its disk, and keeps as its own.
-    pub async fn keep(&self, store: &Member, chunks: &[ChunkOffer]) -> Option<Vec<u8>> {
+    pub async fn keep(&self, store: &Member, chunks: &[ChunkOffer]) -> Result<Vec<u8>, NoOffer> {
         let request = |id| ToStore::Keep { id, home: store.name.clone(), chunks: chunks.to_vec() };
-        self.count(store, chunks.len(), request).await.ok()
+        self.count(store, chunks.len(), request).await
     }
 
     /// Like [`Self::offer`], for a store that keeps copies.

@@ -6,6 +6,7 @@
 
 use anyhow::Result;
 
+use super::backup::commit::erase_annex;
 use super::files::Unused;
 use super::shard::Shard;
 use super::writer::{Disk, FILE_BYTES_PER_STEP, RUNS_PER_STEP};
@@ -60,6 +61,7 @@ impl Shard {
         if idle.iter().any(must_go) {
             return Ok(true);
         }
+        erase_annex(&self.folder)?;
         // Files that were deleted must not come back either.
         self.folder.sync()?;
         self.folder.files.sync_names()?;

@@ -5,19 +5,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use quillpath_catalog::Catalog;
 use quillpath_core::wire::{ChunkOffer, ChunkRead, FetchId, FromStore, ToStore};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::copies::Copier;
 use super::peers::Peers;
 use super::reader::{Reply, nothing};
+use super::retiring::Retirement;
 use super::shard::{MAX_QUEUED_BYTES, Shard, State};
 use super::twins::{Twins, extend};
 use super::{handover, leaving};
 use quillpath_node::link::{Listener, Receiver, Sender};
+use quillpath_node::uplink::Uplink;
 
 /// A worker with this much of its answers unread is not listened to until it catches up.
 const MAX_UNREAD_BYTES: usize = 8 << 20;
@@ -29,34 +32,34 @@ pub struct Service {
     peers: Arc<Peers>,
     searches: Arc<Semaphore>,
     is_leaving: AtomicBool,
+    pub retirement: watch::Sender<Retirement>,
 }
 
 impl Service {
     pub fn new(shard: Arc<Shard>, peers: Arc<Peers>) -> Arc<Self> {
         let searches = Arc::new(Semaphore::new(MAX_SEARCHES));
-        Arc::new(Self { shard, peers, searches, is_leaving: AtomicBool::new(false) })
+        let (is_leaving, retirement) = Default::default();
+        Arc::new(Self { shard, peers, searches, is_leaving, retirement })
     }
 
     /// Serves until `stop`, and then for as long as handing the blocks over takes, up to `limit`.
-    /// `withdraw` takes the store off the routers' lists.
     pub async fn run(
         self: Arc<Self>,
         mut listener: Listener<FromStore, ToStore>,
         stop: impl Future<Output = ()>,
         limit: Option<Duration>,
-        withdraw: impl FnOnce(),
+        routers: Option<&Uplink>,
     ) -> anyhow::Result<()> {
         let mut life = std::pin::pin!(async {
             tokio::select! {
                 () = stop => {}
-                () = handover::rebalance(&self.shard, &self.peers) => {}
-                () = Copier::new(&self.shard, &self.peers).run() => {}
+                () = self.work(routers) => {}
             }
             self.is_leaving.store(true, Ordering::Relaxed);
-            if limit == Some(Duration::ZERO) {
+            if limit == Some(Duration::ZERO) || *self.retirement.borrow() == Retirement::Done {
                 return Ok(());
             }
-            leaving::leave(&self.shard, &self.peers, limit, withdraw).await
+            leaving::leave(&self.shard, &self.peers, limit, routers).await
         });
         let (mut links, shard) = (JoinSet::new(), self.shard.clone());
         listener.serve_bulk_links_with(Arc::new(move |link, it| shard.serve_bulk(link, it)));
@@ -72,6 +75,26 @@ impl Service {
         drop(listener);
         links.shutdown().await;
         left
+    }
+
+    /// Keeps blocks where they belong, and retires when it is asked to. It never ends.
+    async fn work(&self, routers: Option<&Uplink>) {
+        let (Self { shard, peers, .. }, mut has_withdrawn) = (self, false);
+        let mut state = self.retirement.subscribe();
+        loop {
+            tokio::select! {
+                _ = state.wait_for(|it| *it == Retirement::UnderWay).map(drop) => {}
+                () = handover::rebalance(shard, peers), if !has_withdrawn => {}
+                () = Copier::new(shard, peers).run(), if !has_withdrawn => {}
+            }
+            self.is_leaving.store(true, Ordering::Relaxed);
+            let outcome = leaving::retire(shard, peers, routers, &mut has_withdrawn).await;
+            self.is_leaving.store(has_withdrawn, Ordering::Relaxed);
+            self.retirement.send_replace(match outcome {
+                Ok(()) => Retirement::Done,
+                Err(error) => Retirement::Failed(error.to_string()),
+            });
+        }
     }
 
     async fn serve(self: Arc<Self>, sender: Sender<FromStore>, mut receiver: Receiver<ToStore>) {

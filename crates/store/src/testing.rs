@@ -44,8 +44,7 @@ impl Node {
         let shard = Shard::open(&data, settings, &model, &mut <_>::default(), || ()).unwrap();
         let service = Service::new(shard.clone(), Peers::new(&network, name, stores));
         let (listener, (stop, stopped)) = (network.listen().await.unwrap(), oneshot::channel());
-        let serving =
-            service.run(listener, async { _ = stopped.await }, Some(Duration::MAX), || ());
+        let serving = service.run(listener, async { _ = stopped.await }, Some(Duration::MAX), None);
         let member = Member { name: name.into(), address: network.advertised() };
         Self { member, shard, stop: Some(stop), serving: tokio::spawn(serving) }
     }

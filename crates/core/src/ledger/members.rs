@@ -40,7 +40,7 @@ pub fn store_of(folder: &str) -> &str {
 struct Enrolment {
     edition: u64,
     is_listed: bool,
-    /// Where a router last ran.
+    /// Where a router last ran, or a folder was last opened.
     address: Option<Arc<str>>,
 }
 
@@ -188,8 +188,17 @@ impl Membership {
         self.entry(Kind::Store, cell, name).set(true, unix_time);
     }
 
-    pub fn list_folder(&mut self, cell: &str, name: &str, unix_time: Duration) {
-        self.entry(Kind::Folder, cell, name).set(true, unix_time);
+    pub fn list_folder(&mut self, cell: &str, name: &str, place: &Arc<str>, unix_time: Duration) {
+        let entry = self.entry(Kind::Folder, cell, name);
+        entry.set(true, unix_time);
+        entry.address = Some(place.clone());
+    }
+
+    /// Those of a store's listed folders that were last opened at this place.
+    pub fn folders_at(&self, cell: &str, store: &str, place: &str) -> Vec<&Arc<str>> {
+        let all = [cell, NO_CELL].into_iter().filter_map(|it| self.folders.get(it)).flatten();
+        let there = all.filter(|(_, it)| it.is_listed && it.address.as_deref() == Some(place));
+        there.map(|it| it.0).filter(|it| store_of(it) == store).collect()
     }
 
     pub fn list_router(&mut self, cell: &str, name: &str, address: Arc<str>, unix_time: Duration) {

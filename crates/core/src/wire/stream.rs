@@ -204,6 +204,14 @@ pub struct Leftovers {
     pub pending: Vec<Arc<str>>,
 }
 
+/// Where a store's folder is. A folder takes another's place only if that one was deleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FolderPlaces {
+    /// Routers know it by this, wherever it is moved.
+    pub first: Arc<str>,
+    pub now: Arc<str>,
+}
+
 /// How far one router has got with a change to the ledger.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Confirmations {
@@ -241,9 +249,8 @@ pub enum ToRouter {
         /// uses it.
         ledger: Box<Ledger>,
         outline: Box<Outline>,
-        /// Where a store first opened its folder.
         #[serde(default)]
-        folder: Option<Arc<str>>,
+        folder: Option<FolderPlaces>,
     },
     /// What the node has learnt from other routers.
     Ledger(Box<Ledger>),

@@ -53,9 +53,10 @@ pub(super) fn copy_if_earlier(folder: &Path) -> Result<()> {
     }
 }
 
-/// For a store, which is sent no work until a router has given it a sound ledger.
+/// For a store, which is sent no work until a router has given it a sound ledger. Only `/explain`
+/// needs its list of owners.
 pub fn set_damaged_ledgers_aside(folder: &Path) -> Result<()> {
-    [FILE, OLD_FILE, KEPT_FILE]
+    [FILE, OLD_FILE, LATER_FILE, KEPT_FILE, OWNERS_FILE]
         .iter()
         .try_for_each(|it| StateFile::new(folder, it).set_aside_if_damaged())
 }
@@ -112,6 +113,7 @@ pub fn merge_folders(backup: &Path, folder: &Path) -> Result<()> {
         (backup, OLD_FILE),
         (backup, FILE),
         (folder, KEPT_FILE),
+        (backup, KEPT_FILE),
     ];
     let found: Vec<_> =
         places.into_iter().map(|it| Ok((it, load(it.0, it.1)?))).collect::<Result<_>>()?;

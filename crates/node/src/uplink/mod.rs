@@ -14,8 +14,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
-    Event, FleetSize, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock,
-    ToRouter, Update,
+    Event, FleetSize, FolderPlaces, Incarnation, JobId, Load, Member, Order, Remains, Role,
+    SecretId, Stock, ToRouter, Update,
 };
 use quillpath_core::{ShortHash, Time};
 use tokio::sync::{Notify, watch};
@@ -121,7 +121,7 @@ struct Shared {
     role: Role,
     incarnation: Incarnation,
     block_secret: OnceLock<SecretId>,
-    folder: OnceLock<Arc<str>>,
+    folder: OnceLock<FolderPlaces>,
     ledger: SharedLedger,
     /// The holder has changed since the last report.
     changed: AtomicBool,
@@ -191,9 +191,9 @@ impl Uplink {
         self.0.block_secret.get_or_init(|| id);
     }
 
-    /// A store says where it first opened its folder. Call it before [`start`](Self::start).
-    pub fn declare_folder(&self, first_place: Arc<str>) {
-        self.0.folder.get_or_init(|| first_place);
+    /// A store says where its folder is. Call it before [`start`](Self::start).
+    pub fn declare_folder(&self, places: FolderPlaces) {
+        self.0.folder.get_or_init(|| places);
     }
 
     /// Waits for `stop`, and then tells the routers, so that they do not report this node as lost.

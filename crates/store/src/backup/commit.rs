@@ -151,6 +151,11 @@ pub fn recover(folder: &Folder) -> io::Result<()> {
             folder.sync()?;
         }
     }
+    erase_annex(folder)
+}
+
+/// Its disk may have been away when the folder was claimed.
+pub fn erase_annex(folder: &Folder) -> io::Result<()> {
     let annex = annex_of(folder.path());
     if annex.is_dir() {
         erase(&annex)?;

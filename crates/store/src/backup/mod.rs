@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quillpath_catalog::Filed;
-use quillpath_node::ledger::{merge_folders, note_heritage_in};
+use quillpath_node::ledger::{merge_folders, note_heritage_in, set_damaged_ledgers_aside};
 use quillpath_node::state::create_folder;
 
 use self::commit::{Draft, erase, is_there};
@@ -28,7 +28,8 @@ use super::mark::NEW_DISK;
 
 const CONTENTS: &str = "contents";
 /// What a store knows of tenants and purges.
-const LEDGERS: [&str; 4] = ["ledger.json", "ledger.old.json", "ledger.later.json", "owners.json"];
+const LEDGERS: [&str; 5] =
+    ["ledger.json", "ledger.kept.json", "ledger.old.json", "ledger.later.json", "owners.json"];
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Command {
@@ -233,5 +234,6 @@ fn keep_purges(folder: &Folder, draft: &Draft) -> Result<()> {
         note_heritage_in(&theirs)?;
     }
     Manifest::of_copy(folder.path(), &own, &files, draft.user)?;
+    [&theirs, &files].into_iter().try_for_each(|it| set_damaged_ledgers_aside(it))?;
     merge_folders(&theirs, &files)
 }
