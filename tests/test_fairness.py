@@ -7,7 +7,7 @@ import time
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import Broken, ask, known_bug, metric, promise, repeating
+from fleet import ask, known_bug, metric, promise, repeating
 from pairs import Exchange, Paired
 
 
@@ -115,16 +115,7 @@ def test_a_quiet_tenant_is_answered_as_a_flood_of_long_prompts_reaches_an_engine
 
 
 @pytest.mark.parametrize(
-    "owner",
-    [
-        pytest.param(
-            "vllm",
-            marks=pytest.mark.xfail(
-                reason="split_flood_delays_others", raises=Broken, strict=False
-            ),
-        ),
-        pytest.param("sglang", marks=known_bug("split_flood_delays_others")),
-    ],
+    "owner", ["vllm", pytest.param("sglang", marks=known_bug("split_flood_delays_others"))]
 )
 def test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair(
     nodes, pool, owner

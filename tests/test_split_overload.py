@@ -2,13 +2,12 @@
 
 import time
 
-import pytest
 from clients import prompt_of
-from fleet import Broken, ask, promise
+from fleet import ask, known_bug, promise
 from pairs import Exchange, Paired
 
 
-@pytest.mark.xfail(reason="split_flood_delays_others", raises=Broken, strict=False)
+@known_bug("split_flood_delays_others")
 def test_a_quiet_tenant_does_not_wait_behind_a_flood(nodes, pool):
     """The flood asks for three times the prefiller's compute, and the other for a sixth of it."""
     nodes.list_tenants("quiet", "flood")

@@ -13,6 +13,15 @@ It had 1 of 48 requests refused, and 19 of 60 when it asked for half.
 
 **Fix, in part.** In a flood's first seconds a request also waited for a whole prompt, since [a new bridge sliced none](quiet_refused_as_engine_flood_begins.md). On vLLM it now does.
 
-**What is left.** An SGLang that has a role is never given slices, and slow copies still queue in order of arrival.
+**A second cause on vLLM.** The quiet tenant still waited about 5 s as a flood began, in half of the runs. Until an engine has seen a second tenant, its slices last 2 s.
+A split request waits behind three of them: at the prefiller, for its copy and for its answer. An engine that has a role now gets slices of 0.5 s at most, and the test passed 20 times of 20.
 
-**Tests.** `tests/test_split_overload.py` has slow copies, and may pass or fail. `test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair` in `tests/test_fairness.py`, on SGLang, is expected to fail. On vLLM it may pass or fail: in three of five runs on a crowded machine, the quiet tenant waited about 5 s.
+**Cost.** A lone cold prompt on such an engine pays the engine's latency four times as often.
+
+**Tried for slow copies.** A shared decoder's bridge timed its copies, and gave the engine one long copy at a time. The quiet tenant's longest wait fell from between 6.0 and 9.3 s to between 3.3 and 6.2 s, but all eight runs missed the limit of 3 s.
+One copy of the flood's, and the slices that the decoder computes itself, still come before each of the request's two calls. It was not kept, since a copy that hangs would also hold up those from sound prefillers.
+
+**Given up** on slow copies after that attempt, and on SGLang. Its prefiller caches nothing of a request that has no decoder, so a slice would need one, and would copy the whole prefix again each time.
+Without slices, a bridge cannot get a request past a prompt that the engine has begun.
+
+**Tests.** `test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair` in `tests/test_fairness.py` passes on vLLM, and is expected to fail on SGLang. `tests/test_split_overload.py` has slow copies, and is expected to fail.

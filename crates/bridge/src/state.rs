@@ -497,6 +497,7 @@ impl Bridge {
             body_bytes: relay.body.len(),
             terms: relay.terms,
             time_left: relay.time_left,
+            has_role: self.role(&state).is_some(),
         };
         let held = entry.cached;
         let entry = if relay.leg == Leg::Decode { entry.prefilled() } else { entry };

@@ -28,6 +28,8 @@ pub struct Entry {
     pub terms: Terms,
     /// Until its router's deadline, when it came.
     pub time_left: Duration,
+    /// Its engine is a prefiller or a decoder.
+    pub has_role: bool,
 }
 
 impl Entry {

@@ -213,7 +213,7 @@ impl Queue {
         }
         let cold = self.jobs.values().filter(|job| job.remaining() >= SHORT_TOKENS);
         let expects_hits = now < self.shared_until && cold.count() > waiters;
-        self.slicing.slice(now, job.remaining(), waiters, expects_hits, &self.speed)
+        self.slicing.slice(now, job, waiters, expects_hits, &self.speed)
     }
 
     /// Notes that the engine's events show a request's prompt, in blocks of so many tokens.

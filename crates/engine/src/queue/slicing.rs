@@ -12,6 +12,7 @@
 
 use std::collections::VecDeque;
 
+use super::job::QueuedJob;
 use super::speed::{Speed, Votes};
 use quillpath_core::Time;
 
@@ -21,6 +22,8 @@ const ARRIVALS: usize = 32;
 const MUCH_LONGER: u32 = 4;
 /// The longest slice, in seconds. A hit behind it must still meet its deadline.
 const LONGEST_S: f32 = 2.0;
+/// A split request waits behind three: at its prefiller, for its copy and for its answer.
+const LONGEST_WITH_ROLE_S: f32 = 0.5;
 /// Every slice resends the prefix, so tiny ones would cost more than they save.
 const FEWEST_TOKENS: u32 = 1024;
 /// These limit the harm of a rate that is no longer true. The second holds while hits are frequent.
@@ -52,22 +55,24 @@ impl Slicing {
         self.arrivals.push_front((now, tokens));
     }
 
-    /// The tokens of the next slice, unless the `remaining` ones should go whole.
+    /// The tokens of the next slice, unless the rest of the job should go whole.
     pub fn slice(
         &self,
         now: Time,
-        remaining: u32,
+        job: &QueuedJob,
         waiters: usize,
         expects_hits: bool,
         speed: &Speed,
     ) -> Option<u32> {
+        let remaining = job.remaining();
+        let longest_s = if job.entry.has_role { LONGEST_WITH_ROLE_S } else { LONGEST_S };
         let hits_per_s = self.hits_per_s(now, remaining).max(if expects_hits {
             EXPECTED_HITS_PER_S
         } else {
             0.0
         });
         let seconds =
-            (2.0 * speed.latency().max(1e-3) * waiters as f32 / hits_per_s).sqrt().min(LONGEST_S);
+            (2.0 * speed.latency().max(1e-3) * waiters as f32 / hits_per_s).sqrt().min(longest_s);
         let most = if hits_per_s > 1.0 { BUSY_SLICE_TOKENS } else { u32::MAX };
         let tokens = ((seconds * speed.rate()) as u32).clamp(FEWEST_TOKENS, most.min(MOST_TOKENS));
         (remaining > tokens + tokens / 2).then_some(tokens.next_multiple_of(ALIGNMENT))

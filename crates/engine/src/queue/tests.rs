@@ -26,6 +26,7 @@ pub fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
         body_bytes,
         terms,
         time_left: quillpath_core::DEADLINE,
+        has_role: false,
     }
 }
 
