@@ -139,3 +139,20 @@ def test_a_first_long_text_is_sliced_only_if_its_engine_makes_the_same_tokens(no
     engine.pace, engine.on_probe = 1_000_000, tokenise
     assert ask(router, text, model=engine.model, max_tokens=1, stream=True).is_whole
     assert bool(metric(bridge, "bridge_slices")) == do_agree
+
+
+def test_an_engine_that_a_flood_has_left_takes_a_burst_that_it_has_time_for(nodes, pool):
+    """The burst is six seconds' work."""
+    router, engine, seeds, statuses = nodes.router(), nodes.engine(pace=4000), itertools.count(), []
+    nodes.bridge(engine)
+    nodes.ready()
+
+    def send(_=None):
+        statuses.append(ask(router, prompt_of(next(seeds), 1000), max_tokens=1, stream=True).status)
+
+    with repeating(*[send] * 60):
+        eventually(lambda: statuses.count(429) > 200, "an overload")
+    statuses.clear()
+    list(pool.map(send, range(24)))
+    assert set(statuses) <= {200, 429}
+    promise(429 not in statuses, statuses)

@@ -1,11 +1,10 @@
 """Known bugs in who goes first in a full fleet."""
 
 import contextlib
-import itertools
 
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, metric, promise, repeating
+from fleet import ask, known_bug, metric, promise
 
 
 @known_bug("move_is_a_guess")
@@ -26,21 +25,3 @@ def test_a_prompt_outlasts_workers_that_each_freeze_once_they_have_begun_it(node
                 pauses.enter_context(worker.paused())
         assert answer.result().status in (200, 429), answer.result()
     promise(answer.result().is_whole, answer.result().body)
-
-
-@known_bug("refusals_through_bridges")
-def test_an_engine_that_a_flood_has_left_takes_a_burst_that_it_has_time_for(nodes, pool):
-    """The burst is six seconds' work."""
-    router, engine, seeds, statuses = nodes.router(), nodes.engine(pace=4000), itertools.count(), []
-    nodes.bridge(engine)
-    nodes.ready()
-
-    def send(_=None):
-        statuses.append(ask(router, prompt_of(next(seeds), 1000), max_tokens=1, stream=True).status)
-
-    with repeating(*[send] * 60):
-        eventually(lambda: statuses.count(429) > 200, "an overload")
-    statuses.clear()
-    list(pool.map(send, range(24)))
-    assert set(statuses) <= {200, 429}
-    promise(429 not in statuses, statuses)

@@ -101,6 +101,11 @@ impl Overload {
         self.samples.clear();
     }
 
+    pub fn end(&mut self) {
+        self.shed = Meter::default();
+        self.forget_growth();
+    }
+
     /// Room that was to spare counts below zero.
     pub fn note_shed(&mut self, now: Time, seconds: f32) {
         let mut shed = std::mem::take(&mut self.shed);

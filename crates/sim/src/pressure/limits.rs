@@ -14,7 +14,7 @@ const SETTLING_S: f64 = 5.0;
 const SETTLED_S: Range<f64> = SHOCK_S.start + SETTLING_S..SHOCK_S.end;
 
 pub struct Figure {
-    name: &'static str,
+    pub name: &'static str,
     value: f64,
     limits: RangeInclusive<f64>,
 }

@@ -187,6 +187,14 @@ mod tests {
         assert!(finding.holds(), "{finding}");
     }
 
+    /// With this seed it has had more service than any flood when the overload is found.
+    #[test]
+    fn a_quiet_tenant_is_not_refused_for_its_service_before_five_floods_began() {
+        let trials = Trials { only: vec!["flood-turns-from-5$".into()], seeds: vec![13] };
+        let finding = trials.run().remove(0);
+        assert!(finding.figures.iter().any(|it| it.name == "refused %" && it.holds()), "{finding}");
+    }
+
     #[test]
     #[should_panic(expected = "cold_prompt_beside_several_floods")]
     fn a_quiet_tenants_turns_keep_their_limits_however_five_floods_of_turns_begin() {

@@ -26,13 +26,17 @@ const SETTLED: (Duration, f32) = (Duration::from_millis(875), 1.0);
 const SLIGHT: (u32, f32) = (24, 1.0);
 /// Where requests are few and long, chance alone brings so many at once. They are added to a second's work.
 const CHANCE: f32 = 5.0;
-/// A tenant with a few requests in line is not shed while its unserved work is under this part of the median.
+/// A tenant with little in line is not shed while its unserved work is under this part of the median.
 /// Its dearest request counts as a usual one, since one request is no flood.
 const MINOR: f32 = 1.0 / 3.0;
+/// It has little if [`CHANCE`] explains its requests, or the line serves as much in so many seconds.
+const LITTLE_S: f32 = 0.5;
 /// What was shed in so many seconds counts as unserved.
 const SHED_COUNTS_S: f32 = 4.0;
 /// Workers with so many seconds queued at the median are full, even if nothing waits here.
 const DEEP_S: f32 = 2.5;
+/// An overload is over once the line is empty, and nothing has joined it for this long.
+const DESERTED: Duration = Duration::from_millis(500);
 
 /// What one request asks for.
 #[derive(Clone, Copy, Debug)]
@@ -125,6 +129,7 @@ pub struct Line {
     pressures: [Pressure; 2],
     /// When a request last joined or asked, for one that leaves.
     now: Time,
+    joined: Time,
     rank_at: Time,
     /// It is being held up on purpose, so no overload begins.
     pub(super) is_stopped: bool,
@@ -214,6 +219,9 @@ impl Line {
 
     /// Returns the key by which the request must [leave](Self::leave).
     pub fn join(&mut self, now: Time, ask: Ask) -> usize {
+        if now - std::mem::replace(&mut self.joined, now) >= DESERTED && self.waiters.is_empty() {
+            self.pressures.iter_mut().for_each(|it| it.overload.end());
+        }
         let (usage, new_work) = (self.usage_with(now, &ask), self.all_new_work(now));
         let pressure = &mut self.pressures[usize::from(ask.is_patient)];
         pressure.held.add(now, ask.cost, usage);
@@ -355,9 +363,9 @@ impl Line {
             let Ask { tenant, priority, is_turn, cost, .. } = it.ask;
             (tenant.0, priority, !is_turn, cost.log2() as i32, it.since)
         });
-        let mut unserved = Vec::new();
+        let (mut unserved, little) = (Vec::new(), LITTLE_S * self.served.share(now));
         for own in order.chunk_by_mut(|a, b| a.1.ask.tenant == b.1.ask.tenant) {
-            let tenant = own[0].1.ask.tenant;
+            let Ask { tenant, weight, .. } = own[0].1.ask;
             let shed = SHED_COUNTS_S * self.usage.account(now, tenant).shed.share(now);
             let (place, mut queued, mut dearest) = (self.places(now, tenant), 0.0, 0.0_f32);
             for (key, waiter) in own.iter_mut() {
@@ -365,7 +373,9 @@ impl Line {
                 (queued, dearest) =
                     (queued + waiter.ask.charge(), dearest.max(waiter.ask.charge()));
             }
-            let rest = if own.len() as f32 > CHANCE { f32::MAX } else { shed + queued - dearest };
+            let rest = shed + queued - dearest;
+            let has_little = own.len() as f32 <= CHANCE || rest * weight < little;
+            let rest = if has_little { rest } else { f32::MAX };
             unserved.extend(own.iter().map(|(_, it)| [it.ask.charge(), shed + queued, rest]));
         }
         let [usual, typical] = [0, 1].map(|at| median(unserved.iter().map(|it| it[at]).collect()));

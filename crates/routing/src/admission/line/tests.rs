@@ -138,3 +138,19 @@ fn a_patient_tenants_backlog_does_not_get_anothers_burst_shed() {
     });
     assert!(!shed.is_empty() && shed.iter().all(|it| it.0.is_patient));
 }
+
+#[test]
+fn a_burst_is_not_shed_once_a_flood_has_left_the_line() {
+    let shed = shed(|step| match step {
+        ..400 => vec![ask(0, 1.0); 4],
+        520 => vec![ask(0, 1.0); 200],
+        _ => vec![],
+    });
+    assert!(shed.len() > 1000 && shed.iter().all(|it| it.1 < 400));
+}
+
+#[test]
+fn a_flood_is_shed_beside_a_far_larger_one() {
+    let shed = shed(|_| [vec![ask(0, 1.0); 30], vec![ask(1, 1.0)]].concat());
+    assert!(shed.iter().filter(|it| it.0.tenant.0 == 1).count() > 300);
+}
