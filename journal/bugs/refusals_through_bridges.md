@@ -48,5 +48,13 @@ One with the first form refused nothing while there was room. It had one refusal
 - With clients that retry as the SDKs do, thousands of refusals went on for 14 s after all engines woke from a freeze of 12 s.
 - On stand-ins, with round trips of up to 400 ms at a light load, one of 1,994 requests was refused at its deadline. It was unstreamed, with 36,620 tokens.
 
-**Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` keeps its mark, and may pass or fail.
-`test_an_engine_that_a_flood_has_left_takes_a_burst_that_it_has_time_for` in `tests/test_open_fairness.py` is expected to fail, since an overload takes seconds to fade once its flood has gone.
+**A burst after a flood.** An overload took 3.6 s to fade once its flood had gone. A burst in that time was shed at an idle engine, which kept the overload going.
+
+**Fix.** An overload is over once its line is empty, and nothing has joined that for 0.5 s. A run of `--bridged --only overload,delay` on a crowded machine then had no breach.
+
+**Cost.** A flood that pauses for that long must last 2 s again before it is shed. Of the simulator's 81 cases, 64 held on seed 11 against 65. Of 24 further runs of agents, where that one miss was, 11 held both before and after.
+
+**Still open.** Where other requests keep passing through the line, an overload fades as slowly as before. The refusals after a freeze of all engines were not traced.
+
+**Tests.** `test_an_engine_that_a_flood_has_left_takes_a_burst_that_it_has_time_for` in `tests/test_fairness.py` and `a_burst_is_not_shed_once_a_flood_has_left_the_line` in `routing/src/admission/line` show the fix. The test after the second is expected to fail.
+`test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` keeps its mark, and may pass or fail.

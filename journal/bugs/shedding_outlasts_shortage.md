@@ -63,3 +63,18 @@ The second row came nearest. It was not kept, because in the simulator it refuse
 None holds on all seeds, so none was kept. **The burst's debt is not only the network's.** With links of a hundred times the traffic, two seeds still took 6 and 4 s to recover from it, against 7 and 8.
 
 **A fourth attempt, with other routers' facts.** With links of 1.25 times, three simulated seeds took 5, 15 and 15 s to recover. Counting the other routers' lines as backlog gave 15, 11 and 15. Ending an overload once the line is empty and the median worker is idle changed nothing.
+
+**A fifth attempt, at the workers' queues.** A whole congested check of 7c246034, with links of 1.5 times on a crowded machine, had four breaches. Recovery from the long dip at the workers and from the burst took 12 s or more,
+and refusals took 1.01 and 2.4 s at p90 in that dip and while workers were starved. Refusals ended within 2 s of both, and only long waits went on.
+
+In the burst's first two seconds, when nothing may be shed, routers let in six seconds of the fleet's compute. At the usual load that backlog needs about 13 s to drain.
+So the fleet was made to count as full once the median worker had 0.35 s of short jobs, which keeps more at the door. Each pair of runs below was side by side, with clients up to 1.3 s late.
+
+| | Recovery from the burst | From starved workers | Refusals at p90 while they starved |
+|---|--:|--:|--:|
+| Unchanged | 6 and 8 s | 9 and 3 s | 2.2 and 3.9 s |
+| Changed, in the first run with a bound on each worker's short jobs too | 8 and 5 s | 10 and 2 s | 0.5 and 2.1 s |
+
+In the simulator, recovery from the burst stayed at 5 to 15 s on six seeds. The change was not kept.
+
+**Given up** after five attempts, none of which met the limits.

@@ -139,14 +139,26 @@ fn a_patient_tenants_backlog_does_not_get_anothers_burst_shed() {
     assert!(!shed.is_empty() && shed.iter().all(|it| it.0.is_patient));
 }
 
-#[test]
-fn a_burst_is_not_shed_once_a_flood_has_left_the_line() {
+/// So many other requests join the line ten times a second.
+fn sheds_burst_after_flood(others: usize) -> bool {
     let shed = shed(|step| match step {
         ..400 => vec![ask(0, 1.0); 4],
         520 => vec![ask(0, 1.0); 200],
-        _ => vec![],
+        _ => vec![ask(1, 1.0); others * usize::from(step % 10 == 0)],
     });
-    assert!(shed.len() > 1000 && shed.iter().all(|it| it.1 < 400));
+    assert!(shed.len() > 1000);
+    shed.iter().any(|it| it.1 >= 400)
+}
+
+#[test]
+fn a_burst_is_not_shed_once_a_flood_has_left_the_line() {
+    assert!(!sheds_burst_after_flood(0));
+}
+
+#[test]
+#[should_panic(expected = "refusals_through_bridges")]
+fn a_burst_is_not_shed_after_a_flood_while_other_requests_pass_through_the_line() {
+    assert!(!sheds_burst_after_flood(1), "refusals_through_bridges");
 }
 
 #[test]
