@@ -58,6 +58,7 @@ def test_a_tenant_that_keeps_to_one_router_gets_as_much_as_one_that_uses_all(nod
     promise(tenants.count("sticky") >= 24, f"{tenants.count('sticky')} of 60")
 
 
+@pytest.mark.alone
 def test_batch_work_takes_no_memory_that_interactive_work_awaits_at_another_router(nodes):
     """The worker holds eight of these prompts, each for about a second."""
     nodes.list_tenants("interactive", batch='priority = "batch"')

@@ -305,6 +305,7 @@ def test_the_events_port_is_not_opened_beyond_loopback(nodes):
     assert bridge.says("beyond loopback")
 
 
+@pytest.mark.alone
 def test_bodies_with_many_fields_do_not_hold_up_a_bridge(nodes):
     engine = nodes.engine(on_request=lambda handler, _: handler.reply({}, 400))
     router, bridge = serve(nodes, engine)

@@ -68,6 +68,7 @@ def test_a_request_that_outgrows_a_message_is_refused_by_itself(nodes):
     assert "31 MiB" in answer.body
 
 
+@pytest.mark.alone
 def test_a_burst_of_pictures_waits_for_the_link(nodes):
     router, engine = bridged(nodes, "--request-mib", 16384)
     picture = {"type": "image_url", "image_url": {"url": "data:image/png;base64," + "A" * 10 * MIB}}
@@ -77,6 +78,7 @@ def test_a_burst_of_pictures_waits_for_the_link(nodes):
     assert [it.status for it in answers] == [200] * 20
 
 
+@pytest.mark.alone
 def test_a_burst_of_large_responses_waits_for_the_link(nodes):
     router, engine = bridged(nodes, "--request-mib", 16384)
     response = json.dumps({"choices": [{"text": "x" * 12 * MIB, "finish_reason": "stop"}]}).encode()
@@ -92,6 +94,7 @@ def test_a_burst_of_large_responses_waits_for_the_link(nodes):
     assert [(it.status, len(it.body)) for it in answers] == [(200, len(response))] * 16
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("tenant", ["busy", "quiet"])
 def test_a_large_event_is_not_held_back_by_lighter_responses_that_keep_coming(nodes, tenant):
     def on_request(handler, body):

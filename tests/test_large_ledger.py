@@ -38,6 +38,7 @@ def with_purged_names(nodes, copies, closed=0):
     return router, worker, path, len(text)
 
 
+@pytest.mark.alone
 def test_nodes_link_when_600_000_names_have_been_purged(nodes):
     router, worker, path, length = with_purged_names(nodes, TENANTS)
     router.start().answers("/live")

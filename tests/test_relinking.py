@@ -93,9 +93,15 @@ def test_answers_are_the_same_to_the_byte_while_links_break_again_and_again(node
             number = next(numbers)
             answers[number] = answer(number)
 
+    def are_often_lost():
+        return all(it.log().count("lost the router") >= 5 for it in nodes.of("bridge"))
+
     clients, chance = [pool.submit(client) for _ in range(12)], random.Random(1)
     try:
-        for _ in range(40):
+        for turn in range(200):
+            # A break may meet only a dial.
+            if turn >= 40 and are_often_lost():
+                break
             time.sleep(chance.uniform(0.02, 0.3))
             snap(chance.choice(links), chance.choice([0, 0.02, 0.1]))
     finally:
@@ -103,7 +109,7 @@ def test_answers_are_the_same_to_the_byte_while_links_break_again_and_again(node
     for it in clients:
         it.result()
     assert len(answers) >= 3 * len(shapes)
-    assert all(nodes[f"bridge-{at}"].log().count("lost the router") >= 5 for at in (0, 1))
+    assert are_often_lost()
     asked = Counter(int(body["user"].split()[0]) for engine in engines for body in engine.seen)
     assert asked == dict.fromkeys(answers, 1)
     eventually(lambda: len(nodes.logged(router)) >= len(answers), "their lines")
