@@ -298,6 +298,9 @@ def test_a_rollback_brings_back_no_key_and_hands_no_engine_over(api, tmp_path):
     api.deploy(values)
     assert listed_tenants(api, tmp_path)["acme"]["id"] != "customer-7"
     assert engines_tenant(api) == ("acme", "customer-7")
+    values["engines"]["group"] = "second"
+    api.deploy(values)
+    assert engines_tenant(api) == ("acme", api.secret("quillpath-key-acme")["id"])
 
     api.call("PATCH", "secrets/quillpath-key-acme", {"data": {"id": None}})
     with pytest.raises(Refused, match="quillpath-key-acme needs an id"):
@@ -354,21 +357,21 @@ def test_no_rollback_to_a_chart_with_fixed_paths_reads_an_earlier_secret(api):
     promise(routers_tenants(api) != ["first"])
 
 
-def finds_its_token(api, workload):
+def finds(api, workload, file):
     spec = pod_of(api, workload)["spec"]
     (node,), variables = spec["containers"], {}
     for it in node.get("envFrom", []):
         variables |= api.call("GET", f"configmaps/{it['configMapRef']['name']}")["data"]
     variables |= {it["name"]: it.get("value") for it in node["env"]}
     files = (it["secret"]["items"][0]["path"] for it in spec["volumes"][0]["projected"]["sources"])
-    return variables["QUILLPATH_ADMIN_TOKEN_FILE"].removeprefix("/secrets/") in files
+    return variables[f"QUILLPATH_{file}_FILE"].removeprefix("/secrets/") in files
 
 
 @with_server
 def test_no_rollback_lets_a_node_start_with_an_earlier_secret(api):
     def starts():
         sets = [f"statefulsets/quillpath-{it}" for it in ("router", "store")]
-        return {finds_its_token(api, it) for it in [*sets, "deployments/quillpath-bridge"]}
+        return {finds(api, it, "ADMIN_TOKEN") for it in [*sets, "deployments/quillpath-bridge"]}
 
     both = {"cluster": "second", "admin": "first"}
     for secrets in [{}, {"cluster": "first"}, {"cluster": "second"}, both, both]:
@@ -377,6 +380,15 @@ def test_no_rollback_lets_a_node_start_with_an_earlier_secret(api):
     for revision in range(1, 5):
         api.helm("rollback", "quillpath", revision)
         assert starts() == {revision == 4}
+
+
+@with_server
+def test_no_rollback_lets_a_bridge_start_with_an_earlier_engine_key(api):
+    for name in ["", "first", "second", "second"]:
+        api.deploy({"engines": {"keySecret": name}})
+    for revision in range(1, 4):
+        api.helm("rollback", "quillpath", revision)
+        assert finds(api, "deployments/quillpath-bridge", "ENGINE_KEY") == (revision == 3)
 
 
 @with_server

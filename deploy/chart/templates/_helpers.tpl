@@ -134,6 +134,7 @@ resources: {{ toJson .resources }}
 {{- $root := first . -}}
 {{- $files := merge (dict "admin.token" (include "quillpath.secretName" (list $root "admin"))) (last .) -}}
 {{- $paths := dict "tenants.toml" (include "quillpath.tenantsFile" $root) "admin.token" (include "quillpath.tokenFile" $root) -}}
+{{- with get $files "api-key" }}{{ $_ := set $paths "api-key" (include "quillpath.keyFile" .) }}{{ end -}}
 {{- with $root.Values.secrets.linkTls }}
 {{- $files = merge $files (dict "tls.crt" . "tls.key" . "ca.crt" .) }}
 {{- end -}}
@@ -200,6 +201,11 @@ default
 {{/* The tenants file has another name for each Secret, so that a router reads no earlier one. */}}
 {{- define "quillpath.tenantsFile" -}}
 tenants{{ with .Values.tenants.existingSecret }}-{{ sha256sum . | trunc 16 }}{{ end }}.toml
+{{- end }}
+
+{{/* Takes a pool's keySecret, and does the same for its bridges. */}}
+{{- define "quillpath.keyFile" -}}
+api-key-{{ sha256sum . | trunc 16 }}
 {{- end }}
 
 {{/*

@@ -16,7 +16,6 @@
 {{- with $pool.replayPort }}{{ $args = append $args (print "--engine-replay=tcp://{host}:" (int .)) }}{{ end }}
 {{- with $pool.seats }}{{ $args = append $args (print "--engine-seats=" (int .)) }}{{ end }}
 {{- with $pool.roleLabel }}{{ $args = append $args (print "--engine-role-label=" .) }}{{ end }}
-{{- if $pool.keySecret }}{{ $args = append $args "--engine-key-file=/secrets/api-key" }}{{ end }}
 ---
 apiVersion: apps/v1
 kind: Deployment

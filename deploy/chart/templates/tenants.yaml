@@ -59,8 +59,10 @@ data:
 {{- range $poolName, $pool := include "quillpath.pools" . | fromJson }}
 {{- $tenant := include "quillpath.tenantOf" (list $ $pool) }}
 {{- $before := (lookup "v1" "ConfigMap" $.Release.Namespace (printf "%s-tenant-of-%s" $name $poolName)).data | default dict }}
-{{- /* The next holder of a name gets the engines only by an explicit tenantId. */}}
+{{- /* The next holder of a name gets the engines only by a new group or a tenantId. */}}
 {{- $kept := eq $tenant (get $before "QUILLPATH_TENANT") | ternary (get $before "QUILLPATH_TENANT_ID") "" }}
+{{- $group := list $poolName $pool.group | compact | join "." }}
+{{- $next := eq $group (get $before "QUILLPATH_GROUP") | ternary "" (get $ids $tenant) }}
 ---
 apiVersion: v1
 kind: ConfigMap
@@ -68,7 +70,10 @@ metadata:
   {{- include "quillpath.lasting" (list $ (print "tenant-of-" $poolName)) | nindent 2 }}
     quillpath/tenant: {{ include "quillpath.tenantStamp" (list $ $poolName $pool) | quote }}
 data:
-  QUILLPATH_GROUP: {{ list $poolName $pool.group | compact | join "." | quote }}
+  QUILLPATH_GROUP: {{ quote $group }}
   QUILLPATH_TENANT: {{ quote $tenant }}
-  QUILLPATH_TENANT_ID: {{ coalesce $pool.tenantId $kept (get $ids $tenant) | default "" | quote }}
+  QUILLPATH_TENANT_ID: {{ coalesce $pool.tenantId $next $kept (get $ids $tenant) | default "" | quote }}
+  {{- with $pool.keySecret }}
+  QUILLPATH_ENGINE_KEY_FILE: /secrets/{{ include "quillpath.keyFile" . }}
+  {{- end }}
 {{- end }}
