@@ -1,7 +1,10 @@
 """A request gets the name, the version and the engine that it would get if the cells were one."""
 
+import json
 import random
 import shutil
+import time
+import zlib
 
 import pytest
 from clients import prompt_of, quillpath
@@ -210,6 +213,25 @@ def test_a_drain_outlasts_its_routers_folder_and_a_fill_outlasts_an_old_folder(w
     world["b"].start()
     world.cells["b"].ready()
     sees(world["b"], b="filling")
+
+
+def test_an_order_that_only_the_course_has_outlasts_its_routers_folder(world):
+    """Release 0.2.0 keeps a drain or a fill nowhere but in cells.json."""
+    world.start("ab")
+    file, ledger = world.folder / "b/router-0/cells.json", world.folder / "a/router-0/ledger.json"
+    assert drain(world, "b").returncode == 0
+    saved = json.loads(file.read_text())["contents"]
+    for is_drain in (False, True):
+        world["b"].stop()
+        date = {"edition": int(time.time() * 1000)}
+        course = saved["drained"] | date if is_drain else None
+        old = json.dumps(saved | date | {"drained": course}).encode()
+        file.write_bytes(b'{"crc32":%d,"contents":%s}' % (zlib.crc32(old), old))
+        world["b"].start()
+        order = f'"is_drain":{json.dumps(is_drain)}'
+        eventually(lambda order=order: order in ledger.read_text(), "the other cell to hear")
+    replace(world, "b")
+    sees(world["b"], b="drained")
 
 
 def test_a_drain_fails_while_only_that_cell_serves_a_model(world):

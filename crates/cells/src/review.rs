@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use quillpath_core::Time;
+use quillpath_core::ledger::Membership;
 use quillpath_core::names::{Access, Names};
 use quillpath_core::wire::{CellModel, CellProfile, CellRouter, Course, Pulse};
 use quillpath_node::{clock, cores};
@@ -220,6 +221,17 @@ impl Cells {
             state.helm.catch_up(now, date, is_drain);
         }
         state.helm.review(now, sight, helm::latest(siblings.filter_map(|it| it.course(now))));
+        self.record_heading(state.helm.heading(now));
+    }
+
+    /// Release 0.2.0 keeps the orders that it takes only in the course.
+    fn record_heading(&self, (date, is_drain): (u64, bool)) {
+        let (ledger, cell) = (self.directory.ledger(), &self.me.cell);
+        if ledger.get().members.lacks_order(cell, date, is_drain) {
+            let mut news = Membership::default();
+            news.order(cell, is_drain, Duration::from_millis(date));
+            ledger.merge(&news.into());
+        }
     }
 
     /// What another router's probe is told.

@@ -116,13 +116,16 @@ impl Helm {
         (self.course, self.edition) = (Some((now, course)), self.edition.max(course.edition));
     }
 
+    /// The edition that it follows, and whether that drains the cell.
+    pub fn heading(&self, now: Time) -> (u64, bool) {
+        self.course(now).map_or((self.edition, false), |it| (it.edition, is_draining(&it)))
+    }
+
     /// Carries out an order of this `date`, unless the course agrees with it. The router that took
     /// the order knows its pace, so that one's course is the later.
     pub fn catch_up(&mut self, now: Time, date: u64, is_drain: bool) {
-        let old = self.course(now);
-        if old.is_some_and(|it| is_draining(&it)) != is_drain
-            && old.map_or(self.edition, |it| it.edition) < date
-        {
+        let (edition, drains) = self.heading(now);
+        if drains != is_drain && edition < date {
             let earlier = Duration::from_millis(date.saturating_sub(1));
             self.steer(now, earlier, (!is_drain).into(), None);
         }

@@ -155,6 +155,12 @@ impl Membership {
         self.drained.get(cell).and_then(|it| Some((it.edition, it.is_drain?)))
     }
 
+    /// Whether an order of this `date` would reverse the last one. No order is as good as a fill.
+    pub fn lacks_order(&self, cell: &str, date: u64, is_drain: bool) -> bool {
+        let is_reversed = |it: &Order| it.edition < date && (it.is_drain == Some(true)) != is_drain;
+        self.drained.get(cell).map_or(is_drain, is_reversed)
+    }
+
     pub fn order(&mut self, cell: &str, is_drain: bool, unix_time: Duration) {
         self.drained.entry(cell.into()).or_default().set(Some(is_drain), unix_time);
     }
