@@ -25,4 +25,4 @@ The tenant kept its cache.
 - **Fix:** the command exits with 1 unless the router has listed that name or knows of its removal, or `--unlisted` is given. Text that is one tenant's name and another's key is refused.
 - **Test:** `test_a_purge_of_text_that_names_no_tenant_or_two_fails`.
 - **Cost, and what else was weighed:** scripts that purge former tenants need the flag. The name is purged either way, so those that lack it lose nothing. Without a tenants file every text is a key, so no slip can be seen.
-- **Given up,** without a tenants file. Nothing lists the keys there, and a purge leaves no trace of what it erased. So a misspelt key looks just like a real one that is unused, or whose purge is being repeated after a restart, and those must succeed. `test_a_purge_of_a_misspelt_key_fails_without_a_tenants_file` is expected to fail.
+- **Given up,** without a tenants file. Every text is a valid key there. Even with a record of all keys ever used, a misspelt key would look just like a real one that is unused, whose purge must succeed. `test_a_purge_of_a_misspelt_key_fails_without_a_tenants_file` is expected to fail.
