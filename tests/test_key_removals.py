@@ -50,6 +50,65 @@ def test_a_removal_bars_a_key_that_was_replaced_by_hand_and_its_repetition_no_su
     assert again.returncode == 0 and takes(router, "sk-successor")
 
 
+def test_a_removal_bars_its_key_where_a_lagging_file_has_an_earlier_id(nodes):
+    list_keys(nodes, acme=with_id("first", "a"), other=["o"])
+    lagging = nodes.router("--tenants", shutil.copy(nodes.tenants, nodes.folder / "copy.toml"))
+    list_keys(nodes, acme=with_id("second", "a"), other=["o"])
+    tenant(nodes, "remove", "acme", "--admin", serve(nodes).admin)
+    assert not takes(lagging, "a") and takes(lagging, "o")
+
+
+def removal(nodes):
+    """Gives a router acme's removal from a copy of the present file, and says if that succeeds."""
+    stale = shutil.copy(nodes.tenants, nodes.folder / "stale.toml")
+    words = ["tenant", "remove", "acme", "--keep-entry", "--tenants", stale, "--admin"]
+    return lambda router: quillpath(*words, router.admin).returncode == 0
+
+
+@pytest.mark.parametrize(
+    "is_confirmed",
+    [True, pytest.param(False, marks=known_bug("repeated_removal_closes_successor"))],
+)
+def test_a_repeated_removal_spares_a_successor_that_a_new_router_has_read(nodes, is_confirmed):
+    list_keys(nodes, acme=["sk-old"], other=["o"])
+    first, store, remove = nodes.router(), nodes.store(), removal(nodes)
+    nodes.worker(), nodes.ready()
+    if not is_confirmed:
+        store.kill()
+    assert remove(first) == is_confirmed
+    if not is_confirmed:
+        store.start()
+    change(nodes, first, acme=["sk-next"], other=["o"])
+    second = nodes.router("--join", first.listen)
+    nodes.ready()
+    assert remove(second) and not takes(second, "sk-old")
+    promise(takes(second, "sk-next") and takes(first, "sk-next"))
+
+
+def test_a_repeated_removal_spares_a_successor_that_is_out_for_now(nodes):
+    list_keys(nodes, acme=["sk-old"], other=["o"])
+    router, remove, entry = serve(nodes), removal(nodes), with_id("next", "sk-next")
+    assert remove(router)
+    change(nodes, router, acme=entry, other=["o"]), change(nodes, router, other=["o"])
+    assert remove(router)
+    change(nodes, router, acme=entry, other=["o"])
+    assert takes(router, "sk-next")
+
+
+def test_a_repeated_removal_bars_the_keys_of_a_router_that_was_down_for_the_first(nodes):
+    list_keys(nodes, acme=["sk-old"], other=["o"])
+    copy = shutil.copy(nodes.tenants, nodes.folder / "copy.toml")
+    list_keys(nodes, acme=["sk-new"], other=["o"])
+    lagging, near, remove = nodes.router("--tenants", copy), serve(nodes), removal(nodes)
+    nodes.ready()
+    eventually((nodes.folder / lagging.name / "tenants-past.json").exists, "its record")
+    lagging.stop()
+    quillpath("node", "forget", lagging.name, "--admin", near.admin)
+    assert remove(near)
+    lagging.start(), nodes.ready()
+    assert remove(lagging) and not takes(lagging, "sk-old")
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_no_history_of_edits_and_restarts_brings_a_key_back(nodes, seed):
     """After a removal, the routers are given one of the files that came before it."""

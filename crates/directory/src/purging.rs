@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
 use quillpath_core::ledger::{Kind, Ledger, Membership, NO_CELL, store_of};
-use quillpath_core::wire::{Confirmations, FromRouter, Remains, ToRouter};
+use quillpath_core::wire::{Confirmations, FromRouter, Remains, Removal, ToRouter};
 use quillpath_core::{TenantId, TenantTag};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -29,7 +29,7 @@ const RETRIES: [Duration; 3] =
 
 /// Ends the requests of purged names at this router, and drops all retired memos. It is told
 /// whether they are being removed.
-type Forget = Box<dyn Fn(&[Arc<str>], bool) -> BoxFuture<'static, ()> + Send + Sync>;
+type Forget = Box<dyn Fn(&[Arc<str>], Option<Removal>) -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// What the routers of each cell have said.
 type Answers = BTreeMap<Arc<str>, Vec<Confirmations>>;
@@ -71,7 +71,7 @@ impl Directory {
         &self,
         name: &str,
         network: Network,
-        forget: impl Fn(&[Arc<str>], bool) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+        forget: impl Fn(&[Arc<str>], Option<Removal>) -> BoxFuture<'static, ()> + Send + Sync + 'static,
     ) {
         let (forget, informed_at) = (Box::new(forget), Instant::now() + SHORTEST_START);
         self.purging.get_or_init(|| Purging { name: name.into(), network, forget, informed_at });
@@ -80,34 +80,36 @@ impl Directory {
     /// Ends the caches of these tenants on every node.
     pub async fn purge(&self, names: Vec<Arc<str>>) -> PurgeReceipt {
         let tags = Vec::from_iter(names.iter().map(|name| TenantTag::of(name)));
-        self.end_caches(names, false, tags, Ledger::purge_tag).await
+        self.end_caches(names, tags).await
     }
 
     /// The same for names that no router knows any more.
     pub async fn prune(&self, tags: Vec<TenantTag>) -> PurgeReceipt {
-        self.end_caches(Vec::new(), false, tags, Ledger::purge_tag).await
+        self.end_caches(Vec::new(), tags).await
     }
 
     /// Purges a name, and closes its id and the `earlier` ones.
     pub async fn remove(&self, name: Arc<str>, id: TenantId, earlier: &[TenantId]) -> PurgeReceipt {
-        let tags = vec![TenantTag::of(&name)];
-        let end = |ledger: &mut Ledger, tag| {
+        let (before, tag) = (self.informed().await, TenantTag::of(&name));
+        let removal = Removal { id, is_repeat: before.is_removal_confirmed(tag, id) };
+        self.ledger.change(|ledger| {
             ledger.remove(tag, id);
             ledger.close(tag, earlier);
-        };
-        self.end_caches(vec![name], true, tags, end).await
+        });
+        let ordered = self.ledger.get();
+        let sum = self.confirm(&before, vec![name], Some(removal), &[tag]).await;
+        if sum.receipt.pending.is_empty() && !removal.is_repeat {
+            self.ledger.change(|ledger| ledger.confirm_removal(tag, &ordered));
+            // It may be repeated at any router, and after this one has lost its folder.
+            self.confirm(&ordered, Vec::new(), None, &[]).await;
+        }
+        sum
     }
 
-    async fn end_caches(
-        &self,
-        names: Vec<Arc<str>>,
-        is_removal: bool,
-        tags: Vec<TenantTag>,
-        end: impl Fn(&mut Ledger, TenantTag),
-    ) -> PurgeReceipt {
+    async fn end_caches(&self, names: Vec<Arc<str>>, tags: Vec<TenantTag>) -> PurgeReceipt {
         let before = self.informed().await;
-        self.ledger.change(|ledger| tags.iter().for_each(|&tag| end(ledger, tag)));
-        self.confirm(&before, names, is_removal, &tags).await
+        self.ledger.change(|ledger| tags.iter().for_each(|&tag| ledger.purge_tag(tag)));
+        self.confirm(&before, names, None, &tags).await
     }
 
     /// The ledger, once the live nodes have had the time to add to it.
@@ -122,13 +124,13 @@ impl Directory {
         &self,
         before: &Ledger,
         names: Vec<Arc<str>>,
-        is_removal: bool,
+        removal: Option<Removal>,
         tags: &[TenantTag],
     ) -> PurgeReceipt {
         let Purging { network, .. } = self.purging.get().expect("it takes purges");
         let news = self.ledger.get().news_for(before);
         let order =
-            |news: Ledger| ToRouter::Purge { names: names.clone(), news: news.into(), is_removal };
+            |news: Ledger| ToRouter::Purge { names: names.clone(), news: news.into(), removal };
         // Each cell defines its own models.
         let (near, far, own) = (order(news.clone()), order(news.without_models()), self.cell());
 
@@ -140,7 +142,7 @@ impl Directory {
             confirmations_of(network, router.clone(), order)
                 .map(|it| (cell.clone(), router.clone(), it))
         }));
-        let (ours, theirs) = tokio::join!(self.confirm_purge(&names, is_removal), join_all(asking));
+        let (ours, theirs) = tokio::join!(self.confirm_purge(&names, removal), join_all(asking));
 
         let mut answers = Answers::new();
         let ours = (own.clone(), network.advertised(), ours);
@@ -189,20 +191,20 @@ impl Directory {
     pub(super) async fn answer_purge(
         &self,
         names: &[Arc<str>],
-        is_removal: bool,
+        removal: Option<Removal>,
         news: &Ledger,
         asker: Sender<FromRouter>,
     ) {
         self.ledger.merge(news);
-        let _ = asker.send(&FromRouter::Purged(self.confirm_purge(names, is_removal).await.into()));
+        let _ = asker.send(&FromRouter::Purged(self.confirm_purge(names, removal).await.into()));
     }
 
-    async fn confirm_purge(&self, names: &[Arc<str>], is_removal: bool) -> Confirmations {
+    async fn confirm_purge(&self, names: &[Arc<str>], removal: Option<Removal>) -> Confirmations {
         let Some(Purging { name, forget, .. }) = self.purging.get() else {
             return Confirmations::default();
         };
         self.informed().await;
-        let mut confirmations = tokio::join!(forget(names, is_removal), self.confirmations()).1;
+        let mut confirmations = tokio::join!(forget(names, removal), self.confirmations()).1;
         confirmations.is_saved |= confirmations.has_store;
         confirmations.pending.extend(self.doubts.problems().into_keys());
         Confirmations {

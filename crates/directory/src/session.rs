@@ -119,8 +119,8 @@ impl Reception {
                 let steps = self.directory.joining.steps();
                 let _ = link.0.send(&FromRouter::Met { address: self.network.advertised(), steps });
             }
-            Ok(Some(ToRouter::Purge { names, news, is_removal })) => {
-                self.directory.answer_purge(&names, is_removal, &news, link.0).await
+            Ok(Some(ToRouter::Purge { names, news, removal })) => {
+                self.directory.answer_purge(&names, removal, &news, link.0).await
             }
             Ok(Some(first @ ToRouter::Outline(_))) => {
                 self.directory.answer_trade(first, link).await

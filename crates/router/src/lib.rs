@@ -83,9 +83,9 @@ pub async fn run(args: Args) -> Result<()> {
     let serving = api.clone();
     directory.set_served(Box::new(move |tag| serving.tenants().may_have_served(tag)));
     let (purged, known) = (api.clone(), ledger.clone());
-    directory.take_purges(&args.node.name, network.clone(), move |names, is_removal| {
-        if is_removal {
-            names.iter().for_each(|name| purged.tenants().close_own_ids(name));
+    directory.take_purges(&args.node.name, network.clone(), move |names, removal| {
+        if let Some(removal) = removal {
+            names.iter().for_each(|name| purged.tenants().close_own_ids(name, removal));
         }
         purged.tenants().end_purged(names);
         let (memos, retired) = (purged.clone(), known.get().retired());

@@ -154,9 +154,7 @@ impl Tenants {
     /// Has it go by the cluster's purges and removals.
     pub fn in_cluster(self, ledger: SharedLedger) -> Self {
         match &self.file {
-            Some((_, listing)) => {
-                self.past.lock().note(&Listing::default(), &listing.read(), &ledger.get())
-            }
+            Some((_, listing)) => self.past.lock().start(&listing.read(), ledger.get()),
             None => ledger.change(Ledger::serve_without_file),
         }
         Self { ledger, ..self }

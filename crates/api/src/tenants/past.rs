@@ -10,6 +10,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
 use quillpath_core::ledger::Ledger;
+use quillpath_core::wire::Removal;
 use quillpath_core::{KeyHash, TenantId, TenantTag};
 use quillpath_node::state::{StateFile, on_own_thread};
 use tokio::sync::Notify;
@@ -39,9 +40,10 @@ impl PastFile {
 
     pub fn load(&self) -> Past {
         let saved = self.file.set_aside_if_damaged().and_then(|()| self.file.load::<Ids>());
-        let mut past = Past::default();
-        for (name, id) in saved.inspect_err(|error| error!("{error:#}")).unwrap_or_default() {
-            past.ids.entry(name).or_default().insert(id);
+        let recorded = saved.inspect_err(|error| error!("{error:#}")).unwrap_or_default();
+        let mut past = Past { recorded, ..Past::default() };
+        for (name, id) in &past.recorded {
+            past.ids.entry(name.clone()).or_default().insert(*id);
         }
         past
     }
@@ -55,9 +57,23 @@ pub(super) struct Past {
     pub ids: HashMap<Arc<str>, HashSet<TenantId>>,
     /// How many of a name's ids were closed when its entry came, if any were.
     closed: HashMap<Arc<str>, usize>,
+    /// The ids and the ledger that the router's folder held at the start.
+    recorded: Ids,
+    first_ledger: Arc<Ledger>,
 }
 
 impl Past {
+    pub fn start(&mut self, listing: &Listing, ledger: Arc<Ledger>) {
+        self.note(&Listing::default(), listing, &ledger);
+        self.first_ledger = ledger;
+    }
+
+    /// Those of a name's ids that an earlier run read, if it never heard that `removed` was closed.
+    fn read_before(&self, name: &str, removed: TenantId) -> HashSet<TenantId> {
+        let has_missed_it = !self.first_ledger.is_closed(TenantTag::of(name), removed);
+        self.recorded.iter().filter(|it| has_missed_it && *it.0 == *name).map(|it| it.1).collect()
+    }
+
     pub fn note(&mut self, old: &Listing, new: &Listing, ledger: &Ledger) {
         for (&key, name) in old.keys.iter().filter(|it| new.keys.get(it.0) != Some(it.1)) {
             self.keys.insert(key);
@@ -117,21 +133,30 @@ impl Tenants {
     }
 
     /// Closes the keys and ids that this router's file has given a name that is being removed. An
-    /// entry is its successor's if it has an `id` of its own, or came after the removal.
-    pub fn close_own_ids(&self, name: &str) {
+    /// entry is its successor's if it came after the removal, or has both an `id` and keys of its own.
+    pub fn close_own_ids(&self, name: &str, removal: Removal) {
         let Some((_, listing)) = &self.file else { return };
         let (listing, past) = (listing.read(), self.past.lock());
+        let (ledger, tag) = (self.ledger.get(), TenantTag::of(name));
         let mut ids = past.ids.get(name).cloned().unwrap_or_default();
         if let Some(entry) = listing.tenants.get(name) {
             let keys = listing.keys.iter().filter(|it| **it.1 == *name);
-            let own = keys.map(|it| TenantId::of_key(name, *it.0)).chain([entry.id]);
-            let came_after = past.closed.get(name) == Some(&self.ledger.get().closed_count(name));
-            match came_after || !entry.basis.is_from_keys() {
+            let keys = keys.map(|it| TenantId::of_key(name, *it.0));
+            let is_apart =
+                !entry.basis.is_from_keys() && !keys.clone().any(|it| ledger.is_closed(tag, it));
+            let came_after = past.closed.get(name) == Some(&ledger.closed_count(name));
+            let own = keys.chain([entry.id]);
+            match came_after || is_apart {
                 true => own.for_each(|id| _ = ids.remove(&id)),
                 false => ids.extend(own),
             }
         }
-        drop((listing, past));
-        self.ledger.change(|ledger| ledger.close(TenantTag::of(name), &Vec::from_iter(ids)));
+        if removal.is_repeat {
+            // Only a router that was down at the time has anything to add.
+            let earlier = past.read_before(name, removal.id);
+            ids.retain(|id| earlier.contains(id));
+        }
+        drop((listing, past, ledger));
+        self.ledger.change(|ledger| ledger.close(tag, &Vec::from_iter(ids)));
     }
 }

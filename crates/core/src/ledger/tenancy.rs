@@ -93,7 +93,7 @@ impl Ledger {
         self.tenures(tenant.tag()).any(|it| it.is_removed(tenant.generation()))
     }
 
-    /// How many of a name's ids are closed.
+    /// It rises with each of a name's ids that is closed.
     pub fn closed_count(&self, name: &str) -> usize {
         self.tenure(TenantTag::of(name)).closed.len()
     }
@@ -145,6 +145,22 @@ impl Ledger {
         let closed = ids.iter().copied().map(number_of).collect();
         let news = Tenure { closed, ..Tenure::default() };
         self.book_mut().tenures.update(tag, |tenure| tenure.merge(&news));
+    }
+
+    pub fn is_closed(&self, tag: TenantTag, id: TenantId) -> bool {
+        self.tenures(tag).any(|it| it.is_closed(id))
+    }
+
+    /// Notes that all have confirmed the removal that led to `ordered`. The ids that routers have
+    /// added since are part of it, unless another removal may have begun.
+    pub fn confirm_removal(&mut self, tag: TenantTag, ordered: &Self) {
+        let (now, then) = (self.tenure(tag), ordered.tenure(tag));
+        let news = if now.purges == then.purges { now } else { then }.confirmation();
+        self.book_mut().tenures.update(tag, |tenure| tenure.merge(&news));
+    }
+
+    pub fn is_removal_confirmed(&self, tag: TenantTag, id: TenantId) -> bool {
+        self.tenures(tag).any(|it| it.is_confirmed(id))
     }
 
     pub fn has_earlier_caches(&self) -> bool {

@@ -13,6 +13,9 @@ use crate::{Generation, KeyHash, Tenant, TenantId};
 /// in full. Releases before 92908b1b counted generations from zero, so theirs lack the mark.
 pub(super) const MARK: u64 = 1 << 63;
 const ID_BITS: u64 = (1 << 40) - 1;
+/// Once its removal is confirmed, a closed number gets a twin that differs in these arbitrary bits.
+/// Release 0.2.0 keeps a twin and passes it on, where it would drop a new field.
+const CONFIRMED: u64 = 0x6c1d_93b5_e247_a8f3;
 
 pub(super) fn hash(value: &impl Serialize) -> u64 {
     hash_and_size(value).0
@@ -66,7 +69,8 @@ pub(super) struct Tenure {
     /// such set, so every purge ends every cache that was begun without knowing of it, and no clock
     /// is asked.
     pub purges: Vec<(u64, u64)>,
-    /// The [numbers](number_of) of the ids that have been removed, in order.
+    /// The [numbers](number_of) of the ids that have been removed, and their
+    /// [twins](CONFIRMED), in order.
     pub closed: Vec<u64>,
     /// An earlier release has ended the generations that it counted below this.
     pub floor: Generation,
@@ -107,6 +111,16 @@ impl Tenure {
 
     pub fn is_closed(&self, id: TenantId) -> bool {
         !self.closed.is_empty() && self.has_closed(number_of(id) & ID_BITS)
+    }
+
+    /// The news that the removal of each closed id has been confirmed.
+    pub fn confirmation(&self) -> Self {
+        let closed = self.closed.iter().map(|number| number ^ CONFIRMED).collect();
+        Self { closed, ..Self::default() }
+    }
+
+    pub fn is_confirmed(&self, id: TenantId) -> bool {
+        self.closed.contains(&(number_of(id) ^ CONFIRMED))
     }
 
     pub fn has_closed_key(&self, name: &str, key: impl Fn() -> Option<KeyHash>) -> bool {

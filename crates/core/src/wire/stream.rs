@@ -16,7 +16,7 @@ use crate::model::ModelSpec;
 use crate::wire::FleetSize;
 use crate::wire::Holdings;
 use crate::wire::{Coverage, Partitions};
-use crate::{ShortHash, Time, quota};
+use crate::{ShortHash, TenantId, Time, quota};
 
 /// A node's name, and the `host:port` at which other nodes reach it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -234,6 +234,14 @@ pub struct Confirmations {
     pub folders: Vec<Arc<str>>,
 }
 
+/// What makes a purge a tenant's removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub id: TenantId,
+    /// A confirmed removal has closed that id before, so the name may have changed hands.
+    pub is_repeat: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRouter {
     /// The first message on a job link: the ticket from the stream link's welcome.
@@ -263,7 +271,7 @@ pub enum ToRouter {
         news: Box<Ledger>,
         /// The router is also to close the ids that its own tenants file has given them.
         #[serde(default)]
-        is_removal: bool,
+        removal: Option<Removal>,
     },
     /// These addresses are live routers'. A router that joins sends only this, about itself, and
     /// gets [`FromRouter::Met`] in return.

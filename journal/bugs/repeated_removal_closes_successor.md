@@ -1,0 +1,15 @@
+# A repeated removal closed the name's next holder (partly open)
+
+**Found by** an independent test (by a model).
+
+**How it showed.** A removal was repeated from an old copy of the file. The name's next holder got 401 for good, if a new router had joined or the entry was out of the file just then. 0.2.0 served it.
+
+**Cause.** At every try, each router closed all that it had read under the name. It knew only of a present entry whether that came after the removal, and not even that if it had started with an empty ledger.
+
+**Fix.** The ledger notes that a removal was confirmed, and a later order for one of its ids says that it is a repeat. A router then adds only what its folder shows it to have read before it heard of the removal. The note is a twin of each closed number, since 0.2.0 would drop a new field. Asking only whether the id was closed would not do: a router that missed the first try must still close its keys at the second.
+
+**Test.** The three `test_a_repeated_removal_…` in tests/test_key_removals.py.
+
+**Cost.** A removal takes a second round of confirmations, and twice as many numbers in the ledger.
+
+**Left.** A removal that was never confirmed, or that 0.2.0 made, has no note, so its next try acts as a first. That is an expected failure in the same file.
