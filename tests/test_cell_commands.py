@@ -1,9 +1,11 @@
 """An operator starts cells on one machine, looks at them, loads them and drains one."""
 
+import contextlib
 import json
 import os
 import re
 import signal
+import time
 
 import pytest
 from clients import prompt_of, quillpath
@@ -38,6 +40,19 @@ def test_a_cell_is_drained_filled_and_forgotten():
         os.kill(fleet["c-router-0"].pid, signal.SIGKILL)
         sees(router, c="lost")
         assert quillpath("cell", "forget", "c", *place).returncode == 0
+
+
+def test_a_drained_cell_answers_nothing_after_all_routers_have_stood_still(world, pool):
+    world.start("abc")
+    world["b"].call("/cell/drain", {"seconds": 0})
+    for router in (routers := world.routers()):
+        sees(router, b="drained")
+    with contextlib.ExitStack() as pauses:
+        for router in routers:
+            pauses.enter_context(router.paused())
+        time.sleep(3)
+        answers = [pool.submit(answered, routers[it % 3], prompt_of(it, 20)) for it in range(30)]
+    assert {cell_of(it.result()) for it in answers} <= {"a", "c"}
 
 
 def test_load_sends_each_line_of_a_trace_to_its_zone(tmp_path):

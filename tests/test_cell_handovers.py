@@ -11,6 +11,7 @@ from fleet import ask, known_bug, metric, promise
 from test_cell_differences import start
 from test_counts import count, tokenise
 from test_stalls import has_answered
+from test_usage import usage
 from world import answered, cell_of, prompt_at, sees
 
 APART = {"a": "east", "b": "west"}
@@ -39,18 +40,22 @@ def test_a_request_that_kills_hosts_reaches_two_in_all_cells(world, victim):
     assert len(killed) <= 2, f"{len(killed)} were killed"
 
 
-def test_a_request_that_kills_whole_cells_reaches_two(world):
+@pytest.mark.parametrize("way", ["live", "indirect"])
+def test_a_request_that_kills_whole_cells_reaches_two(world, way):
     def kill(handler, _):
         killed.append(name := cells[handler.engine])
         world.kill(name)
         return True
 
-    world.start("abcd", worker=None)
-    world.cells["a"].worker()
+    world.start("abcde", worker=None)
+    world.cells["a"].worker(), world.cells["e"].worker()
     cells, killed = {world.cells[it].engine(on_request=kill): it for it in "bcd"}, []
     for engine, name in cells.items():
         world.cells[name].bridge(engine)
     world.ready()
+    if way == "indirect":
+        world.enter_context(world.cut("ab", "ac", "ad"))
+    sees(world["a"], b=way, c=way, d=way)
     assert ask(world["a"], [1], "acme", model="coder").status in (502, 503) and killed
     assert len(killed) <= 2, killed
 
@@ -125,6 +130,21 @@ def test_a_request_finds_the_cell_whose_kind_of_engine_has_its_field(world):
     a, b = (ask(world[it], None, "acme", path="/v1/messages", max_tokens=4, **body) for it in "ab")
     assert b.status == 200, b
     assert a.status == 200, a.body
+
+
+def test_a_request_that_its_homes_engine_finds_too_long_is_billed_once(world):
+    def refuse(handler, _):
+        return handler.reply({"error": {"message": "over the maximum context length"}}, 400)
+
+    world.start("ab", worker=None, regions=APART)
+    a, b = world.cells.values()
+    a.bridge(a.engine(window=4000, on_request=refuse))
+    b.bridge(b.engine(window=5000))
+    world.ready()
+    assert cell_of(ask(world["a"], [1], "acme")) == "b"
+    eventually(lambda: world.logged()["a"], "a's line")
+    [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
+    assert row[1:4] == ["1", "1", "0"]
 
 
 def test_a_request_that_begins_again_in_another_cell_is_open_only_once(world, pool):

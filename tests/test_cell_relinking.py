@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import socket
 import threading
 import time
@@ -9,7 +10,7 @@ import time
 import pytest
 from clients import KEYS
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask, known_bug, metric, promise
 from test_stalls import has_answered
 from test_usage import usage
 from world import sees
@@ -79,11 +80,27 @@ def test_the_end_of_an_engines_stream_is_not_lost_with_its_link(world, pool):
 
 
 @pytest.mark.long
-@known_bug("moved_request_is_billed_twice")
 def test_an_engines_stream_that_is_cut_for_good_is_billed_for_what_arrived(world, pool):
-    assert "event: error" in finished_in_a_cut(world, pool, lambda it: it.close()).result().body
+    body = finished_in_a_cut(world, pool, lambda it: it.close()).result().body
+    assert "event: error" in body
     [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
-    promise(int(row[-1]) <= 21, row)
+    assert [int(row[it]) for it in (1, 2, -1)] == [1, 0, len(re.findall(r"\bw\d+", body))]
+
+
+def test_an_answer_that_is_lost_between_cells_is_billed_as_one_refusal(world, pool):
+    is_cut = threading.Event()
+    engine = engine_in(world, "b", on_request=lambda *_: not is_cut.wait())
+    world.callback(is_cut.set)
+    answer = pool.submit(ask, world["a"], [1], "acme", model="coder")
+    eventually(lambda: engine.seen, "the request")
+    with world.cut("ab"):
+        is_cut.set()
+        eventually(lambda: world.logged()["b"], "b to finish")
+        world.proxies["a", "b"][0].close()
+    assert answer.result().status == 503
+    eventually(lambda: world.logged()["a"], "a's line")
+    [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
+    assert [*row[1:4], row[-1]] == ["1", "0", "1", "0"]
 
 
 @pytest.mark.long
@@ -154,6 +171,25 @@ def test_a_link_that_closes_does_not_count_as_a_failed_engine(world, pool):
     assert has_answered(answer.result(), 4), answer.result().body
 
 
+def test_requests_outlive_two_of_their_homes_three_routers(world, pool):
+    is_over = threading.Event()
+    world.start("ab", worker=None, routers=3)
+    a, b = world.cells.values()
+    a.worker()
+    b.bridge(engine := b.engine(on_request=lambda *_: not is_over.wait()))
+    world.callback(is_over.set)
+    world.ready()
+    answers = [pool.submit(ask, world["a"], [it], "acme", model="coder") for it in range(12)]
+    tries = len(answers)
+    for router in b.of("router")[:2]:
+        eventually(lambda it=tries: len(engine.seen) >= it, "the engine to get them")
+        tries = len(engine.seen) + bool(metric(router, "requests_in_flight"))
+        router.kill()
+    is_over.set()
+    for it in answers:
+        assert has_answered(it.result(), 4), it.result().body
+
+
 @known_bug("two_lost_routers_refuse_beside_idle_cell")
 def test_a_request_that_loses_two_routers_by_chance_is_answered_by_a_third(world, pool):
     def hold(handler, _):
@@ -177,7 +213,6 @@ def test_a_request_that_loses_two_routers_by_chance_is_answered_by_a_third(world
     promise(has_answered(answer.result(), 4), answer.result().body)
 
 
-@known_bug("slow_reader_loses_kept_stream")
 def test_an_engines_stream_outlasts_a_link_that_closes_while_its_client_is_behind(world):
     def answer(handler, _):
         handler.open_stream()
@@ -202,4 +237,5 @@ def test_an_engines_stream_outlasts_a_link_that_closes_while_its_client_is_behin
             world.proxies["a", "b"][0].reset()
     text += reply.read()
     assert reply.status == 200
-    promise(text.endswith(b"data: [DONE]\n\n"), text[-200:])
+    assert text.endswith(b"data: [DONE]\n\n"), text[-200:]
+    assert text.count(b"x" * 1000) == 800

@@ -13,7 +13,7 @@
 innocent requests at a router that is itself cut off.
 
 **A request that killed routers too** still reached an engine in every cell, since no home lived to report the fault. A home now tells the first router before it gives a request to a bridge, and a link that closes after that counts as a fault. Silence does not, so a router that is itself cut off blames nobody. Before it refuses a request, the first router waits up to 2 s, and leaves out each router that answers again.
-The cost is that an engine's answer which has not begun, and loses two routers by chance, gets a 503. One that loses a router and then an engine gets a 502. The warning is not acknowledged, as that would cost each request a round trip, so it can be lost on a link that is behind. A home that is reached only through a third cell is not counted.
+The cost is that an engine's answer which has not begun, and loses two routers by chance, gets a 503. One that loses a router and then an engine gets a 502. The warning is not acknowledged, as that would cost each request a round trip, so it can be lost on a link that is behind. [A later fix](two_lost_routers_refuse_beside_idle_cell.md) asks after the bridge instead of the router.
 
 **What holds.** Each cell counts one request and the
 prompt tokens that it computed, and a cell that is cut off charges for tokens that nobody got. A killed router's part is in no log.

@@ -10,4 +10,6 @@
 
 **Test.** `test_an_engine_is_forgotten_only_in_its_own_cell_or_with_that`.
 
-**Cost.** Two fields for each listed engine. An entry whose bridge is lost before its router's next chore has no cell, and any cell's `node forget` strikes it.
+**Cost.** Two fields for each listed engine.
+
+**Later.** The router added the cell only at its next chore, so any cell could forget a bridge that was lost before that. It now does so as it reads the entry. This was found by reading, and has no test.

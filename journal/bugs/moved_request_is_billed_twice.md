@@ -8,7 +8,7 @@
 
 **Fix.** No home can know how much of its answer arrived, so the lines are set against each other when they are read. Each has a `cell_try`, with a random name for the request, the try's number and the token at which it began. `quillpath usage` counts the request by its last try, and an earlier one's output only up to where the next began. Computed tokens add up, as they do between workers.
 
-**Open.** An engine's stream that is cut for good has no next try, so all that its home sent is billed. The first router would have to count its tokens and log them. That has not been tried. `test_an_engines_stream_that_is_cut_for_good_is_billed_for_what_arrived` is expected to fail.
+**A stream that is cut for good** has no next try, so all that its home sent was billed. Each piece now carries the home's count of tokens. The first router logs the last that it passed on, in a line with `is_cut`, and `usage` counts no further. The test is `test_an_engines_stream_that_is_cut_for_good_is_billed_for_what_arrived`.
 
 **Rejected.** Writing the line only after a receipt, which a killed router would lose. Reading the logs twice, which a pipe does not allow.
 

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The first router asks to resume only once its client has read the 128 KiB that it holds. By then the home has given the stream up.
 
-**Open.** It should ask as soon as the link closes. That has not been tried.
+**Fix.** The link counts the bytes as they arrive, and hands its kept calls to the next link as soon as there is one. It also says how many the client has taken, so that the window does not grow with each reset.
 
-**Test.** `test_an_engines_stream_outlasts_a_link_that_closes_while_its_client_is_behind`, which is expected to fail.
+**Test.** `test_an_engines_stream_outlasts_a_link_that_closes_while_its_client_is_behind`.
+
+**Cost.** One more allocation for each forwarded request.

@@ -35,7 +35,7 @@ impl Cells {
         }
     }
 
-    async fn dial(&self, address: &Arc<str>) -> Result<()> {
+    async fn dial(self: &Arc<Self>, address: &Arc<str>) -> Result<()> {
         let (sender, mut receiver) = self.network.dial(address).await?;
         let ledger = self.directory.ledger();
         let hello = ToCell::Hello(self.me.clone(), ledger.get().outline().into());
@@ -52,6 +52,7 @@ impl Cells {
         self.state.lock().dialled.insert(address.clone(), Some(link.clone()));
         self.read(address, &link, receiver).await;
         link.close();
+        tokio::spawn(link.hand_over(self.clone()));
         Ok(())
     }
 

@@ -67,7 +67,7 @@ impl Cells {
 
     /// Sends a request to a router of its cell, or one that will pass it on. The first router says
     /// how many have `failed`. Any other says nothing, and its request takes no further detour.
-    pub fn call(self: &Arc<Self>, request: Forwarded, failed: Option<usize>) -> Option<Call> {
+    pub fn call(&self, request: Forwarded, failed: Option<usize>) -> Option<Call> {
         let view = self.view.read();
         let route = view.routes.get(&request.cell).filter(|it| it.is_direct || failed.is_some())?;
         let from = |HomeKey(key)| {
@@ -82,7 +82,7 @@ impl Cells {
         let link = other.filter(|_| failed < Some(1)).unwrap_or(usual).clone();
         drop(view);
         self.forwarded.inc();
-        Some(link.call(request, self.clone()))
+        Some(link.call(request))
     }
 
     /// A link on which that router answers, at whatever address.
@@ -90,10 +90,6 @@ impl Cells {
         let state = self.state.lock();
         let mut open = state.peers.live().filter(|it| !it.link.sender.is_closed());
         open.find(|it| it.profile.router == *router).map(|it| it.link.clone())
-    }
-
-    pub fn hears(&self, router: &CellRouter) -> bool {
-        self.link_to(router).is_some()
     }
 
     /// The other cell that is to answer a request whose home is this one. `measure` gives the

@@ -16,6 +16,7 @@ mod policy;
 mod replying;
 mod review;
 mod status;
+mod witnesses;
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -23,13 +24,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use foldhash::HashSet;
 use futures_util::stream::BoxStream;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use quillpath_core::Time;
 use quillpath_core::names::Names;
-use quillpath_core::wire::{CellModel, CellQueue, CellRouter, Forwarded, ReplyPart};
+use quillpath_core::wire::{CellModel, CellQueue, CellRouter, Forwarded, Incarnation, ReplyPart};
 use quillpath_directory::Directory;
 use quillpath_node::clock;
 use quillpath_node::link::Network;
@@ -62,6 +64,8 @@ pub struct Survey {
     /// They hold blocks.
     pub is_warm: bool,
     pub models: Vec<(CellModel, CellQueue)>,
+    /// Those that are linked, and say that their engines are up.
+    pub sound_bridges: HashSet<Incarnation>,
 }
 
 /// Answers a request in this cell. Dropping the reply cancels it. The flag is set before that if the
@@ -195,5 +199,10 @@ impl Cells {
     /// cell that it can reach.
     pub fn is_informed(&self) -> bool {
         clock::now().as_nanos() < self.informed_until.load(Relaxed)
+    }
+
+    /// Whether it also knows enough to choose homes.
+    pub fn knows_homes(&self) -> bool {
+        self.is_informed() && !self.view.read().awaits_homes
     }
 }

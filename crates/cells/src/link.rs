@@ -2,16 +2,17 @@
 
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::Stream;
-use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use quillpath_core::ledger::{Ledger, Outline};
-use quillpath_core::wire::{CallId, CellRouter, Forwarded, KeptId, ReplyPart, ToCell, ToRouter};
+use quillpath_core::wire::{
+    CallId, CellRouter, Forwarded, Incarnation, KeptId, ReplyBytes, ReplyPart, ToCell, ToRouter,
+};
 use quillpath_core::{DEADLINE, Time};
 use quillpath_node::clock;
 use quillpath_node::ledger::{SharedLedger, in_parts};
@@ -51,6 +52,48 @@ impl LedgerFeed {
 struct Open {
     model: Option<Arc<str>>,
     parts: mpsc::UnboundedSender<ReplyPart>,
+    tie: Weak<Mutex<Tie>>,
+    /// Until the reply's last part has come.
+    kept: Option<KeptId>,
+    received: u64,
+}
+
+impl Open {
+    fn deliver(&mut self, part: ReplyPart) {
+        match &part {
+            _ if is_final(&part) => self.kept = None,
+            ReplyPart::Body { bytes, .. } => self.received += bytes.len() as u64,
+            ReplyPart::Kept(id) => self.kept = Some(*id),
+            _ => {}
+        }
+        _ = self.parts.send(part);
+    }
+
+    /// Until its first byte it can begin again anywhere.
+    fn outlasts_link(&self) -> bool {
+        self.kept.is_some() && self.received > 0
+    }
+}
+
+/// The link that a call is on now.
+struct Tie {
+    link: Arc<Link>,
+    id: CallId,
+    /// The bytes for which the other router has been sent receipts.
+    taken: u64,
+    /// The other router has let go of the reply.
+    is_settled: bool,
+}
+
+impl Drop for Tie {
+    fn drop(&mut self) {
+        self.link.calls.lock().remove(&self.id);
+        if !self.is_settled {
+            // A purge may be the reason, which the other router is to log.
+            self.link.send_news();
+            self.link.send(ToCell::Cancel(self.id));
+        }
+    }
 }
 
 pub struct Link {
@@ -139,7 +182,7 @@ impl Link {
     }
 
     pub fn deliver(&self, id: CallId, part: ReplyPart) {
-        self.calls.lock().get(&id).map(|call| call.parts.send(part));
+        self.calls.lock().entry(id).and_modify(|call| call.deliver(part));
     }
 
     pub fn close(&self) {
@@ -149,25 +192,55 @@ impl Link {
         });
         self.unanswered.store(u16::MAX.into(), Relaxed);
         self.acknowledged.send_replace(u64::MAX);
-        self.calls.lock().clear();
+        self.calls.lock().retain(|_, call| call.outlasts_link());
     }
 
     pub fn open_calls(&self) -> usize {
         self.calls.lock().len()
     }
 
-    fn open(&self, model: Option<Arc<str>>) -> (CallId, mpsc::UnboundedReceiver<ReplyPart>) {
-        let id = CallId(self.next_call.fetch_add(1, Relaxed));
-        let (sender, parts) = mpsc::unbounded_channel();
-        self.calls.lock().insert(id, Open { model, parts: sender });
-        if self.sender.is_closed() {
-            self.calls.lock().remove(&id);
+    fn new_id(&self) -> CallId {
+        CallId(self.next_call.fetch_add(1, Relaxed))
+    }
+
+    fn open(self: &Arc<Self>, model: Option<Arc<str>>) -> (CallId, Call) {
+        let (id, (sender, parts)) = (self.new_id(), mpsc::unbounded_channel());
+        let tie = Arc::new(Mutex::new(Tie { link: self.clone(), id, taken: 0, is_settled: false }));
+        let open =
+            Open { model, parts: sender, tie: Arc::downgrade(&tie), kept: None, received: 0 };
+        _ = self.enter(id, open);
+        let (in_line, patience, deadline, taken, is_kept) = Default::default();
+        (id, Call { in_line, tie, parts, patience, deadline, taken, is_kept })
+    }
+
+    /// Gives the call back if the link has closed.
+    fn enter(&self, id: CallId, call: Open) -> Option<Open> {
+        let mut calls = self.calls.lock();
+        if self.sender.is_closed() { Some(call) } else { calls.insert(id, call) }
+    }
+
+    /// Has a closed link's kept replies go on over the next, however far behind their clients are.
+    pub async fn hand_over(self: Arc<Self>, cells: Arc<Cells>) {
+        let mut calls = Vec::from_iter(self.calls.lock().drain().map(|it| it.1));
+        while !calls.is_empty()
+            && let Some(link) = self.successor(&cells).await
+        {
+            calls = calls.into_iter().filter_map(|call| link.resume(call)).collect();
         }
-        (id, parts)
+    }
+
+    /// Gives the call back if this link has closed too.
+    fn resume(self: &Arc<Self>, call: Open) -> Option<Open> {
+        let (tie, kept, received) = (call.tie.upgrade()?, call.kept?, call.received);
+        let mut tie = tie.lock();
+        (tie.link, tie.id) = (self.clone(), self.new_id());
+        let unplaced = self.enter(tie.id, call);
+        self.send(ToCell::Resume(tie.id, kept, ReplyBytes { received, taken: tie.taken }));
+        unplaced
     }
 
     /// The next link to the same router, if one comes in time.
-    async fn successor(self: Arc<Self>, cells: Arc<Cells>) -> Option<Arc<Self>> {
+    async fn successor(&self, cells: &Cells) -> Option<Arc<Self>> {
         while clock::now() < *self.awaited_until.get()? {
             sleep(TICK / 2).await;
             if let Some(link) = cells.link_to(self.router.get()?) {
@@ -177,8 +250,14 @@ impl Link {
         None
     }
 
-    pub fn call(self: Arc<Self>, mut request: Forwarded, cells: Arc<Cells>) -> Call {
-        let (id, parts) = self.open(request.model.clone());
+    pub fn inquire(self: &Arc<Self>, cell: &Arc<str>, bridges: &[Incarnation]) -> Call {
+        let (id, call) = self.open(None);
+        self.send(ToCell::Inquire(id, cell.clone(), bridges.into()));
+        call
+    }
+
+    pub fn call(self: &Arc<Self>, mut request: Forwarded) -> Call {
+        let (id, call) = self.open(request.model.clone());
         // The other router must know of every purge that this one did when it named the tenant.
         self.send_news();
         request.age += Duration::from_micros(self.round_trip_micros.load(Relaxed));
@@ -186,65 +265,26 @@ impl Link {
         let open = ToRouter::Cell(ToCell::Open(id, clock::now(), request.into()));
         let in_line = self.sender.send_in_turn(tenant, open, weight);
         let patience = in_line.as_ref().map(|_| Box::pin(sleep(SILENCE)));
-        let (deadline, taken, received, kept, relinking, is_over) = Default::default();
-        Call {
-            cells,
-            link: self,
-            id,
-            parts,
-            in_line,
-            patience,
-            deadline,
-            taken,
-            received,
-            kept,
-            relinking,
-            is_over,
-        }
+        Call { in_line, patience, ..call }
     }
 }
 
 /// The reply to a forwarded request. It ends early if the link does, unless it is kept and another
 /// link comes. Dropping it cancels the rest.
 pub struct Call {
-    cells: Arc<Cells>,
-    link: Arc<Link>,
-    id: CallId,
-    parts: mpsc::UnboundedReceiver<ReplyPart>,
+    /// It is dropped first, so that the request cannot follow its own cancellation.
     in_line: Option<InLine>,
+    tie: Arc<Mutex<Tie>>,
+    parts: mpsc::UnboundedReceiver<ReplyPart>,
     /// For a link that is too full to take the request.
     patience: Option<Pin<Box<Sleep>>>,
     deadline: Option<Pin<Box<Sleep>>>,
     /// The bytes that the other router still counts against the window.
     taken: usize,
-    received: u64,
-    kept: Option<KeptId>,
-    relinking: Option<BoxFuture<'static, Option<Arc<Link>>>>,
-    is_over: bool,
+    is_kept: bool,
 }
 
 impl Call {
-    /// The one that it was sent to.
-    pub fn router(&self) -> Option<&CellRouter> {
-        self.link.router.get()
-    }
-
-    fn poll_part(&mut self, cx: &mut Context<'_>) -> Poll<Option<ReplyPart>> {
-        loop {
-            let part = ready!(self.parts.poll_recv(cx));
-            // Until its first byte it can begin again anywhere.
-            let is_cut = part.is_none() && self.received > 0 && !self.is_over;
-            let Some(kept) = self.kept.filter(|_| is_cut) else { return Poll::Ready(part) };
-            let relink = || Box::pin(self.link.clone().successor(self.cells.clone())) as _;
-            let link = ready!(self.relinking.get_or_insert_with(relink).as_mut().poll(cx));
-            self.relinking = None;
-            let Some(link) = link else { return Poll::Ready(None) };
-            (self.id, self.parts) = link.open(None);
-            link.send(ToCell::Resume(self.id, kept, self.received));
-            (self.link, self.taken) = (link, 0);
-        }
-    }
-
     /// Has it fail if the link has not taken the whole request by then.
     pub fn sent_by(mut self, deadline: Time) -> Self {
         self.deadline = self.in_line.as_ref().map(|_| Box::pin(sleep(deadline - clock::now())));
@@ -263,7 +303,9 @@ impl Stream for Call {
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<ReplyPart>> {
         if self.taken >= WINDOW_BYTES / 4 {
             let taken = std::mem::take(&mut self.taken) as u32;
-            self.link.send(ToCell::Taken(self.id, taken));
+            let mut tie = self.tie.lock();
+            tie.taken += u64::from(taken);
+            tie.link.send(ToCell::Taken(tie.id, taken));
         }
         let Self { in_line, patience, deadline, .. } = &mut *self;
         for (timer, part) in [(deadline, ReplyPart::Failed), (patience, ReplyPart::InDoubt)] {
@@ -273,29 +315,15 @@ impl Stream for Call {
                 return Poll::Ready(Some(part));
             }
         }
-        let part = ready!(self.poll_part(cx));
+        let part = ready!(self.parts.poll_recv(cx));
         match &part {
-            Some(ReplyPart::Body { bytes, .. }) => {
-                self.taken += bytes.len();
-                self.received += bytes.len() as u64;
-            }
-            Some(ReplyPart::Kept(id)) => self.kept = Some(*id),
+            Some(ReplyPart::Body { bytes, .. }) => self.taken += bytes.len(),
+            Some(ReplyPart::Kept(_)) => self.is_kept = true,
             _ => {}
         }
-        self.is_over = part.as_ref().is_none_or(is_final);
-        Poll::Ready(part)
-    }
-}
-
-impl Drop for Call {
-    fn drop(&mut self) {
-        // First, so that the request cannot follow its own cancellation.
-        self.in_line = None;
-        self.link.calls.lock().remove(&self.id);
-        if !self.is_over || self.kept.is_some() {
-            // A purge may be the reason, which the other router is to log.
-            self.link.send_news();
-            self.link.send(ToCell::Cancel(self.id));
+        if part.as_ref().is_some_and(is_final) && !self.is_kept {
+            self.tie.lock().is_settled = true;
         }
+        Poll::Ready(part)
     }
 }

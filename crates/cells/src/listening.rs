@@ -102,7 +102,10 @@ impl Cells {
                 }
                 ToCell::Taken(id, bytes) => caller.deliver(id, Receipt::Taken(bytes)),
                 ToCell::Cancel(id) => caller.deliver(id, Receipt::Cancel),
-                ToCell::Resume(id, kept, taken) => self.kept.resume(kept, (caller.open(id), taken)),
+                ToCell::Resume(id, kept, bytes) => self.kept.resume(kept, (caller.open(id), bytes)),
+                ToCell::Inquire(id, cell, bridges) => {
+                    tokio::spawn(self.clone().testify((caller.clone(), id), cell, bridges));
+                }
                 ToCell::Probe(time) => {
                     their_clock.delay(clock::now(), time);
                     feed.news().into_iter().for_each(|news| caller.send_ledger(news));

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use parking_lot::Mutex;
-use quillpath_core::wire::{CallId, Feature, FromCell, FromRouter, KeptId, ReplyPart};
+use quillpath_core::wire::{CallId, Feature, FromCell, FromRouter, KeptId, ReplyBytes, ReplyPart};
 use quillpath_node::link::{self, Sender};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -80,7 +80,7 @@ impl Drop for Outlet {
 }
 
 /// Where a reply is to go on, and how many of its bytes the caller has had.
-type Resumption = (Outlet, u64);
+type Resumption = (Outlet, ReplyBytes);
 
 #[derive(Default)]
 pub struct KeptReplies(Mutex<HashMap<KeptId, oneshot::Sender<Resumption>>>);
@@ -129,10 +129,10 @@ impl<'a> Kept<'a> {
     }
 
     /// Waits for the caller's next link, and sends there what was lost with the last.
-    async fn resumed(&mut self) -> Option<Resumption> {
-        let (outlet, taken) = (&mut self.resumption).await.ok()?;
+    async fn resumed(&mut self) -> Option<(Outlet, u64)> {
+        let (outlet, ReplyBytes { received, taken }) = (&mut self.resumption).await.ok()?;
         self.resumption = self.among.expect(self.id);
-        self.forget(taken);
+        self.forget(received);
         self.parts.iter().for_each(|(_, part)| outlet.send(part.clone()));
         Some((outlet, taken))
     }
@@ -159,7 +159,7 @@ impl<'a> Delivery<'a> {
             ReplyPart::Kept(_) if !self.outlet.caller.sender.knows(Feature::KeptCalls) => return,
             ReplyPart::Kept(id) => self.kept = Some(Kept::new(all, *id)),
             // The engine may take this router's host down.
-            ReplyPart::Progress(it) if it.is_at_engine => {
+            ReplyPart::Progress(it) if !it.bridges.is_empty() => {
                 return link::at_once(|| self.outlet.send(part));
             }
             _ => {}

@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use quillpath_core::Time;
 use quillpath_core::ledger::Membership;
 use quillpath_core::names::{Access, Names};
-use quillpath_core::wire::{CellModel, CellProfile, CellRouter, Course, Pulse};
+use quillpath_core::wire::{CellModel, CellProfile, CellRouter, Course, Incarnation, Pulse};
 use quillpath_node::{clock, cores};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -39,6 +39,7 @@ pub struct State {
     /// Those that the profile describes.
     pub names: Arc<Names>,
     pub pulse: Pulse,
+    pub sound_bridges: HashSet<Incarnation>,
     /// What each other cell last said itself. It serves while a third passes requests on.
     pub last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
     pub models: Models,
@@ -74,6 +75,8 @@ pub struct View {
     pub abroad: Vec<(Arc<str>, Access, Arc<[CellModel]>)>,
     /// A cell was lost before this router came, and nobody has told it of that one's names.
     pub lacks_names: bool,
+    /// This router has just woken, and only drained cells take requests. Others may be waking too.
+    pub awaits_homes: bool,
     /// The links that answer, to this cell's routers and to all others.
     pub siblings: Vec<Arc<Link>>,
     pub foreign: Vec<Arc<Link>>,
@@ -128,6 +131,7 @@ impl State {
             profile,
             names: Arc::default(),
             pulse,
+            sound_bridges: HashSet::default(),
             last_heard,
             models: saved.models.clone(),
             first_cells: None,
@@ -185,7 +189,7 @@ impl Cells {
         if *state.profile != profile {
             state.profile = profile.into();
         }
-        state.names = survey.names;
+        (state.names, state.sound_bridges) = (survey.names, survey.sound_bridges);
         let Survey { is_ready, workers, is_warm, .. } = survey;
         let takes_requests = is_ready && workers > 0 && state.woke_at.is_none();
         let is_in_use = state.used_at.is_some_and(|at| now - at < IDLE);
@@ -266,6 +270,11 @@ impl Cells {
         let mut view = self.draw(state, now);
         view.map.drop_disputed();
         self.remember(state, &mut view);
+        let own = state.helm.course(now).filter(helm::is_draining);
+        view.awaits_homes = now - state.awake_since < INFORMING_TIME
+            && view.other_cells > 0
+            && (own.is_some() || !view.courses.is_empty())
+            && view.courses.values().all(helm::is_draining);
         {
             let old = self.view.read();
             view.doubt = doubt_after(Some(&old.doubt), state.pulse.workers == 0);

@@ -407,7 +407,9 @@ impl Session<'_> {
                 }
                 (Some(ToRouter::Ledger(news)), _) => {
                     let Peer { is_store, ahead_ms, .. } = receiver.peer();
-                    self.directory.hear_news(news.sent_by_clock(ahead_ms), !is_store)
+                    self.directory.hear_news(news.sent_by_clock(ahead_ms), !is_store);
+                    // An engine that it lists must get its cell even if its bridge is lost now.
+                    self.directory.enrol(&members.lock());
                 }
                 (Some(ToRouter::Stock(part)), _) => members.lock().took_stock(slot, part),
                 (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),

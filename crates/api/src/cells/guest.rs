@@ -1,12 +1,12 @@
 //! What a request brings to its home, and what the home has to tell the first router of it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use quillpath_cells::Cells;
 use quillpath_core::names::{Names, Served};
-use quillpath_core::wire::{Forwarded, HomeKey, Itinerary, Progress};
+use quillpath_core::wire::{Forwarded, HomeKey, Incarnation, Itinerary, Progress};
 use quillpath_core::{KeyHash, Time};
 use quillpath_node::clock;
 use tokio::sync::Notify;
@@ -23,6 +23,8 @@ pub struct Visit {
     follows_referrals: bool,
     is_cut_off: Arc<AtomicBool>,
     progress: Mutex<Noted>,
+    /// Those of the response so far.
+    pub(crate) output_tokens: AtomicU32,
     /// There is more to tell than that time has passed.
     pub(super) news: Notify,
 }
@@ -51,6 +53,7 @@ impl Visit {
             follows_referrals: request.follows_referrals,
             is_cut_off,
             progress: noted.into(),
+            output_tokens: AtomicU32::new(0),
             news: Notify::new(),
         })
     }
@@ -74,8 +77,11 @@ impl Visit {
 
     /// The first router must hear that an engine gets the request before it does, since that may
     /// kill this router's host. The task that awaits this also passes on the news.
-    pub async fn announce_engine(&self, faults: u8) {
-        self.note(|it| (it.is_at_engine, it.spent.faults) = (true, faults));
+    pub async fn announce_engine(&self, bridge: Incarnation, faults: u8) {
+        self.note(|it| {
+            it.bridges.push(bridge);
+            it.spent.faults = faults;
+        });
         tokio::task::yield_now().await;
     }
 

@@ -11,19 +11,22 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use memchr::memmem::rfind;
 use quillpath_cells::{Bearing, Cells, SILENCE, TICK, WINDOW_BYTES};
-use quillpath_core::wire::{CellRouter, Forwarded, Itinerary, Progress, ReplyPart};
+use quillpath_core::wire::{Forwarded, Incarnation, Itinerary, Progress, ReplyPart};
 use quillpath_core::{DEADLINE, PROMISED_WAIT, Time};
 use quillpath_node::clock;
 use quillpath_node::http::Connection;
 use quillpath_routing::{MAX_FAULTS, MOST_AGEING};
+use tokio::time::{sleep, timeout};
 
 use crate::Backend;
 use crate::admission::account::Reservation;
-use crate::answer::resume::last_id;
+use crate::answer::resume::{last_id, tokens_before};
 use crate::error::ApiError;
 use crate::format::{Envelope, Shape, Sink};
 use crate::generate::cached_in;
 use crate::head::Head;
+use crate::metering::entry::CellTry;
+use crate::metering::tally::Tally;
 use crate::prepare::Received;
 use crate::service::Service;
 use crate::tenants::{Grant, Watch};
@@ -51,11 +54,9 @@ pub struct Journey<B> {
     failures: usize,
     /// What the router that is being asked has last said.
     progress: Option<Box<Progress>>,
-    /// That router, unless it is this one.
-    router: Option<CellRouter>,
-    /// Those that were lost while an engine had it. Each counts among its faults, since the request
-    /// may have taken down a host that had both.
-    lost_routers: Vec<CellRouter>,
+    /// The cell and bridges of each try whose router was lost. Each counts among its faults, since
+    /// the request may have taken down a host that had both.
+    lost_tries: Vec<(Arc<str>, Vec<Incarnation>)>,
     past: Itinerary,
     /// The cells that have named better ones. They are asked again if those fail.
     referrers: Vec<Arc<str>>,
@@ -63,6 +64,9 @@ pub struct Journey<B> {
     waiting_since: Time,
     /// The last piece of a stream that has gone to the client.
     sent: Option<Bytes>,
+    /// The stream's tokens before this try, and to the end of that piece if its home counts them.
+    tokens_before: u32,
+    tokens_sent: Option<u32>,
     cached_tokens: Option<u32>,
     can_move: bool,
 }
@@ -97,8 +101,9 @@ impl<B: Backend> Journey<B> {
             reply: stream::empty().boxed(),
             failures: 0,
             progress: None,
-            router: None,
-            lost_routers: Vec::new(),
+            tokens_before: 0,
+            tokens_sent: None,
+            lost_tries: Vec::new(),
             past: Itinerary::default(),
             referrers: Vec::new(),
             may_spill: true,
@@ -131,6 +136,8 @@ impl<B: Backend> Journey<B> {
         if let Some(id) = self.sent.as_deref().and_then(last_id) {
             self.head.last_event_id = Some(id.into());
         }
+        self.tokens_before =
+            self.head.last_event_id.as_deref().and_then(tokens_before).unwrap_or(0);
         if self.failures > 0 || !self.past.failed.is_empty() || is_accepted {
             self.cells.retries.inc();
             self.past.retries += 1;
@@ -163,7 +170,6 @@ impl<B: Backend> Journey<B> {
             follows_referrals: true,
             cached_tokens: self.cached_tokens.filter(|_| is_accepted),
         };
-        self.router = None;
         let reply = match self.is_here() {
             true => Some(self.service.visit(
                 &self.cells,
@@ -175,7 +181,6 @@ impl<B: Backend> Journey<B> {
             false => self
                 .cells
                 .call(request, Some(self.failures))
-                .inspect(|it| self.router = it.router().cloned())
                 .map(|it| it.sent_by(self.deadline()).boxed()),
         };
         self.reply = reply.unwrap_or_else(|| stream::empty().boxed());
@@ -193,11 +198,11 @@ impl<B: Backend> Journey<B> {
         }
         loop {
             let part = self.watch.run_until_cancelled(self.reply.next()).await;
-            let part = part.ok_or_else(ApiError::removed)?;
-            if part.is_none() {
+            let part = part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed);
+            if part == ReplyPart::Failed {
                 Box::pin(self.count_lost_router()).await?;
             }
-            match part.unwrap_or(ReplyPart::Failed) {
+            match part {
                 ReplyPart::Progress(progress) => {
                     // The home counts the way there and back, which a next try would add again.
                     self.waiting_since = self.waiting_since.max(clock::now() - progress.waited);
@@ -217,7 +222,10 @@ impl<B: Backend> Journey<B> {
                     self.cached_tokens = cached_in(&headers);
                     return Ok(ReplyPart::Head { status, headers, is_unfit });
                 }
-                part @ ReplyPart::Body { .. } => return Ok(part),
+                ReplyPart::Body { tokens, .. } => {
+                    self.tokens_sent = tokens.map(|it| it.saturating_add(self.tokens_before));
+                    return Ok(part);
+                }
                 ReplyPart::Elsewhere(cell) if std::mem::take(&mut self.may_spill) => {
                     let is_shunned =
                         self.past.failed.contains(&cell) || self.past.unfit.contains(&cell);
@@ -234,7 +242,7 @@ impl<B: Backend> Journey<B> {
                 ReplyPart::InDoubt if self.progress.is_some() && self.is_late() => {
                     return Err(lost());
                 }
-                ReplyPart::InDoubt | ReplyPart::Kept(_) => {}
+                ReplyPart::InDoubt | ReplyPart::Kept(_) | ReplyPart::Alive => {}
                 ReplyPart::Failed | ReplyPart::Elsewhere(_) => Box::pin(self.recover()).await?,
             }
         }
@@ -254,27 +262,36 @@ impl<B: Backend> Journey<B> {
         self.progress.as_ref().is_some_and(|it| usize::from(it.spent.faults) >= MAX_FAULTS)
     }
 
-    /// The link has closed. Fails if the request may now reach no other engine.
+    /// The home's router is lost. Fails if the request may now reach no other engine.
     async fn count_lost_router(&mut self) -> Result<(), ApiError> {
-        let until = self.deadline().min(clock::now() + SILENCE);
-        // The next home cannot take a fault back, so even the first waits, if there is time.
-        let first_until = (self.deadline() - SILENCE).min(clock::now() + SILENCE / 2);
-        let progress = self.progress.as_mut().filter(|it| it.is_at_engine && self.sent.is_none());
-        let Some((progress, router)) = progress.zip(self.router.take()) else { return Ok(()) };
-        let others = usize::from(progress.spent.faults).saturating_sub(self.lost_routers.len());
-        self.lost_routers.push(router);
+        let (lost_at, deadline, is_open) = (clock::now(), self.deadline(), self.sent.is_none());
+        let progress = self.progress.as_mut().filter(|it| is_open && !it.bridges.is_empty());
+        let Some(progress) = progress else { return Ok(()) };
+        let others = usize::from(progress.spent.faults).saturating_sub(self.lost_tries.len());
+        self.lost_tries.push((self.cell.clone(), std::mem::take(&mut progress.bridges)));
+        // Other routers take a moment to miss a bridge that has died with this one.
+        let mut pause = 2 * TICK;
         loop {
-            // One that answers again had only lost its link.
-            self.lost_routers.retain(|it| !self.cells.hears(it));
-            let faults = others + self.lost_routers.len();
-            let is_settled = self.lost_routers.is_empty() || clock::now() >= first_until;
-            if faults < MAX_FAULTS && is_settled {
+            let faults = others + self.lost_tries.len();
+            // The next home cannot take a fault back, so even the first waits, if there is time.
+            let until = match faults {
+                MAX_FAULTS.. => deadline.min(lost_at + SILENCE),
+                _ if self.cells.has_route(&self.cell) => {
+                    (deadline - SILENCE).min(lost_at + SILENCE)
+                }
+                _ => (deadline - SILENCE).min(lost_at + SILENCE / 2),
+            };
+            if self.lost_tries.is_empty() || clock::now() >= until {
                 (progress.spent.faults, self.past.spent.faults) = (faults as u8, faults as u8);
-                return Ok(());
-            } else if faults >= MAX_FAULTS && clock::now() >= until {
-                return Err(lost());
+                return if faults < MAX_FAULTS { Ok(()) } else { Err(lost()) };
             }
-            tokio::time::sleep(TICK).await;
+            sleep(std::mem::replace(&mut pause, TICK).min(until - clock::now())).await;
+            for (cell, bridges) in std::mem::take(&mut self.lost_tries) {
+                let asking = self.cells.are_alive(&cell, &bridges);
+                if timeout(deadline - clock::now(), asking).await != Ok(true) {
+                    self.lost_tries.push((cell, bridges));
+                }
+            }
         }
     }
 
@@ -357,14 +374,40 @@ impl<B: Backend> Journey<B> {
         if self.failures < ROUTERS_TRIED {
             self.ask();
         } else if !self.leave() {
-            if !is_accepted {
+            // With no other cell left, this one's routers get the tries that those would have had.
+            if !is_accepted && self.past.retries as usize >= ROUTERS_TRIED * CELLS_TRIED {
                 return Err(lost());
             }
-            tokio::time::sleep(TICK).await;
-            self.past.failed.clear();
-            self.go_to(self.cells.home(&self.bearing, &[]).unwrap_or(self.cell.clone()));
+            sleep(TICK).await;
+            if is_accepted {
+                self.past.failed.clear();
+                self.go_to(self.cells.home(&self.bearing, &[]).unwrap_or(self.cell.clone()));
+            } else {
+                self.ask();
+            }
         }
         Ok(())
+    }
+
+    fn next_try(&self) -> CellTry {
+        let current = CellTry::of(&self.head, &self.past);
+        CellTry { number: current.number + 1, ..current }
+    }
+
+    /// The account of this router's own refusal, whose line replaces those of the homes.
+    pub fn last_try(self) -> Tally {
+        let mut tally = Tally::open(&self.service, &self.path, "", &self.head);
+        tally.note_try(self.next_try());
+        tally
+    }
+
+    /// Logs how much of a stream its client has had, if its home is lost and may count more.
+    pub async fn log_cut(&mut self) {
+        let Some(from_token) = self.tokens_sent.filter(|_| !self.watch.is_cancelled()) else {
+            return;
+        };
+        let cut = CellTry { from_token, is_cut: true, ..self.next_try() };
+        self.service.api.metering.report_cut(&self.path, &self.head, cut).await;
     }
 
     pub fn note_sent(&mut self, piece: &Bytes) {

@@ -47,7 +47,7 @@ impl<B: Backend> Service<B> {
         let responding = async move {
             let mut room = self.api.accounts.reserve(head.tenant()?, connection)?;
             let received = self.receive(head, body, &mut room).await?;
-            hold(received.patience.since, || cells.is_informed()).await?;
+            hold(received.patience.since, || cells.knows_homes()).await?;
             let mut head = head.clone();
             head.identify(&self.api.tenants).await;
             let tenant = head.tenant()?.clone();
@@ -86,17 +86,23 @@ impl<B: Backend> Service<B> {
 async fn respond<B: Backend>(mut journey: Journey<B>) -> Result<Response<Reply>, ApiError> {
     let (mut status, mut headers, mut whole) = <(StatusCode, HeaderMap, Vec<u8>)>::default();
     let mut response = loop {
-        match journey.next().await? {
+        let part = match journey.next().await {
+            Ok(part) => part,
+            Err(error) => return Ok(Box::pin(journey.last_try().refuse(error)).await),
+        };
+        match part {
             ReplyPart::Head { status: code, headers: sent, .. } => {
                 status = StatusCode::from_u16(code).unwrap_or(StatusCode::BAD_GATEWAY);
                 (headers, whole) = (header_map(sent), Vec::new());
             }
-            ReplyPart::Body { bytes, is_last } if is_stream(status, &headers) => {
+            ReplyPart::Body { bytes, is_last, .. } if is_stream(status, &headers) => {
                 break body::event_stream(events(journey, bytes, is_last));
             }
-            ReplyPart::Body { bytes, is_last } => {
+            ReplyPart::Body { bytes, is_last, .. } => {
                 whole.extend_from_slice(&bytes);
-                journey.hold(whole.capacity())?;
+                if let Err(error) = journey.hold(whole.capacity()) {
+                    return Ok(Box::pin(journey.last_try().refuse(error)).await);
+                }
                 match is_last {
                     true if status.is_success() => {
                         break body::long_json(whole, async { drop(journey) });
@@ -122,9 +128,12 @@ fn events<B: Backend>(
             journey.note_sent(&piece);
             yield piece;
             (piece, is_over) = match journey.next().await {
-                Ok(ReplyPart::Body { bytes, is_last }) => (bytes, is_last),
+                Ok(ReplyPart::Body { bytes, is_last, .. }) => (bytes, is_last),
                 Ok(_) => Default::default(),
-                Err(error) => (journey.last_event(&error), true),
+                Err(error) => {
+                    Box::pin(journey.log_cut()).await;
+                    (journey.last_event(&error), true)
+                }
             };
         }
         yield piece;

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -74,7 +74,7 @@ impl<B: Backend> Service<B> {
                 yield ReplyPart::Progress(visit.progress().into());
             }
             match outcome {
-                Ok(response) => for await part in parts(response, own.name()) { yield part; },
+                Ok(response) => for await part in parts(response, own.name(), visit) { yield part; },
                 Err(part) => yield part,
             }
         };
@@ -161,7 +161,11 @@ impl<B: Backend> Service<B> {
 }
 
 /// A stream's closing events share the id of its last token, so they go in one part with its end.
-fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart> + use<> {
+fn parts(
+    response: Response<Reply>,
+    cell: &str,
+    visit: Arc<Visit>,
+) -> impl Stream<Item = ReplyPart> + use<> {
     let (head, mut body) = response.into_parts();
     let headers = head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
     let headers = headers.chain([(CELL, cell.as_bytes())]);
@@ -174,6 +178,7 @@ fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart>
         let mut is_first = true;
         while let Some(Ok(frame)) = next {
             let mut bytes = frame.into_data().unwrap_or_default();
+            let tokens = Some(visit.output_tokens.load(Relaxed));
             let ahead = poll_fn(|cx| Poll::Ready(Pin::new(&mut body).poll_frame(cx))).await;
             let is_last = matches!(ahead, Poll::Ready(None));
             // A long piece comes in slices of this size, all of which are ready.
@@ -188,7 +193,7 @@ fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart>
                 if begins_stream && last_id(&bytes).is_none() {
                     yield ReplyPart::Kept(KeptId(fastrand::u64(..)));
                 }
-                yield ReplyPart::Body { bytes, is_last };
+                yield ReplyPart::Body { bytes, is_last, tokens };
             }
             next = match ahead {
                 Poll::Ready(None) => return,
@@ -196,6 +201,6 @@ fn parts(response: Response<Reply>, cell: &str) -> impl Stream<Item = ReplyPart>
                 Poll::Pending => body.frame().await,
             };
         }
-        yield ReplyPart::Body { bytes: Bytes::new(), is_last: true };
+        yield ReplyPart::Body { bytes: Bytes::new(), is_last: true, tokens: None };
     }
 }

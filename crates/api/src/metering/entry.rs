@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quillpath_core::Tenant;
-use quillpath_core::wire::TokenSources;
+use quillpath_core::wire::{Itinerary, TokenSources};
 use quillpath_trace::{Ending, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,12 @@ use super::Metering;
 use crate::Outcome;
 use crate::answer::resume::tokens_before;
 use crate::head::Head;
+
+pub(super) const CELL_LINK_LOST: &str = "cell_link_lost";
+
+pub(super) fn time_now() -> String {
+    format!("{:.3}", jiff::Timestamp::now())
+}
 
 /// A line of the log.
 #[derive(Default, Serialize)]
@@ -48,6 +54,20 @@ pub struct CellTry {
     pub number: u32,
     /// The tokens of the answer that came before this line's.
     pub from_token: u32,
+    /// The line is no try. It says that the client's stream ended after those tokens.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut: bool,
+}
+
+impl CellTry {
+    pub(crate) fn of(head: &Head, past: &Itinerary) -> Self {
+        Self {
+            request: [(head.answer_id >> 32) as u32, head.answer_id as u32],
+            number: past.retries + past.unfit.len() as u32,
+            from_token: head.last_event_id.as_deref().and_then(tokens_before).unwrap_or(0),
+            is_cut: false,
+        }
+    }
 }
 
 impl Metering {
@@ -66,13 +86,18 @@ impl Metering {
             endpoint,
             session: head.session.clone(),
             trace,
-            cell_try: head.visit.as_ref().map(|visit| CellTry {
-                request: [(head.answer_id >> 32) as u32, head.answer_id as u32],
-                number: visit.past.retries,
-                from_token: head.last_event_id.as_deref().and_then(tokens_before).unwrap_or(0),
-            }),
+            cell_try: head.visit.as_ref().map(|visit| CellTry::of(head, &visit.past)),
             ..Entry::default()
         })
+    }
+
+    pub(crate) async fn report_cut(&self, path: &str, head: &Head, cut: CellTry) {
+        let Some((entry, log)) = self.entry([path, ""], head).zip(self.log.as_ref()) else {
+            return;
+        };
+        let (time, outcome, cause) = (time_now(), Outcome::Failed, Some(CELL_LINK_LOST));
+        log.add(&Entry { time, outcome, cause, cell_try: Some(cut), ..entry }, true);
+        log.flush().await;
     }
 
     pub(super) fn report(&self, entry: Entry, prompt_tokens: TokenSources) {

@@ -1,6 +1,7 @@
 //! One request's account, from its head to its last byte.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Metering;
 use super::batches::DoubtfulBatch;
-use super::entry::Entry;
+use super::entry::{CELL_LINK_LOST, CellTry, Entry, time_now};
 use super::meter::Meter;
 use super::prompt::PromptCount;
 use super::streamed::{StreamedText, has_token};
@@ -232,6 +233,7 @@ impl Tally {
     /// `tokens` is how many this response has had in all.
     pub fn count_output(&mut self, tokens: u32) {
         let is_more = std::mem::replace(&mut self.output_tokens, tokens) < tokens;
+        self.pass.visit.iter().for_each(|it| it.output_tokens.store(tokens, Relaxed));
         let Some(permit) = &mut self.permit else { return };
         let now = clock::now();
         if is_more && now - self.bursts[1] >= BURST {
@@ -330,6 +332,10 @@ impl Tally {
         self.record(Outcome::Failed).await;
     }
 
+    pub fn note_try(&mut self, cell_try: CellTry) {
+        self.entry.iter_mut().for_each(|entry| entry.cell_try = Some(cell_try));
+    }
+
     pub fn note_cause(&mut self, cause: &'static str) {
         self.entry.iter_mut().for_each(|entry| entry.cause = Some(cause));
     }
@@ -375,7 +381,7 @@ impl Tally {
             hex::encode(&hash.chain_update(session).finalize()[..8])
         };
         entry.session = entry.session.as_deref().map(digest);
-        entry.time = format!("{:.3}", jiff::Timestamp::now());
+        entry.time = time_now();
         (entry.outcome, entry.output_tokens) = (self.outcome, self.output_tokens);
         entry.total_ms = millis_since(self.arrived);
         entry.version = self.job.as_ref().and_then(|job| job.version.as_deref().map(String::from));
@@ -401,7 +407,7 @@ impl Drop for Tally {
             && self.pass.visit.as_ref().is_some_and(|it| it.is_cut_off())
         {
             self.outcome = Outcome::Failed;
-            self.note_cause("cell_link_lost");
+            self.note_cause(CELL_LINK_LOST);
         }
         self.count_last_text();
         let was_refused = self.forget_if_refused();

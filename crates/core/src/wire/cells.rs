@@ -132,6 +132,13 @@ pub struct CallId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeptId(pub u64);
 
+/// How much of a reply has reached its caller, and how much of that no longer fills the window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyBytes {
+    pub received: u64,
+    pub taken: u64,
+}
+
 /// A client's request, which the first router has authenticated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forwarded {
@@ -197,9 +204,8 @@ pub struct Progress {
     pub spent: Spent,
     /// The cells that have an engine for it, if the home refuses it for want of one.
     pub better_cells: Vec<Arc<str>>,
-    /// It is with a bridge, or is about to be sent to one.
-    #[serde(default)]
-    pub is_at_engine: bool,
+    /// Those that have it, or are about to be sent it.
+    pub bridges: Vec<Incarnation>,
 }
 
 /// What a tenant is kept to.
@@ -246,11 +252,16 @@ pub enum ReplyPart {
     Body {
         bytes: Bytes,
         is_last: bool,
+        /// This response's tokens up to the end of this piece.
+        #[serde(default)]
+        tokens: Option<u32>,
     },
     Progress(Box<Progress>),
     /// An engine's stream follows. The sender keeps it for a [`ToCell::Resume`], even past its end,
     /// until it is cancelled.
     Kept(KeptId),
+    /// The reply to a [`ToCell::Inquire`], if it is yes.
+    Alive,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -276,8 +287,10 @@ pub enum ToCell {
     Cancel(CallId),
     /// What a tenant has used in the dialler's cell, second by second.
     Minute(Replica),
-    /// Asks for the rest of a reply whose link has closed, after so many bytes.
-    Resume(CallId, KeptId, u64),
+    /// Asks for the rest of a reply whose link has closed, from where it has got to.
+    Resume(CallId, KeptId, ReplyBytes),
+    /// Whether all these bridges of that cell are linked, and say that their engines are up.
+    Inquire(CallId, Arc<str>, Vec<Incarnation>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

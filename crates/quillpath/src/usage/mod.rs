@@ -83,6 +83,10 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
     let (mut rows, mut sums, mut tries) = (HashMap::new(), Vec::new(), Tries::new());
     let (mut seen, mut key) = (HashSet::new(), Vec::new());
     let mut add = |line: &Line<'_>| {
+        line.cell_try.into_iter().for_each(|it| tries.note(it));
+        if line.cell_try.is_some_and(|it| it.is_cut) {
+            return Ok(());
+        }
         key.clear();
         for column in by {
             key.extend_from_slice(column.of(line).unwrap_or_default().as_bytes());
@@ -94,7 +98,7 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
             sums.push(Counts::default());
         }
         sums[row].iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more);
-        let noted = line.cell_try.map_or(Ok(()), |it| tries.note(it, row, counts(line)));
+        let noted = line.cell_try.map_or(Ok(()), |it| tries.note_counts(it, row, counts(line)));
         noted.context("cannot write a temporary file")
     };
     for log in logs {

@@ -255,8 +255,9 @@ impl Driver {
         let Some(visit) = &request.pass.visit else { return };
         visit.note_wait(self.state.waiting_since());
         if self.worker.is_none() {
-            visit.note(|Progress { spent, is_at_engine, .. }| {
-                *is_at_engine = model.spec.is_engine() && !jobs.is_empty();
+            visit.note(|Progress { spent, bridges, .. }| {
+                let at_engines = jobs.iter().filter(|_| model.spec.is_engine());
+                *bridges = at_engines.map(|it| it.1.worker.incarnation).collect();
                 spent.faults = self.state.fault_count() as u8;
                 if !jobs.is_empty() {
                     let computed =
@@ -334,8 +335,9 @@ impl Driver {
                 if let Some(visit) = &context.request.pass.visit
                     && context.model.spec.is_engine()
                     && self.worker.is_none()
+                    && let Some(bridge) = context.shared.workers.get(route.slot)
                 {
-                    visit.announce_engine(self.state.fault_count() as u8).await;
+                    visit.announce_engine(bridge.incarnation, self.state.fault_count() as u8).await;
                 }
                 let job = context.begin(route, &self.state).await.ok_or(id)?;
                 if let Some(trace) = context.request.trace() {

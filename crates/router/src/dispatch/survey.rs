@@ -41,6 +41,7 @@ impl Dispatcher {
             survey.workers += workers;
             survey.models.push((model, queue));
         }
+        survey.sound_bridges = self.0.workers.sound_bridges().collect();
         survey
     }
 }

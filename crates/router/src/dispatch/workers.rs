@@ -31,7 +31,7 @@ use quillpath_node::link::InLine;
 pub struct Worker {
     pub name: Arc<str>,
     model: Arc<Model>,
-    incarnation: Incarnation,
+    pub incarnation: Incarnation,
     /// What the census was last told.
     report: Mutex<Report>,
     jobs: Mutex<Jobs>,
@@ -178,6 +178,14 @@ impl Workers {
         linked.is_some_and(|it| it.report.lock().is_up)
     }
 
+    /// Those that are linked, and say that their engines are up.
+    pub fn sound_bridges(&self) -> impl Iterator<Item = Incarnation> {
+        self.by_slot.iter().flat_map(|shard| {
+            let is_sound = |it: &&Arc<Worker>| it.model.spec.is_engine() && it.report.lock().is_up;
+            Vec::from_iter(shard.0.read().values().filter(is_sound).map(|it| it.incarnation))
+        })
+    }
+
     pub fn run_errands(&self, leases: &Leases) {
         let now = clock::now();
         for (slot, errand) in self.models.all().iter().flat_map(|it| it.pool.errands(now, leases)) {
@@ -192,7 +200,7 @@ impl Workers {
         &self.by_slot[slot.0 as usize % self.by_slot.len()].0
     }
 
-    fn get(&self, slot: Slot) -> Option<Arc<Worker>> {
+    pub fn get(&self, slot: Slot) -> Option<Arc<Worker>> {
         self.shard(slot).read().get(&slot).cloned()
     }
 }
