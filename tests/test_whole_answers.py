@@ -7,7 +7,7 @@ import threading
 
 import pytest
 from cluster import eventually
-from engine import Engine
+from engine import Engine, words
 from fleet import ask, in_background, known_bug, pair, promise
 from spelling import SECRET, SpellingEngine, encode
 from test_moved_streams import told
@@ -254,14 +254,28 @@ def test_a_stream_that_cannot_move_is_not_broken_at_a_smaller_window(nodes):
     assert answer.is_whole and len(answer.text.split()) >= 1000 - 20
 
 
-@known_bug("full_window_awaits_lost_engine")
-def test_an_answer_that_fills_the_largest_window_that_is_left_is_given(nodes):
+@pytest.mark.parametrize(("owner", "fields"), [("sglang", {}), ("vllm", {"echo": True})])
+def test_a_stream_that_cannot_move_begins_in_the_largest_window(nodes, owner, fields):
     router = nodes.router()
-    engines = [nodes.engine(Filling, window=it, token_time=0) for it in (1000, 1024)]
+    for window in 1000, 1000, 1024:
+        nodes.bridge(nodes.engine(Filling, owner=owner, window=window, token_time=0))
+    nodes.ready()
+    for number in range(8):
+        chat = [{"role": "user", "content": f"{number}?"}]
+        answer = ask(router, messages=chat, stream=True, **fields)
+        assert len(answer.text.split()) == 1024 - 20
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_an_answer_that_fills_the_largest_window_that_is_left_is_given(nodes, stream):
+    router, kind = nodes.router(), Endless if stream else Filling
+    engines = [nodes.engine(kind, window=it, token_time=0) for it in (1000, 1024)]
     _, largest = map(nodes.bridge, engines)
     nodes.ready()
     largest.kill()
-    promise(ask(router, **CHAT).is_whole)
+    answer = ask(router, **CHAT, stream=stream)
+    digits = "".join(str(at % 10) for at in range(len(encode(SECRET)), 1000))
+    assert answer.is_whole and answer.text == (digits if stream else "".join(words(1000 - 20)))
 
 
 ON_A_CPU = {"adapters": ["sql"], "block": 128, "was_given_block": False, "token_time": 0.1}

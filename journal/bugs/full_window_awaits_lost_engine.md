@@ -6,6 +6,9 @@
 
 **Cause.** Such an answer is [owed the largest window](no_room_for_answer.md), and a lost engine's still counts while it is awaited.
 
-**Still open.** No fix has been tried. The router could keep the first engine's ending, and give it if the larger does not return in time.
+**Fix.** The bridge sends the end that it left out, and the router gives that if the stream cannot move, for any reason.
+An unstreamed answer that would be refused, or has 4 s left, gives up its claim and begins again in any window that is nearly the largest.
 
-**Test.** `test_an_answer_that_fills_the_largest_window_that_is_left_is_given` is expected to fail.
+**Test.** `test_an_answer_that_fills_the_largest_window_that_is_left_is_given`.
+
+**Cost.** Such an unstreamed answer is computed twice.

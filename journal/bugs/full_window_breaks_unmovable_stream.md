@@ -10,4 +10,4 @@
 
 **Test.** `test_a_stream_that_cannot_move_is_not_broken_at_a_smaller_window`.
 
-**Cost.** It can again end up to a sixteenth early, which is listed as `no_room_for_answer`.
+**Cost.** It can again end up to a sixteenth early while the largest are busy or away, which is listed as `no_room_for_answer`.

@@ -17,9 +17,13 @@ were cut whenever the large engines were full or restarting. That search is gone
 The flag reserves room and sets no `max_tokens`: that would cut answers which the chosen engine could finish.
 
 **The last sixteenth.** The router tells the bridge the window that the answer is owed. If a smaller one ends it, the bridge leaves the end out and says so, and the request then needs the full window.
-A stream moves there, and an unstreamed answer begins again. A stream that cannot move [still ends there](full_window_breaks_unmovable_stream.md), which is open. `--answer-room N` is the operator's word that an answer is owed only N tokens, so it may still end at any window that gives those.
+A stream moves there, and an unstreamed answer begins again. A stream that [cannot move](full_window_breaks_unmovable_stream.md) is placed in the full window from the start, if its wait there is under 0.5 s. `--answer-room N` is the operator's word that an answer is owed only N tokens, so it may still end at any window that gives those.
 
-**Tests.** `test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest` and its neighbours, `test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles`, `test_an_answer_without_a_limit_is_not_cut_while_the_larger_engine_restarts`,
+**Given up.** If those engines are busy or away, such a stream still takes a smaller window. Nothing tells a long chat from a short one before it ends, and every sampled chat on SGLang or llama.cpp is such a stream.
+So a hard need would [refuse short chats beside idle engines](short_chats_pile_on_largest.md) again, against 0.2.0's promise that a window within a sixteenth will do.
+
+**Tests.** `test_a_stream_that_cannot_move_begins_in_the_largest_window`, `test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest` and its neighbours, `test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles`, `test_an_answer_without_a_limit_is_not_cut_while_the_larger_engine_restarts`,
 `test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt` and `a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it`.
 
 **Cost.** Without the flag, chats with no limit or a very large one use only the largest engines. After those are stopped for good, such chats get 503 for the 15 minutes in which they are awaited.
+Where windows differ a little, streams that cannot move fill the largest engines first, and the router reads their bodies once more.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::catalog::Catalog;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::names::{Needs, Served, Wish};
+use quillpath_core::names::{Claim, Needs, Served, Wish};
 use quillpath_core::task::Task;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Time};
 use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, rendering_bytes};
@@ -218,6 +218,12 @@ impl<B: Backend> Service<B> {
             asked.needs = needs(&asked.served, head, wish, &asked.namespace)?;
             let (misfits, tenant) = (std::mem::take(&mut asked.misfits), &asked.namespace.tenant);
             asked.wordings.narrow(misfits, &asked.served, tenant, &mut asked.needs)?;
+            if asked.is_streamed
+                && asked.needs.may_lack_room()
+                && !asked.wordings.can_move(&asked.served, tenant)
+            {
+                asked.needs.claim = Claim::Early;
+            }
             check_cell(&asked.served, head, &asked.needs, tenant)?;
         }
         room.keep(kept_bytes(&asked, &prompt))?;

@@ -134,6 +134,14 @@ impl Wordings {
         self.0.iter().find(|(all, _)| all.as_ref().is_none_or(suits)).map(|(_, it)| it)
     }
 
+    /// Whether its stream could move, whichever engine begins it.
+    pub fn can_move(&self, served: &Served, tenant: &Tenant) -> bool {
+        served.manners(tenant).into_iter().all(|manner| {
+            let wording = self.for_engine(Some(manner));
+            wording.is_none_or(|it| quillpath_splice::can_move(manner.kind, &it.body))
+        })
+    }
+
     /// Keeps the `needs` to the engines that have a wording, unless only others could meet them.
     pub fn narrow(
         &self,

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use hyper::Response;
 use hyper::header::CONTENT_TYPE;
 use quillpath_caller::Reply;
-use quillpath_core::wire::{EngineResponse, EngineUsage, Relay, TokenSources, Update};
+use quillpath_core::wire::{EngineResponse, EngineUsage, HeldEnd, Relay, TokenSources, Update};
 use quillpath_engine::Counts;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -143,9 +143,9 @@ impl RelayJob {
         let mut choices = Choices::default();
         if self.lesser_window().is_some()
             && choices.read(&body).is_ok()
-            && let Some(last) = self.out_of_room(&choices, usage.as_ref())
+            && self.is_out_of_room(&choices, usage.as_ref())
         {
-            return last;
+            return self.ask_for_room(HeldEnd::default());
         }
         let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
         self.release_slot().await;
@@ -312,11 +312,14 @@ impl RelayJob {
     }
 
     fn send_usage(&self, usage: &Counted, forecast: Forecast) {
+        self.router.send(self.id, Update::RelayUsage(self.billed(usage, forecast)));
+    }
+
+    fn billed(&self, usage: &Counted, forecast: Forecast) -> EngineUsage {
         let (prompt, completion) = (usage.counts.prompt, usage.completion_tokens);
         let cached =
             usage.counts.cached.map(|it| forecast.batch.with(it)).map(self.saving(forecast));
-        let usage = EngineUsage { prompt, cached, completion, after_events: None };
-        self.router.send(self.id, Update::RelayUsage(usage));
+        EngineUsage { prompt, cached, completion, after_events: None }
     }
 }
 

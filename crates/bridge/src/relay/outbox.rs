@@ -186,8 +186,13 @@ impl<'a> Outbox<'a> {
     /// Sends the head if need be, and gives the stream's last bytes.
     pub fn end(mut self, data: &[u8]) -> Update {
         self.send_head();
+        Update::RelayEnd(self.rest(data))
+    }
+
+    /// The events that have yet to leave, and this last one.
+    pub fn rest(mut self, data: &[u8]) -> Bytes {
         self.append(data);
-        Update::RelayEnd(take(&mut self.events).into())
+        take(&mut self.events).into()
     }
 
     /// Notes a message, which shows that the prompt is computed.

@@ -1,6 +1,6 @@
 //! An answer that fills its engine's window is not whole while another engine has a larger one.
 
-use quillpath_core::wire::Update;
+use quillpath_core::wire::{HeldEnd, Update};
 
 use super::Counted;
 use crate::ending::Choices;
@@ -15,11 +15,15 @@ impl RelayJob {
         self.bridge.state.lock().listing.window.filter(|&it| it < self.relay.full_window)
     }
 
-    /// The job's last update, if such a window has ended the answer.
-    pub(super) fn out_of_room(&self, choices: &Choices, usage: Option<&Counted>) -> Option<Update> {
-        let window = choices.have_run_out.then(|| self.lesser_window())??;
-        let used = usage.map_or(window, |it| it.counts.prompt.saturating_add(it.completion_tokens));
-        (used >= window.saturating_sub(RESERVED_TOKENS))
-            .then(|| Update::OutOfRoom(self.bridge.current_load().into()))
+    /// Whether such a window has ended the answer.
+    pub(super) fn is_out_of_room(&self, choices: &Choices, usage: Option<&Counted>) -> bool {
+        let used = usage.map(|it| it.counts.prompt.saturating_add(it.completion_tokens));
+        let fills =
+            |window: u32| used.is_none_or(|it| it >= window.saturating_sub(RESERVED_TOKENS));
+        choices.have_run_out && self.lesser_window().is_some_and(fills)
+    }
+
+    pub(super) fn ask_for_room(&self, end: HeldEnd) -> Update {
+        Update::OutOfRoom((self.bridge.current_load(), end).into())
     }
 }

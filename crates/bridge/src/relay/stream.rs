@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hyper::Response;
 use quillpath_caller::{Event, Events, Reply};
 use quillpath_core::stop::StopScanner;
-use quillpath_core::wire::Update;
+use quillpath_core::wire::{HeldEnd, Update};
 use quillpath_node::clock::{self, now};
 use quillpath_splice::{Chunk, Mould, Planner, Prompt, Seam, prompt_ids};
 use tokio::time::{Instant, sleep, timeout};
@@ -108,9 +108,11 @@ impl<'a> Stream<'a> {
         match self.read(first, &mut events).await {
             Ok(Ending::Done) => {
                 if self.outbox.may_go_elsewhere()
-                    && let Some(last) = job.out_of_room(&self.choices, self.usage.as_ref())
+                    && job.is_out_of_room(&self.choices, self.usage.as_ref())
                 {
-                    return Ok(last);
+                    let usage = self.usage.map(|it| job.billed(&it, self.forecast));
+                    let events = self.outbox.rest(b"[DONE]");
+                    return Ok(job.ask_for_room(HeldEnd { events, usage }));
                 }
                 job.release_slot().await;
                 let end = self.outbox.end(b"[DONE]");

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::census::{Census, Relisting, Report};
 pub use self::fleet::{Abroad, Access, Lineup};
-pub use self::needs::{Needs, Wish};
+pub use self::needs::{Claim, Needs, Wish};
 use crate::Tenant;
 use crate::ledger::{Sense, Shares, Traits};
 use crate::model::ModelSpec;

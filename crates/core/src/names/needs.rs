@@ -46,11 +46,24 @@ pub struct Needs {
     asked: Option<String>,
     wish: Wish,
     is_pressed: bool,
-    /// Its answer has filled a window that is only nearly the largest.
-    has_outgrown: bool,
+    pub claim: Claim,
     fit: Fit,
     /// Of the engine that began its answer.
     begun_on: Option<Arc<Offer>>,
+}
+
+/// Whether a window will do that is only nearly the largest.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Claim {
+    /// It will, until the answer has filled it.
+    #[default]
+    Deferred,
+    /// Only if no engine with the largest is free, since its stream could not move there later.
+    Early,
+    /// It will not.
+    Made,
+    /// It will, since no engine with the largest has taken the answer in time.
+    Waived,
 }
 
 /// The part that changes as engines come and go.
@@ -68,6 +81,7 @@ struct Fit {
     least_window: u32,
     /// The one in this cell at which its answer may end.
     full_window: u32,
+    has_lesser_window: bool,
 }
 
 impl Needs {
@@ -81,6 +95,7 @@ impl Needs {
             && self.fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
             && (self.asked.is_none() || self.asked == offer.version)
             && offer.has_window(self.fit.least_window)
+            && (self.claim != Claim::Made || offer.has_window(self.fit.full_window))
             && self.begun_on.as_ref().is_none_or(|first| {
                 offer.continues_streams
                     && (&offer.version, offer.manner()) == (&first.version, first.manner())
@@ -103,8 +118,7 @@ impl Needs {
         });
         let largest = ours.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
         let full = self.wish.prompt_tokens.saturating_add(self.wish.room()).min(largest);
-        let least =
-            if self.has_outgrown { full } else { self.wish.window(self.wish.room(), largest) };
+        let least = self.wish.window(self.wish.room(), largest);
         (ours, [least, full].map(|it| fit.window.max(it)))
     }
 
@@ -115,13 +129,14 @@ impl Needs {
         self.begun_on.get_or_insert(offer);
     }
 
+    /// An answer that fills a smaller window is to go on elsewhere.
     pub fn full_window(&self) -> u32 {
-        self.fit.full_window
+        if self.claim == Claim::Waived { 0 } else { self.fit.full_window }
     }
 
-    /// From now on, only that window will do.
-    pub fn outgrow(&mut self) {
-        (self.has_outgrown, self.fit.least_window) = (true, self.fit.full_window);
+    /// Whether an engine could take it that has less room for its answer than another.
+    pub fn may_lack_room(&self) -> bool {
+        self.fit.has_lesser_window
     }
 
     /// The version of the weights that is to answer, if only one can.
@@ -197,10 +212,10 @@ impl Served {
     /// The other cells that could begin on the request now, if this one cannot.
     pub fn better_cells(&self, needs: &Needs, tenant: &Tenant) -> Vec<Arc<str>> {
         let can_begin = |workers| {
-            let (mut ours, [least_window, _]) = needs.among(&needs.fit, workers, tenant);
+            let (mut ours, windows) = needs.among(&needs.fit, workers, tenant);
             ours.any(|(it, reach)| {
                 *reach > Reach::Awaited
-                    && it.has_window(least_window)
+                    && it.has_window(windows[usize::from(needs.claim == Claim::Made)])
                     && needs.manners.as_ref().is_none_or(|all| all.contains(&it.manner()))
             })
         };
@@ -242,7 +257,7 @@ impl Served {
             manners: None,
             wish,
             is_pressed: false,
-            has_outgrown: false,
+            claim: Claim::Deferred,
             begun_on: None,
             fit: Fit::default(),
         };
@@ -300,10 +315,12 @@ impl Served {
         let (version, shares) = (version.map(|it| it.map(str::to_owned)), self.shares.clone());
         let fit = Fit { version, shares, has_fallback, window, ..Fit::default() };
         let (ours, [least_window, full_window]) = needs.among(&fit, self.own_workers(), tenant);
+        let has_lesser_window =
+            ours.clone().any(|(it, _)| it.has_window(least_window) && !it.has_window(full_window));
         let is_any_up = ours.clone().any(|(_, reach)| *reach > Reach::Closed);
         let likely = ours.filter(|(_, reach)| *reach > Reach::Closed || !is_any_up);
         let named = likely.map(|(it, _)| it.weights.as_ref());
         let weights = named.reduce(|all, it| all.filter(|_| all == it)).flatten().cloned();
-        Fit { weights, least_window, full_window, ..fit }
+        Fit { weights, least_window, full_window, has_lesser_window, ..fit }
     }
 }

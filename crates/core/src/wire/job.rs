@@ -149,7 +149,14 @@ pub enum Update {
     NeedTicket,
     /// The answer has filled the engine's window, which is less than [`Relay::full_window`]. Its end
     /// has been left out, and the job is over.
-    OutOfRoom(Box<Load>),
+    OutOfRoom(Box<(Load, HeldEnd)>),
+}
+
+/// The rest of a stream, should no other engine go on with it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldEnd {
+    pub events: Bytes,
+    pub usage: Option<EngineUsage>,
 }
 
 impl Update {

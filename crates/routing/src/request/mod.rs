@@ -16,6 +16,7 @@ mod hedging;
 mod moving;
 mod pauses;
 mod placing;
+mod room;
 mod splitting;
 
 pub use quillpath_core::{DEADLINE, PROMISED_WAIT};
@@ -369,7 +370,7 @@ impl Request {
         self.settle_split();
         let output = match output {
             Some(Output::Refuse(cause)) if self.is_movable() && cause != Refusal::Unread => {
-                Output::Refuse(Refusal::Broken)
+                self.give_held_end().unwrap_or(Output::Refuse(Refusal::Broken))
             }
             // A router that cannot reach its workers says so, whatever else that has led to. Its
             // client can then go to another at once.
@@ -424,10 +425,12 @@ impl Request {
             self.take_from_spare(now, id, &input);
             self.attempts.is_lead(id).then_some(())?;
         }
-        if let Input::Update(id, Update::OutOfRoom(load)) = input {
-            self.demands.needs.iter_mut().for_each(|it| it.outgrow());
-            self.displace();
-            input = Input::Update(id, Update::Refused(load));
+        if let Input::Update(id, Update::OutOfRoom(it)) = input {
+            let (load, end) = *it;
+            self.outgrow(end);
+            input = Input::Update(id, Update::Refused(load.into()));
+        } else if let Input::Update(_, Update::Lagging(_)) = input {
+            self.waive_room_if_late(now);
         }
         let steered = if self.is_movable() { self.steer(input, router) } else { Err(input) };
         let input = match steered {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quillpath_core::Time;
 use quillpath_core::offer::Offer;
-use quillpath_core::wire::Update;
+use quillpath_core::wire::{HeldEnd, Update};
 
 use super::{
     AttemptError, AttemptId, Fate, Input, MAX_FAULTS, Output, Refusal, Request, Surroundings,
@@ -42,6 +42,8 @@ pub(super) struct Journey {
     pub offer: Option<Arc<Offer>>,
     /// The attempt that wrote the end of the trail.
     writer: Option<AttemptId>,
+    /// It follows the trail, if the writer's window is full.
+    pub held_end: Option<Box<HeldEnd>>,
     setbacks: u8,
     /// The lead has sent its head since the stream left the writer.
     has_new_head: bool,
@@ -60,11 +62,6 @@ impl Request {
     /// What a new attempt is to go on from. It is empty until an engine's stream has begun.
     pub fn trail(&self) -> Bytes {
         Bytes::copy_from_slice(&self.journey.trail)
-    }
-
-    /// An answer that fills a smaller window is to go on elsewhere.
-    pub fn full_window(&self) -> u32 {
-        self.demands.needs.as_ref().map_or(0, |it| it.full_window())
     }
 
     /// Whether it is an engine's stream that has begun, and that another engine could finish.
@@ -86,7 +83,7 @@ impl Request {
     pub fn extend_trail(&mut self, kept: u32, more: &[u8]) {
         let is_setback = self.is_parked_for(Reason::Silence);
         let (journey, lead) = (&mut self.journey, self.attempts.lead.as_ref().map(|it| it.id));
-        journey.stalled_at = None;
+        (journey.stalled_at, journey.held_end) = (None, None);
         journey.trail.truncate(kept as usize);
         journey.trail.extend_from_slice(more);
         if std::mem::replace(&mut journey.writer, lead) != lead {

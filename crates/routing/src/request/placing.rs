@@ -159,6 +159,11 @@ impl Request {
     }
 
     pub(super) fn place(&mut self, router: &mut impl Surroundings) -> Option<Output> {
+        self.waive_room_if_late(router.now());
+        if let Some(booking) = self.claim_room_early(router) {
+            self.attempts.start(booking);
+            return None;
+        }
         let full = self.full.take();
         match self.route(router, |it| full.is_none_or(|slot| it.slot != slot && it.can_pin_all)) {
             Ok(booking) => self.attempts.start(booking),
@@ -196,11 +201,17 @@ impl Request {
             Obstacle::NoWorker if self.may_workers_be_waking(now) => 0.0,
             // This router may be cut off, and the client is better off at another.
             Obstacle::NoWorker if is_new && now >= grace_ends.max(router.bridge_due()) => {
-                return Some(Output::Refuse(Refusal::Held(obstacle)));
+                return self.turn_away(Refusal::Held(obstacle), router);
+            }
+            Obstacle::NoWorker
+                if now >= grace_ends.max(router.bridge_due())
+                    && self.journey.held_end.is_some() =>
+            {
+                return self.give_held_end();
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
             _ if ticket.hold(now) && is_new && self.demands.extra_wait.is_zero() => {
-                return Some(Output::Refuse(Refusal::Shed(obstacle)));
+                return self.turn_away(Refusal::Shed(obstacle), router);
             }
             // The queue shortens as fast as the wait that the request will accept grows.
             Obstacle::Workers { excess_s } if excess_s > 0.0 => excess_s / 2.0,
