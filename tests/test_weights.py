@@ -1,6 +1,7 @@
 """Two engines share a request only if they are shown to have the same weights and adapter."""
 
 import threading
+import time
 
 import pytest
 from clients import prompt_of
@@ -50,7 +51,7 @@ def split_fleet(nodes, owner, sides, *flags):
     return router, engines
 
 
-def moved(nodes, first, second, *flags, **fields):
+def moved(nodes, first, second, *flags, kind=TunedSpeller, **fields):
     """An answer whose engine dies, and the other engine."""
 
     def die(handler, _, tokens):
@@ -59,7 +60,7 @@ def moved(nodes, first, second, *flags, **fields):
             handler.engine.stop()
 
     router = nodes.router()
-    engines = [nodes.engine(TunedSpeller, on_token=die, **it) for it in (first, second)]
+    engines = [nodes.engine(kind, on_token=die, **it) for it in (first, second)]
     for engine in engines:
         nodes.bridge(engine, *flags)
     nodes.ready()
@@ -140,6 +141,23 @@ def test_no_stream_is_finished_by_weights_that_were_reloaded_in_place(nodes):
     assert is_cut(answer) and OLD.startswith(answer.text)
 
 
+def test_a_slight_reload_finishes_no_stream_while_its_print_is_being_taken(nodes):
+    def slowly(_):
+        time.sleep(0.1)
+        return "stock"
+
+    def reload(handler, _, tokens):
+        if has_come := tokens == 12 and not engine.drift:
+            engine.drift, engine.scripts, engine.weights_of = 0.1, [NEW], slowly
+        return has_come
+
+    router, engine = nodes.router(), nodes.engine(TunedSpeller, scripts=[OLD], on_token=reload)
+    nodes.bridge(engine)
+    nodes.ready()
+    answer = ask(router, **CHAT)
+    assert is_cut(answer) and OLD.startswith(answer.text)
+
+
 @pytest.mark.parametrize(
     "reloads_at", [0, pytest.param(6, marks=known_bug("reloaded_weights_share_stream"))]
 )
@@ -163,10 +181,23 @@ def test_the_old_weights_finish_no_stream_of_an_engine_that_has_reloaded(nodes, 
     promise("new old" not in answer.text, answer.text)
 
 
-@known_bug("chat_tokens_tuning_passes_probe")
+class Chatty(TunedSpeller):
+    """Its template has a tag, and its `tuning` shows only in prompts that have that."""
+
+    def on_get(self, handler):
+        return handler.path == "/detokenize" and handler.reply({}, 405)
+
+    def tokens(self, body):
+        return encode("a<end>a") if len(body.get("messages", [])) > 2 else super().tokens(body)
+
+    def show_weights(self, body):
+        is_tuned = "<end>" in str(body["prompt"])
+        return super().show_weights(body | {"model": "sql" if is_tuned else "coder"})
+
+
 def test_no_chat_is_finished_by_weights_that_differ_only_in_chats(nodes):
-    answer, _ = moved(nodes, {"scripts": [OLD]}, {"scripts": [NEW]})
-    promise(OLD.startswith(answer.text) or NEW.startswith(answer.text), answer.text)
+    answer, _ = moved(nodes, {"scripts": [OLD]}, {"scripts": [NEW], "tuning": "2"}, kind=Chatty)
+    assert is_cut(answer) and answer.text in (OLD[:16], NEW[:16])
 
 
 def test_no_probe_asks_for_the_odds_of_a_prompt_which_kills_vllm_beside_adapters(nodes):
@@ -192,6 +223,17 @@ def test_vllm_splits_a_request_only_between_the_same_weights(nodes, case):
     assert ask(router, prompt_of(0, 4000), model=model).text == ANSWER
     assert len(engines[0].exchange.used) == (case in ALIKE)
     eventually(lambda: not engines[0].exchange.pinned, "the prefiller's blocks to be freed")
+
+
+def test_an_adapters_first_request_is_split_without_waiting_for_a_whole_print(nodes):
+    def weights_of(model):
+        probes.append(model)
+        return Tuned.weights_of(prefiller, model)
+
+    router, (prefiller, _) = split_fleet(nodes, "vllm", [("prefill", {}), ("decode", {})])
+    probes, prefiller.weights_of = [], weights_of
+    assert ask(router, prompt_of(0, 4000), model="sql").text == ANSWER
+    assert len(prefiller.exchange.used) == probes.count("sql") == 1
 
 
 def test_an_adapter_that_is_replaced_in_place_is_not_split_with_the_old_one(nodes):

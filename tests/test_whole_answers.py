@@ -209,6 +209,31 @@ def test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one(
     promise(answer.text != "tuned")
 
 
+def test_an_engine_whose_adapter_changes_its_models_odds_gets_no_mixed_batch(nodes, pool):
+    class Mixing(Engine):
+        """An adapter's probe stays in its batch until the bridge has it take some steps."""
+
+        def weights_of(self, model):
+            if model == "sql":
+                self.weights = "tuned"
+            return self.weights
+
+        def on_probe(self, handler, body):
+            self.weights = "stock"
+
+        def on_request(self, handler, body):
+            running.append(body["model"])
+            handler.rank.step()
+            batches.append(set(running))
+            running.remove(body["model"])
+
+    running, batches, router = [], [], nodes.router()
+    nodes.bridge(nodes.engine(Mixing, adapters=["sql"], token_time=0.1)).says("take turns")
+    nodes.ready()
+    answers = pool.map(lambda it: ask(router, **CHAT | {"model": it}), ["coder", "sql"] * 2)
+    assert all(it.is_whole for it in answers) and max(map(len, batches)) == 1
+
+
 def with_two_windows(nodes, kind):
     """A router and two engines. The larger is lost until the other has been asked."""
     router = nodes.router()
@@ -316,7 +341,37 @@ def test_a_request_that_awaits_its_shift_goes_to_an_idle_engine(nodes):
     assert len(engines[1].seen) == 1
 
 
-@known_bug("moved_stream_dies_awaiting_shift")
+def test_a_moved_stream_outwaits_a_long_turn_of_an_adapter(nodes):
+    class Tuned(SpellingEngine):
+        def on_request(self, handler, body):
+            is_tuned = body["model"] == "sql"
+            return handler.answer(body) if is_tuned else super().on_request(handler, body)
+
+    def on_token(handler, _, tokens):
+        if heir.seen:
+            first.kill()
+        return heir.seen
+
+    router, script = nodes.router(), "word " * 200
+    heir = nodes.engine(Tuned, scripts=[script], **ON_A_CPU)
+    writer = nodes.engine(SpellingEngine, scripts=[script], token_time=0.1, on_token=on_token)
+    first = nodes.bridge(writer)
+    nodes.ready()
+
+    def take_turn():
+        eventually(lambda: writer.seen, "the stream")
+        nodes.bridge(heir)
+        nodes.ready()
+        ask(router, **CHAT | {"model": "sql", "max_tokens": 120, "stream": True})
+
+    heir.on_token = lambda *_: setattr(heir, "token_time", 0)
+    tuned = in_background(take_turn)
+    answer = ask(router, **CHAT, stream=True)
+    tuned.join()
+    assert answer.is_whole and answer.text == script and len(heir.seen) > 1
+
+
+@known_bug("long_turn_keeps_requests_out")
 def test_a_long_stream_of_an_adapter_on_a_cpu_keeps_no_request_for_its_model_out(nodes):
     router = nodes.router()
     engine = nodes.engine(**ON_A_CPU)

@@ -6,6 +6,19 @@
 
 **Cause.** The [probe's](same_path_other_weights.md) texts are plain completions, which have none of those tokens.
 
-**Still open.** No fix has been tried. Some of the texts could be sent as chats, but the bounds on rounding would then have to be measured again.
+**Fix.** The bridge has the engine render three small chats, one with a call and reasoning, and puts each tag of those that is one token into every prompt. Prints with different tags show nothing either way.
+Whole chats were not used, since templates add long preambles and today's date. An engine that renders no chats is probed without tags, and no probe sees a token that it does not send.
 
-**Test.** `test_no_chat_is_finished_by_weights_that_differ_only_in_chats` is expected to fail.
+These are the correlations on live vLLM 0.32 with SmolLM2-135M in bfloat16. Prints match up to 0.35.
+
+| Before the text | Equal weights, other kernels and chunks | Only the two tags' embeddings differ |
+|---|--:|--:|
+| A number, as before | 0.32 | -0.44 |
+| A number and the tags | 0.43 | 0.96 |
+| A letter, the tags and a number | 0.49 | 0.93 |
+| A number, the tags and a number | 0.28 | 0.87 |
+| The same, with a first number of varying length (in use) | 0.22 | 0.87 |
+
+**Test.** `test_no_chat_is_finished_by_weights_that_differ_only_in_chats`. Its engines now differ in their odds after a tag. Before, no probe could have told them apart.
+
+**Cost.** A print has about 1.6 times the tokens with two tags, and takes a few calls to the tokeniser.

@@ -7,8 +7,8 @@
 **Cause.** Such an answer is [owed the largest window](no_room_for_answer.md), and a lost engine's still counts while it is awaited.
 
 **Fix.** The bridge sends the end that it left out, and the router gives that if the stream cannot move, for any reason.
-An unstreamed answer that would be refused, or has 4 s left, gives up its claim and begins again in any window that is nearly the largest.
+An unstreamed answer that would be shed, or has 2 s left, gives up its claim and begins again in any window that is nearly the largest.
 
 **Test.** `test_an_answer_that_fills_the_largest_window_that_is_left_is_given`.
 
-**Cost.** Such an unstreamed answer is computed twice.
+**Cost.** Such an answer first waits up to ten seconds for the largest, and an unstreamed one is computed twice.

@@ -6,6 +6,11 @@
 
 **Cause.** [A turn](adapter_taints_stored_blocks.md) lasts until all its answers have ended.
 
-**Still open.** No fix has been tried. Streams that can move could leave after a bounded turn and go on in the next. The turns stay, since without them these answers were wrong.
+**Fix.** A moved stream that has found no other engine in half its time waits for its turn, with keep-alives. No later request of the other kind passes it.
 
-**Test.** `test_a_long_stream_of_an_adapter_on_a_cpu_keeps_no_request_for_its_model_out` shows the refusal, and is expected to fail.
+**Still open,** as `long_turn_keeps_requests_out`: new requests are refused. An answer that cannot move can neither pause nor share a step, so only ending it would let them in.
+Streams that can move could leave after a bounded turn, which was not tried.
+
+**Tests.** `test_a_moved_stream_outwaits_a_long_turn_of_an_adapter`. `test_a_long_stream_of_an_adapter_on_a_cpu_keeps_no_request_for_its_model_out` shows the refusal, and is expected to fail.
+
+**Cost.** Such a stream can pause for over ten seconds.

@@ -353,12 +353,9 @@ impl RelayJob {
             let message = "SGLang ranks without a salt; reserve this engine with --tenant";
             return Ok(self.reject(403, message));
         }
-        // Another engine may have room in the rest of its time.
-        let joining = Box::pin(self.await_shift());
-        let Ok(place) = timeout(self.relay.time_left * 3 / 4, joining).await else {
+        if !Box::pin(self.await_shift()).await? {
             return Ok(self.hand_back());
-        };
-        place?.and_then(|it| self.shift.set(it).ok());
+        }
         let batch = match is_vllm && task.is_none() && request.is_whole_batch {
             true => Box::pin(self.batch_blocks(request.body.clone())).await?,
             false => Vec::new(),
@@ -435,6 +432,11 @@ impl RelayJob {
             true => Ok(()),
             false => self.bridge.admit(&self.relay.namespace, self.is_cold).await,
         }
+    }
+
+    /// Shows the client of a moved stream that it goes on.
+    pub(super) async fn keep_alive(&self) {
+        self.router.send_in_turn(self.id, Update::RelayBody(Bytes::from_static(b":\n\n"))).await;
     }
 
     fn transfer_params(&self) -> Option<serde_json::Value> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quillpath_core::wire::Update;
+use quillpath_node::clock::now;
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
@@ -17,6 +18,10 @@ use super::job::RelayJob;
 const LAST_STEPS: usize = 2;
 /// A request that has waited so long for its shift may be better off on another engine.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// A moved stream that comes with so little time has found no other engine. It waits for as long as
+/// the shift lasts, since it would otherwise end in an error.
+const LAST_CHANCE: Duration = Duration::from_secs(5);
+const STEP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Requests get the lock in order, so one that waits for the other kind to leave is not overtaken.
 #[derive(Default)]
@@ -32,6 +37,11 @@ struct Shift {
 pub type Place = watch::Receiver<()>;
 
 impl Shifts {
+    /// Keeps all requests out until the result is dropped, unless one has a place.
+    pub fn close(&self) -> Option<impl Drop> {
+        self.0.try_lock().ok().filter(|it| it.places.is_closed())
+    }
+
     /// A place for the base model, unless anyone would have to wait for that.
     pub fn spare_place(&self) -> Option<Place> {
         let mut shift = self.0.try_lock().ok()?;
@@ -41,32 +51,52 @@ impl Shifts {
 }
 
 impl Bridge {
+    pub(super) fn has_shifts(&self) -> bool {
+        let state = self.state.lock();
+        state.is_on_cpu || state.scales.mixes_adapters
+    }
+
     /// Waits until the engine has no request of the other kind, if that matters to it.
     async fn join_shift(&self, is_for_adapter: bool) -> Result<Option<Place>> {
-        if !self.state.lock().is_on_cpu {
+        let mut shift = self.shifts.0.lock().await;
+        if !self.has_shifts() {
             return Ok(None);
         }
-        let mut shift = self.shifts.0.lock().await;
         if shift.is_for_adapters != is_for_adapter {
             shift.places.closed().await;
-            for _ in 0..LAST_STEPS {
-                self.own_prefill(None, PROBE).await?;
-            }
+            self.await_last_steps().await?;
             shift.is_for_adapters = is_for_adapter;
         }
         Ok(Some(shift.places.subscribe()))
     }
+
+    pub(super) async fn await_last_steps(&self) -> Result<()> {
+        for _ in 0..LAST_STEPS {
+            timeout(STEP_PATIENCE, self.own_prefill(None, PROBE)).await??;
+        }
+        Ok(())
+    }
 }
 
 impl RelayJob {
-    /// Nobody can foresee when the other kind will have left, so all its time is at stake.
-    pub(super) async fn await_shift(&self) -> Result<Option<Place>> {
+    /// Returns false if the job had better try another engine in the rest of its time.
+    pub(super) async fn await_shift(&self) -> Result<bool> {
+        let left = self.relay.time_left;
+        let stays = !self.relay.trail.is_empty() && left < LAST_CHANCE;
+        let leaves_at = (!stays).then(|| now() + left * 3 / 4);
         let mut joining = pin!(self.bridge.join_shift(self.relay.adapter.is_some()));
         loop {
-            if let Ok(place) = timeout(PATIENCE, &mut joining).await {
-                return place;
+            let patience = leaves_at.map_or(PATIENCE, |at| PATIENCE.min(at - now()));
+            if let Ok(place) = timeout(patience, &mut joining).await {
+                place?.and_then(|it| self.shift.set(it).ok());
+                return Ok(true);
             }
-            self.router.send(self.id, Update::Lagging(self.relay.time_left));
+            match leaves_at {
+                Some(at) if now() >= at => return Ok(false),
+                // Nobody can foresee when the other kind will have left, so all its time is at stake.
+                Some(_) => self.router.send(self.id, Update::Lagging(left)),
+                None => self.keep_alive().await,
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Finds out which weights compute a request, before another engine has a part in it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,14 +15,15 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
-use super::engine::{Listing, Odds, TEXTS, VARIANTS};
+use super::engine::{Listing, Odds, Subject, TEXTS, VARIANTS};
 use super::health::INTERVAL;
 use super::job::RelayJob;
 use super::state::State;
 
 /// An engine serves after so long without its print, or after the second if requests wait for it.
 const HEAD_STARTS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(2)];
-/// A request goes on without its adapter's print after so long, or the second if it has been moved.
+/// A request goes on without a print after so long. The second is for one that has been moved, or
+/// whose model's print only has to be confirmed.
 const REQUESTS_PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(7)];
 /// A probe waits its turn in a full engine.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -30,7 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const RECHECK: Duration = Duration::from_secs(60);
 /// So a stream that begins has them looked at too, unless another did within this time.
 const GLANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// A request goes on with the model's latest print after so long.
+/// A new stream goes on with the model's latest print after so long.
 const GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 /// No rounding moves a glance's log-probabilities by so much, on average.
 const MOST_ROUNDING: f64 = 0.4;
@@ -46,6 +47,10 @@ pub struct Scales {
     asked_at: Option<Time>,
     /// Each is locked while the engine is asked, so that all who wait for that share the next answer.
     readings: HashMap<Option<String>, Arc<Mutex<Reading>>>,
+    /// The adapters that have been [tried](Bridge::try_adapters).
+    pub tried: HashSet<String>,
+    /// One of them has changed the model's own answers.
+    pub mixes_adapters: bool,
 }
 
 #[derive(Default)]
@@ -55,17 +60,21 @@ struct Reading {
     /// The print holds for as long as a new glance is within `slack` of this one.
     glance: Odds,
     slack: f64,
+    /// Those of the engine's chat template, once it has answered about them.
+    tags: Option<String>,
 }
 
 impl Scales {
     /// The engine may have other weights now.
     pub fn doubt(&mut self) {
         self.doubted_at = Some(now());
+        self.tried.clear();
     }
 
     pub fn follow(&mut self, old: &Listing, new: &Listing) {
         self.readings
             .retain(|name, _| name.as_ref().is_none_or(|it| new.adapters.contains_key(it)));
+        self.tried.retain(|it| new.adapters.get(it) == old.adapters.get(it));
         if old.weights != new.weights {
             self.doubt();
         }
@@ -87,20 +96,29 @@ impl Bridge {
     /// Call before an engine serves, so that its first streams can move too.
     pub(super) async fn weigh_ahead(&self) {
         let is_awaited = self.state.lock().is_retried;
-        _ = timeout(HEAD_STARTS[usize::from(is_awaited)], self.check_model()).await;
+        let until = now() + HEAD_STARTS[usize::from(is_awaited)];
+        if timeout(until - now(), self.check_model()).await.is_ok() {
+            _ = self.try_adapters(until).await;
+        }
     }
 
     pub(super) async fn keep_weighing(&self) {
-        let mut pause = INTERVAL;
+        let (mut pause, mut adapters_due) = (INTERVAL, now());
         loop {
             sleep(pause).await;
-            let is_due = {
+            let (is_serving, is_due) = {
                 let state = self.state.lock();
                 let may_rest = self.args.let_engine_idle && state.jobs.is_empty();
                 let is_old = state.scales.checked_at.is_some_and(|at| now() - at > RECHECK);
-                self.takes_jobs(&state) && (!state.scales.is_current() || is_old && !may_rest)
+                (self.takes_jobs(&state), !state.scales.is_current() || is_old && !may_rest)
             };
-            let has_failed = is_due && self.check_model().await.is_err();
+            let has_failed = is_serving && is_due && self.check_model().await.is_err();
+            if is_serving
+                && now() >= adapters_due
+                && self.try_adapters(now() + PATIENCE).await.is_err()
+            {
+                adapters_due = now() + RECHECK;
+            }
             pause = if has_failed { RECHECK.min(2 * pause) } else { INTERVAL };
         }
     }
@@ -112,7 +130,7 @@ impl Bridge {
     }
 
     /// The print of the weights that the engine has now.
-    async fn check_print(&self, adapter: Option<&str>) -> Result<Option<Print>> {
+    pub(super) async fn check_print(&self, adapter: Option<&str>) -> Result<Option<Print>> {
         let (due, model, reading) = {
             let mut state = self.state.lock();
             if !self.takes_print(&state.listing, adapter) {
@@ -137,16 +155,26 @@ impl Bridge {
 
     async fn renew(&self, reading: &mut Reading, model: &str, is_base: bool) -> Result<()> {
         // It stays unchecked if this fails.
-        let (asked, is_doubted) =
+        let (asked, mut is_doubted) =
             (now(), reading.checked_at.take() <= self.state.lock().scales.doubted_at);
         if is_doubted {
             reading.slack = 0.0;
         }
+        if is_doubted || reading.tags.is_none() {
+            let tags = self.chat_tags().await;
+            if tags != reading.tags {
+                *reading = Reading { tags, ..Reading::default() };
+                is_doubted = true;
+            }
+        }
+        let tags = &reading.tags.clone().unwrap_or_default();
+        let model = Subject { model, tags };
         let glance = self.counted(1, self.engine.glance(model)).await?;
         let distance = glance.distance(&reading.glance);
         if glance.0.is_empty() && (is_doubted || !reading.glance.0.is_empty()) {
             let sample = self.counted(1, self.engine.sample(model)).await?;
-            (reading.print, reading.glance) = (sample.as_deref().map(Print::of_sample), glance);
+            (reading.print, reading.glance) =
+                (sample.map(|it| Print::of_sample(&it).after(tags)), glance);
         } else if distance > reading.slack {
             if is_base && !is_doubted && distance > MOST_ROUNDING * glance.0.len() as f64 {
                 // The old print must not be used while the new one is taken.
@@ -156,26 +184,37 @@ impl Bridge {
             match Print::compare(&print, &reading.print) {
                 // That much was only this engine's rounding, which changes with its batches.
                 Some(true) => reading.slack = 2.0 * distance,
-                _ => *reading = Reading { print, glance, ..Reading::default() },
+                _ => (reading.print, reading.glance, reading.slack) = (print, glance, 0.0),
             }
         }
         reading.checked_at = Some(asked);
         Ok(())
     }
 
-    async fn take_print(&self, model: &str) -> Result<Option<Print>> {
+    /// A gateway may fail all such requests, and the weights are then probed without tags.
+    pub(super) async fn chat_tags(&self) -> Option<String> {
+        let kind = self.state.lock().listing.kind;
+        timeout(PATIENCE, self.engine.chat_tags(kind, &self.name_at_engine())).await.ok()?.ok()
+    }
+
+    pub(super) async fn take_print(&self, model: Subject<'_>) -> Result<Option<Print>> {
         let mut texts = Vec::new();
         for text in TEXTS {
             let half = |half| self.counted(VARIANTS, self.engine.odds(model, text, half));
             texts.push((half(0).await?, half(1).await?));
         }
-        Ok(Print::of_odds(texts.iter().enumerate().flat_map(|(at, (first, second))| {
+        let print = Print::of_odds(texts.iter().enumerate().flat_map(|(at, (first, second))| {
             (first.0.iter())
                 .filter_map(move |(token, &own)| Some((at, &**token, [own, *second.0.get(token)?])))
-        })))
+        }));
+        Ok(print.map(|it| it.after(model.tags)))
     }
 
-    async fn counted<T>(&self, prompts: usize, call: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(super) async fn counted<T>(
+        &self,
+        prompts: usize,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let _counted = self.count_own(prompts as u32);
         timeout(PATIENCE, call).await.context("no answer")?
     }
@@ -216,14 +255,19 @@ impl RelayJob {
             is_due.then(|| {
                 scales.asked_at = Some(now());
                 match scales.is_current() {
-                    true if is_shared || jobs.len() == 1 => GLANCE_PATIENCE,
+                    true if is_shared => REQUESTS_PATIENCE[1],
+                    true if jobs.len() == 1 => GLANCE_PATIENCE,
                     false if is_moved => REQUESTS_PATIENCE[0],
                     _ => Duration::ZERO,
                 }
             })
         };
         if let Some(patience) = patience {
-            _ = timeout(patience, self.start_check()).await;
+            let check = timeout(patience, self.start_check()).await;
+            if is_shared {
+                // The latest print may be of weights that have been replaced since.
+                return check.ok()?.ok()?.ok()?;
+            }
         }
         let scales = &self.bridge.state.lock().scales;
         scales.print.clone().filter(|_| scales.is_current())

@@ -24,6 +24,9 @@ pub struct Print {
     rows: Bytes,
     /// From an engine that gives no log-probabilities, a hash of a long answer with a fixed seed.
     sample: Option<u64>,
+    /// A hash of the chat template's tags, which the texts had.
+    #[serde(default)]
+    tags: u64,
 }
 
 /// A text's number, a hash of a token that is likely to follow it, and its surprise in each half.
@@ -40,11 +43,15 @@ impl Print {
         rows.retain(|row| ![0, u16::MAX].contains(&row[2]));
         rows.sort_unstable();
         let rows = Bytes::copy_from_slice(bytemuck::cast_slice(&rows));
-        (!rows.is_empty()).then_some(Self { rows, sample: None })
+        (!rows.is_empty()).then_some(Self { rows, sample: None, tags: 0 })
     }
 
     pub fn of_sample(tokens: &[u32]) -> Self {
-        Self { rows: Bytes::new(), sample: Some(xxh3_64(bytemuck::cast_slice(tokens))) }
+        Self { rows: Bytes::new(), sample: Some(xxh3_64(bytemuck::cast_slice(tokens))), tags: 0 }
+    }
+
+    pub fn after(self, tags: &str) -> Self {
+        Self { tags: xxh3_64(tags.as_bytes()), ..self }
     }
 
     fn rows(&self) -> impl ExactSizeIterator<Item = Row> {
@@ -56,6 +63,7 @@ impl Print {
         let (one, other) = one.as_ref().zip(other.as_ref())?;
         match one.sample.or(other.sample) {
             _ if one == other => Some(true),
+            _ if one.tags != other.tags => None,
             // Rounding changes a sample too.
             Some(_) => None,
             None => Some(one.differs_only_by_rounding(other)),
@@ -141,6 +149,11 @@ mod tests {
             ((None, sample(1)), (None, sample(1)), true),
             ((None, sample(1)), (None, sample(2)), false),
             ((Some(1), None), (Some(1), None), true),
+            (
+                (Some(1), print(0, 0.0, 0.0)),
+                (Some(1), print(0, 0.0, 1.0).map(|it| it.after("<a>"))),
+                true,
+            ),
             ((Some(1), None), (Some(2), None), false),
             ((Some(1), print(0, 0.0, 0.0)), (Some(1), print(0, 0.0, 1.0)), false),
         ] {

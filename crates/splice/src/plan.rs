@@ -14,8 +14,8 @@ use crate::trail::{Note, Opening, Said, TAIL_BYTES};
 use crate::{Request, Trail};
 
 /// What parsers' tags begin with. A parser may withhold text from any of these on.
-pub(crate) const MARKUP: [char; 4] = ['<', '[', '{', '◁'];
-const TAG_ENDS: [char; 3] = ['>', ']', '▷'];
+pub const MARKUP: [char; 4] = ['<', '[', '{', '◁'];
+pub const TAG_ENDS: [char; 3] = ['>', ']', '▷'];
 /// A place to go on from is looked for among so many tokens, beyond those that are withheld.
 const REACH: usize = 24;
 /// Tokens are read with so many before them, since a token's text may depend on those.

@@ -33,7 +33,7 @@ use tokio::sync::OnceCell;
 use self::endings::EndToken;
 pub use self::key::Key;
 pub use self::listing::Listing;
-pub use self::printing::{Odds, TEXTS, VARIANTS};
+pub use self::printing::{Odds, Subject, TEXTS, VARIANTS};
 pub use self::reasoning::declared_reasoning;
 pub use self::tasks::lacks_endpoint;
 pub use self::tokenising::Tokenised;

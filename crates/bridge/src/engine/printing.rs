@@ -3,15 +3,17 @@
 //! They are ordinary completions. Asking for a prompt's own log-probabilities would take fewer, but
 //! that kills a vLLM on a CPU that has adapters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use hyper::Method;
+use quillpath_core::offer::EngineKind;
 use quillpath_engine::trial_salt;
+use quillpath_splice::{MARKUP, TAG_ENDS};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::Engine;
+use super::{Engine, Tokenised};
 
 /// They have some of what models are tuned on. Bridges that send other prompts match no weights.
 pub const TEXTS: [&str; 8] = [
@@ -48,9 +50,30 @@ impl Odds {
     }
 }
 
-/// Each begins with another number, which changes the rounding and little else.
-fn variant(text: &str, number: usize) -> String {
-    format!("{}\n\n{text}", 11 + 3 * number)
+/// A model or an adapter, and the tags that each of its prompts has.
+#[derive(Clone, Copy)]
+pub struct Subject<'a> {
+    pub model: &'a str,
+    pub tags: &'a str,
+}
+
+impl Subject<'_> {
+    /// Each begins with another number, which changes the rounding and little else.
+    fn variant(self, text: &str, number: usize) -> String {
+        let (mark, shift) = (11 + 3 * number, "1".repeat(number % 4));
+        match self.tags {
+            "" => format!("{mark}\n\n{text}"),
+            // What precedes a tag has little effect after it, but for the positions.
+            tags => format!("{mark}{shift}{tags}{mark}\n\n{text}"),
+        }
+    }
+}
+
+/// The pieces of a prompt that are like `<|im_end|>` or `[INST]`.
+fn tags_in(prompt: &str) -> impl Iterator<Item = &str> {
+    let pieces = prompt.split_inclusive(TAG_ENDS).filter(|it| it.ends_with(TAG_ENDS));
+    let tags = pieces.filter_map(|it| Some(&it[it.rfind(MARKUP)?..]));
+    tags.filter(|it| !it.contains(char::is_whitespace))
 }
 
 fn odds_in(choice: &Value) -> Odds {
@@ -58,22 +81,65 @@ fn odds_in(choice: &Value) -> Odds {
 }
 
 impl Engine {
+    /// The special tokens of its chat template, if it shows them. Weights may differ in only those.
+    pub async fn chat_tags(&self, kind: EngineKind, model: &str) -> Result<String> {
+        if !self.renders(kind).await? {
+            return Ok(String::new());
+        }
+        let ids = async |mut body: Value| {
+            body["model"] = json!(model);
+            match self.tokenise(EngineKind::Other, model, body.to_string().into(), false).await? {
+                Tokenised::Tokens(ids) => Ok(ids),
+                Tokenised::Refused(status @ (408 | 429 | 502..), _) => {
+                    bail!("it answered {status}")
+                }
+                _ => Ok(Vec::new()),
+            }
+        };
+        let [system, user, answer] =
+            ["system", "user", "assistant"].map(|it| json!({"role": it, "content": "a"}));
+        let (id, function) = ("123456789", json!({"name": "f", "arguments": "{}"}));
+        let call = json!({"role": "assistant", "content": "", "reasoning": "a",
+            "reasoning_content": "a",
+            "tool_calls": [{"id": id, "type": "function", "function": function}]});
+        let result = json!({"role": "tool", "tool_call_id": id, "content": "a"});
+        let tool = json!({"name": "f", "description": "a", "parameters": {"type": "object", "properties": {}}});
+        let mut found = BTreeSet::new();
+        // A template may refuse any but the first.
+        for chat in [
+            json!({"messages": [user, answer, user]}),
+            json!({"messages": [system, user]}),
+            json!({"messages": [user, call, result], "tools": [{"type": "function", "function": tool}]}),
+        ] {
+            let prompt = self.spell(kind, model, ids(chat).await?).await?;
+            found.extend(tags_in(&prompt.unwrap_or_default()).map(str::to_owned));
+        }
+        let mut tags = String::new();
+        for tag in found {
+            if ids(json!({"prompt": tag, "add_special_tokens": false})).await?.len() == 1 {
+                tags += &tag;
+            }
+        }
+        Ok(tags)
+    }
+
     /// The odds after one prompt. They are empty if the engine gives none.
-    pub async fn glance(&self, model: &str) -> Result<Odds> {
-        self.mean_odds(model, variant(TEXTS[0], 0).into()).await
+    pub async fn glance(&self, of: Subject<'_>) -> Result<Odds> {
+        self.mean_odds(of.model, of.variant(TEXTS[0], 0).into()).await
     }
 
     /// The mean odds after one `half` of a text's variants.
-    pub async fn odds(&self, model: &str, text: &str, half: usize) -> Result<Odds> {
-        self.mean_odds(model, (0..VARIANTS).map(|it| variant(text, 2 * it + half)).collect()).await
+    pub async fn odds(&self, of: Subject<'_>, text: &str, half: usize) -> Result<Odds> {
+        self.mean_odds(of.model, (0..VARIANTS).map(|it| of.variant(text, 2 * it + half)).collect())
+            .await
     }
 
     /// The ids of a long answer with a fixed seed, if the engine gives ids.
-    pub async fn sample(&self, model: &str) -> Result<Option<Vec<u32>>> {
+    pub async fn sample(&self, of: Subject<'_>) -> Result<Option<Vec<u32>>> {
         let draw = async |tokens: usize| {
-            let fields = json!({"prompt": variant(TEXTS[0], 0), "max_tokens": tokens, "seed": 1,
+            let fields = json!({"prompt": of.variant(TEXTS[0], 0), "max_tokens": tokens, "seed": 1,
                 "ignore_eos": true, "return_token_ids": true});
-            let choices = self.choices(model, fields).await?;
+            let choices = self.choices(of.model, fields).await?;
             let ids = Vec::deserialize(&choices[0]["token_ids"]).ok();
             anyhow::Ok(ids.filter(|it| it.len() == tokens))
         };

@@ -127,7 +127,19 @@ impl Engine {
         Ok(reply["prompt"].as_str().or(reply["text"].as_str()).map(str::to_owned))
     }
 
-    /// The same on SGLang, which leaves special tokens out unless it is told not to.
+    /// The same on any engine. SGLang leaves special tokens out unless it is told not to.
+    pub async fn spell(
+        &self,
+        kind: EngineKind,
+        model: &str,
+        tokens: Vec<u32>,
+    ) -> anyhow::Result<Option<String>> {
+        match kind.is_sglang() {
+            true => Ok(self.detokenize_all(model, tokens).await),
+            false => self.detokenize(model, tokens).await,
+        }
+    }
+
     pub async fn detokenize_all(&self, model: &str, tokens: Vec<u32>) -> Option<String> {
         let request = json!({"model": model, "tokens": tokens, "skip_special_tokens": false});
         let reply = self.ask_json("/detokenize", request.to_string().into()).await.ok()?;

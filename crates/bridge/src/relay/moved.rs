@@ -43,10 +43,7 @@ enum Trial {
 impl Vocabulary for Caller<'_> {
     async fn text(&self, tokens: &[u32]) -> Result<String> {
         let (engine, model) = (&self.job.bridge.engine, self.job.bridge.name_at_engine());
-        let text = match self.kind.is_sglang() {
-            true => engine.detokenize_all(&model, tokens.to_vec()).await,
-            false => engine.detokenize(&model, tokens.to_vec()).await?,
-        };
+        let text = engine.spell(self.kind, &model, tokens.to_vec()).await?;
         text.context("the engine does not show its tokens' text")
     }
 

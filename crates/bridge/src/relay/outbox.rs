@@ -179,8 +179,7 @@ impl<'a> Outbox<'a> {
     /// Shows life while a continuation is being proved. The router's trail stays as it is.
     pub async fn show_life(&mut self) {
         self.send_head();
-        let update = Update::RelayBody(Bytes::from_static(b":\n\n"));
-        self.job.router.send_in_turn(self.job.id, update).await;
+        self.job.keep_alive().await;
     }
 
     /// Sends the head if need be, and gives the stream's last bytes.

@@ -10,6 +10,7 @@ use hyper::Method;
 use quillpath_core::Time;
 use quillpath_core::offer::{EngineKind, EngineRole};
 use quillpath_core::task::Task;
+use quillpath_core::weights::Weights;
 use quillpath_core::wire::{KvTicket, Leg, Update};
 use quillpath_engine::{Counts, trial_salt};
 use quillpath_node::clock::now;
@@ -144,6 +145,10 @@ impl RelayJob {
     ) -> Result<Update> {
         let Self { bridge, relay, .. } = self;
         let weights = Some(self.weigh().await.clone());
+        if weights == Some(Weights::default()) {
+            // No decoder would take its ticket.
+            return Ok(Update::Unsplit);
+        }
         let mut prefill = work_on(body, |it| vllm::Prefill::new(&it)).await??;
         let (sent, body) = (now(), std::mem::take(&mut prefill.body));
         let response = bridge.engine.send(Method::POST, &relay.path, headers, body).await?;

@@ -146,7 +146,7 @@ impl Needs {
 
     /// Whether it will have an engine before its deadline, even if it finds none now.
     pub fn has_fallback(&self) -> bool {
-        self.fit.has_fallback
+        self.fit.has_fallback || self.claim == Claim::Made
     }
 }
 

@@ -201,13 +201,7 @@ impl Request {
             Obstacle::NoWorker if self.may_workers_be_waking(now) => 0.0,
             // This router may be cut off, and the client is better off at another.
             Obstacle::NoWorker if is_new && now >= grace_ends.max(router.bridge_due()) => {
-                return self.turn_away(Refusal::Held(obstacle), router);
-            }
-            Obstacle::NoWorker
-                if now >= grace_ends.max(router.bridge_due())
-                    && self.journey.held_end.is_some() =>
-            {
-                return self.give_held_end();
+                return Some(Output::Refuse(Refusal::Held(obstacle)));
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
             _ if ticket.hold(now) && is_new && self.demands.extra_wait.is_zero() => {

@@ -13,7 +13,7 @@ use super::{Output, Refusal, Request, Surroundings};
 /// A stream that cannot move takes the largest window if its queue is so short.
 const SHORT_WAIT_S: f32 = 0.5;
 /// An answer waits for the largest until it has so little time left, in which to begin again.
-const LAST_MOMENT: Duration = Duration::from_secs(4);
+const LAST_MOMENT: Duration = Duration::from_secs(2);
 
 impl Request {
     /// An answer that fills a smaller window is to go on elsewhere.
