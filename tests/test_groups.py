@@ -39,7 +39,7 @@ def workers(router):
     return {it["name"] for it in router.call("/status").json()["nodes"] if it["state"] == "live"}
 
 
-def await_division(router, bridges, engines):
+def await_division(router, bridges, engines, states=("serving",)):
     """Waits until each engine is served by just one of these, and returns their shares."""
 
     def shares():
@@ -48,7 +48,7 @@ def await_division(router, bridges, engines):
         is_whole = sorted(it["url"] for it in posts) == sorted(
             f"http://{e.address}" for e in engines
         )
-        is_serving = all(it["state"] == "serving" for it in posts)
+        is_serving = all(it["state"] in states for it in posts)
         is_known = workers(router) == {it["name"] for it in posts}
         return is_whole and is_serving and is_known and [{it["url"] for it in s} for s in found]
 
@@ -228,8 +228,10 @@ def test_an_engine_that_was_shared_serves_nobody_if_its_next_bridge_finds_a_leak
     await_gossip(owner, engine)
     owner.kill()
     engine.honours_salts = False
-    await_division(router, [heir], [engine])
-    assert 200 not in [ask(router, [1], it).status for it in ("ann", "bob", "cy")]
+    # The first requests come during the trial.
+    for states in ("joined", "barred"), ("barred",):
+        await_division(router, [heir], [engine], states)
+        assert 200 not in [ask(router, [1], it).status for it in ("ann", "bob", "cy")]
     assert len(engine.seen) == 2
 
 
