@@ -132,6 +132,7 @@ def test_one_tenants_first_request_holds_up_no_other_beside_a_large_file(nodes, 
     assert max(waits) < 0.3, [round(it, 2) for it in waits]
 
 
+@pytest.mark.alone
 def test_a_ledger_that_is_larger_than_a_links_backlog_travels_both_ways(nodes):
     """It takes 160 MB on the wire, in few entries."""
     router, worker, path, length = with_purged_names(nodes, 16_000, closed=1000)
@@ -149,6 +150,7 @@ def test_a_ledger_that_is_larger_than_a_links_backlog_travels_both_ways(nodes):
     shutil.rmtree(folder)
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("edited", [1, 300_000])
 def test_an_edit_of_a_large_file_revokes_keys_at_once_and_holds_up_no_other(nodes, pool, edited):
     keys = {f"t{number}": [f"old-{number}"] for number in range(300_000)} | {"quiet": ["quiet"]}
