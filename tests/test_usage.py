@@ -243,3 +243,18 @@ def test_tries_in_several_cells_count_as_one_request_in_any_order(tmp_path):
     for order in (lines, lines[::-1]):
         (log := tmp_path / "log").write_bytes(b"".join(order))
         assert usage("--by=tenant", log)[0] == [["acme", "2", "2", "0", "14", "32", "44"]]
+
+
+def test_a_last_try_that_was_refused_unread_keeps_a_requests_user_hits_and_output(tmp_path):
+    def tries(request, user, from_token):
+        place = {"request": [0, request], "number": 0, "from_token": 0}
+        nothing = dict.fromkeys(["fast", "peer", "store", "computed"], 0)
+        refusal = {"model": None, "prompt_tokens": nothing, "output_tokens": 0}
+        refusal["cell_try"] = place | {"number": 2, "from_token": from_token}
+        return line(user=user, cell_try=place) + line(outcome="no_worker", **refusal)
+
+    (log := tmp_path / "log").write_bytes(tries(1, "streamed", 40) + tries(2, "whole", 0))
+    assert usage("--by=user", log)[0] == [
+        ["streamed", "1", "0", "0", "7", "8", "40"],
+        ["whole", "1", "0", "1", "7", "8", "0"],
+    ]

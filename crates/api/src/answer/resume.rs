@@ -27,11 +27,6 @@ pub fn day_of(event_id: &[u8]) -> Option<Day> {
     u16::from_str_radix(digest.get(HASH_DIGITS..)?, 16).ok().map(Day)
 }
 
-/// How many tokens an event's id says that the client has.
-pub fn tokens_before(event_id: &[u8]) -> Option<u32> {
-    str::from_utf8(event_id).ok()?.split_once(':')?.1.parse().ok()
-}
-
 /// The last id in some events of a stand-in's stream.
 pub fn last_id(events: &[u8]) -> Option<&[u8]> {
     let id = events.rsplit(|&it| it == b'\n').find_map(|line| line.strip_prefix(b"id: "))?;

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Backend;
 use crate::admission::account::Reservation;
-use crate::answer::resume::{last_id, tokens_before};
+use crate::answer::resume::last_id;
 use crate::error::ApiError;
 use crate::format::{Envelope, Shape, Sink};
 use crate::generate::cached_in;
@@ -64,8 +64,7 @@ pub struct Journey<B> {
     waiting_since: Time,
     /// The last piece of a stream that has gone to the client.
     sent: Option<Bytes>,
-    /// The stream's tokens before this try, and to the end of that piece if its home counts them.
-    tokens_before: u32,
+    /// The response's tokens to the end of that piece, if its home counts them.
     tokens_sent: Option<u32>,
     cached_tokens: Option<u32>,
     can_move: bool,
@@ -101,7 +100,6 @@ impl<B: Backend> Journey<B> {
             reply: stream::empty().boxed(),
             failures: 0,
             progress: None,
-            tokens_before: 0,
             tokens_sent: None,
             lost_tries: Vec::new(),
             past: Itinerary::default(),
@@ -136,8 +134,7 @@ impl<B: Backend> Journey<B> {
         if let Some(id) = self.sent.as_deref().and_then(last_id) {
             self.head.last_event_id = Some(id.into());
         }
-        self.tokens_before =
-            self.head.last_event_id.as_deref().and_then(tokens_before).unwrap_or(0);
+        self.past.tokens = self.tokens_sent.filter(|_| is_accepted).unwrap_or(self.past.tokens);
         if self.failures > 0 || !self.past.failed.is_empty() || is_accepted {
             self.cells.retries.inc();
             self.past.retries += 1;
@@ -223,7 +220,7 @@ impl<B: Backend> Journey<B> {
                     return Ok(ReplyPart::Head { status, headers, is_unfit });
                 }
                 ReplyPart::Body { tokens, .. } => {
-                    self.tokens_sent = tokens.map(|it| it.saturating_add(self.tokens_before));
+                    self.tokens_sent = tokens.map(|it| it.saturating_add(self.past.tokens));
                     return Ok(part);
                 }
                 ReplyPart::Elsewhere(cell) if std::mem::take(&mut self.may_spill) => {

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Metering;
 use crate::Outcome;
-use crate::answer::resume::tokens_before;
 use crate::head::Head;
 
 pub(super) const CELL_LINK_LOST: &str = "cell_link_lost";
@@ -52,7 +51,7 @@ pub struct CellTry {
     /// It is in halves, which every reader of JSON keeps exact.
     pub request: [u32; 2],
     pub number: u32,
-    /// The tokens of the answer that came before this line's.
+    /// The tokens of this response that came before this line's.
     pub from_token: u32,
     /// The line is no try. It says that the client's stream ended after those tokens.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -64,7 +63,7 @@ impl CellTry {
         Self {
             request: [(head.answer_id >> 32) as u32, head.answer_id as u32],
             number: past.retries + past.unfit.len() as u32,
-            from_token: head.last_event_id.as_deref().and_then(tokens_before).unwrap_or(0),
+            from_token: past.tokens,
             is_cut: false,
         }
     }

@@ -184,6 +184,9 @@ pub struct Itinerary {
     /// How often it has been sent again after a failure.
     #[serde(default)]
     pub retries: u32,
+    /// The tokens that its client has had from earlier tries, as their homes counted them.
+    #[serde(default)]
+    pub tokens: u32,
 }
 
 /// What a request must not have or do a second time.

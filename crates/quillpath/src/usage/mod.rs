@@ -13,7 +13,7 @@ use clap::ValueEnum;
 use quillpath_api::Outcome;
 
 use self::lines::{Line, Sources, Text};
-use self::tries::Tries;
+use self::tries::{Tries, Try};
 use crate::output::remark;
 use crate::table::write_rows;
 
@@ -98,8 +98,9 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
             sums.push(Counts::default());
         }
         sums[row].iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more);
-        let noted = line.cell_try.map_or(Ok(()), |it| tries.note_counts(it, row, counts(line)));
-        noted.context("cannot write a temporary file")
+        let Some(place) = line.cell_try else { return Ok(()) };
+        let it = Try { place, row, counts: counts(line), was_read: line.model.is_some() };
+        tries.note_counts(&it).context("cannot write a temporary file")
     };
     for log in logs {
         let (path, shown) = (if log == "-" { Path::new("/dev/stdin") } else { log }, log.display());
@@ -111,7 +112,8 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
             remark!("Damaged lines in {shown}: {}. The first is line {first}.", damage.lines);
         }
     }
-    tries.deduct(&mut sums).context("cannot read a temporary file")?;
+    tries.merge(&mut sums).context("cannot read a temporary file")?;
+    rows.retain(|_, row| sums[*row] != Counts::default());
     let row = |(key, row): (Vec<u8>, usize)| {
         let names = key.split(|&it| it == END).take(by.len());
         let names = names.map(|it| String::from_utf8_lossy(it).into_owned());

@@ -3,6 +3,7 @@
 //! A home cannot know how much of its answer arrived. The next try's line says so, and may be in any
 //! file. Nearly all requests have one try, so their lines wait in a temporary file.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 
@@ -13,6 +14,16 @@ use tempfile::{SpooledTempFile, spooled_tempfile};
 use super::Counts;
 
 const MEMORY_BYTES: usize = 64 << 20;
+const COMPUTED: usize = 4;
+
+pub struct Try {
+    pub place: CellTry,
+    /// The row to which its counts have been added.
+    pub row: usize,
+    pub counts: Counts,
+    /// Its router had read the body, which names the user and the model.
+    pub was_read: bool,
+}
 
 pub struct Tries {
     all: BufWriter<SpooledTempFile>,
@@ -32,30 +43,49 @@ impl Tries {
         }
     }
 
-    /// Takes what a try has added to a `row`.
-    pub fn note_counts(&mut self, it: CellTry, row: usize, counts: Counts) -> Result<()> {
-        serde_json::to_writer(&mut self.all, &(it, row, counts))?;
+    pub fn note_counts(&mut self, it: &Try) -> Result<()> {
+        serde_json::to_writer(&mut self.all, &(it.place, it.row, it.counts, it.was_read))?;
         Ok(writeln!(self.all)?)
     }
 
-    /// Takes from each row what a later try has replaced. Computed tokens stay, as they do when a
-    /// request changes workers.
-    pub fn deduct(self, rows: &mut [Counts]) -> Result<()> {
+    /// Puts one request in the place of its tries. Computed tokens stay, as they do when a request
+    /// changes workers.
+    pub fn merge(self, rows: &mut [Counts]) -> Result<()> {
         let mut file = self.all.into_inner()?;
         file.rewind()?;
+        let mut requests = HashMap::<_, Vec<Try>>::new();
         for line in BufReader::new(file).lines() {
-            let (it, row, counts): (CellTry, usize, Counts) = serde_json::from_str(&line?)?;
-            let others = self.later.get(&it.request).into_iter().flatten();
-            let mut later = others.filter(|other| other.number > it.number);
-            let Some(next) = later.clone().map(|it| it.from_token).min() else { continue };
-            let [requests, answered, refused, cached, _, output] = counts;
-            let unused = output.saturating_sub(next.saturating_sub(it.from_token).into());
-            let excess = match later.all(|it| it.is_cut) {
-                true => [0, answered, refused, 0, 0, unused],
-                false => [requests, answered, refused, cached, 0, unused],
-            };
-            rows[row].iter_mut().zip(excess).for_each(|(sum, excess)| *sum -= excess);
+            let (place, row, counts, was_read) = serde_json::from_str(&line?)?;
+            let it = Try { place, row, counts, was_read };
+            if self.later.contains_key(&place.request) {
+                let mut excess = counts;
+                excess[COMPUTED] = 0;
+                rows[row].iter_mut().zip(excess).for_each(|(sum, excess)| *sum -= excess);
+                requests.entry(place.request).or_default().push(it);
+            }
+        }
+        for (request, mut tries) in requests {
+            tries.sort_by_key(|it| Reverse(it.place.number));
+            let counts = as_one(&tries, self.later[&request].iter().find(|it| it.is_cut));
+            let row = tries.iter().find(|it| it.was_read).unwrap_or(&tries[0]).row;
+            rows[row].iter_mut().zip(counts).for_each(|(sum, more)| *sum += more);
         }
         Ok(())
+    }
+}
+
+/// What the client has had of these `tries`, of which the last comes first. A killed router has
+/// left no line, so the output is not added up from them.
+fn as_one(tries: &[Try], cut: Option<&CellTry>) -> Counts {
+    let hits = |&Try { counts: [_, answered, _, cached, _, output], .. }: &Try| {
+        (answered + cached + output > 0).then_some(cached)
+    };
+    let cached = tries.iter().find_map(hits).unwrap_or(0);
+    let Try { place, counts: [_, answered, refused, .., output], .. } = tries[0];
+    match (cut, u64::from(place.from_token)) {
+        (Some(cut), _) => [1, 0, 0, cached, 0, cut.from_token.into()],
+        (None, 0) => [1, answered, refused, cached, 0, output],
+        // A client whose stream has begun sees no refusal.
+        (None, before) => [1, answered, 0, cached, 0, before + output],
     }
 }
