@@ -6,7 +6,8 @@ import shutil
 
 import pytest
 from cluster import eventually
-from fleet import ask, known_bug, promise_soon
+from fleet import ask, known_bug, promise, promise_soon
+from test_usage import usage
 
 #: So that about a thousand lines fill the log's memory.
 TENANT = "t" * 60_000
@@ -56,6 +57,22 @@ def test_lines_that_waited_for_the_disk_are_written_once_after_a_kill(nodes, fau
     router.start()
     eventually(lambda: not spool.exists(), "the copies to go")
     promise_soon(lambda: log.read_text().count('"answered"') == 3, "three lines")
+
+
+@known_bug("kill_repeats_log_line")
+def test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_once(nodes):
+    log, spool = nodes.folder / "log", nodes.folder / "own" / "unlogged.jsonl"
+    router, _ = nodes.router("--request-log", log, "--data", spool.parent), nodes.worker()
+    nodes.ready()
+    log.unlink(), log.symlink_to("gone/log")
+    assert ask(router, [1], max_tokens=1).status == 200
+    eventually(lambda: spool.exists() and spool.read_text().endswith("}\n"), "a copy")
+    router.kill(), log.unlink()
+    rotated = shutil.copy(spool, nodes.folder / "log.1")
+    router.start()
+    eventually(lambda: not spool.exists(), "the copy to go")
+    [(_, requests, *_)], _ = usage("--by=tenant", rotated, log)
+    promise(requests == "1", requests)
 
 
 def test_lines_that_a_slow_pipe_has_taken_are_not_written_again_after_a_stop(nodes):
