@@ -7,7 +7,7 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, metric, promise
+from fleet import ask, metric
 from test_usage import usage
 from world import prompt_at
 
@@ -49,7 +49,6 @@ def test_a_router_that_stood_still_past_a_streams_deadline_takes_it_to_another_h
     assert stream.result().is_whole and stream.result().text == expected(prompt, 5)
 
 
-@known_bug("killed_home_leaves_answer_unbilled")
 def test_a_stream_whose_homes_router_is_killed_is_billed_in_full(world):
     def kill(answer):
         if len(answer.events) == 2:
@@ -64,7 +63,7 @@ def test_a_stream_whose_homes_router_is_killed_is_billed_in_full(world):
     assert ask(world["a"], prompt, "acme", **fields).text == expected(prompt, 100)
     rows, _ = usage("--by=user", *world.folder.glob("*/*.requests"))
     [row] = (it for it in rows if it[0] == "ann")
-    promise(row[-1] == "100", row)
+    assert row[-1] == "100", row
 
 
 def test_streams_that_a_purge_ends_are_logged_as_failed_in_every_cell(world, pool):
