@@ -22,6 +22,6 @@ The response would no longer be the engine's own, either. Routers' predictions c
 
 **Cost.** A batch of long texts is tokenised twice, and waits for that. A block that is evicted between the sending and the engine's look-up counts as a hit.
 
-**Still open.** Without events nothing shows the other prompts' blocks. Nor do hits on blocks that the same batch computes.
+**Given up** for the rest, since sending the prompts apart failed as above. Without events nothing shows the other prompts' blocks. Nor do hits on blocks that the same batch computes.
 
 **Test.** `test_every_cached_prompt_of_a_batch_is_logged_as_cached`, whose case without events is expected to fail.

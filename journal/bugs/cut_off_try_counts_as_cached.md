@@ -12,4 +12,4 @@
 
 **Cost.** Such a request is charged for blocks that another computed meanwhile, or that the router had not yet heard of.
 
-**Still open** for a partial chunk that a worker saves before its first report. Doubting that too was tried, and billed true hits. `test_a_short_prompt_is_no_hit_although_a_worker_that_never_reported_saved_it` is expected to fail.
+**Given up** for a partial chunk that a worker saves before its first report. Doubting that too was tried, and billed true hits. `test_a_short_prompt_is_no_hit_although_a_worker_that_never_reported_saved_it` is expected to fail.
