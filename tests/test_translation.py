@@ -631,6 +631,9 @@ def test_a_format_beside_tools_keeps_the_types_that_it_inherits(nodes):
         text = {"format": {"type": "json_schema", "name": "result", "schema": schema}}
         answer = send(as_parsed_from_tags, {"type": "function", "name": "look"}, text=text)
         assert json.loads(json.loads(answer.body)["output"][0]["content"][0]["text"]) == {"n": 3}
+        spoilt = json.dumps({"n": "x"} if schema is base else {"answer": {"n": "x"}})
+        answer = send(lambda _, it=spoilt: it, {"type": "function", "name": "look"}, text=text)
+        assert answer.status == 502
 
 
 @pytest.mark.parametrize(

@@ -12,4 +12,6 @@
 
 **Cost.** Such an answer comes in one piece, as any other that is one argument does. Behind a reference that cannot be followed, a real string like `"3"` gets a 502.
 
+**It caused** [two regressions](wrapped_format_is_not_checked.md), which are fixed.
+
 **Rejected.** Only checking. Every such request would then have failed on these parsers.

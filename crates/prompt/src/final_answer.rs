@@ -40,7 +40,7 @@ pub struct FinalAnswer {
 impl FinalAnswer {
     /// An engine's parser does not always give back what its grammar allowed.
     pub fn takes(&self, arguments: &HashMap<String, &RawValue>) -> bool {
-        fits(&self.parameters, arguments)
+        fits(&self.parameters, arguments, self.argument)
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 
+use percent_encoding::percent_decode_str;
 use regex_lite::RegexBuilder;
 use serde_json::value::RawValue;
 use serde_json::{Value, from_str, json};
@@ -20,19 +21,30 @@ const MOST_PATTERNS: usize = 32;
 const PATTERN_BYTES: usize = 16 << 10;
 const PATTERNED_BYTES: usize = 256;
 
-/// False also if the schema's references take too long to follow.
-pub(crate) fn fits(schema: &str, arguments: &HashMap<String, &RawValue>) -> bool {
+/// False also if the schema's references take too long to follow. If the answer is an object within
+/// one `wrapper` argument, its members are checked as arguments are.
+pub(crate) fn fits(schema: &str, arguments: &Members, wrapper: Option<&str>) -> bool {
     // JSON allows numbers and halves of characters that a `Value` cannot hold. Those go unchecked.
     let root: Value = from_str(schema).unwrap_or_default();
+    let mut check = Check { root: &root, anchors: HashMap::new(), steps: 0, patterns: 0 };
+    check.find_anchors(&root);
+    let inner = wrapper.and_then(|it| Some((it, from_str(arguments.get(it)?.get()).ok()?)));
+    check.fits(&root, Part::All(&outlines(arguments)), 0)
+        && inner.is_none_or(|(wrapper, members)| {
+            check.fits(&root["properties"][wrapper], Part::All(&outlines(&members)), 0)
+        })
+}
+
+fn outlines<'a>(members: &'a Members) -> Arguments<'a> {
     let outline = |json: &RawValue| match json.get().as_bytes()[0] {
         b'[' => Some(json!([])),
         b'{' => Some(json!({})),
         _ => from_str(json.get()).ok(),
     };
-    let arguments = arguments.iter().map(|(name, json)| (&**name, outline(json))).collect();
-    Check { root: &root, steps: 0, patterns: 0 }.fits(&root, Part::All(&arguments), 0)
+    members.iter().map(|(name, json)| (&**name, outline(json))).collect()
 }
 
+type Members<'a> = HashMap<String, &'a RawValue>;
 type Arguments<'a> = HashMap<&'a str, Option<Value>>;
 
 #[derive(Clone, Copy)]
@@ -43,15 +55,29 @@ enum Part<'a> {
 
 struct Check<'a> {
     root: &'a Value,
+    anchors: HashMap<&'a str, &'a Value>,
     steps: usize,
     patterns: usize,
 }
 
-impl Check<'_> {
+impl<'a> Check<'a> {
+    fn find_anchors(&mut self, schema: &'a Value) {
+        self.anchors.extend(schema["$anchor"].as_str().map(|name| (name, schema)));
+        let members = schema.as_object().into_iter().flat_map(|it| it.values());
+        members.chain(schema.as_array().into_iter().flatten()).for_each(|it| self.find_anchors(it));
+    }
+
+    fn follow(&self, reference: &str) -> Option<&'a Value> {
+        let (document, fragment) = reference.split_once('#')?;
+        let fragment = percent_decode_str(fragment).decode_utf8().ok()?;
+        let target = self.root.pointer(&fragment).or(self.anchors.get(&*fragment).copied());
+        target.filter(|_| document.is_empty() || self.root["$id"] == document)
+    }
+
     fn fits(&mut self, schema: &Value, part: Part, depth: usize) -> bool {
         let text = if let Part::One(value) = part { value.as_str() } else { None };
         let list = |name| schema[name].as_array().map_or(&[][..], Vec::as_slice);
-        let (root, path) = (self.root, schema["$ref"].as_str().unwrap_or_default());
+        let path = schema["$ref"].as_str().unwrap_or_default();
         let items: usize =
             ["type", "enum", "allOf", "anyOf", "oneOf"].map(|it| list(it).len()).iter().sum();
         let text_steps = text.map_or(0, str::len) / (STEP_BYTES * STEP_ITEMS);
@@ -67,9 +93,9 @@ impl Check<'_> {
         {
             return false;
         }
-        let target = path.strip_prefix('#').and_then(|it| root.pointer(it));
+        let target = self.follow(path);
         // A parser makes a string of whatever it cannot find a type for.
-        let may_be_other = |text| from_str::<&RawValue>(text).is_ok();
+        let may_be_other = |text| schema["type"] != "string" && from_str::<&RawValue>(text).is_ok();
         if target.is_none() && !path.is_empty() && text.is_some_and(may_be_other) {
             return false;
         }
@@ -144,7 +170,7 @@ mod tests {
 
     fn takes(schema: Value, definitions: Value, json: &str) -> bool {
         let root = json!({"properties": {"a": schema}, "required": ["a"], "$defs": definitions});
-        fits(&root.to_string(), &[("a".into(), from_str(json).unwrap())].into())
+        fits(&root.to_string(), &[("a".into(), from_str(json).unwrap())].into(), None)
     }
 
     #[test]
@@ -161,9 +187,11 @@ mod tests {
             let takes = |it| takes(schema.clone(), json!({"x": {"type": "object"}}), it);
             assert_eq!([good, bad].map(takes), [true, false], "{schema}");
         }
-        assert!(!fits(r#"{"required": ["a"]}"#, &HashMap::new()));
+        assert!(!fits(r#"{"required": ["a"]}"#, &HashMap::new(), None));
         let extra = from_str(r#"{"a": 1}"#).unwrap();
-        assert!(fits("{}", &extra) && !fits(r#"{"additionalProperties": false}"#, &extra));
+        assert!(
+            fits("{}", &extra, None) && !fits(r#"{"additionalProperties": false}"#, &extra, None)
+        );
     }
 
     #[test]
@@ -171,8 +199,18 @@ mod tests {
         let base = json!({"properties": {"n": {"type": "integer"}}});
         let choices = ["allOf", "anyOf", "oneOf"].map(|it| json!({it: [base]}));
         for root in choices.into_iter().chain([json!({"$ref": "#/x", "x": base})]) {
-            let takes = |it| fits(&root.to_string(), &from_str(it).unwrap());
+            let takes = |it| fits(&root.to_string(), &from_str(it).unwrap(), None);
             assert_eq!([r#"{"n": 3}"#, r#"{"n": "3"}"#].map(takes), [true, false], "{root}");
+        }
+    }
+
+    #[test]
+    fn every_spelling_of_a_local_reference_is_followed() {
+        for path in ["#code", "#/$defs/Id%3CZ%3E", "urn:x#/$defs/Id<Z>"] {
+            let root = json!({"$id": "urn:x", "properties": {"n": {"$ref": path}},
+                "$defs": {"Id<Z>": {"$anchor": "code", "type": "string"}}});
+            let takes = |it| fits(&root.to_string(), &from_str(it).unwrap(), None);
+            assert_eq!([r#"{"n": "3"}"#, r#"{"n": 3}"#].map(takes), [true, false], "{path}");
         }
     }
 
