@@ -3,10 +3,9 @@
 import time
 from pathlib import Path
 
-from clients import KEYS, prompt_of
+from clients import prompt_of
 from cluster import eventually
-from fleet import ask, credit, known_bug, metric, promise
-from releases.record import ENGINE_PROMPT, add_engine, ask_engine
+from fleet import ask, credit, known_bug, promise
 from test_stalls import bridged, ids
 from test_store_damage import TOKENS
 
@@ -41,21 +40,3 @@ def test_credit_ends_when_a_stores_records_are_damaged(nodes):
         records.write(bytes(file.stat().st_size))
     time.sleep(CREDIT_SECONDS)
     promise(not credit(router, prompt))
-
-
-@known_bug("two_kinds_share_store_credit")
-def test_a_store_has_no_credit_for_blocks_that_only_another_kind_of_engine_can_load(nodes):
-    def is_credited():
-        return store.name in credit(router, ENGINE_PROMPT, "acme", model="small")
-
-    nodes.list_tenants("acme")
-    router, store = nodes.router(), nodes.store()
-    add_engine(nodes)
-    ask_engine(router, KEYS["acme"])
-    eventually(is_credited, "the save")
-    (other := nodes.folder / "other.secret").write_text("a secret that sealed none of the blocks")
-    bridge = nodes["bridge-0"].restart("--block-secret-file", other)
-    nodes.ready()
-    eventually(lambda: metric(bridge, "bridge_moves_blocks"), "the plug-in")
-    time.sleep(CREDIT_SECONDS)
-    promise(not is_credited())

@@ -221,6 +221,17 @@ def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, di
         assert (answer.sources, answer.text) == (sources(), right(fleet, prompt, 1))
 
 
+def test_each_engines_score_counts_only_the_stored_blocks_of_its_kind(start):
+    def expected_from_store():
+        explained = request(f"{fleet.admin}/explain", question).json()
+        return {it["node"]: it["tokens"]["store"] for it in explained["candidates"]}
+
+    with start([], ["--dtype=half"]) as fleet:
+        question = {"tenant": "acme", "model": fleet.model, "prompt": stored(fleet)}
+        restart(fleet, fleet.engines["engine-0"])
+        eventually(lambda: expected_from_store() == {"engine-0": 2048, "engine-1": 0}, "scores")
+
+
 def test_a_bridge_with_another_block_secret_is_named_and_one_with_none_is_not(start):
     with start([], [], [], []) as fleet:
         plain, odd = fleet.bridges["engine-2"], fleet.bridges["engine-3"]

@@ -1,5 +1,7 @@
 # The middle of a hybrid model's chain stays credited after its state is evicted (open)
 
+**Given up.** One attempt was built and undone, since it caused three worse bugs. A second would need all that the table below lists, and none was made.
+
 **Found by** reading the source (by a model), and then reproduced. It costs a recompute, and never a wrong answer.
 
 **How it shows.** An engine holds states at 32 and 96 tokens of a prompt, and evicts the first. A prompt of 32 tokens stays credited, and misses.

@@ -1,5 +1,7 @@
 # Floods took a quiet tenant's share of the caches
 
+**Given up.** For floods that repeat their prompts. One attempt on the worker was built and undone, since it took all hits from a tenant in plain use. None was built for the store, which sees the same writes from a flood and from a busy tenant.
+
 **Found by** an earlier check (by a model).
 
 **How it showed.** Five tenants that sent unique prompts emptied a worker of a tenant that held a tenth of it. One that sent each prompt twice took half of a quiet tenant's share of a store.

@@ -23,6 +23,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_core::chain::BlockKind;
 use quillpath_core::wire::{Member, Plan, Relay, TokenSources};
 use quillpath_core::{BlockKey, Tenant};
 use quillpath_engine::Ticket;
@@ -164,6 +165,12 @@ impl Mover {
 
     pub fn is_scrubbing(&self) -> bool {
         self.plugin().is_some_and(|plugin| plugin.staging.is_scrubbing())
+    }
+
+    /// Those that the engine can load.
+    pub fn block_kinds(&self) -> Vec<BlockKind> {
+        let layouts = self.plugin().into_iter().flat_map(|it| [Some(it.layout), it.former_layout]);
+        layouts.flatten().map(|it| self.transfer.kind_of(it)).collect()
     }
 
     fn has_stores(&self) -> bool {

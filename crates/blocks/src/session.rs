@@ -13,7 +13,6 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use quillpath_core::chain::Chain;
-use quillpath_core::wire::Label;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::unix::{ReadHalf, WriteHalf};
@@ -260,9 +259,7 @@ impl<H: Host> Session<'_, H> {
     fn open(&mut self, name: String, permit: &str) -> Option<()> {
         let (id, is_slice) = (permit.trim_end_matches(SLICE_MARK), permit.ends_with(SLICE_MARK));
         let permit = self.mover.permits.lock().get(&id.parse().ok()?)?.upgrade()?;
-        let label = Label { owner: Some(permit.tenant.owner()), reused: false };
-        let (seed, seal) = (permit.tenant.seed(), permit.tenant.seal());
-        let chain = Chain { layout: self.plugin.layout, label, seed, seal, keys: Vec::new() };
+        let chain = Chain::empty(self.plugin.layout, &permit.tenant);
         let (hashes, from_peer) = Default::default();
         self.requests.insert(name, Request { permit, chain, hashes, is_slice, from_peer }).map(drop)
     }

@@ -429,6 +429,7 @@ impl Bridge {
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
+            block_kinds: self.mover.iter().flat_map(|it| it.block_kinds()).collect(),
             hides_hits: state.listing.hides_hits || kind == EngineKind::Vllm && state.was_uncounted,
             lacks_events: !state.mirror.has_events(),
             unserved,

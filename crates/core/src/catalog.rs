@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use crate::Tenant;
+use crate::chain::BlockKind;
 use crate::offer::{EngineKind, Offer};
 use crate::task::Tasks;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Catalog {
     /// That of most engines.
     pub kind: EngineKind,
@@ -14,6 +15,8 @@ pub struct Catalog {
     pub worst_counter: EngineKind,
     /// Whether any engine's blocks go to the store.
     pub moves_blocks: bool,
+    /// Those that any engine can load. It is empty unless all that move blocks have said.
+    pub block_kinds: Vec<BlockKind>,
     /// The tasks that no engine serves.
     pub unserved: Tasks,
 }
@@ -21,7 +24,8 @@ pub struct Catalog {
 impl Catalog {
     pub fn of(offer: &Offer) -> Self {
         let &Offer { kind, moves_blocks, unserved, .. } = offer;
-        Self { kind, worst_counter: kind, moves_blocks, unserved }
+        let block_kinds = offer.block_kinds.clone();
+        Self { kind, worst_counter: kind, moves_blocks, block_kinds, unserved }
     }
 
     pub fn sum<'a>(engines: impl Iterator<Item = &'a Self> + Clone) -> Self {
@@ -29,7 +33,16 @@ impl Catalog {
         let count = |kind: &EngineKind| kinds.clone().filter(|other| other == kind).count();
         let kind = BTreeSet::from_iter(kinds.clone()).into_iter().max_by_key(count);
         let doubt = |&kind: &EngineKind| (kind == EngineKind::LlamaCpp, kind == EngineKind::Other);
+        let mut block_kinds = Vec::new();
+        if !engines.clone().any(|it| it.moves_blocks && it.block_kinds.is_empty()) {
+            for kind in engines.clone().flat_map(|it| &it.block_kinds) {
+                if !block_kinds.contains(kind) {
+                    block_kinds.push(*kind);
+                }
+            }
+        }
         Self {
+            block_kinds,
             kind: kind.unwrap_or_default(),
             worst_counter: kinds.max_by_key(doubt).unwrap_or_default(),
             moves_blocks: engines.clone().any(|it| it.moves_blocks),

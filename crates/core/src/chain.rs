@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::wire::{BlockName, ChunkWrite, Label, ShortKey};
-use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Owner, ShortHash};
+use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Owner, ShortHash, Tenant};
 
 const CHUNK_TOKENS: usize = CHUNK_BLOCKS * BLOCK_TOKENS;
 
@@ -73,6 +73,34 @@ impl Layout {
     }
 }
 
+/// Engines load each other's blocks only if those are of one kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockKind {
+    pub layout: Layout,
+    pub secret_id: u64,
+}
+
+impl BlockKind {
+    pub fn namer(self, tenant: &Tenant) -> Namer {
+        Namer::new(&Chain::empty(self.layout, tenant), self.secret_id)
+    }
+}
+
+/// Names one tenant's blocks of one kind.
+#[derive(Clone, Copy)]
+pub struct Namer(u64);
+
+impl Namer {
+    fn new(chain: &Chain, secret_id: u64) -> Self {
+        Self(xxh3_64(&chain.scope()) ^ secret_id)
+    }
+
+    pub fn name(self, key: BlockKey) -> BlockName {
+        let name = ShortKey(xxh3_64_with_seed(&key.0, self.0).to_le_bytes());
+        BlockName { last: key.short_hash(), name }
+    }
+}
+
 /// The engine blocks of one prompt, from its start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
@@ -88,6 +116,11 @@ pub struct Chain {
 }
 
 impl Chain {
+    pub fn empty(layout: Layout, tenant: &Tenant) -> Self {
+        let label = Label { owner: Some(tenant.owner()), reused: false };
+        Self { layout, label, seed: tenant.seed(), seal: tenant.seal(), keys: Vec::new() }
+    }
+
     /// The whole engine blocks of a prompt with these keys.
     pub fn of_prompt(layout: Layout, label: Label, prompt: &[BlockKey]) -> Self {
         let blocks = prompt.chunks_exact(layout.keys_per_block());
@@ -124,12 +157,8 @@ impl Chain {
 
     /// Names a block by its place in the chain.
     pub fn namer(&self, secret_id: u64) -> impl Fn(usize) -> BlockName + '_ {
-        let seed = xxh3_64(&self.scope()) ^ secret_id;
-        move |block| {
-            let key = self.keys[block];
-            let name = ShortKey(xxh3_64_with_seed(&key.0, seed).to_le_bytes());
-            BlockName { last: key.short_hash(), name }
-        }
+        let namer = Namer::new(self, secret_id);
+        move |block| namer.name(self.keys[block])
     }
 
     /// The write of one block. Its bytes travel apart from it.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::chain::BlockKind;
 use crate::ledger::Shares;
 use crate::task::Tasks;
 use crate::weights::Print;
@@ -131,6 +132,9 @@ pub struct Offer {
     /// If it needs a partner, a hash of the path that each of its adapters was loaded from.
     #[serde(default)]
     pub adapter_paths: BTreeMap<String, u64>,
+    /// Those that it can load. A bridge of 0.2.0 gives none.
+    #[serde(default)]
+    pub block_kinds: Vec<BlockKind>,
 }
 
 /// The `only_tenant` of an engine that goes to whoever comes first.

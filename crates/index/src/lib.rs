@@ -66,6 +66,7 @@ struct Holder {
     extents: Extents,
     chunks: u64,
     is_store: bool,
+    gives_names: bool,
     /// Blocks were dropped for lack of memory, so later events may name what the index never saw.
     is_partial: bool,
 }
@@ -76,9 +77,16 @@ type Page = [Mutex<Holder>; 256];
 pub struct Index {
     tree: Tree,
     chunk_hashes: ChunkHashes,
+    /// The names of engines' chunks, and the [`names_mark`] of each store that gives them. A reader
+    /// may lock this while it holds `chunk_hashes`.
+    names: ChunkHashes,
     holders: Box<[OnceLock<Box<Page>>]>,
     totals: Totals,
     pause: fn(),
+}
+
+fn names_mark(store: Slot) -> quillpath_core::ShortHash {
+    quillpath_core::ShortHash(store.0.into())
 }
 
 /// What writers change often, kept off the cache lines that every reader needs.
@@ -103,6 +111,7 @@ impl Index {
             tree: Tree::new(shards),
             // Marks are small, and arrive in bulk: fewer shards put more of them under each lock.
             chunk_hashes: ChunkHashes::new(shards.div_ceil(16), pause),
+            names: ChunkHashes::new(shards.div_ceil(16), pause),
             holders: (0..256).map(|_| OnceLock::new()).collect(),
             totals: Totals {
                 memory: Memory::new(memory_limit_bytes),
@@ -173,10 +182,24 @@ impl Index {
                 holder.chunks -= self.chunk_hashes.remove(id, chunk_hashes, &mut store_meter());
                 Ok(true)
             }
+            Event::NamesStored(names) => {
+                let meter = &mut store_meter();
+                if !std::mem::replace(&mut holder.gives_names, true) {
+                    self.names.insert(id, &[names_mark(Slot(id.into()))], meter);
+                }
+                Ok(self.names.insert(id, names, meter).1)
+            }
+            Event::NamesEvicted(names) => {
+                self.names.remove(id, names, &mut store_meter());
+                Ok(true)
+            }
             Event::Cleared => {
                 editor.clear(self.pause);
                 if holder.chunks > 0 {
                     self.chunk_hashes.clear(id, &mut store_meter());
+                }
+                if holder.gives_names {
+                    self.names.clear(id, &mut store_meter());
                 }
                 *holder = Holder::default();
                 Ok(true)

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::Index;
 use super::fingerprint::{Fingerprint, Name};
 use super::holders::{Holders, WorkerId};
+use super::{Index, names_mark};
+use quillpath_core::chain::Namer;
 use quillpath_core::wire::Slot;
 use quillpath_core::{BlockKey, CHUNK_BLOCKS};
 
@@ -98,6 +99,16 @@ impl<'a> Lookup<'a> {
             Some(told) => told.iter().any(|it| it.1.contains(&(last as u32)) && accept(it.0)),
             None => self.index.chunk_hashes.any(self.keys[last].short_hash(), accept),
         }
+    }
+
+    /// Whether a store is known to hold a chunk only in kinds other than `kinds`, if there are any.
+    fn is_foreign(&self, store: Slot, chunk: usize, kinds: &[Namer]) -> bool {
+        let has = |name| self.index.names.any(name, |it| it == store);
+        let last = || self.keys[(chunk + 1) * CHUNK_BLOCKS - 1];
+        !kinds.is_empty()
+            && self.told_stores().is_none()
+            && !kinds.iter().any(|it| has(it.name(last()).name.as_hash()))
+            && has(names_mark(store))
     }
 
     #[cfg(test)]
@@ -197,8 +208,16 @@ impl<'a> Lookup<'a> {
 
     /// How far whole chunks in usable stores reach on from block `from`, or `from` if not at all.
     pub fn stored_to(&self, from: u32, usable: impl Fn(Slot) -> bool) -> u32 {
+        self.loadable_to(from, &[], usable)
+    }
+
+    /// The same, for engines that load these kinds of block.
+    pub fn loadable_to(&self, from: u32, kinds: &[Namer], usable: impl Fn(Slot) -> bool) -> u32 {
         let first = from as usize / CHUNK_BLOCKS;
-        let chunks = (first..).take_while(|&chunk| self.is_stored(chunk, &usable)).count();
+        let is_loadable = |&chunk: &usize| {
+            self.is_stored(chunk, |store| usable(store) && !self.is_foreign(store, chunk, kinds))
+        };
+        let chunks = (first..).take_while(is_loadable).count();
         from.max(((first + chunks) * CHUNK_BLOCKS) as u32)
     }
 
@@ -214,10 +233,20 @@ impl<'a> Lookup<'a> {
 
     /// Each usable store's runs of whole chunks, in blocks, ordered by slot and position.
     pub fn store_ranges(&self, usable: impl Fn(Slot) -> bool) -> Vec<(Slot, Range<u32>)> {
+        self.loadable_ranges(&[], usable)
+    }
+
+    /// The same, for engines that load these kinds of block.
+    pub fn loadable_ranges(
+        &self,
+        kinds: &[Namer],
+        usable: impl Fn(Slot) -> bool,
+    ) -> Vec<(Slot, Range<u32>)> {
         let mut chunks = Vec::new();
         for chunk in 0..self.keys.len() / CHUNK_BLOCKS {
             self.any_store(chunk, |store| {
-                chunks.extend(usable(store).then_some((store, (chunk * CHUNK_BLOCKS) as u32)));
+                let counts = usable(store) && !self.is_foreign(store, chunk, kinds);
+                chunks.extend(counts.then_some((store, (chunk * CHUNK_BLOCKS) as u32)));
                 false
             });
         }

@@ -162,7 +162,9 @@ impl Pool {
         let slots = search.scope.map_or(slots, |it| it.side.slots.clone());
         let mut survey = self.survey(query, &search, rng.u64(..));
         if !search.failed.is_empty() && !survey.is_of_engines {
-            survey.shun(query, |slot| search.failed.contains(&slot) && search.lender != Some(slot));
+            survey.shun(query, &[], |slot| {
+                search.failed.contains(&slot) && search.lender != Some(slot)
+            });
         }
         Choice { pool: self, query, survey, search, slots, rng, claim, awaited_blocks: 0 }
     }
@@ -414,7 +416,7 @@ impl Choice<'_> {
             self.candidate(slot, held, |load| Demand {
                 tenant,
                 standing: self.search.standing,
-                tokens: survey.tokens(query, survey.coming(slot, held), &load.paces),
+                tokens: survey.tokens(query, survey.coming(slot, held), load),
             })
         };
         workers.into_iter().filter_map(weigh).collect()
@@ -428,7 +430,7 @@ impl Choice<'_> {
         let (tenant, standing, mut tokens) = (this.query.tenant.tag(), this.search.standing, None);
         last.iter().chain(first).filter_map(move |&slot| {
             this.candidate(slot, 0, |load| {
-                let new = || this.survey.tokens(this.query, 0, &load.paces);
+                let new = || this.survey.tokens(this.query, 0, load);
                 Demand { tenant, standing, tokens: *tokens.get_or_insert_with(new) }
             })
         })

@@ -52,6 +52,7 @@ use self::starvation::Starvation;
 use self::survey::Survey;
 use crate::admission::{Door, MOST_DISTANCE};
 use quillpath_core::catalog::Catalog;
+use quillpath_core::chain::BlockKind;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Leg, Load, Member, Outline, Plan, Rank, Shortage, Terms};
@@ -94,8 +95,9 @@ impl Query<'_> {
         self.now + self.leases.round_trip(slot).min(MOST_DISTANCE) * flights
     }
 
-    fn stored_to(&self, from: u32) -> u32 {
-        self.lookup.stored_to(from, |slot| self.is_credited(slot))
+    fn stored_to(&self, from: u32, kinds: &[BlockKind]) -> u32 {
+        let kinds = Vec::from_iter(kinds.iter().map(|it| it.namer(self.tenant)));
+        self.lookup.loadable_to(from, &kinds, |slot| self.is_credited(slot))
     }
 }
 
@@ -322,8 +324,10 @@ impl Pool {
         let holders = query.lookup.deepest(SOURCES, spin, counts);
         let usable = |slot, other| other < search.rank && counts(slot);
         let producers = self.in_flight.deepest(query.keys, SOURCES, spin, usable);
-        let survey = Survey::new(query, holders, producers);
-        let Some(catalog) = self.catalog() else { return survey };
+        let catalog = self.catalog();
+        let kinds = catalog.as_ref().map_or(&[][..], |it| &it.block_kinds);
+        let survey = Survey::new(query, holders, producers, kinds);
+        let Some(catalog) = catalog else { return survey };
         // The store says what it holds, so nothing needs guessing.
         let shared_to = match catalog.moves_blocks {
             true => 0,

@@ -5,8 +5,9 @@ use std::ops::Range;
 use super::Query;
 use super::endpoints::Endpoints;
 use super::in_flight::Producer;
+use quillpath_core::chain::BlockKind;
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Paces, Plan, TokenSources};
+use quillpath_core::wire::{Load, Paces, Plan, TokenSources};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
 
 /// The holders and producers of one prompt.
@@ -26,20 +27,34 @@ pub(super) struct Survey {
     pub is_of_engines: bool,
 }
 
+fn block_kinds(load: &Load) -> &[BlockKind] {
+    load.offer.as_ref().map_or(&[], |it| &it.block_kinds)
+}
+
 impl Survey {
-    pub fn new(query: &Query<'_>, holders: Vec<(Slot, u32)>, producers: Vec<Producer>) -> Self {
+    pub fn new(
+        query: &Query<'_>,
+        holders: Vec<(Slot, u32)>,
+        producers: Vec<Producer>,
+        kinds: &[BlockKind],
+    ) -> Self {
         let (peer_to, store_to, past_holes, shared_to, is_of_engines) = Default::default();
         let mut survey =
             Self { holders, producers, peer_to, store_to, past_holes, shared_to, is_of_engines };
-        survey.shun(query, |_| false);
+        survey.shun(query, kinds, |_| false);
         survey
     }
 
     /// Counts on no copy from the stand-ins that are shunned. Each can still use its own blocks.
-    pub fn shun(&mut self, query: &Query<'_>, is_shunned: impl Fn(Slot) -> bool) {
+    pub fn shun(
+        &mut self,
+        query: &Query<'_>,
+        kinds: &[BlockKind],
+        is_shunned: impl Fn(Slot) -> bool,
+    ) {
         let others = self.sources().filter(|&(slot, _)| !is_shunned(slot));
         self.peer_to = others.map(|(_, to)| to).max().unwrap_or(0);
-        self.store_to = query.stored_to(self.peer_to);
+        self.store_to = query.stored_to(self.peer_to, kinds);
         self.past_holes =
             self.runs_past(query, self.store_to).iter().map(|it| it.end - it.start).sum();
     }
@@ -75,15 +90,19 @@ impl Survey {
     }
 
     /// Where a worker with the first `own` blocks would get a prompt.
-    pub fn tokens(&self, query: &Query<'_>, own: u32, paces: &Paces) -> TokenSources {
+    pub fn tokens(&self, query: &Query<'_>, own: u32, load: &Load) -> TokenSources {
+        let (paces, kinds) = (&load.paces, block_kinds(load));
         let held = self.holders.first().map_or(0, |&(_, held)| held);
         let lent_to = if self.is_of_engines { held } else { self.peer_to };
         let peer_to = if paces.peer > 0.0 { lent_to.max(own) } else { own };
         // A cache that takes only evicted blocks lacks those that another engine still holds.
         let shared_to =
             if self.peer_to < peer_to + CHUNK_BLOCKS as u32 { self.shared_to } else { 0 };
-        let store_to =
-            if paces.store > 0.0 { query.stored_to(peer_to).max(shared_to) } else { peer_to };
+        let store_to = if paces.store > 0.0 {
+            query.stored_to(peer_to, kinds).max(shared_to)
+        } else {
+            peer_to
+        };
         let past_holes =
             if paces.store > 0.0 && store_to == self.store_to { self.past_holes } else { 0 };
         let [fast, peer, store] = [own, peer_to - own, store_to - peer_to + past_holes]
@@ -101,9 +120,11 @@ impl Survey {
         failed: &[Slot],
     ) -> (Plan, Option<Slot>) {
         let tokens = |from: u32, to: u32| to.saturating_sub(from) as usize * BLOCK_TOKENS;
+        let kinds =
+            &endpoints.read(to, |it| Some(block_kinds(&it.load).to_vec())).unwrap_or_default();
         // What a peer leaves over comes from the store as far as that reaches, and is then computed.
         let rest_s = |from: u32| {
-            let stored_to = query.stored_to(from);
+            let stored_to = query.stored_to(from, kinds);
             paces.copy_s(0, tokens(from, stored_to))
                 + tokens(stored_to, self.store_to) as f32 / paces.compute
         };
@@ -124,7 +145,7 @@ impl Survey {
             }
         }
         let from_store = |from| {
-            let store_to = query.stored_to(from);
+            let store_to = query.stored_to(from, kinds);
             Plan { store_to, past_holes: self.runs_past(query, store_to), ..Plan::default() }
         };
         match best {

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quillpath_core::chain::Chain;
+use quillpath_core::chain::{BlockKind, Chain, Layout};
 use quillpath_core::wire::{Member, SecretId, ToBulk};
 use tokio::sync::watch;
 
@@ -113,6 +113,10 @@ impl Transfer {
 
     pub fn secret_id(&self) -> SecretId {
         SecretId(self.sealer.id as u32)
+    }
+
+    pub fn kind_of(&self, layout: Layout) -> BlockKind {
+        BlockKind { layout, secret_id: self.sealer.id }
     }
 
     /// From now on, blocks move no faster than a stand-in's at this speed. It is for benchmarks.

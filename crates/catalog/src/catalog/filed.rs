@@ -5,8 +5,8 @@ use foldhash::HashMap;
 use super::{Arrival, Catalog, Extract, Rejected, Written};
 use crate::eviction::MAX_WEIGHT;
 use crate::{Filed, RunRef};
-use quillpath_core::BlockKey;
 use quillpath_core::wire::{BlockName, ChunkWrite, Event};
+use quillpath_core::{BlockKey, ShortHash};
 
 /// What a file takes beyond its bytes: the rest of its last page, its name and its head.
 const FILE_OVERHEAD: u64 = 8 << 10;
@@ -68,6 +68,24 @@ impl Catalog {
         let is_it = |&slot: &u32| self.runs[slot].first == name && self.files.of(slot).is_some();
         let slot = self.runs.all_ending_with(last).filter(is_it).max_by_key(|&it| self.runs[it].id);
         self.whole(self.runs.reference(slot?))
+    }
+
+    /// That of an engine's block which completes a chunk, if routers are told of it.
+    pub(super) fn shown_name(&self, slot: u32) -> Option<BlockName> {
+        let last = self.shown_chunk(slot)?;
+        self.files.of(slot).map(|_| BlockName { last, name: self.runs[slot].first })
+    }
+
+    pub(super) fn has_name(&self, name: BlockName) -> bool {
+        self.runs.all_ending_with(name.last).any(|slot| self.shown_name(slot) == Some(name))
+    }
+
+    pub(super) fn shown_names(&self) -> Vec<ShortHash> {
+        let names = self.files.by_slot.keys().filter_map(|&slot| self.shown_name(slot));
+        let mut names: Vec<_> = names.map(|it| it.name.as_hash()).collect();
+        names.sort_unstable();
+        names.dedup();
+        names
     }
 
     /// Withdraws the files' blocks from the routers for good, and keeps them.

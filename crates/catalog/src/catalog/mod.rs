@@ -439,7 +439,10 @@ impl Catalog {
 
     fn link(&mut self, slot: u32, parent: Option<u32>) {
         let chunk_hash = self.shown_chunk(slot).filter(|&it| !self.has_chunk(it));
+        let name = self.shown_name(slot).filter(|&it| !self.has_name(it));
         self.runs.link(slot, parent);
+        // The name goes first and leaves last, so the chunk is never credited to other kinds.
+        self.events.extend(name.map(|it| Event::NamesStored(vec![it.name.as_hash()])));
         if let Some(chunk_hash) = chunk_hash {
             match self.events.last_mut() {
                 Some(Event::ChunksStored(chunk_hashes)) if chunk_hashes.len() < MARKS_PER_EVENT => {
@@ -502,6 +505,7 @@ impl Catalog {
         while let Some(child) = self.runs.any_child(slot) {
             self.remove(child);
         }
+        let name = self.shown_name(slot);
         let (shown, run) = (self.shown_chunk(slot), self.runs.remove_leaf(slot));
         self.forget(slot, &run);
         if let Some(chunk_hash) = shown.filter(|&it| !self.has_chunk(it)) {
@@ -514,6 +518,8 @@ impl Catalog {
                 _ => self.events.push(Event::ChunksEvicted(vec![chunk_hash])),
             }
         }
+        let name = name.filter(|&it| !self.has_name(it));
+        self.events.extend(name.map(|it| Event::NamesEvicted(vec![it.name.as_hash()])));
     }
 
     fn forget(&mut self, slot: u32, run: &Run) {
@@ -566,6 +572,9 @@ impl Catalog {
         chunk_hashes
             .chunks(MARKS_PER_EVENT)
             .map(|chunk_hashes| Event::ChunksStored(chunk_hashes.to_vec()))
+            .chain(
+                self.shown_names().chunks(MARKS_PER_EVENT).map(|it| Event::NamesStored(it.into())),
+            )
             .collect()
     }
 

@@ -82,6 +82,11 @@ pub struct RelayTerms {
 pub struct ShortKey(pub [u8; 8]);
 
 impl ShortKey {
+    /// An engine's block's name, as events and the index hold it.
+    pub fn as_hash(self) -> ShortHash {
+        ShortHash(u64::from_le_bytes(self.0))
+    }
+
     pub fn of(keys: &[BlockKey]) -> Vec<Self> {
         keys.iter().map(|key| bytemuck::pod_read_unaligned(&key.0[8..])).collect()
     }

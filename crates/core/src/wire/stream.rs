@@ -57,13 +57,20 @@ pub enum Event {
     },
     /// A worker lost the blocks of `extent` from position `from` on. If that is all of them, the
     /// extent is gone.
-    Evicted { extent: ExtentId, from: u32 },
+    Evicted {
+        extent: ExtentId,
+        from: u32,
+    },
     /// A store now holds every block of the chunks with these chunk hashes.
     ChunksStored(#[serde(with = "packed")] Vec<ShortHash>),
     /// A store no longer holds every block of the chunks with these chunk hashes.
     ChunksEvicted(#[serde(with = "packed")] Vec<ShortHash>),
     /// The node holds nothing.
     Cleared,
+    /// A store now holds the chunks that end with the engines' blocks of these names. Unlike a chunk
+    /// hash, a name covers the [kind](crate::chain::BlockKind). Stores of 0.2.0 give no names.
+    NamesStored(#[serde(with = "packed")] Vec<ShortHash>),
+    NamesEvicted(#[serde(with = "packed")] Vec<ShortHash>),
 }
 
 impl Event {
@@ -71,6 +78,8 @@ impl Event {
     pub fn weight(&self) -> usize {
         let short_hashes = match self {
             Self::Stored { short_hashes, .. }
+            | Self::NamesStored(short_hashes)
+            | Self::NamesEvicted(short_hashes)
             | Self::ChunksStored(short_hashes)
             | Self::ChunksEvicted(short_hashes) => short_hashes.len(),
             Self::Evicted { .. } | Self::Cleared => 0,

@@ -38,7 +38,11 @@ impl Labels {
                 partition
             }
             Event::Evicted { extent, .. } => self.of(*extent),
-            Event::ChunksStored(_) | Event::ChunksEvicted(_) | Event::Cleared => None,
+            Event::ChunksStored(_)
+            | Event::ChunksEvicted(_)
+            | Event::NamesStored(_)
+            | Event::NamesEvicted(_)
+            | Event::Cleared => None,
         }
     }
 

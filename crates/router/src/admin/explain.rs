@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use quillpath_core::chain::Namer;
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
 use quillpath_core::names::{Names, Served, Standing};
 use quillpath_core::wire::Slot;
@@ -69,7 +70,10 @@ impl Parts {
         let (holders, reasons) = match model {
             Some(model) => {
                 let keys = question.keys(model, &tokens);
-                let holders = self.holders(&keys);
+                let catalog = self.dispatcher.catalog(model).unwrap_or_default();
+                let kinds =
+                    catalog.block_kinds.iter().map(|it| it.namer(&question.namespace.tenant));
+                let holders = self.holders(&keys, &Vec::from_iter(kinds));
                 (holders, self.dispatcher.explain(model, &question.namespace, &keys, tokens.len()))
             }
             // Until a worker names a model, no key can be derived, so nothing can be credited.
@@ -128,12 +132,12 @@ impl Parts {
         })
     }
 
-    fn holders(&self, keys: &[BlockKey]) -> Vec<Holding> {
+    fn holders(&self, keys: &[BlockKey], kinds: &[Namer]) -> Vec<Holding> {
         let (fast, stored) = {
             let lookup = Handle::current().block_on(self.directory.lookup_all(keys));
             let now = clock::now();
             let credited = |slot| self.directory.leases().credits(&lookup, slot, now);
-            (lookup.deepest(usize::MAX, 0, credited), lookup.store_ranges(credited))
+            (lookup.deepest(usize::MAX, 0, credited), lookup.loadable_ranges(kinds, credited))
         };
         let fast = fast.into_iter().map(|(slot, depth)| (slot, Tier::Fast, 0..depth));
         let stored = stored.into_iter().map(|(slot, blocks)| (slot, Tier::Store, blocks));

@@ -60,7 +60,11 @@ fn routers_hear_of_the_same_chunks_as_for_stand_ins_also_after_a_restart() {
     let (client, blocks) = (rig.client(), chain("t", 1, 1, 19));
     assert_eq!(write(&client, &blocks), 19);
     for _ in 0..2 {
-        let [Event::ChunksStored(heard)] = &mut store.holder().snapshot().1[..] else { panic!() };
+        let [Event::ChunksStored(heard), Event::NamesStored(_)] =
+            &mut store.holder().snapshot().1[..]
+        else {
+            panic!()
+        };
         let mut chunks: Vec<_> = quillpath_core::BlockKey::chunk_hashes(&keys).collect();
         heard.sort();
         chunks.sort();

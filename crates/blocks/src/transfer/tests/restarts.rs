@@ -120,7 +120,7 @@ fn just_enough_room_lets_a_full_store_leave_without_loss() {
 #[test]
 fn an_earlier_releases_folder_takes_engines_blocks_and_keeps_its_own() {
     let chunks = |store: &Node| match &store.holder().snapshot().1[..] {
-        [Event::ChunksStored(chunks)] => chunks.clone(),
+        [Event::ChunksStored(chunks), ..] => chunks.clone(),
         _ => panic!("it holds no whole chunk"),
     };
     for release in ["0.1.0", "674b11b", "4998ff3"] {
@@ -209,7 +209,7 @@ fn saves_with_another_layout_or_secret_replace_nothing() {
     for _ in 0..2 {
         assert_eq!(engines.each_ref().map(|(client, chain)| read(client, chain)), [9; 3]);
         assert!(
-            matches!(&store.holder().snapshot().1[..], [Event::ChunksStored(it)] if it.len() == 1)
+            matches!(&store.holder().snapshot().1[..], [Event::ChunksStored(it), Event::NamesStored(_)] if it.len() == 1)
         );
         drop(store);
         store = rig.store("a", 100);
