@@ -455,3 +455,23 @@ fn threads_that_share_runs_each_see_their_own_worker_exactly() {
         assert_eq!((index.worker_blocks(), index.memory_bytes()), (0, 0));
     }
 }
+
+#[test]
+#[should_panic(expected = "told_credit_has_no_kind")]
+fn a_router_that_asks_another_credits_no_store_with_another_kinds_blocks() {
+    use quillpath_core::chain::{BlockKind, Layout};
+
+    let keys = Vec::from_iter((0..64).map(|it| BlockKey([it; 16])));
+    let (layout, tenant) = (Layout::new(b"", 16, 1).unwrap(), quillpath_core::Tenant::new("acme"));
+    let [own, other] = [1, 2].map(|secret_id| BlockKind { layout, secret_id }.namer(&tenant));
+    let (peer, new, last) = (Index::new(1 << 26), Index::new(1 << 26), own.name(keys[63]));
+    let events =
+        [Event::NamesStored(vec![last.name.as_hash()]), Event::ChunksStored(vec![last.last])];
+    peer.apply(Slot(1), &events).unwrap();
+    let direct = peer.lookup(&keys);
+    assert_eq!([other, own].map(|it| direct.loadable_to(0, &[it], |_| true)), [0, 64]);
+    let stores = Some(direct.store_ranges(|_| true));
+    let answer = quillpath_core::wire::Holdings { workers: Vec::new(), stores };
+    let told = new.lookup_as_told(&keys, Some(answer.into()));
+    assert_eq!(told.loadable_to(0, &[other], |_| true), 0, "told_credit_has_no_kind");
+}

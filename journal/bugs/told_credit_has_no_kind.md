@@ -1,0 +1,11 @@
+# A peer's answer credits a store with another kind of engine's blocks (open)
+
+**Found by** reading the source (by a model). It is what remains of [`two_kinds_share_store_credit`](two_kinds_share_store_credit.md), and costs only recomputes.
+
+**How it shows.** While a new router of a partitioned fleet covers no partition, it credits stores with blocks that its engines cannot load.
+
+**Cause.** It takes stores' ranges from a peer, and neither question nor answer names a kind.
+
+**Fix.** None was tried. The question needs the names of the prompt's chunks, and the answer needs ranges for each kind.
+
+**Test.** `a_router_that_asks_another_credits_no_store_with_another_kinds_blocks`, which is expected to fail.
