@@ -163,6 +163,41 @@ def test_a_store_confirms_for_a_folder_that_was_moved_and_later_emptied(nodes):
     assert purge(router, "acme").returncode == 0
 
 
+@pytest.mark.parametrize("how", ["renamed, with no home", "copied and deleted"])
+def test_a_store_at_its_old_path_does_not_confirm_for_the_folder_that_moved(nodes, how):
+    env = {"XDG_STATE_HOME": "/dev/null"} if "no home" in how else {}
+    router, _, store = nodes.router(), nodes.worker(), nodes.store(env=env)
+    nodes.ready(), store.stop()
+    data, moved = Path(store.data).resolve(), nodes.folder / "moved"
+    if "renamed" in how:
+        data.rename(moved)
+    else:
+        shutil.copytree(data, moved), shutil.rmtree(data)
+    store.start("--data", moved, env=env), nodes.ready()
+    assert purge(router, "acme").returncode == 0
+    store.stop(), store.start("--data", data, env=env), nodes.ready()
+    assert pending(purge(router, "acme")) == [f"{store.name}:{data}@{volume_of(data)}"]
+
+
+def test_a_store_on_a_copy_does_not_confirm_for_the_original_that_was_renamed_away(nodes):
+    router, _, store = filled(nodes)
+    data = Path(store.data).resolve()
+    store.stop(), shutil.copytree(data.rename(nodes.folder / "away"), data)
+    store.start(), nodes.ready()
+    first = f"{store.name}:{data}@{volume_of(data)}"
+    assert pending(purge(router, "acme")) == [first]
+    assert forget(router, first) == 0 and purge(router, "acme").returncode == 0
+
+
+@known_bug("moved_parent_is_confirmed_for")
+def test_a_store_with_no_link_at_home_does_not_confirm_for_a_parent_that_moved(nodes):
+    data, env = nodes.folder / "parent/data", {"XDG_STATE_HOME": "/dev/null"}
+    router, _, store = nodes.router(), nodes.worker(), nodes.store("--data", data, env=env)
+    nodes.ready(), store.stop(), data.parent.rename(nodes.folder / "away")
+    store.start(env=env), nodes.ready()
+    promise(awaits(purge(router, "acme"), store.name))
+
+
 @pytest.mark.parametrize("renamed", ["parent/data", "parent", "parent/data, with no home"])
 def test_a_store_does_not_confirm_for_a_folder_that_was_renamed_away(nodes, renamed):
     def restart(change):

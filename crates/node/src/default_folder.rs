@@ -15,6 +15,7 @@ use sha2::{Digest, Sha256};
 use crate::state::{StateFile, create_folder};
 
 const TRAITS: &str = "node.json";
+const MOST_EARLIER_FILES: usize = 256;
 
 /// Where nodes keep what has no folder of its own. None if the user has no home.
 pub fn state_home() -> Option<PathBuf> {
@@ -25,30 +26,45 @@ pub fn state_home() -> Option<PathBuf> {
 }
 
 /// What tells a node from its namesakes when its place changes.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Traits {
     cell: Option<String>,
-    /// The paths of its cluster's secret and tenants file. Their contents may change, or be copied.
+    /// Two paths each of its cluster's secret and tenants file, whose contents may change.
     files: Vec<String>,
+    /// Those of the nodes that had its folder before, the latest first.
+    earlier_files: Vec<String>,
     /// Where a router's clients find it, or where a bridge finds its engines.
     door: Option<String>,
+    /// Its host and network namespace. In another, the same address may be another door.
+    network: Option<String>,
+    place: String,
 }
 
 impl Traits {
     pub fn new(cell: Option<String>, files: &[&Option<PathBuf>], door: Option<String>) -> Self {
         // A link may be given another target, and a file may be reached by another link.
-        let spellings = |path| [std::path::absolute(path), fs::canonicalize(path)];
-        let files = files.iter().copied().flatten().flat_map(spellings).flatten();
-        Self { cell, files: files.map(|it| it.display().to_string()).collect(), door }
+        let spellings = |path: &PathBuf| {
+            [std::path::absolute(path), fs::canonicalize(path)]
+                .map(|it| it.as_ref().unwrap_or(path).display().to_string())
+        };
+        let files = files.iter().copied().flatten().flat_map(spellings).collect();
+        Self { cell, files, door, network: own_network(), ..Self::default() }
     }
 
-    fn has_a_file_of(&self, last: &Self) -> bool {
-        self.cell.as_ref().zip(last.cell.as_ref()).is_none_or(|(one, other)| one == other)
-            && self.files.iter().any(|it| last.files.contains(it))
+    /// How many of its files a folder's last node had, and how many only earlier ones had.
+    fn files_shared_with(&self, last: &Self) -> (usize, usize) {
+        if self.cell.as_ref().zip(last.cell.as_ref()).is_some_and(|(one, other)| one != other) {
+            return (0, 0);
+        }
+        let is_in = |file: &[String], all: &[String]| file.iter().any(|it| all.contains(it));
+        let (shared, rest): (Vec<_>, Vec<_>) =
+            self.files.chunks(2).partition(|it| is_in(it, &last.files));
+        (shared.len(), rest.iter().filter(|it| is_in(it, &last.earlier_files)).count())
     }
 
     fn has_the_door_of(&self, last: &Self) -> bool {
-        let may_be_its_cluster = last.files.is_empty() || self.has_a_file_of(last);
+        let may_be_its_cluster = last.files.is_empty() || self.files_shared_with(last).0 > 0;
         self.door.is_some() && self.door == last.door && may_be_its_cluster
     }
 }
@@ -86,9 +102,31 @@ impl Seeker<'_> {
     fn find_in(&self, home: &Path) -> Result<(PathBuf, Option<File>)> {
         let (folder, lock) = self.choose(home)?;
         // A node may have nowhere to write, and then has nothing to find again.
-        _ = StateFile::new(&folder, TRAITS).save(&self.traits);
+        _ = self.note_traits(&folder);
         _ = self.link_place(home, &folder);
         Ok((folder, lock))
+    }
+
+    fn note_traits(&self, folder: &Path) -> Result<()> {
+        let note = StateFile::new(folder, TRAITS);
+        let last: Traits = note.peek().unwrap_or_default();
+        let earlier_files = (last.files.into_iter().chain(last.earlier_files))
+            .filter(|it| !self.traits.files.contains(it))
+            .take(MOST_EARLIER_FILES)
+            .collect();
+        note.save(&Traits { earlier_files, place: digest(self.places[0]), ..self.traits.clone() })
+    }
+
+    fn replaces(&self, running: &Traits) -> bool {
+        let is_beside = running.network.is_some() && running.network == self.traits.network;
+        self.traits.has_the_door_of(running)
+            && (is_beside || running.place == digest(self.places[0]))
+    }
+
+    /// Whether a namesake that it does not replace was taken for this node while it was stopped.
+    fn was_displaced_by(&self, running: &Traits, was_here: bool) -> bool {
+        let is_elsewhere = running.door != self.traits.door || self.traits.has_the_door_of(running);
+        (was_here && is_elsewhere) || self.traits.files_shared_with(running).1 > 0
     }
 
     fn choose(&self, home: &Path) -> Result<(PathBuf, Option<File>)> {
@@ -96,7 +134,7 @@ impl Seeker<'_> {
         let rank = |it: &Namesake| {
             let likeness = self.likeness(it, namesakes.len() == 1);
             let started = StateFile::new(&it.folder, TRAITS).stamp().map(|it| (it.1, it.2));
-            likeness.contains(&true).then_some((likeness, started))
+            likeness.iter().any(|&it| it > 0).then_some((likeness, started))
         };
         let mut ranked = Vec::from_iter(namesakes.iter().filter_map(|it| Some((rank(it)?, it))));
         ranked.sort_by_key(|it| it.0);
@@ -105,11 +143,10 @@ impl Seeker<'_> {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => None,
                 lock => Some(lock?),
             };
-            match traits.as_ref().filter(|it| lock.is_none() && !self.traits.has_the_door_of(it)) {
+            match traits.as_ref().filter(|it| lock.is_none() && !self.replaces(it)) {
                 // Nobody has it, or this node is replacing the one that does.
                 None => return Ok((folder.clone(), lock)),
-                // A new namesake was taken for this node while it was stopped.
-                Some(running) if *was_here && running.door != self.traits.door => {
+                Some(running) if self.was_displaced_by(running, *was_here) => {
                     let (own, record) = (self.new_folder(home), folder.join(self.record));
                     if record.try_exists()? {
                         StateFile::new(&own.0, self.record).copy_from(&record)?;
@@ -132,14 +169,16 @@ impl Seeker<'_> {
     }
 
     /// The signs that a folder is this node's, the surest first.
-    fn likeness(&self, namesake: &Namesake, is_the_only_one: bool) -> [bool; 5] {
+    fn likeness(&self, namesake: &Namesake, is_the_only_one: bool) -> [usize; 6] {
         let last = namesake.traits.as_ref();
+        let (files, earlier_files) = last.map_or((0, 0), |it| self.traits.files_shared_with(it));
         [
-            last.is_none() && namesake.was_here,
-            last.is_some_and(|it| self.traits.has_a_file_of(it)),
-            namesake.was_here,
-            last.is_some_and(|it| self.traits.has_the_door_of(it)),
-            last.is_none() && is_the_only_one && !self.traits.files.is_empty(),
+            (last.is_none() && namesake.was_here).into(),
+            files,
+            namesake.was_here.into(),
+            earlier_files,
+            last.is_some_and(|it| self.traits.has_the_door_of(it)).into(),
+            (last.is_none() && is_the_only_one && !self.traits.files.is_empty()).into(),
         ]
     }
 
@@ -204,6 +243,11 @@ pub fn digest(place: &[u8]) -> String {
     hex::encode(&Sha256::digest(place)[..8])
 }
 
+fn own_network() -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/net").ok()?.display()))
+}
+
 fn lock(folder: &Path) -> io::Result<File> {
     let file = File::open(folder)?;
     file.try_lock()?;
@@ -217,9 +261,11 @@ mod tests {
     use super::*;
 
     /// Starts a node whose file, place and door are those three letters. A hyphen is no file.
+    /// Any further letters name its network.
     fn start(home: &TempDir, cell: Option<&str>, how: &str) -> (PathBuf, Option<File>) {
         let file = Some(PathBuf::from(&how[..1])).filter(|it| it != "-");
-        let traits = Traits::new(cell.map(Into::into), &[&file], Some(how[2..].into()));
+        let mut traits = Traits::new(cell.map(Into::into), &[&file], Some(how[2..3].into()));
+        traits.network.as_mut().unwrap().push_str(&how[3..]);
         let places = &[&how.as_bytes()[1..2]];
         let seeker = Seeker { role: "router", name: "one", record: "record", places, traits };
         let found = seeker.find_in(home.path()).unwrap();
@@ -257,6 +303,15 @@ mod tests {
         found(&home, "a11");
         let (taken, _running) = start(&home, None, "a22");
         assert!(found(&home, "a11") == "a11" && start(&home, None, "a11").0 != taken);
+    }
+
+    #[test]
+    fn a_namesake_in_another_network_replaces_only_the_node_whose_place_it_has() {
+        let home = tempdir().unwrap();
+        found(&home, "a11");
+        let (taken, _running) = start(&home, None, "a21 second");
+        let shares = |how| start(&home, None, how).0 == taken;
+        assert_eq!(["a21 new", "a11", "a31 third"].map(shares), [true, false, false]);
     }
 
     #[test]

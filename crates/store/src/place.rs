@@ -25,11 +25,28 @@ pub fn places_of(folder: &Path) -> Result<FolderPlaces> {
     record.set_aside_if_damaged()?;
     let now = place_of(&fs::canonicalize(folder)?)?;
     let first = record.load::<Option<String>>()?.unwrap_or_else(|| {
+        let first = match note_of_move(&now).and_then(|it| it.stamp()) {
+            Some(_) => format!("{now}+{:x}", fastrand::u32(..)),
+            None => now.clone(),
+        };
         // A full disk must not keep the store from serving, and the next start tries again.
-        _ = record.save(&now);
-        now.clone()
+        _ = record.save(&first);
+        first
     });
+    if let Some(note) = note_of_move(&first).filter(|it| first != now && it.stamp().is_none()) {
+        _ = note.save(&first);
+    }
     Ok(FolderPlaces { first: first.into(), now: now.into() })
+}
+
+/// Says that a folder elsewhere is known by this place. No witness sees a move to another disk.
+fn note_of_move(first: &str) -> Option<StateFile> {
+    let name = format!("moved-{}.json", digest(first.as_bytes()));
+    Some(StateFile::new(&stores_home()?, &name))
+}
+
+fn stores_home() -> Option<PathBuf> {
+    Some(state_home()?.join("stores"))
 }
 
 /// Its path, file system and volume, and a number if another folder may have been moved from there.
@@ -57,14 +74,20 @@ fn volume_at<'a>(path: &str, mounts: &'a str) -> (&'a str, bool) {
 }
 
 fn number_of(folder: &Path) -> io::Result<u64> {
-    let name = format!(".quillpath-{}.json", digest(folder.as_os_str().as_encoded_bytes()));
+    let path = digest(folder.as_os_str().as_encoded_bytes());
+    let name = format!(".quillpath-{path}.json");
     // The first goes along if the folder's parent is renamed. The second may be on another disk.
-    let at_home = state_home().map(|it| it.join("stores")).inspect(|it| sweep(it));
-    let homes = [("parent-link.json", folder.parent()), ("home-link.json", at_home.as_deref())];
-    let witnesses = Vec::from_iter(homes.into_iter().filter_map(|(inner_name, home)| {
+    let at_home = stores_home().inspect(|it| sweep(it));
+    let homes = [("parent", folder.parent()), ("home", at_home.as_deref())];
+    let witnesses = Vec::from_iter(homes.into_iter().filter_map(|(kind, home)| {
         let home = home.filter(|it| !it.starts_with(folder))?;
-        Some(Witness { home, name: &name, folder, inner_name })
+        // A folder that has moved stays linked to the witnesses of its earlier paths.
+        Some(Witness { home, name: &name, folder, inner_name: format!("{kind}-link-{path}.json") })
     }));
+    if witnesses.iter().any(Witness::has_seen_the_original) {
+        // Both exist, so the copy needs a name of its own.
+        unless_deleted(fs::remove_file(folder.join(FIRST_PLACE)))?;
+    }
     let number = match witnesses.iter().any(Witness::has_seen_another) {
         true => fastrand::u32(1..).into(),
         false => witnesses.iter().find_map(Witness::number).unwrap_or(0),
@@ -99,7 +122,7 @@ struct Witness<'a> {
     home: &'a Path,
     name: &'a str,
     folder: &'a Path,
-    inner_name: &'a str,
+    inner_name: String,
 }
 
 impl Witness<'_> {
@@ -108,7 +131,7 @@ impl Witness<'_> {
     }
 
     fn is_attached(&self) -> bool {
-        let [outer, inner] = [self.home.join(self.name), self.folder.join(self.inner_name)]
+        let [outer, inner] = [self.home.join(self.name), self.folder.join(&self.inner_name)]
             .map(|it| it.metadata().ok().map(|it| (it.dev(), it.ino())));
         outer.is_some() && outer == inner
     }
@@ -117,14 +140,23 @@ impl Witness<'_> {
         !self.is_attached() && self.home.join(self.name).metadata().is_ok_and(|it| it.nlink() > 1)
     }
 
+    /// Whether the folder is a copy of one that was renamed away from here.
+    fn has_seen_the_original(&self) -> bool {
+        self.has_seen_another() && self.number().is_some_and(|it| self.inner().peek() == Some(it))
+    }
+
+    fn inner(&self) -> StateFile {
+        StateFile::new(self.folder, &self.inner_name)
+    }
+
     fn attach(&self, number: u64) -> Result<()> {
         if !self.is_attached() || self.number() != Some(number) {
             let link = self.home.join(self.name);
             let draft = link.with_extension("draft");
             create_folder(self.home)?;
             unless_deleted(fs::remove_file(&draft))?;
-            StateFile::new(self.folder, self.inner_name).save(&number)?;
-            fs::hard_link(self.folder.join(self.inner_name), &draft)?;
+            self.inner().save(&number)?;
+            fs::hard_link(self.folder.join(&self.inner_name), &draft)?;
             fs::rename(draft, link)?;
             fs::File::open(self.home)?.sync_all()?;
         }
