@@ -175,18 +175,6 @@ def test_an_emptied_and_forgotten_engine_confirms_purges_until_it_is_used(nodes)
     assert bridge.name in purge(router, "acme").stderr
 
 
-def test_an_engine_with_a_cache_behind_it_confirms_purges_while_it_is_emptied(nodes):
-    router, bridge = serve(nodes, nodes.engine(is_backed=True))
-    await_hits(router, "acme")
-    assert purge(router, "acme").returncode == 1
-    bridge.call("/emptied", {"name": bridge.name})
-    eventually(lambda: purge(router, "acme").returncode == 0, "the router to hear of that")
-    await_hits(router, "acme")
-    assert purge(router, "acme").returncode == 1
-    bridge.stop()
-    assert bridge.name in purge(router, "acme").stderr
-
-
 def test_an_engine_is_forgotten_only_in_its_own_cell_or_with_that(world):
     world.start("ab")
     a, b = [it.bridge(it.engine(model=name, **LEAKY)) for name, it in world.cells.items()]

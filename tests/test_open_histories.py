@@ -3,9 +3,10 @@
 import shutil
 
 import pytest
+from clients import quillpath
 from cluster import eventually
 from fleet import ask, known_bug, promise
-from test_engine_history import LEAKY, LLAMA, await_hits, hits, use_directly
+from test_engine_history import LEAKY, LLAMA, await_hits, hits, purge, use_directly
 from test_engine_past import Uncounted
 from test_isolation import serve, tokens, verdict
 
@@ -62,3 +63,13 @@ def test_a_fresh_engine_serves_though_its_first_bridge_left_no_record(nodes):
     bridge.stop(), shutil.rmtree(nodes.folder / bridge.name)
     router.start(), bridge.start(), nodes.ready()
     promise(hits(router, tokens(320), "acme") == 0)
+
+
+@known_bug("purge_of_only_engine_never_ends")
+def test_a_purge_ends_though_the_only_engine_has_a_cache_behind_it(nodes):
+    router, bridge = serve(nodes, nodes.engine(is_backed=True))
+    await_hits(router, "acme")
+    bridge.stop()
+    forget = ["node", "forget", bridge.name, "--admin", router.admin]
+    eventually(lambda: quillpath(*forget).returncode == 0, "its link's end")
+    promise(purge(router, "acme").returncode == 0)

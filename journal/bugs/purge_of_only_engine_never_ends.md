@@ -1,4 +1,4 @@
-# A purge never ended if one engine was the only node
+# A purge never ended if one engine was the only node (partly open)
 
 **Found by** an independent test (by a model).
 
@@ -12,10 +12,6 @@
 
 **Cost.** None.
 
-## Engines that cannot show that they are empty
+**Open.** An engine that cannot show that it is empty still needs another node to confirm. That is an expected failure in tests/test_open_histories.py.
 
-**Fix.** After `POST /emptied` with no request open, a bridge confirms purges until it admits the next request.
-
-**Rejected.** Letting a purge succeed with no node's word once an engine has been forgotten, as the expected failure asked. Workers are not listed, so a router that is cut off from all of them would then confirm too.
-
-**Test.** `test_an_engine_with_a_cache_behind_it_confirms_purges_while_it_is_emptied`, in place of that expected failure.
+**Given up.** A bridge was made to confirm purges from `POST /emptied` until its next request. That [let a purge succeed with hits left](woken_bridge_still_says_emptied.md), and was taken back. Nor may a purge succeed with no node's word once an engine has been forgotten. Workers are not listed, so a router that is cut off from all of them would then confirm too.

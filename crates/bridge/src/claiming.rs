@@ -97,12 +97,7 @@ impl Bridge {
 
     /// Adds to the engine's history.
     pub(super) fn note(&self, seen: Seen) {
-        self.change(|state| {
-            state.isolation.note(seen, unix_time());
-            if matches!(seen, Seen::Emptied) && state.jobs.is_empty() {
-                state.isolation.note_emptied_while_idle();
-            }
-        });
+        self.change(|state| state.isolation.note(seen, unix_time()));
         self.note_holder();
     }
 

@@ -96,8 +96,6 @@ pub struct Isolation {
     has_parted: bool,
     /// This bridge found it unused, and has not been asked to send it a client's prompt.
     is_untouched: bool,
-    /// The operator has told this bridge that its caches are empty, and no request has run since.
-    is_emptied: bool,
     /// What the ledger was last told that it cannot forget.
     declared: Option<Remains>,
 }
@@ -136,7 +134,6 @@ impl Isolation {
             is_marked: false,
             has_parted: false,
             is_untouched: false,
-            is_emptied: false,
             declared: None,
         };
         isolation.follow(&Ledger::default(), &Claimed::default());
@@ -181,11 +178,6 @@ impl Isolation {
             (self.is_mixed, self.served, self.first) = (false, None, None);
             self.check = if leaked { SaltCheck::Pending } else { self.check };
         }
-    }
-
-    /// Call after [`Seen::Emptied`], unless an open request may fill its caches again.
-    pub fn note_emptied_while_idle(&mut self) {
-        self.is_emptied = true;
     }
 
     /// Takes in what is known elsewhere of the engine's history.
@@ -302,7 +294,7 @@ impl Isolation {
         let has_others = self.is_mixed || self.holder.is_some() && self.has_had_stranger();
         match self.holder.as_ref().or(self.served.as_ref()) {
             _ if self.ignores_salts() && (has_others || !self.may_hit()) => Remains::Anyones,
-            Some(tenant) if self.check != SaltCheck::Honoured && !self.is_emptied => {
+            Some(tenant) if self.check != SaltCheck::Honoured => {
                 Remains::Cached(tenant.as_str().into())
             }
             _ => Remains::Nothing,
@@ -494,7 +486,7 @@ impl Isolation {
         }
         self.served.get_or_insert_with(|| tenant.clone());
         self.first.get_or_insert_with(|| digest(tenant));
-        (self.was_out, self.is_emptied) = (false, false);
+        self.was_out = false;
         Ok(())
     }
 }
