@@ -85,6 +85,19 @@ def test_a_repeated_removal_spares_a_successor_that_a_new_router_has_read(nodes,
     promise(takes(second, "sk-next") and takes(first, "sk-next"))
 
 
+def test_a_retried_removal_spares_the_id_that_its_key_got_while_a_router_was_down(nodes):
+    list_keys(nodes, acme=with_id("one", "a"), other=["o"])
+    lost, near, remove = nodes.router(), serve(nodes), removal(nodes)
+    eventually((nodes.folder / lost.name / "tenants-past.json").exists, "its record")
+    saved = nodes.folder / near.name / "ledger.json"
+    eventually(lambda: saved.exists() and lost.name in saved.read_text(), "the routers to meet")
+    lost.kill()
+    assert not remove(near)
+    change(nodes, near, acme=with_id("two", "a"), other=["o"])
+    lost.start(), nodes.ready()
+    assert remove(near) and takes(near, "a") and takes(lost, "a")
+
+
 def test_a_repeated_removal_spares_a_successor_that_is_out_for_now(nodes):
     list_keys(nodes, acme=["sk-old"], other=["o"])
     router, remove, entry = serve(nodes), removal(nodes), with_id("next", "sk-next")
