@@ -9,7 +9,7 @@ import zlib
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually
-from fleet import ask
+from fleet import ask, known_bug, promise
 from test_cell_differences import outcomes, start
 from world import cell_of, sees
 
@@ -259,6 +259,24 @@ def test_a_drain_fails_while_only_that_cell_has_the_version_that_takes_the_rest(
     assert done.returncode == 1 and words in done.stderr
     share(world["b"], "v2=100")
     eventually(lambda: drain(world, "a").returncode == 0, "the drain")
+
+
+@known_bug("returned_cell_drain_is_not_recorded")
+def test_the_drain_of_a_forgotten_cell_that_returned_outlasts_its_routers_folder(world):
+    world.start("ab")
+    assert drain(world, "b").returncode == 0
+    sees(world["a"], b="drained")
+    world["b"].stop()
+    sees(world["a"], b="lost")
+    world["a"].call("/cell/forget", {"cell": "b"})
+    world["b"].start()
+    world.cells["b"].ready()
+    for router in world.routers():
+        sees(router, a="live", b="drained")
+    replace(world, "b")
+    sees(world["b"], a="live")
+    states = {it["name"]: it["state"] for it in world["b"].call("/status").json()["cells"]}
+    promise(states["b"] == "drained", states)
 
 
 def test_a_forgotten_cell_stays_drained_but_a_new_one_of_its_name_does_not(world):

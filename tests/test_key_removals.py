@@ -176,6 +176,15 @@ def test_a_removal_bars_an_earlier_key_that_no_confirming_router_has_ever_read(n
     promise(not takes(router, "sk-old"))
 
 
+@known_bug("removal_spares_key_under_earlier_id")
+def test_a_removal_bars_an_earlier_key_that_a_lagging_file_has_under_an_earlier_id(nodes):
+    list_keys(nodes, acme=with_id("first", "a"), other=["o"])
+    lagging = nodes.router("--tenants", shutil.copy(nodes.tenants, nodes.folder / "copy.toml"))
+    list_keys(nodes, acme=with_id("second", "b"), other=["o"])
+    tenant(nodes, "remove", "acme", "--admin", serve(nodes).admin)
+    promise(not takes(lagging, "a"))
+
+
 def test_a_tenant_is_removed_from_a_file_that_another_program_writes(nodes):
     list_keys(nodes, acme=with_id("one", "a"), other=["o"])
     router, text = serve(nodes), nodes.tenants.read_text()
