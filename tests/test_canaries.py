@@ -16,7 +16,7 @@ def canary(nodes, **settings):
     nodes.bridge(nodes.engine(), "--weights-version", "v1")
     engine = nodes.engine(**settings)
     bridge = nodes.bridge(engine, "--weights-version", "v2", "--session-percent", 0)
-    nodes.ready()
+    nodes.tried()
     return engine, bridge
 
 

@@ -48,7 +48,7 @@ def outnumbered(nodes, ours, others, **script):
     nodes.bridge(engine)
     for _ in range(2):
         nodes.bridge(nodes.engine(**like(others)), "--tenant", "other")
-    nodes.ready()
+    nodes.tried()
     return router, engine
 
 

@@ -31,7 +31,7 @@ def split(nodes):
         )
         for engine in rig.prefillers + rig.decoders:
             engine.bridge = nodes.bridge(engine, *flags)
-        nodes.ready()
+        nodes.tried()
         eventually(lambda: len(weighed(rig.router)) == prefillers + decoders, "every engine")
         return rig
 

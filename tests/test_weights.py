@@ -45,7 +45,7 @@ def split_fleet(nodes, owner, sides, *flags):
     engines = [nodes.engine(TunedPair, role=role, **own, **shared) for role, own in sides]
     for engine in engines:
         nodes.bridge(engine, *flags)
-    nodes.ready()
+    nodes.tried()
     if "--model=sql" not in flags:
         eventually(lambda: len(weighed(router)) == len(engines), "every engine")
     return router, engines
