@@ -11,6 +11,7 @@ from test_stalls import (
     bridged,
     cached_tokens,
     has_answered,
+    hung_beside_an_answer,
     ids,
     lost_of_a_mix,
     stall,
@@ -182,3 +183,10 @@ def test_a_request_that_moves_between_engines_with_one_cache_saves_nothing_by_th
     answer = ask(router, ids(1, 1000))
     assert has_answered(answer, 4) and all(it.seen for it in engines)
     promise(cached_tokens(answer) == 0)
+
+
+@known_bug("late_hang_holds_unstreamed_request")
+def test_an_unstreamed_request_is_refused_in_time_if_its_prompt_hangs_a_moment_later(nodes):
+    answer = hung_beside_an_answer(nodes, "vllm", 1.5)
+    assert answer.status in (429, None), answer.body
+    promise(answer.ended < 11, answer.ended)

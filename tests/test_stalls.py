@@ -281,20 +281,28 @@ def test_an_engine_that_returns_with_more_ranks_still_serves_every_tenant(nodes)
     assert has_answered(ask(router, ids(1, 300), "acme"), 4)
 
 
-@pytest.mark.parametrize(
-    ("owner", "fields"), [("vllm", {}), ("sglang", {}), ("other", {}), ("other", {"logprobs": 1})]
-)
-def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(nodes, owner, fields):
+def hung_beside_an_answer(nodes, owner, delay, **fields):
+    """The answer to a request whose prompt hangs its engine so long after it has come."""
+
     def hang_in_prompt(handler, body):
         if body["prompt"] == ids(2, 300):
-            time.sleep(0.3)
+            time.sleep(delay)
             handler.rank.running.add(threading.get_ident())
             stall(handler.rank, 20)
 
     router, [engine] = bridged(nodes, 1, owner=owner, on_request=hang_in_prompt)
     in_background(lambda: ask(router, ids(1, 300), stream=True, max_tokens=2000))
     eventually(lambda: engine.seen, "the stream to begin")
-    answer = ask(router, ids(2, 300), timeout=15, **fields)
+    return ask(router, ids(2, 300), timeout=15, **fields)
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize(
+    ("owner", "fields"), [("vllm", {}), ("sglang", {}), ("other", {}), ("other", {"logprobs": 1})]
+)
+def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(nodes, owner, fields):
+    """A rig that is 0.2 s late meets `late_hang_holds_unstreamed_request`."""
+    answer = hung_beside_an_answer(nodes, owner, 0.3, **fields)
     assert answer.status == 429 and answer.ended < 11
 
 

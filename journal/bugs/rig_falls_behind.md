@@ -20,4 +20,4 @@ No limit or workload is smaller than before.
 - `test_a_hot_repository_spreads_and_each_of_its_sessions_has_one_home` needs about five requests a second from one client.
 - `test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds` has a margin of 0.4 s, and once took 10.006 s.
 - `test_a_busy_engine_that_is_replaced_with_no_sign_fails_the_next_repeat` failed twice after a slow first trial. By reading, an engine that is timed as slow is tried less often.
-- Six other Python tests and four of `crates/blocks` failed once each. Most of their logs show that the rig or the whole host stood still for a second or more. In one, an unstreamed request at a hung engine had no answer after 15 s, which was not traced.
+- Six other Python tests and four of `crates/blocks` failed once each. Most of their logs show that the rig or the whole host stood still for a second or more. In one, an unstreamed request at a hung engine had no answer after 15 s, which is [a bug of the product](late_hang_holds_unstreamed_request.md). In three, a stall during the start had an engine tried again, which `ready` does not wait for. Their fixtures now call `tried`, which does.
