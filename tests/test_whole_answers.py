@@ -209,31 +209,6 @@ def test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one(
     promise(answer.text != "tuned")
 
 
-def test_an_engine_whose_adapter_changes_its_models_odds_gets_no_mixed_batch(nodes, pool):
-    class Mixing(Engine):
-        """An adapter's probe stays in its batch until the bridge has it take some steps."""
-
-        def weights_of(self, model):
-            if model == "sql":
-                self.weights = "tuned"
-            return self.weights
-
-        def on_probe(self, handler, body):
-            self.weights = "stock"
-
-        def on_request(self, handler, body):
-            running.append(body["model"])
-            handler.rank.step()
-            batches.append(set(running))
-            running.remove(body["model"])
-
-    running, batches, router = [], [], nodes.router()
-    nodes.bridge(nodes.engine(Mixing, adapters=["sql"], token_time=0.1)).says("take turns")
-    nodes.ready()
-    answers = pool.map(lambda it: ask(router, **CHAT | {"model": it}), ["coder", "sql"] * 2)
-    assert all(it.is_whole for it in answers) and max(map(len, batches)) == 1
-
-
 def with_two_windows(nodes, kind):
     """A router and two engines. The larger is lost until the other has been asked."""
     router = nodes.router()
@@ -301,6 +276,33 @@ def test_an_answer_that_fills_the_largest_window_that_is_left_is_given(nodes, st
     answer = ask(router, **CHAT, stream=stream)
     digits = "".join(str(at % 10) for at in range(len(encode(SECRET)), 1000))
     assert answer.is_whole and answer.text == (digits if stream else "".join(words(1000 - 20)))
+
+
+@known_bug("long_answer_at_full_window_gets_429")
+@pytest.mark.parametrize("window", [1000, 1024])
+def test_an_unstreamed_answer_that_is_slow_to_fill_a_smaller_window_is_given(nodes, window):
+    class Slow(Filling):
+        """The first answer outlasts a request's deadline. The largest may return meanwhile."""
+
+        def on_request(self, handler, body):
+            self.token_time = token_times.pop() if token_times else 0
+            return super().on_request(handler, body)
+
+    def bring_back():
+        eventually(lambda: small.seen, "the first try")
+        if window == large.window:
+            nodes.bridge(large)
+
+    router, token_times = nodes.router(), [0.011]
+    small, large = (nodes.engine(Slow, window=it, token_time=0) for it in (1000, 1024))
+    _, largest = map(nodes.bridge, (small, large))
+    nodes.ready()
+    largest.kill()
+    returning = in_background(bring_back)
+    answer = ask(router, **CHAT)
+    returning.join()
+    promise(answer.status != 429)
+    assert answer.is_whole and answer.text == "".join(words(window - 20))
 
 
 ON_A_CPU = {"adapters": ["sql"], "block": 128, "was_given_block": False, "token_time": 0.1}

@@ -18,10 +18,8 @@ The plug-in left out only requests that name an adapter. It sealed the others' b
 So a request waits for the other kind's answers to end, and is handed back to its router after three quarters of its time. The kernels for GPUs were read, and not run.
 
 **Other block sizes.** Nothing that vLLM serves names its device, and only the default block size gives a CPU away. Turns on every engine would make GPUs refuse work that they do rightly.
-So on any other idle vLLM the bridge takes the model's print while an adapter writes, for each of the first eight. If that differs from its print alone, turns begin.
-This costs a print for each adapter, and a request that interrupts it waits two steps. `test_an_engine_whose_adapter_changes_its_models_odds_gets_no_mixed_batch` shows it.
 
-**Given up.** That attempt leaves a gap. The index -1 is the last slot for adapters, which with `--max-loras` over 1 may stay empty and harmless until any later request.
-And an engine that is never idle gets no trial, since that would itself taint the answers beside it.
+**Given up.** Taking the model's print while an adapter writes was tried, and taken out because it [changed other answers](trial_taints_draining_bridges_answers.md).
+It also left a gap. The index -1 is the last slot for adapters, which with `--max-loras` over 1 may stay empty and harmless until any later request.
 
 **Test.** The case `--enable-lora` of `test_an_untested_engine_is_declined_by_name_and_serves_as_before` in `tests/test_plugin.py`, and `test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one`, whose case with a block size is expected to fail.

@@ -11,4 +11,4 @@ A split SGLang gives no prints, so its adapters need the same version and path.
 
 **Test.** The cases for adapters in `tests/test_weights.py`.
 
-**Cost.** A streamed or split request for an adapter waits for one more step. The first at each engine waits for the print for up to 3 s, and is not split if that takes longer, unless it was [taken beforehand](first_adapter_request_is_not_split.md).
+**Cost.** A streamed or split request for an adapter waits for one more step. The first at each engine waits for the print for up to 3 s, and is not split if that takes longer, which is [still open](first_adapter_request_is_not_split.md).

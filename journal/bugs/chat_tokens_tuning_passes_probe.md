@@ -21,4 +21,6 @@ These are the correlations on live vLLM 0.32 with SmolLM2-135M in bfloat16. Prin
 
 **Test.** `test_no_chat_is_finished_by_weights_that_differ_only_in_chats`. Its engines now differ in their odds after a tag. Before, no probe could have told them apart.
 
+**Still open.** No set of prompts shows every difference between weights. `test_no_chat_is_finished_by_weights_that_differ_only_where_no_probe_looks` keeps the earlier case, and is expected to fail.
+
 **Cost.** A print has about 1.6 times the tokens with two tags, and takes a few calls to the tokeniser.

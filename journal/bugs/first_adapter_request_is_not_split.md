@@ -6,8 +6,8 @@
 
 **Cause.** An adapter's [print](adapter_versions_mixed.md) was taken at its first use. Each side waited 3 s for its own in vain, and the prefiller computed a ticket that no decoder could take.
 
-**Fix.** The bridge of an idle prefiller or decoder takes the prints of its first eight adapters beforehand. A prefiller that knows nothing of a request's weights hands it on at once.
+**Partly fixed.** A prefiller that knows nothing of a request's weights hands it on at once.
 
-**Test.** `test_an_adapters_first_request_is_split_without_waiting_for_a_whole_print`.
+**Given up.** Taking the prints beforehand was tried, and taken out because it [changed other answers](trial_taints_draining_bridges_answers.md).
 
-**Cost.** Those adapters are loaded at each start. A request that comes before its print is still not split.
+**Test.** `test_an_adapters_first_request_is_split_without_waiting_for_a_whole_print` is expected to fail.

@@ -4,7 +4,6 @@
 //! that its [`group`] leaves to it. A post makes a [`Bridge`] for each data-parallel rank of its
 //! engine, and that is one worker to the routers.
 
-mod adapters;
 mod admin;
 mod assembly;
 mod blocks;

@@ -37,11 +37,6 @@ struct Shift {
 pub type Place = watch::Receiver<()>;
 
 impl Shifts {
-    /// Keeps all requests out until the result is dropped, unless one has a place.
-    pub fn close(&self) -> Option<impl Drop> {
-        self.0.try_lock().ok().filter(|it| it.places.is_closed())
-    }
-
     /// A place for the base model, unless anyone would have to wait for that.
     pub fn spare_place(&self) -> Option<Place> {
         let mut shift = self.0.try_lock().ok()?;
@@ -51,17 +46,12 @@ impl Shifts {
 }
 
 impl Bridge {
-    pub(super) fn has_shifts(&self) -> bool {
-        let state = self.state.lock();
-        state.is_on_cpu || state.scales.mixes_adapters
-    }
-
     /// Waits until the engine has no request of the other kind, if that matters to it.
     async fn join_shift(&self, is_for_adapter: bool) -> Result<Option<Place>> {
-        let mut shift = self.shifts.0.lock().await;
-        if !self.has_shifts() {
+        if !self.state.lock().is_on_cpu {
             return Ok(None);
         }
+        let mut shift = self.shifts.0.lock().await;
         if shift.is_for_adapters != is_for_adapter {
             shift.places.closed().await;
             self.await_last_steps().await?;
@@ -70,7 +60,7 @@ impl Bridge {
         Ok(Some(shift.places.subscribe()))
     }
 
-    pub(super) async fn await_last_steps(&self) -> Result<()> {
+    async fn await_last_steps(&self) -> Result<()> {
         for _ in 0..LAST_STEPS {
             timeout(STEP_PATIENCE, self.own_prefill(None, PROBE)).await??;
         }

@@ -1,6 +1,6 @@
 //! Finds out which weights compute a request, before another engine has a part in it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,10 +47,6 @@ pub struct Scales {
     asked_at: Option<Time>,
     /// Each is locked while the engine is asked, so that all who wait for that share the next answer.
     readings: HashMap<Option<String>, Arc<Mutex<Reading>>>,
-    /// The adapters that have been [tried](Bridge::try_adapters).
-    pub tried: HashSet<String>,
-    /// One of them has changed the model's own answers.
-    pub mixes_adapters: bool,
 }
 
 #[derive(Default)]
@@ -68,13 +64,11 @@ impl Scales {
     /// The engine may have other weights now.
     pub fn doubt(&mut self) {
         self.doubted_at = Some(now());
-        self.tried.clear();
     }
 
     pub fn follow(&mut self, old: &Listing, new: &Listing) {
         self.readings
             .retain(|name, _| name.as_ref().is_none_or(|it| new.adapters.contains_key(it)));
-        self.tried.retain(|it| new.adapters.get(it) == old.adapters.get(it));
         if old.weights != new.weights {
             self.doubt();
         }
@@ -96,29 +90,20 @@ impl Bridge {
     /// Call before an engine serves, so that its first streams can move too.
     pub(super) async fn weigh_ahead(&self) {
         let is_awaited = self.state.lock().is_retried;
-        let until = now() + HEAD_STARTS[usize::from(is_awaited)];
-        if timeout(until - now(), self.check_model()).await.is_ok() {
-            _ = self.try_adapters(until).await;
-        }
+        _ = timeout(HEAD_STARTS[usize::from(is_awaited)], self.check_model()).await;
     }
 
     pub(super) async fn keep_weighing(&self) {
-        let (mut pause, mut adapters_due) = (INTERVAL, now());
+        let mut pause = INTERVAL;
         loop {
             sleep(pause).await;
-            let (is_serving, is_due) = {
+            let is_due = {
                 let state = self.state.lock();
                 let may_rest = self.args.let_engine_idle && state.jobs.is_empty();
                 let is_old = state.scales.checked_at.is_some_and(|at| now() - at > RECHECK);
-                (self.takes_jobs(&state), !state.scales.is_current() || is_old && !may_rest)
+                self.takes_jobs(&state) && (!state.scales.is_current() || is_old && !may_rest)
             };
-            let has_failed = is_serving && is_due && self.check_model().await.is_err();
-            if is_serving
-                && now() >= adapters_due
-                && self.try_adapters(now() + PATIENCE).await.is_err()
-            {
-                adapters_due = now() + RECHECK;
-            }
+            let has_failed = is_due && self.check_model().await.is_err();
             pause = if has_failed { RECHECK.min(2 * pause) } else { INTERVAL };
         }
     }
@@ -130,7 +115,7 @@ impl Bridge {
     }
 
     /// The print of the weights that the engine has now.
-    pub(super) async fn check_print(&self, adapter: Option<&str>) -> Result<Option<Print>> {
+    async fn check_print(&self, adapter: Option<&str>) -> Result<Option<Print>> {
         let (due, model, reading) = {
             let mut state = self.state.lock();
             if !self.takes_print(&state.listing, adapter) {
@@ -192,12 +177,12 @@ impl Bridge {
     }
 
     /// A gateway may fail all such requests, and the weights are then probed without tags.
-    pub(super) async fn chat_tags(&self) -> Option<String> {
+    async fn chat_tags(&self) -> Option<String> {
         let kind = self.state.lock().listing.kind;
         timeout(PATIENCE, self.engine.chat_tags(kind, &self.name_at_engine())).await.ok()?.ok()
     }
 
-    pub(super) async fn take_print(&self, model: Subject<'_>) -> Result<Option<Print>> {
+    async fn take_print(&self, model: Subject<'_>) -> Result<Option<Print>> {
         let mut texts = Vec::new();
         for text in TEXTS {
             let half = |half| self.counted(VARIANTS, self.engine.odds(model, text, half));
@@ -210,11 +195,7 @@ impl Bridge {
         Ok(print.map(|it| it.after(model.tags)))
     }
 
-    pub(super) async fn counted<T>(
-        &self,
-        prompts: usize,
-        call: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    async fn counted<T>(&self, prompts: usize, call: impl Future<Output = Result<T>>) -> Result<T> {
         let _counted = self.count_own(prompts as u32);
         timeout(PATIENCE, call).await.context("no answer")?
     }
