@@ -203,6 +203,7 @@ def configuration(args, settings, index):
         ),
         scheduler_config=Fields(policy="fcfs", scheduler_cls=None),
         additional_config={},
+        aux_output_config=Fields(enable_return_routed_experts=False),
         model_config=model,
         load_config=Fields(load_format="auto", model_loader_extra_config={}),
         cache_config=Fields(

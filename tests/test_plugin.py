@@ -295,6 +295,7 @@ def test_blocks_from_an_image_on_stay_in_their_engine(start):
         ("--set=scheduler_config.scheduler_cls=mine.Scheduler", "another scheduler"),
         ("--set=parallel_config.worker_extension_cls=mine.Reloader", "an extension"),
         ("--set=parallel_config.enable_elastic_ep=yes", "elastic expert parallelism"),
+        ("--set=aux_output_config.enable_return_routed_experts=yes", "return-routed-experts"),
         ("--set=cache_config.cache_dtype=nvfp4", "a KV cache in nvfp4"),
         ("--set=cache_config.cache_dtype=fp8_ds_mla", "a KV cache in fp8_ds_mla"),
         ("--encoding=nvfp4", "a KV cache in nvfp4"),

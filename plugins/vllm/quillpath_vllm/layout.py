@@ -61,6 +61,7 @@ def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
     is_local = parallel.distributed_executor_backend in ("uni", "mp") and parallel.nnodes == 1
     scheduler, load_format = config.scheduler_config, config.load_config.load_format
     is_stock_worker = parallel.worker_cls.startswith("vllm.") and not parallel.worker_extension_cls
+    outputs = getattr(config, "aux_output_config", model)
     untested = {
         # It can replace the weights at any time, and its resets fail while blocks are being saved.
         "development mode (VLLM_SERVER_DEV_MODE)": envs.VLLM_SERVER_DEV_MODE,
@@ -76,6 +77,8 @@ def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
         # A dense model's ranks are not told of each other.
         "experts that data-parallel ranks share": parallel.data_parallel_size != 1,
         "elastic expert parallelism": any_set(parallel, "enable_elastic_ep"),
+        # The engine keeps each token's experts beside its block, and a loaded block has none.
+        "--enable-return-routed-experts": any_set(outputs, "enable_return_routed_experts"),
         "context parallelism": max(contexts) > 1,
         "a worker on another host": not is_local,
         "a model without a KV cache": not cache.kv_cache_groups,
