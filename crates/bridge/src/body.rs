@@ -44,6 +44,13 @@ fn field<T: DeserializeOwned>(object: &Object, name: &str) -> Option<T> {
     serde_json::from_str(object.get(name)?.get()).ok()
 }
 
+/// Engines also take a count in quotes, or with a fraction of zero.
+fn count(object: &Object, name: &str) -> Option<u32> {
+    let text = field::<String>(object, name).map(|it| it.replace('_', ""));
+    let number = field::<f64>(object, name).or_else(|| text?.trim().parse().ok());
+    number.filter(|it| (0.0..=u32::MAX.into()).contains(it)).map(|it| it as u32)
+}
+
 fn set(object: &mut Object, name: &str, value: &impl Serialize) -> serde_json::Result<()> {
     object.insert(name.to_owned(), Cow::Owned(to_raw_value(value)?));
     Ok(())
@@ -119,9 +126,7 @@ fn watch_calls(fields: &mut Object, is_converted: bool) -> serde_json::Result<Op
     let evidence = if lacks_ids { Evidence::Count } else { Evidence::Ids };
     let hides_ids = is_off("return_token_ids");
     let stop_tokens = field(fields, "stop_token_ids").unwrap_or_default();
-    // vLLM also takes a count in quotes, or with a fraction of zero.
-    let count = |name: &str| fields.get(name)?.get().trim_matches(['"', ' ']).parse::<f64>().ok();
-    let max_tokens = count("max_completion_tokens").or(count("max_tokens")).map(|it| it as u32);
+    let max_tokens = count(fields, "max_completion_tokens").or(count(fields, "max_tokens"));
     for (name, is_ours) in [("return_token_ids", hides_ids), ("include_reasoning", hides_reasoning)]
     {
         is_ours.then(|| set(fields, name, &true)).transpose()?;
@@ -185,8 +190,8 @@ impl Outgoing {
         let (inputs, each) = match changes.task {
             Task::Embed => ("input", None),
             Task::Rerank => ("documents", None),
-            Task::Infill => ("prompt", field(&given, "n_cmpl").or(field(&given, "n"))),
-            _ => ("prompt", field(&given, "n")),
+            Task::Infill => ("prompt", count(&given, "n_cmpl").or(count(&given, "n"))),
+            _ => ("prompt", count(&given, "n")),
         };
         // SGLang counts only the documents that it returns.
         let best = field(&given, "top_n").filter(|_| changes.is_sglang && inputs == "documents");
@@ -362,6 +367,9 @@ mod tests {
         let bodies =
             [r#"{"prompt":[1,2,3]}"#, r#"{"prompt":[ [1],[2]],"n":3}"#, r#"{"prompt":["a","b"]}"#];
         assert_eq!(bodies.map(answers), [1, 6, 2]);
+        for n in ["2.0", "2e0", r#""2""#, r#""\t2.0 ""#, r#""0_2""#] {
+            assert_eq!(answers(&format!(r#"{{"n":{n}}}"#)), 2, "{n}");
+        }
     }
 
     #[test]
