@@ -1,6 +1,9 @@
 """The ways in which an engine may frame a stream, fail before its first token or turn one down."""
 
 import json
+import socket
+import struct
+import threading
 import time
 
 import pytest
@@ -8,6 +11,7 @@ from fleet import ask
 from test_stalls import bridged, has_answered, ids
 
 CHAT = {"messages": [{"role": "user", "content": "Hello"}]}
+TCP_MD5SIG = 14
 
 
 def test_every_valid_framing_gives_the_answer(nodes):
@@ -87,3 +91,22 @@ def test_keep_alives_pass_once_a_prompt_has_been_computed_for_ten_seconds(nodes,
         assert has_answered(answer, 1) and answer.began > 10 and ": keep-alive" in answer.body
     else:
         assert answer.status == 429 and answer.ended < 10
+
+
+def test_an_answer_moves_if_its_engine_has_lost_the_connection_unseen(nodes):
+    def forget(handler, body):
+        if not lost.acquire(blocking=False):
+            return False
+        # Signed packets are dropped by an end that has no key, so the reset never arrives.
+        peer = struct.pack("H2x4s120x", socket.AF_INET, socket.inet_aton(handler.client_address[0]))
+        handler.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+        key = peer + struct.pack("2xH4x80s", 1, b"k")
+        handler.connection.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, key)
+        handler.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        socket.close(handler.connection.detach())
+        return True
+
+    lost = threading.Lock()
+    router, _ = bridged(nodes, 2, on_request=forget)
+    answer = ask(router, ids(1, 300))
+    assert lost.locked() and has_answered(answer, 4), answer.body

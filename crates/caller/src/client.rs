@@ -9,8 +9,9 @@ use bytes::{Buf, Bytes};
 use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderName, TRANSFER_ENCODING};
 use hyper::{Method, Request, Response, Version};
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::time::{Instant, sleep};
 
 use crate::Reply;
@@ -21,6 +22,20 @@ const IDLE_TIME: Duration = Duration::from_secs(3);
 const RETRY_TIME: Duration = Duration::from_millis(20);
 const MAX_HEAD_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 100;
+/// A silent connection is probed so often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Health checks find a silent host long before so many probes have gone unanswered.
+const PROBES: u32 = 60;
+
+/// Connects to an engine. A caller that only reads would never learn that the other end has been
+/// reset, as by a firewall, so the kernel probes it.
+pub async fn dial(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    let probing = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    SockRef::from(&socket).set_tcp_keepalive(&probing.with_retries(PROBES))?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
 
 /// Why a request has no response.
 #[derive(Debug, thiserror::Error)]
@@ -74,8 +89,8 @@ impl Client {
             if let Some(socket) = self.take_idle() {
                 return Ok(socket);
             }
-            match TcpStream::connect(&self.0.address).await {
-                Ok(socket) => return socket.set_nodelay(true).map(|()| socket),
+            match dial(&self.0.address).await {
+                Ok(socket) => return Ok(socket),
                 Err(error) if self.0.is_patient && lacks_files(&error) => sleep(RETRY_TIME).await,
                 Err(error) => return Err(error),
             }

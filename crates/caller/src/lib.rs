@@ -8,6 +8,6 @@ mod events;
 mod framing;
 mod reply;
 
-pub use self::client::{Client, Unanswered};
+pub use self::client::{Client, Unanswered, dial};
 pub use self::events::{Event, Events, MAX_REPLY_BYTES, data_event};
 pub use self::reply::Reply;

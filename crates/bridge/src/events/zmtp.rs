@@ -4,6 +4,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use quillpath_caller::dial;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream, copy_buf, sink};
 use tokio::net::{TcpListener, TcpStream, UnixStream, lookup_host};
 use tokio_util::either::Either;
@@ -24,11 +25,7 @@ pub type Stream = Either<TcpStream, UnixStream>;
 
 pub async fn connect(endpoint: &str) -> Result<Stream> {
     match endpoint.parse()? {
-        Endpoint::Tcp(host, port) => {
-            let stream = TcpStream::connect((host.to_string(), port)).await?;
-            stream.set_nodelay(true)?;
-            Ok(Either::Left(stream))
-        }
+        Endpoint::Tcp(host, port) => Ok(Either::Left(dial((host.to_string(), port)).await?)),
         Endpoint::Ipc(Some(path)) => Ok(Either::Right(UnixStream::connect(path).await?)),
         _ => bail!("expected tcp://HOST:PORT or ipc://PATH"),
     }
