@@ -10,13 +10,14 @@ from api_servers import api_server
 from clients import prompt_of
 from cluster import eventually, up
 from engine import words
-from fleet import ask, credit, metric, own_host
+from fleet import ask, credit, known_bug, metric, own_host, promise
 from pairs import Exchange, Paired, SpellingPair
 from test_pods import EVENTS, PORT, REPLAY, bridge_of
 
 both = pytest.mark.parametrize("owner", ["vllm", "sglang"])
 STREAM = {"stream": True, "stream_options": {"include_usage": True}}
 ANSWER = "".join(words(4))
+CHAT = {"messages": [{"role": "user", "content": str(prompt_of(1, 400))}]}
 
 
 @pytest.fixture
@@ -249,3 +250,38 @@ def test_an_unstreamed_request_is_refused_when_sglangs_only_prefiller_hangs(spli
     rig = split(owner="sglang")
     rig.prefillers[0].ranks[0].awake.clear()
     assert ask(rig.router, prompt_of(1, 2000), timeout=15).status in (429, 503)
+
+
+def other_template(body):
+    return body.get("prompt", list(range(1, 21)))
+
+
+@both
+def test_a_decoder_with_another_template_is_given_no_ticket(split, owner):
+    rig = split(owner=owner)
+    [decoder] = rig.decoders
+    decoder.tokens = other_template
+    answer = ask(rig.router, **CHAT)
+    assert rig.prefillers[0].seen and not rig.exchange.used
+    assert answer.text == ANSWER if owner == "vllm" else answer.status in (429, 503)
+    eventually(lambda: not rig.exchange.pinned, "all blocks to be free")
+
+
+def test_no_answer_uses_a_copy_whose_tokens_differ_though_they_were_counted_alike(split):
+    rig = split()
+    [prefiller], [decoder] = rig.prefillers, rig.decoders
+    decoder.counted = prefiller.counted
+    decoder.tokens = other_template
+    assert ask(rig.router, **CHAT).text == ANSWER
+    assert rig.exchange.breaches.pop() == "a ticket of another prompt"
+    copy, answer = decoder.seen
+    assert copy["cache_salt"] != answer["cache_salt"]
+
+
+@known_bug("split_pair_with_other_templates")
+def test_sglangs_that_show_no_tokens_do_not_pair_with_different_templates(split):
+    rig = split(owner="sglang", counted=lambda _: None)
+    rig.decoders[0].tokens = other_template
+    ask(rig.router, **CHAT)
+    breaches, rig.exchange.breaches = rig.exchange.breaches, []
+    promise("a ticket of another prompt" not in breaches)

@@ -143,7 +143,7 @@ async fn complete<B: Backend>(
     if extras.min_tokens > Some(wanted) {
         return Err(Failure::bad_request("min_tokens is too large"));
     }
-    let has_ids = body.stream && extras.return_token_ids == Some(true);
+    let has_ids = extras.return_token_ids == Some(true);
     let prompt_ids = has_ids.then(|| serde_json::to_string(&tokens).ok()).flatten();
     let done = ids::split_answer(&mut tokens);
     let gives_ticket = extras.kv_transfer_params["do_remote_decode"] == true;
@@ -173,6 +173,9 @@ async fn complete<B: Backend>(
         }
         let mut message = answer.message(Some(answer.choice(&text, "message", true)), "");
         message["usage"] = answer.usage();
+        if let Some(list) = &answer.prompt_ids {
+            message["prompt_token_ids"] = list.parse().unwrap_or_default();
+        }
         if gives_ticket {
             message["kv_transfer_params"] = json!({"do_remote_prefill": true,
                 "remote_block_ids": [[0]], "remote_prefill_cached_tokens": answer.cached});

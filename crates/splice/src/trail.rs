@@ -20,7 +20,7 @@ pub(crate) const TAIL_BYTES: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prompt {
     pub(crate) tokens: u32,
-    hash: u64,
+    pub hash: u64,
 }
 
 impl Prompt {

@@ -128,7 +128,8 @@ mod tests {
         let body = json!({"prompt": "a", "stream": true});
         let prefill = vllm::Prefill::new(&bytes(body.clone())).unwrap();
         let asked = json!({"do_remote_decode": true, "do_remote_prefill": false});
-        let sent = json!({"prompt": "a", "max_tokens": 1, "kv_transfer_params": asked});
+        let sent = json!({"prompt": "a", "max_tokens": 1, "return_token_ids": true,
+            "kv_transfer_params": asked});
         assert_eq!(value(&prefill.body), sent);
 
         let given = json!({"do_remote_prefill": true, "remote_block_ids": [[1]], "novel": 1,

@@ -13,8 +13,9 @@ use serde_json::{Deserializer, Value, from_slice, from_str, json};
 use super::{Fields, sealed};
 
 const PARAMS: &str = "kv_transfer_params";
-const ASK: &[u8] = br#"{"max_tokens":1,
+const ASK: &[u8] = br#"{"max_tokens":1,"return_token_ids":true,
     "kv_transfer_params":{"do_remote_decode":true,"do_remote_prefill":false}}"#;
+const COPY: &[u8] = br#"{"max_tokens":1,"return_token_ids":true}"#;
 const OF_THE_ANSWER: [&str; 5] =
     ["max_completion_tokens", "min_tokens", "stream", "stream_options", "stop"];
 /// The default of `kv_lease_duration`. Newer tickets give two thirds of the engine's own.
@@ -59,7 +60,7 @@ impl Prefill {
 /// The decoder's two requests. Both have a salt of their own, so that no other request can hit a copy
 /// that ends too late, whatever becomes of this one or its bridge.
 pub struct Decoding {
-    /// It has the ticket, and its one token shows that the copy has ended.
+    /// It has the ticket, and its one token shows that the copy has ended, and for which prompt.
     pub copy: Bytes,
     /// It hits what was copied.
     pub answer: Bytes,
@@ -70,8 +71,7 @@ impl Decoding {
         let salt = json!({"cache_salt": salt}).to_string();
         let body = Fields::read(with_ticket)?.write(&[], Fields::read(salt.as_bytes())?)?;
         Ok(Self {
-            copy: Fields::read(&body)?
-                .write(&OF_THE_ANSWER, Fields::read(br#"{"max_tokens":1}"#)?)?,
+            copy: Fields::read(&body)?.write(&OF_THE_ANSWER, Fields::read(COPY)?)?,
             answer: Fields::read(&body)?.write(&[PARAMS], Fields::read(b"{}")?)?,
         })
     }

@@ -1,7 +1,7 @@
 //! A job's part in a request that is split between a prefiller and a decoder.
 
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,19 +11,20 @@ use quillpath_core::Time;
 use quillpath_core::offer::{EngineKind, EngineRole};
 use quillpath_core::task::Task;
 use quillpath_core::weights::Weights;
-use quillpath_core::wire::{KvTicket, Leg, Update};
+use quillpath_core::wire::{KvTicket, Leg, PromptHashes, Update};
 use quillpath_engine::{Counts, trial_salt};
 use quillpath_node::clock::now;
-use quillpath_splice::has_media;
+use quillpath_splice::{Prompt, has_media, prompt_ids};
 use quillpath_split::{sglang, vllm, with_ticket, without_ticket};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::tokens::given_tokens;
 use super::{Counted, Forecast, refer};
 use crate::Bridge;
 use crate::body::Usage;
 use crate::ending::Choices;
-use crate::engine::read_whole;
+use crate::engine::{Tokenised, read_whole};
 use crate::health::CALL_TIMEOUT;
 use crate::job::{RelayJob, work_on};
 use crate::state::State;
@@ -50,6 +51,11 @@ impl Drop for Unused {
             timeout(CALL_TIMEOUT, bridge.engine.ask(Method::POST, "/v1/completions", body)).await
         });
     }
+}
+
+/// A hash of the prompt's tokens that a reply names.
+fn computed_prompt(reply: &[u8]) -> Option<u64> {
+    prompt_ids(reply).map(|it| Prompt::of_json(&reply[it]).hash)
 }
 
 impl Bridge {
@@ -132,6 +138,29 @@ impl RelayJob {
         self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast))
     }
 
+    /// A hash of the tokens that the engine makes of a request, if it shows them.
+    async fn counted_prompt(&self, body: &Bytes) -> Result<Option<u64>> {
+        let Self { bridge, relay, .. } = self;
+        let (kind, model) = (bridge.change(|it| it.listing.kind), bridge.name_at_engine());
+        let tokens = match work_on(body.clone(), given_tokens).await? {
+            Some(tokens) => Tokenised::Tokens(tokens),
+            None => bridge.engine.tokenise(kind, &model, body.clone(), relay.is_converted).await?,
+        };
+        let Tokenised::Tokens(tokens) = tokens else { return Ok(None) };
+        work_on(body.clone(), move |_| Some(Prompt::of(&tokens).hash)).await
+    }
+
+    /// Engines with equal weights may still have other templates, or one that prints the time.
+    fn is_same_prompt(&self, own: Option<u64>, prefillers: Option<u64>) -> bool {
+        static WARNED: Once = Once::new();
+        if own != prefillers {
+            WARNED.call_once(|| {
+                tracing::warn!("a prefiller made other tokens of a prompt; compare chat templates");
+            });
+        }
+        own == prefillers
+    }
+
     fn send_ticket(&self, ticket: KvTicket) {
         self.bridge.metrics.tickets_given.inc();
         self.router.send(self.id, Update::Prefilled(ticket.into()));
@@ -149,6 +178,7 @@ impl RelayJob {
             // No decoder would take its ticket.
             return Ok(Update::Unsplit);
         }
+        let counted = self.counted_prompt(&body).await?;
         let mut prefill = work_on(body, |it| vllm::Prefill::new(&it)).await??;
         let (sent, body) = (now(), std::mem::take(&mut prefill.body));
         let response = bridge.engine.send(Method::POST, &relay.path, headers, body).await?;
@@ -173,7 +203,8 @@ impl RelayJob {
             return Ok(Update::Unsplit);
         };
         let life = (issued - self.came) + life;
-        self.send_ticket(KvTicket { fields, life, is_ready: true, cached, weights });
+        let prompt = Some(PromptHashes { counted, computed: computed_prompt(&reply) });
+        self.send_ticket(KvTicket { fields, life, is_ready: true, cached, weights, prompt });
         bridge.change(|state| state.queue.leave(now(), self.ticket));
         sleep(self.came + life + COPY_TIME - now()).await;
         Ok(Update::RelayEnd(Bytes::new()))
@@ -189,11 +220,13 @@ impl RelayJob {
         let port = self.bridge.state.lock().listing.bootstrap_port;
         let (host, port) = (engine.target.host.clone(), port.context("it has no bootstrap port")?);
         let weights = Some(self.weigh().await.clone());
+        let counted = self.counted_prompt(&body).await?;
+        let prompt = Some(PromptHashes { counted, computed: None });
         let room = sglang::Room { host, port, rank: engine.rank, lot: fastrand::u64(..) };
         let (body, fields) = work_on(body, move |it| room.open(&it)).await??;
         let life = (now() - self.came) + sglang::TICKET_LIFE;
         let cached = self.saving(forecast)(forecast.cached);
-        self.send_ticket(KvTicket { fields, life, is_ready: false, cached, weights });
+        self.send_ticket(KvTicket { fields, life, is_ready: false, cached, weights, prompt });
         let response = engine.send(Method::POST, &self.relay.path, headers, body).await?;
         if !response.status().is_success() {
             return self.relay_error(response).await;
@@ -215,6 +248,13 @@ impl RelayJob {
     ) -> Result<ControlFlow<Update, Bytes>> {
         let own = self.weigh().await;
         let has_own_weights = |ticket: &KvTicket| own.are_same_as(ticket.weights.as_ref());
+        // vLLM dies of a copy that has too few blocks, so this cannot wait for the copy's reply.
+        let counted = self.counted_prompt(&body).await?;
+        let has_own_prompt = |ticket: &KvTicket| match ticket.prompt {
+            Some(prompt) => self.is_same_prompt(counted, prompt.counted),
+            // SGLang could otherwise answer nothing until the last node of 0.2.0 has gone.
+            None => !ticket.is_ready,
+        };
         let (bridge, asked, (give, given)) = (&self.bridge, now(), oneshot::channel());
         if let Some(job) = bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
             job.kv_ticket = Some(give);
@@ -222,6 +262,7 @@ impl RelayJob {
         self.router.send(self.id, Update::NeedTicket);
         if let Ok(Ok(mut unused)) = timeout(TICKET_WAIT, given).await
             && unused.ticket.as_deref().is_some_and(has_own_weights)
+            && unused.ticket.as_deref().is_some_and(has_own_prompt)
             && let Some(fields) = unused.ticket.as_ref().map(|it| it.fields.clone())
             && let Ok(body) = work_on(body.clone(), move |it| with_ticket(&it, &fields)).await?
             && let Some(ticket) = unused.ticket.take_if(|it| now() - asked < it.life)
@@ -230,8 +271,9 @@ impl RelayJob {
             // The engine reports the prefiller's hits, which include any slices of this prompt.
             let (cached, at_first_try) = (ticket.cached, ticket.is_ready.then_some(ticket.cached));
             *forecast = Forecast { cached, at_first_try, is_prefilled: true, ..*forecast };
+            let computed = ticket.prompt.and_then(|it| it.computed);
             return match ticket.is_ready {
-                true => self.copy(headers, body, asked + ticket.life).await,
+                true => self.copy(headers, body, computed, asked + ticket.life).await,
                 false => Ok(Continue(body)),
             };
         }
@@ -248,11 +290,12 @@ impl RelayJob {
     }
 
     /// Has vLLM copy the ticket's blocks. Gives the request that uses them only if they have come
-    /// `by` a time at which they were still this prompt's.
+    /// `by` a time at which they were still this prompt's, and were `computed` from the same tokens.
     async fn copy(
         &self,
         headers: &[(String, String)],
         body: Bytes,
+        computed: Option<u64>,
         by: Time,
     ) -> Result<ControlFlow<Update, Bytes>> {
         let Self { bridge, relay, .. } = self;
@@ -265,7 +308,10 @@ impl RelayJob {
                 return Ok(Break(self.relay_error(response).await?));
             }
             Some(response) => {
-                Choices::default().read(&read_whole(response.into_body()).await?).is_ok()
+                let reply = read_whole(response.into_body()).await?;
+                Choices::default().read(&reply).is_ok()
+                    && computed.is_some()
+                    && self.is_same_prompt(computed_prompt(&reply), computed)
             }
             None => false,
         };

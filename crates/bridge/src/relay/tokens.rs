@@ -25,6 +25,15 @@ pub struct CountTurns {
     engine: Mutex<()>,
 }
 
+/// A request's prompt, if that is a list of ids.
+pub(super) fn given_tokens(body: Bytes) -> Option<Vec<u32>> {
+    #[derive(Deserialize)]
+    struct Given {
+        prompt: Vec<u32>,
+    }
+    serde_json::from_slice(&body).ok().map(|Given { prompt }| prompt)
+}
+
 impl RelayJob {
     pub(super) async fn tokenise_in_turn(&self, body: Bytes) -> anyhow::Result<Tokenised> {
         let (bridge, is_converted) = (self.bridge.clone(), self.relay.is_converted);
@@ -48,13 +57,9 @@ impl RelayJob {
 
     /// The tokens that the engine would make of a request, if it can say.
     pub(crate) async fn engines_tokens(&self, body: &Bytes) -> Option<Vec<u32>> {
-        #[derive(Deserialize)]
-        struct Given {
-            prompt: Vec<u32>,
-        }
-        match work_on(body.clone(), |it| serde_json::from_slice(&it)).await.ok()? {
-            Ok(Given { prompt }) => Some(prompt),
-            Err(_) => match self.tokenise_in_turn(body.clone()).await.ok()? {
+        match work_on(body.clone(), given_tokens).await.ok()? {
+            Some(prompt) => Some(prompt),
+            None => match self.tokenise_in_turn(body.clone()).await.ok()? {
                 Tokenised::Tokens(tokens) => Some(tokens),
                 Tokenised::Refused(..) | Tokenised::Unknown => None,
             },

@@ -39,4 +39,16 @@ pub struct KvTicket {
     /// Those that compute the prompt. Without them, only the engines' version shows them to be equal.
     #[serde(default)]
     pub weights: Option<Weights>,
+    /// Nodes of 0.2.0 leave it out.
+    #[serde(default)]
+    pub prompt: Option<PromptHashes>,
+}
+
+/// Of the tokens that a prefiller makes of a request. Each is none if the engine does not show them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PromptHashes {
+    /// When it is asked only for the tokens, as a decoder can be before it takes any blocks.
+    pub counted: Option<u64>,
+    /// When it computed the blocks.
+    pub computed: Option<u64>,
 }
