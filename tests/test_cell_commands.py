@@ -55,6 +55,24 @@ def test_a_drained_cell_answers_nothing_after_all_routers_have_stood_still(world
     assert {cell_of(it.result()) for it in answers} <= {"a", "c"}
 
 
+def test_another_cells_model_is_served_after_all_routers_have_stood_still(world, pool):
+    world.start("abc", worker=None)
+    world.cells["a"].worker(), world.cells["b"].worker(), world.cells["c"].worker("--model=other")
+    world.ready()
+    world["b"].call("/cell/drain", {"seconds": 0})
+    for router in (routers := world.routers()):
+        sees(router, b="drained")
+    with contextlib.ExitStack() as pauses:
+        for router in routers:
+            pauses.enter_context(router.paused())
+        time.sleep(3)
+        answers = [
+            pool.submit(answered, routers[it % 3], prompt_of(it, 20), model="stand-in")
+            for it in range(30)
+        ]
+    assert {cell_of(it.result()) for it in answers} == {"a"}
+
+
 def test_load_sends_each_line_of_a_trace_to_its_zone(tmp_path):
     def replay(zones):
         lines = (

@@ -40,6 +40,25 @@ def test_a_request_that_kills_hosts_reaches_two_in_all_cells(world, victim):
     assert len(killed) <= 2, f"{len(killed)} were killed"
 
 
+def test_a_request_that_kills_routers_and_freezes_bridges_reaches_two(world):
+    def harm(handler, _):
+        reached.add(name := cells[handler.engine])
+        homes = [it for it in routers[name] if it.is_running and metric(it, "requests_in_flight")]
+        world.enter_context(bridges[handler.engine].paused())
+        for router in homes:
+            router.kill()
+        return True
+
+    world.start("abcd", worker=None, routers=2)
+    world.cells["a"].worker()
+    cells, reached = {world.cells[it].engine(on_request=harm): it for it in "bcd"}, set()
+    bridges = {engine: world.cells[name].bridge(engine) for engine, name in cells.items()}
+    routers = {it: world.cells[it].of("router") for it in "bcd"}
+    world.ready()
+    assert ask(world["a"], [1], "acme", model="coder").status in (502, 503)
+    assert 1 <= len(reached) <= 2, reached
+
+
 @pytest.mark.parametrize("way", ["live", "indirect"])
 def test_a_request_that_kills_whole_cells_reaches_two(world, way):
     def kill(handler, _):

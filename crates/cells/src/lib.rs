@@ -24,7 +24,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use foldhash::HashSet;
+use foldhash::HashMap;
 use futures_util::stream::BoxStream;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::counter::Counter;
@@ -48,6 +48,7 @@ use self::policy::places::Places;
 use self::replying::KeptReplies;
 use self::review::{State, View};
 pub use self::status::{CellState, CellStatus};
+pub use witnesses::SoundBridge;
 
 /// How often a router probes the others.
 pub const TICK: Duration = Duration::from_millis(250);
@@ -65,7 +66,7 @@ pub struct Survey {
     pub is_warm: bool,
     pub models: Vec<(CellModel, CellQueue)>,
     /// Those that are linked, and say that their engines are up.
-    pub sound_bridges: HashSet<Incarnation>,
+    pub sound_bridges: HashMap<Incarnation, SoundBridge>,
 }
 
 /// Answers a request in this cell. Dropping the reply cancels it. The flag is set before that if the

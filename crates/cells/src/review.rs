@@ -21,7 +21,7 @@ use crate::link::Link;
 use crate::peers::{Contact, Peer, Peers, misfit};
 use crate::policy::helm::{self, Helm, Sight};
 use crate::policy::map::{Map, Site};
-use crate::{CellArgs, CellState, Cells, SILENCE, Survey, TICK};
+use crate::{CellArgs, CellState, Cells, SILENCE, SoundBridge, Survey, TICK};
 
 /// The least time between two renewals of the view.
 const VIEW_PAUSE: Duration = Duration::from_millis(20);
@@ -39,7 +39,7 @@ pub struct State {
     /// Those that the profile describes.
     pub names: Arc<Names>,
     pub pulse: Pulse,
-    pub sound_bridges: HashSet<Incarnation>,
+    pub sound_bridges: HashMap<Incarnation, SoundBridge>,
     /// What each other cell last said itself. It serves while a third passes requests on.
     pub last_heard: HashMap<Arc<str>, Arc<CellProfile>>,
     pub models: Models,
@@ -50,6 +50,7 @@ pub struct State {
     used_at: Option<Time>,
     pub reviewed_at: Time,
     pub awake_since: Time,
+    has_stood_still: bool,
     /// When this router started or woke, unless it has been informed since.
     woke_at: Option<Time>,
 }
@@ -75,7 +76,7 @@ pub struct View {
     pub abroad: Vec<(Arc<str>, Access, Arc<[CellModel]>)>,
     /// A cell was lost before this router came, and nobody has told it of that one's names.
     pub lacks_names: bool,
-    /// This router has just woken, and only drained cells take requests. Others may be waking too.
+    /// This router has just woken, and a cell that takes no requests yet may be waking too.
     pub awaits_homes: bool,
     /// The links that answer, to this cell's routers and to all others.
     pub siblings: Vec<Arc<Link>>,
@@ -131,11 +132,12 @@ impl State {
             profile,
             names: Arc::default(),
             pulse,
-            sound_bridges: HashSet::default(),
+            sound_bridges: HashMap::default(),
             last_heard,
             models: saved.models.clone(),
             first_cells: None,
             awake_since: now,
+            has_stood_still: false,
             logged,
             used_at,
             reviewed_at,
@@ -170,7 +172,7 @@ impl Cells {
         let stores = self.directory.stores();
         let (state, now) = (&mut *self.state.lock(), clock::now());
         if now - std::mem::replace(&mut state.reviewed_at, now) >= SILENCE {
-            (state.woke_at, state.awake_since) = (Some(now), now);
+            (state.woke_at, state.awake_since, state.has_stood_still) = (Some(now), now, true);
         }
         for address in siblings.into_iter().filter(|it| *it != self.me.address) {
             state.peers.learn(now, &CellRouter { address, ..self.me.clone() });
@@ -271,10 +273,16 @@ impl Cells {
         view.map.drop_disputed();
         self.remember(state, &mut view);
         let own = state.helm.course(now).filter(helm::is_draining);
+        let are_all_drained = (own.is_some() || !view.courses.is_empty())
+            && view.courses.values().all(helm::is_draining);
+        let others = state.peers.live().map(|it| (it.cell(), &it.pulse));
+        let is_any_waking = state.has_stood_still
+            && others.chain([(&self.me.cell, &state.pulse)]).any(|(cell, pulse)| {
+                pulse.workers > 0 && !pulse.takes_requests && !view.courses.contains_key(cell)
+            });
         view.awaits_homes = now - state.awake_since < INFORMING_TIME
             && view.other_cells > 0
-            && (own.is_some() || !view.courses.is_empty())
-            && view.courses.values().all(helm::is_draining);
+            && (are_all_drained || is_any_waking);
         {
             let old = self.view.read();
             view.doubt = doubt_after(Some(&old.doubt), state.pulse.workers == 0);

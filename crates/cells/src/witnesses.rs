@@ -5,7 +5,11 @@ use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::stream::select_all;
+use quillpath_core::Time;
 use quillpath_core::wire::{CallId, FromCell, Incarnation, ReplyPart};
+use quillpath_directory::WorkerLink;
+use quillpath_node::clock;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::link::Link;
@@ -14,6 +18,13 @@ use crate::{Cells, SILENCE};
 
 /// So many of a cell's routers are asked at once.
 const WITNESSES: usize = 3;
+
+#[derive(Clone)]
+pub struct SoundBridge {
+    pub link: WorkerLink,
+    /// When the latest ping that it has answered was sent.
+    pub answered: watch::Receiver<Time>,
+}
 
 impl Cells {
     /// Whether a router of that `cell` still has all these `bridges`, with their engines up.
@@ -36,6 +47,19 @@ impl Cells {
         self.view.read().routes.contains_key(cell)
     }
 
+    /// Pings them, since a bridge that has frozen keeps its link and its last report.
+    async fn hears_from(&self, bridges: &[Incarnation]) -> bool {
+        for bridge in bridges {
+            let (bridge, now) =
+                (self.state.lock().sound_bridges.get(bridge).cloned(), clock::now());
+            let Some(SoundBridge { link, mut answered }) = bridge else { return false };
+            if link.ping(now).is_err() || answered.wait_for(|&sent| sent >= now).await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+
     pub(crate) async fn testify(
         self: Arc<Self>,
         (caller, id): (Arc<Caller>, CallId),
@@ -43,8 +67,7 @@ impl Cells {
         bridges: Vec<Incarnation>,
     ) {
         let are_alive = if cell == self.me.cell {
-            let state = self.state.lock();
-            self.is_informed() && bridges.iter().all(|it| state.sound_bridges.contains(it))
+            self.is_informed() && timeout(SILENCE / 2, self.hears_from(&bridges)).await == Ok(true)
         } else {
             self.reaches(&cell) && self.are_alive(&cell, &bridges).await
         };

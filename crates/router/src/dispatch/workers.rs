@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
+use quillpath_cells::SoundBridge;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Report;
 use quillpath_core::offer::Offer;
@@ -16,6 +17,7 @@ use quillpath_core::wire::{Incarnation, JobId, KvTicket, Load, Member, Order, Up
 use quillpath_core::{Tenant, TenantTag, Time};
 use quillpath_index::stream::Leases;
 use quillpath_routing::Errand;
+use tokio::sync::watch;
 
 use super::inbox::{self, Inbox, News, Updates};
 use super::models::{Model, Models};
@@ -34,6 +36,8 @@ pub struct Worker {
     pub incarnation: Incarnation,
     /// What the census was last told.
     report: Mutex<Report>,
+    /// When the latest ping that it has answered was sent.
+    answered: watch::Sender<Time>,
     jobs: Mutex<Jobs>,
     /// Of the jobs whose computed tokens it has yet to report. These outlast a cancellation.
     meters: Mutex<HashMap<JobId, JobMeter>>,
@@ -179,10 +183,14 @@ impl Workers {
     }
 
     /// Those that are linked, and say that their engines are up.
-    pub fn sound_bridges(&self) -> impl Iterator<Item = Incarnation> {
+    pub fn sound_bridges(&self) -> impl Iterator<Item = (Incarnation, SoundBridge)> {
         self.by_slot.iter().flat_map(|shard| {
             let is_sound = |it: &&Arc<Worker>| it.model.spec.is_engine() && it.report.lock().is_up;
-            Vec::from_iter(shard.0.read().values().filter(is_sound).map(|it| it.incarnation))
+            let entry = |it: &Arc<Worker>| {
+                let (link, answered) = (it.link()?, it.answered.subscribe());
+                Some((it.incarnation, SoundBridge { link, answered }))
+            };
+            Vec::from_iter(shard.0.read().values().filter(is_sound).filter_map(entry))
         })
     }
 
@@ -221,8 +229,8 @@ impl Watcher for Workers {
         let is_same =
             |it: &mut Arc<Worker>| it.incarnation == incarnation && Arc::ptr_eq(&it.model, &model);
         let worker = former.take_if(is_same).unwrap_or_else(|| {
-            let (report, jobs, meters) = Default::default();
-            Arc::new(Worker { name, model, incarnation, report, jobs, meters })
+            let (report, answered, jobs, meters) = Default::default();
+            Arc::new(Worker { name, model, incarnation, report, answered, jobs, meters })
         });
         // It has restarted, and has none of those jobs.
         former.inspect(|it| it.give_up());
@@ -305,7 +313,9 @@ impl Watcher for Workers {
     }
 
     fn pong(&self, slot: Slot, sent: Time) {
-        self.get(slot).inspect(|worker| worker.model.pool.pong(clock::now(), slot, sent));
+        let Some(worker) = self.get(slot) else { return };
+        worker.answered.send_modify(|it| *it = sent.max(*it));
+        worker.model.pool.pong(clock::now(), slot, sent);
     }
 
     fn link_ended(&self, slot: Slot, end: LinkEnd) {
