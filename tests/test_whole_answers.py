@@ -278,7 +278,6 @@ def test_an_answer_that_fills_the_largest_window_that_is_left_is_given(nodes, st
     assert answer.is_whole and answer.text == (digits if stream else "".join(words(1000 - 20)))
 
 
-@known_bug("long_answer_at_full_window_gets_429")
 @pytest.mark.parametrize("window", [1000, 1024])
 def test_an_unstreamed_answer_that_is_slow_to_fill_a_smaller_window_is_given(nodes, window):
     class Slow(Filling):
@@ -301,7 +300,7 @@ def test_an_unstreamed_answer_that_is_slow_to_fill_a_smaller_window_is_given(nod
     returning = in_background(bring_back)
     answer = ask(router, **CHAT)
     returning.join()
-    promise(answer.status != 429)
+    assert answer.status == 200
     assert answer.is_whole and answer.text == "".join(words(window - 20))
 
 

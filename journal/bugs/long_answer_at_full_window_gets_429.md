@@ -6,6 +6,8 @@
 
 **Cause.** The router takes [a full window](no_room_for_answer.md) as a refusal. An unstreamed request that is refused has had no seat, so all its time counted as waiting, and it was late.
 
-**Still open.** An answer that fills a window should keep the time that it has earned.
+**Fix.** An answer that fills a window keeps the time that it has earned.
 
-**Test.** `test_an_unstreamed_answer_that_is_slow_to_fill_a_smaller_window_is_given`, with the largest engine back and with it lost, is expected to fail.
+**Test.** `test_an_unstreamed_answer_that_is_slow_to_fill_a_smaller_window_is_given`, with the largest engine back and with it lost.
+
+**Cost.** Such an answer is computed twice, as a quick one already was.

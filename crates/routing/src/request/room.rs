@@ -40,6 +40,8 @@ impl Request {
 
     /// Its answer has filled a smaller window.
     pub(super) fn outgrow(&mut self, end: HeldEnd) {
+        // It had a seat, so the time that it has earned is not taken back as after other refusals.
+        self.attempts.lead.iter_mut().for_each(|it| it.own = Duration::ZERO);
         self.journey.held_end = self.is_movable().then(|| end.into());
         self.set_claim(Claim::Made);
         self.displace();
