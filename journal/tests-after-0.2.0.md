@@ -20,8 +20,16 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 | 83487a40: the probe of weights and moves, on live vLLM and llama.cpp | 190 answers beside adapters, and 116 moves with a seed, a penalty or a grammar | 6, with 4 regressions |
 | 83487a40: tasks, unstreamed answers and overload, also live | 142 responses equalled the engine's own, but for errors' wording, `/tokenize` and deliberate refusals | 5, with 4 regressions |
 | a524a6ea: the second fixes to cells | 18 streams through repeated resets, 90 requests through rolling restarts, and the bills of 96 | 3, with 2 regressions |
+| 7c246034: ten records of about 22,800 requests, with engines, cells, groups and bills | No wrong answer, foreign hit or stale credit | 4 |
+| 7c246034: isolation and answers, on live vLLM and llama.cpp | No foreign or purged hit in 48 random histories. 144 assembled answers equalled the engine's. Of 980 moved streams 968 matched, and the rest used `deepseek_r1` (see below) | 4 |
+| 7c246034: the operator's tools | 253 confirmed purges and removals, 51 restores, and 186 restarts and replacements of stores | 10, with 3 regressions |
+| cf1aebd9: the third fixes to stores, default folders and formats | 6 retirements, and 13 stops of whole clusters | 5, with 3 regressions |
+| 8b18bb30: those to removals and overload | 16 removals through kills and beside 0.2.0 | 3, with 2 regressions |
+| 8b18bb30: those to weights, on live vLLM | Equal weights moved in 6 of 6 tries, and split in 3 of 3 | 2, both regressions |
+| a25f88b9: those to cells and bills | 24 slow readers through 63 resets, and 6,283 bills | 4, with 2 regressions |
+| 88458eef: a store's credit for two kinds of engine | Restarts, purges, handovers and upgrades | 0 |
 
-**Every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
+**Nearly every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
 
 Each find has a page in [bugs/](bugs/README.md), and the README's known issues list the open ones.
 
@@ -31,18 +39,24 @@ Each find has a page in [bugs/](bugs/README.md), and the README's known issues l
 - On 0.2.0, overlapping faults of cells gave waits of 10.8 and 11.8 s, and a moved Responses stream was silent for 17 s.
 - The fault check on cells passed one run of four, on a busy machine. At 80% load it refused 1,303 requests with room.
 - A router of 0.2.0 that takes `share v2=unset` loses v2's promotion in every cell.
-- A final answer's schema is not checked through anchors, escaped references or a root `anyOf`.
 - At one router that is short of memory, batch work got 12 to 21 of 40 answers while interactive work waited.
-- A store whose folder is deleted while it runs does not make it again. That proved to be the documented wait for a disk that is away, and the advice in its log ends it.
-- The plug-in does not decline `--enable-return-routed-experts`.
-- With Hermes's parser, a streamed `tool_search` call with invalid JSON became a finished `{}`, and a stop string within an unstreamed call gave its markup as text.
 - `QUILLPATH_MODEL_ALIAS='a=x,b=y'` is read as one alias.
-- With `deepseek_r1` and a stop string, two moved streams had one more character of reasoning than the unbroken one. That one itself gave `nk>` as answer text. It was not repeated.
 - After three bridges lost power, two routers gave 503 in place of 429 for 4 s. Three scripts failed to repeat it.
-- After all routers were paused, a drained cell answered 25 requests. Beside 0.2.0, a router that restarted on an old folder sent four to one.
 - `store restore` ignored `ledger.kept.json` after a return to 92908b1b, which [is fixed](bugs/restore_drops_kept_removal.md). A repeated removal at a router with an empty folder may close a successor's id.
 - In the simulator, a tenant with half of all the weight gets 40% beside 40 paced tenants.
 - Two of ten sampled moves with a penalty ended in errors, and four of five with a seed and `logprobs`.
 - In a cold start through bridges, an unstreamed prompt was once refused after 12.8 s. That has not come back since [the fix of the load](bugs/tenant_changes_overload_engines.md) in that run.
 - `test_an_unstreamed_answer_outlasts_a_pause_in_which_its_router_is_given_up` once lost its connection, and then passed 111 runs.
 - With no spare cell, killing two of a home's three routers refused 4 of 18 requests, as on 0.2.0. `ROUTERS_TRIED` is 2.
+- With Hermes's parser, a stop string within an unstreamed call gave its markup as text.
+- Twelve moved streams differed under `deepseek_r1`. With a stop string, that parser garbles the engine's own streams too. Six only kept `<think>`.
+- Beside 0.2.0, a router that restarted on an old folder sent four requests to a drained cell.
+- A request that reaches a bridge just as that loses its engine waits there for 4 to 7 s, probably in `confirm_process`. Three got a 429 beside sound engines, which no script repeats.
+- One moved request reported 4,096 cached tokens, and was logged with 1,024.
+- Records of cells at a25f88b9 had a missing log line for a client that left, six streams that ended in errors after a cut and a kill, and a wait of 13.4 s under overlapping faults.
+- On a CPU, a bridge saves 0.2.0's blocks again under their new names as it loads them. A nearly full store then evicted blocks that 0.2.0 had kept.
+- A lagging router that restarted twice confirmed a repeated removal, and kept the old key.
+- A Helm rollback restores `image.pullSecrets`, the plug-in's Secrets and the ServiceMonitor's token.
+- A custom tool's wrapper that is encoded twice passes as its input.
+- By the code, credit for a peer's blocks ignores the kind of engine.
+- `test_a_drained_cell_answers_nothing_after_all_routers_have_stood_still` once could not connect, on a build with a timer that was then taken out. It has passed 280 runs since.

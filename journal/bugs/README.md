@@ -83,7 +83,7 @@ Each page says how a bug showed, its cause, and its fix. The README's [known iss
 - [A barred engine looked healthy](barred_engine_looks_healthy.md)
 - [An engine that ignores salts passed the trial](busy_engine_passes_salt_trial.md)
 - [A stranger's cancelled prompt went unnoticed](cancelled_prompt_hides_from_bridge.md)
-- [An engine outlives every record of its one tenant](engine_outlives_every_record.md)
+- [An engine outlived every record of its one tenant](engine_outlives_every_record.md)
 - [Forgetting an engine forgot its namesake in another cell](forget_strikes_other_cells_engine.md)
 - [A fresh engine without counters was refused (partly open)](fresh_engine_without_counters_is_refused.md)
 - [A fresh SGLang that takes pictures was refused](fresh_sglang_vision_model_is_refused.md)
@@ -343,7 +343,7 @@ Removing an entry no longer erases anything, so [declared identity](../identity.
 ## Engines' events, credit and blocks
 
 - [An engine that stopped during a long prompt kept its credit](credit_during_long_prompt.md)
-- [The middle of a hybrid model's chain stays credited after its state is evicted](credit_in_a_hybrid_chain.md)
+- [The middle of a hybrid model's chain stays credited after its state is evicted (open)](credit_in_a_hybrid_chain.md)
 - [Credit outlasts five seconds where nothing tells of an eviction](credit_without_events.md)
 - [The bridge misread valid streams and errors](crlf_events.md)
 - [The benchmark's engine recognised our own slices](engine_spots_slices.md)
@@ -354,7 +354,7 @@ Removing an entry no longer erases anything, so [declared identity](../identity.
 - [A lull ended all credit of an engine without events](lull_drops_all_credit.md)
 - [An engine that returned with more ranks gave tenants 403](new_ranks_unnoticed.md)
 - [An adapter's blocks passed their check on an engine whose adapter differed](newer_adapter_lent.md)
-- [The first prompt after a takeover without replay now and then got no credit](no_credit_after_blind_takeover.md)
+- [The first prompt after a takeover without replay now and then got no credit (fixed)](no_credit_after_blind_takeover.md)
 - [Evicted blocks stayed credited, in two ways](offload_event_picks_wrong_group.md)
 - [A bridge that started early missed some of SGLang's ranks for good](partial_loads_fix_wrong_ranks.md)
 - [The plug-in accepted set-ups that it cannot vouch for](priority_seals_uncomputed.md)
@@ -405,7 +405,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [An infill's second answer was cut, and neither was charged](infill_with_two_answers_is_free.md)
 - [A request that kills bridges reaches more than two engines](killer_of_bridges.md)
 - [A request held back from the last sound engine until that was full](last_call_finds_engine_full.md)
-- [Streams that still take the last seat](last_seat_gaps.md)
+- [Streams that still take the last seat (partly open)](last_seat_gaps.md)
 - [An unstreamed request still passed ten seconds in an overload](late_request_hides_behind_long_prompt.md)
 - [Late to queue taken for seated](late_to_queue_taken_for_seated.md)
 - [Three leads on live vLLM](leads_on_live_vllm.md)
@@ -415,7 +415,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [A body with many fields froze a bridge](many_fields_stall_bridge.md)
 - [New requests get 503 while a router is awake and its bridges are not](new_request_before_bridges_wake.md)
 - [One legal request closed the link to every bridge](one_request_cuts_all_streams.md)
-- [Engines without gauges or events lost long unstreamed answers](one_seat_engine_loses_long_answers.md)
+- [Engines without gauges or events lost long unstreamed answers (partly open)](one_seat_engine_loses_long_answers.md)
 - [Other requests' events extended a waiting stream's deadline](others_events_extend_deadline.md)
 - [Others wait cancels answer](others_wait_cancels_answer.md)
 - [After a hang had passed, a sound engine lost every long unstreamed answer](past_hang_cuts_unstreamed_answers.md)
@@ -427,9 +427,9 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [Two kinds of refusal in the fault check through bridges](refusals_through_bridges.md)
 - [A retry was taken to have a seat because of its cancelled twin's blocks](retry_takes_twins_witness.md)
 - [A running answer is refused after a long wait](running_answer_refused_after_long_wait.md)
-- [A slow request's second ask holds up the next request](second_ask_blocks_next_request.md)
+- [A slow request's second ask holds up the next request (partly open)](second_ask_blocks_next_request.md)
 - [A second, short stall of a router hid a long one](second_stall_hides_first.md)
-- [The seeded mix of stalls now and then refuses a plain request](seeded_stalls_refuse_a_plain_request.md)
+- [The seeded mix of stalls now and then refuses a plain request (one cause fixed)](seeded_stalls_refuse_a_plain_request.md)
 - [A split SGLang's pair is cut](sglang_pair_is_cut.md)
 - [A ranking on SGLang was charged for too few tokens](sglang_ranking_is_undercharged.md)
 - [A prompt was refused because its adapter was slow](slow_adapter_is_refused.md)
@@ -446,7 +446,7 @@ The fixes that guessed who waits in an engine were superseded by [the limit of s
 - [Two unstreamed hide a hang](two_unstreamed_hide_a_hang.md)
 - [No other bridge took an engine that its own could not reach](unreachable_engine_has_no_bridge.md)
 - [One unstreamed answer held back itself and its whole router](unstreamed_answer_blocks_router.md)
-- [An unstreamed request waits minutes inside an engine](unstreamed_request_waits_unseen.md)
+- [An unstreamed request waits minutes inside an engine (partly open)](unstreamed_request_waits_unseen.md)
 - [An unstreamed request waits behind a slow first step](waits_behind_slow_first_step.md)
 - [Who waits in an engine](who_waits_in_an_engine.md)
 - [A converted request was kept from engines that could serve it](wording_pins_request_to_dead_kind.md)
@@ -472,7 +472,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A long prompt toured an idle fleet of equally slow workers, and was refused](long_prompt_tours_slow_workers.md)
 - [After a vain move, a prompt that would be late shunned a sound worker](lost_bet_shuns_sound_worker.md)
 - [A move from a stalling worker cut a stream that would have finished there](move_between_stalling_workers_cuts_stream.md)
-- [A long prompt is refused when all workers have trouble in turn](move_is_a_guess.md)
+- [A long prompt is refused when all workers have trouble in turn (open)](move_is_a_guess.md)
 - [A moved stream was cut because a larger one had come first](moved_stream_behind_larger_one.md)
 - [A stream is cut if its worker dies and all others are past their memory](moved_stream_finds_no_memory.md)
 - [Moved streams were cut by a worker that had their whole prompt pinned](moved_streams_refused_their_pinned_prompt.md)
@@ -507,7 +507,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A backlog of batch work got an interactive burst shed](batch_backlog_sheds_interactive_burst.md)
 - [A batch job was refused behind one session's turns, beside an idle worker](batch_job_starves_behind_turns.md)
 - [A claim on memory got a prompt refused that fitted](claim_gets_fitting_prompt_refused.md)
-- [A quiet tenant is now and then refused beside several floods](cold_prompt_beside_several_floods.md)
+- [A quiet tenant is now and then refused beside several floods (open)](cold_prompt_beside_several_floods.md)
 - [Many tenants' first requests got everybody refused](first_requests_swamp_workers.md)
 - [A flood counts against its tenant for 45 s](flood_is_remembered.md)
 - [Floods took a quiet tenant's share of the caches](floods_take_shares.md)
@@ -539,7 +539,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 
 ## Limits and the request log
 
-- [vLLM gives the hits of only one prompt of a batch](batch_hits_are_understated.md)
+- [vLLM gives the hits of only one prompt of a batch (partly open)](batch_hits_are_understated.md)
 - [On llama.cpp a batch was charged as one of its prompts](batches_dodge_limits_on_llama.md)
 - [A burst of long answers passes the output limit](burst_of_long_answers.md)
 - [Some cancelled streams were charged far too little](cancelled_stream_undercharged.md)
@@ -563,7 +563,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [`open_requests` reached five of four while an arbiter was paused](paused_arbiter_overlaps_requests.md)
 - [A router that woke threw away a stopped router's last changes](paused_router_drops_last_news.md)
 - [A pause, a restart or two deaths gave tenants a second minute](paused_router_forgets_limits.md)
-- [Between distant routers, an ended request still counts as open](receipt_wait.md)
+- [Between distant routers, an ended request still counted as open](receipt_wait.md)
 - [A batch that was refused as it waited was charged in full](refused_batch_is_billed_in_full.md)
 - [A client's request id named its request in vLLM](request_ids_collide.md)
 - [A request stayed open for good after a link was reset](reset_link_keeps_request_open.md)
@@ -604,7 +604,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [The manifest's new router joined only itself](new_router_ready_without_workers.md)
 - [One cancelled request made an outage](one_cancel_is_an_outage.md)
 - [A killed engine's scheduler kept the plug-in's socket](orphan_keeps_socket.md)
-- [The page and the load report misled in five ways](page_misleads.md)
+- [The page and the load report misled](page_misleads.md)
 - [An alert paged for waits that a tenant had asked for](patient_tenant_pages.md)
 - [A restarted node that was paused outlived a killed `up`](paused_restarted_node_outlives_up.md)
 - [The digest of the weights did not cover what the engine had loaded](release_switched_during_start.md)
@@ -660,7 +660,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A cell in an outage looked live](cell_in_outage_looks_live.md)
 - [Requests were refused if their cell died ten seconds in](cell_lost_near_deadline_refuses.md)
 - [chart_guide_upgrade_drops_engines](chart_guide_upgrade_drops_engines.md)
+- [The chart kept engines from a name's next holder](chart_next_holder_is_barred.md)
 - [chart_removal_closes_no_id](chart_removal_closes_no_id.md)
+- [A rollback gave bridges a revoked engine key](chart_rollback_restores_engine_key.md)
 - [chart_rollback_restores_keys](chart_rollback_restores_keys.md)
 - [chart_undo_leaves_tenant_barred](chart_undo_leaves_tenant_barred.md)
 - [chart_writes_file_that_routers_refuse](chart_writes_file_that_routers_refuse.md)
@@ -670,6 +672,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A closed link counted as a broken engine](closed_link_counts_as_broken_engine.md)
 - [closed_output_aborts_removal](closed_output_aborts_removal.md)
 - [Codex's web search and grammars are left out with no error](codex_demands_are_dropped.md)
+- [Python's garbage collector froze the tests' engines](collector_freezes_rig.md)
 - [A lost store cost hits although its copies were there](copy_on_other_host_is_not_read.md)
 - [`/tokenize` gave another version's tokens](counts_ignore_version_header.md)
 - [Stored blocks are named by every flag of the processor](cpu_flags_hide_stored_blocks.md)
@@ -678,9 +681,11 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A cut link doubled a limit](cut_link_doubles_limit.md)
 - [A router behind a rejecting firewall counted as stopped](cut_off_node_misses_purge.md)
 - [A cut-off worker's work was reported as a hit](cut_off_try_counts_as_cached.md)
+- [A damaged ledger kept a store from being restored](damaged_record_blocks_restore.md)
 - [A damaged record was read as an empty one](damaged_record_loads_as_empty.md)
 - [deleted_entry_lifts_models](deleted_entry_lifts_models.md)
 - [An engine's leak was forgotten while its address was out of DNS](dns_blink_forgets_leak.md)
+- [A drain or a fill that 0.2.0 took was lost with a folder](drain_of_0_2_0_is_not_in_ledger.md)
 - [A drain was confirmed while the cell kept most sessions](drained_cell_keeps_stable_version.md)
 - [A drained cell still answered](drained_cell_still_answers.md)
 - [A version that drained multiplied the saturation](draining_version_multiplies_saturation.md)
@@ -689,14 +694,17 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An embedding was that of another tenant's image](embedding_gets_other_tenants_image.md)
 - [A router with an empty folder believes its first stores](empty_router_believes_any_store.md)
 - [An empty router folder undid a rollback that a store had saved](empty_router_undoes_rollback.md)
+- [A bridge listed an engine as serving while it was on trial](engine_on_trial_listed_as_serving.md)
 - [An engine's stream ends with its router](engine_stream_dies_with_router.md)
 - [A renewed certificate was never read](expired_certificate_looks_healthy.md)
 - [A removal that got 401 blocked a rotation](failed_remove_blocks_rotate.md)
 - [A failed removal stopped a router that read a hard link](failed_remove_stops_linked_router.md)
 - [An answer broke its strict schema, with status 200](final_answer_breaks_its_schema.md)
 - [A format got a tool's definition of the same name](final_answer_takes_tools_definition.md)
+- [An adapter's first request waited for its probes, and was not split](first_adapter_request_is_not_split.md)
 - [A first tenant hit what direct users had cached](first_tenant_hits_direct_users.md)
 - [Chats with tools got a 400 on templates that print none](fitted_tools_are_refused.md)
+- [One request with `"n": 2.0` ends assembling for everybody](float_n_ends_assembly_for_all.md)
 - [The test of requests behind a slow one failed now and then](followers_of_slow_request_flake.md)
 - [Another cluster's backup shuts an engine's tenant out](foreign_backup_bars_engines.md)
 - [Forgetting a drained cell made it fill](forget_undoes_drain.md)
@@ -711,26 +719,37 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A return to 0.2.0 reopened an id that was closed under a former secret](going_back_reopens_removed_id.md)
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
+- [A connection that only the engine has lost hangs its answer](half_open_engine_link_hangs_stream.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
+- [A store that stopped gave up on one that was briefly out of reach](handover_out_of_reach_exits_0.md)
 - [A store that left stopped copying after 20 s](handover_stops_early.md)
 - [A cut stream looked whole in HTTP/1.0](http_1_0_cut_looks_whole.md)
 - [A request stays at its second hung engine, beside an idle cell](hung_cell_keeps_its_requests.md)
 - [A hung engine refused requests beside an idle cell](hung_engine_refuses_beside_idle_cell.md)
 - [An idle version hid an overload from the autoscaler](idle_version_hides_overload.md)
+- [A response completed a call with an input that the model had not given](invalid_call_is_completed_with_other_input.md)
 - [keep_after_rename_stays_cold](keep_after_rename_stays_cold.md)
 - [key_name_holds_key](key_name_holds_key.md)
+- [A router with no files starts empty if all its addresses change at once](keyless_router_moves_without_records.md)
 - [keys_as_tables_cannot_be_rotated](keys_as_tables_cannot_be_rotated.md)
+- [A kill can repeat a line of the request log (open)](kill_repeats_log_line.md)
 - [killed_command_hides_stale_link](killed_command_hides_stale_link.md)
+- [A killed home leaves part of an answer unbilled](killed_home_leaves_answer_unbilled.md)
+- [A stream that ends with its home's router is not billed (open)](killed_home_leaves_cut_stream_unbilled.md)
+- [A killed restore's draft outlived a purge](killed_restore_outlives_purge.md)
 - [A restore that root ran was killed, and the store never started](killed_root_restore_stops_store.md)
 - [A request that crashed engines went from cell to cell](killer_request_tours_cells.md)
 - [A split request was answered from another tenant's prompt](lapsed_ticket_reads_other_tenant.md)
 - [A router did not restart after its last tenant was removed](last_removal_keeps_router_down.md)
+- [A hang that begins a moment late holds an unstreamed request (open)](late_hang_holds_unstreamed_request.md)
 - [A purge that is heard late erases newer blocks too](late_purge_erases_newer_blocks.md)
 - [A name's new holder was refused beside its own engine](later_holder_refused_beside_own_engine.md)
 - [leftover_original_orphans_mount](leftover_original_orphans_mount.md)
 - [A failing disk cost answered requests their lines](log_loses_lines.md)
+- [An unstreamed answer that took over 9 s to fill a smaller window got a 429](long_answer_at_full_window_gets_429.md)
 - [A long answer stopped counting against its limit](long_answer_outlives_its_charge.md)
 - [One request closed a bridge's link again and again](long_salt_closes_links.md)
+- [A long turn of an adapter keeps new requests out (open)](long_turn_keeps_requests_out.md)
 - [A lost cell led to final errors](lost_cell_gives_final_errors.md)
 - [A lost cell's usage outlasted its minute](lost_cells_usage_outlasts_minute.md)
 - [A lost folder gave a canary other sessions](lost_folder_swaps_canarys_sessions.md)
@@ -742,14 +761,17 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A migration took the ids of an earlier cluster secret](migrate_takes_old_secrets_ids.md)
 - [A tenant's `models` barred a listed model's other name](model_list_bars_models_own_alias.md)
 - [An answer that began again had no headers for its limits](moved_answer_lacks_limit_headers.md)
+- [A store confirms for a folder whose parent has moved](moved_parent_is_confirmed_for.md)
 - [A moved answer's count of reasoning can be off](moved_reasoning_count.md)
 - [A request that changed cells is billed twice](moved_request_is_billed_twice.md)
+- [A router that moved took a namesake's folder, or none](moved_router_takes_wrong_folder.md)
 - [A router that had moved turned its own store away](moved_router_turns_own_store_away.md)
 - [A router that had moved lost the list of members](moved_router_wipes_list_of_members.md)
 - [A moved stream changed its adapter](moved_stream_changes_adapter.md)
 - [A long answer of an adapter keeps its model's requests off a CPU](moved_stream_dies_awaiting_shift.md)
 - [Purges fail after a store's folder is moved and later emptied](moved_then_emptied_store_fails_purges.md)
 - [Another cell's store confirmed for one of the same name](namesake_confirms_for_lost_store.md)
+- [Clusters on one host shared their default folders](namesakes_share_default_folder.md)
 - [A new cell gave a canary every session](new_cell_gives_canary_every_session.md)
 - [Moving a router's port dropped two nodes' records](new_router_list_drops_claims.md)
 - [A new secret kept a purge from an earlier release's blocks](new_secret_hides_purge_from_store.md)
@@ -763,13 +785,16 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A receiver's authority was ignored](otlp_certificate_is_ignored.md)
 - [Refusals go on after an overload of conversations (open)](overload_hurts_begun_sessions.md)
 - [An overloaded router neither answered nor refused](overloaded_router_refuses_late.md)
+- [A running answer was handed back for a request that the engine was passing over](passed_request_takes_answers_seat.md)
 - [pasted_space_revokes_listed_keys](pasted_space_revokes_listed_keys.md)
 - [After a pause, an engine with adapters went a minute without its print](paused_lora_engine_loses_its_print.md)
 - [A node whose key came from a pipe did not start](piped_key_stops_node.md)
 - [A tenant could plant a vector under another's image](planted_vector_answers_unlabelled_image.md)
+- [The plug-in does not decline `--enable-return-routed-experts`](plugin_takes_routed_experts.md)
 - [A prune passed over a cell whose tenants file had a mistake](prune_skips_cell_with_bad_file.md)
 - [A prune left what only another cell held](prune_skips_other_cells.md)
 - [A purge was confirmed while an engine's bridge was lost](purge_confirmed_during_takeover.md)
+- [A store confirmed purges for a folder that had moved](purge_confirms_for_moved_folder.md)
 - [Routers with empty folders forgot a lost cell](purge_forgets_lost_cell.md)
 - [A purge was confirmed while the only store was down](purge_lost_with_every_ledger.md)
 - [purge_misses_key_named_default](purge_misses_key_named_default.md)
@@ -782,30 +807,43 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A failed read made a restore drop the folder's purges](read_error_drops_folders_purges.md)
 - [A moved stream gave reasoning as its answer](reasoning_comes_as_answer.md)
 - [Cells took a refund off twice, and admitted too much](refund_passes_for_expiry.md)
+- [A request that was refused in cells was billed as answered](refused_in_cells_is_billed_as_answered.md)
 - [A tenant got a 403 just after an engine for it had joined](refused_while_engine_joins.md)
 - [Five tests failed in one run of the checks](refused_work_fails_five_tests.md)
 - [Weights that were reloaded in place shared a stream with the old ones](reloaded_weights_share_stream.md)
+- [A removal spared its own key under an earlier id (partly open)](removal_spares_key_under_earlier_id.md)
 - [remove_after_hand_edit_spares_old_key](remove_after_hand_edit_spares_old_key.md)
+- [A store confirms for a volume that was renamed on its host](renamed_volume_is_confirmed_for.md)
+- [A repeated removal closed the name's next holder (partly open)](repeated_removal_closes_successor.md)
 - [A replaced router gave a fresh minute](replaced_cell_router_gives_fresh_minute.md)
 - [Repaired copies are evicted before older blocks](replaced_store_sheds_second_copies.md)
 - [A bridge's restart freed an engine that had leaked](restart_forgets_leak.md)
 - [A restart gave every session to a canary at 0%](restart_gives_sessions_to_rolled_back_canary.md)
 - [Root's restore left files that the store could not open](restore_as_root_locks_store_out.md)
+- [A backup left out the second copy of the ledger](restore_drops_kept_removal.md)
 - [A restore beside a dead link left a store that never started](restore_wedges_on_new_disk.md)
 - [A restored store waited for a disk that had been given up](restored_store_takes_its_disk_for_away.md)
 - [A retired model's alias failed in cells](retired_models_alias_fails_in_cells.md)
 - [A canary that was tried again took every session](retried_canary_takes_every_session.md)
+- [A retried removal closed the entry's new id](retried_removal_closes_new_id.md)
 - [A request counted twice when its home lost a router](retried_visit_counts_twice.md)
 - [Retry-After ignored other cells](retry_after_ignores_other_cells.md)
 - [A retry was refused for its own first try](retry_meets_its_own_charge.md)
+- [A returned cell's drain is not recorded (open)](returned_cell_drain_is_not_recorded.md)
 - [A returning router undid a drain](returning_router_undoes_drain.md)
 - [A router that was down brought a forgotten cell back](returning_router_undoes_forget.md)
 - [A cell that took a lost one's address hid it from purges](reused_address_hides_lost_cell.md)
+- [Tests failed when their own rig fell behind](rig_falls_behind.md)
 - [A right answer failed the check of its schema](right_final_answer_gets_502.md)
+- [A right string behind a reference got a 502](right_string_behind_ref_gets_502.md)
 - [A rollback left half of the traffic on the bad version](rollback_after_full_rollout_keeps_canary.md)
+- [A stream hung when its home came back as 0.2.0](rolled_back_home_hangs_stream.md)
 - [A router that had gone back to 0.2.0 never confirmed](rolled_back_router_never_confirms.md)
+- [A format beside tools lost the types that its schema inherited](root_combinator_escapes_schema_check.md)
 - [rotate_prints_dead_key](rotate_prints_dead_key.md)
 - [rotate_succeeds_but_mount_keeps_key](rotate_succeeds_but_mount_keeps_key.md)
+- [A router that returns to an old address takes the folder that 0.2.0 left there](router_returns_to_stale_folder.md)
+- [Routers of two containers shared a default folder](running_namesakes_share_folder.md)
 - [A moved stream came from two sets of weights](same_path_other_weights.md)
 - [A sampled stream cannot move past reasoning whose end a parser misses](sampled_stream_dies_after_spelt_tag.md)
 - [Short prompts halved saturation](saturation_halves_with_short_prompts.md)
@@ -817,10 +855,12 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A second upgrade migrated the first one's ledger](second_upgrade_migrates_stale_ledger.md)
 - [A cell of 0.2.0 confirmed a share that it lacked](share_confirmed_before_old_cell_has_it.md)
 - [A rollback succeeded while a cell was cut off](share_skips_other_cells.md)
+- [A router vouched for a bridge that had fallen silent](silent_bridge_is_vouched_for.md)
 - [A silent home held a request past its deadline](silent_home_holds_request.md)
 - [A prompt that is sliced has no keep-alives](sliced_prompt_has_no_keep_alives.md)
 - [A slow reader loses its stream with a link between cells](slow_reader_loses_kept_stream.md)
 - [Engines paired by an adapter's name](split_adapters_pair_by_name.md)
+- [A split pair with different templates answers from other tokens](split_pair_with_other_templates.md)
 - [Lines that had waited were logged twice after a restart](spool_bills_twice.md)
 - [Lines that came just after a restart never reached the spool](spool_skips_lines_after_restart.md)
 - [stale_link_is_unreported](stale_link_is_unreported.md)
@@ -834,12 +874,16 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router that slept through a purge went on with its stream](stream_outlives_confirmed_purge.md)
 - [Stuttering workers cut accepted streams](stuttering_workers_cut_streams.md)
 - [Part of a tag joined the reasoning](tag_name_joins_reasoning.md)
+- [An engine gets more requests than seats during a takeover (open)](takeover_exceeds_seats.md)
 - [A tenant that kept to one router lost its share](tenant_at_one_router_loses_share.md)
 - [The third cell was not asked](third_cell_is_not_asked.md)
+- [A peer's answer credits a store with another kind of engine's blocks (open)](told_credit_has_no_kind.md)
 - [Tracing stopped a router that had no certificates](tracing_stops_router_in_image.md)
+- [A bridge's trial of adapters changed the answers that its predecessor still relayed](trial_taints_draining_bridges_answers.md)
 - [Two cut links refuse a request beside an idle engine](two_cut_links_refuse_beside_idle_engine.md)
-- [A store is credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
+- [A store was credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
 - [A request that loses two routers is refused beside an idle cell](two_lost_routers_refuse_beside_idle_cell.md)
+- [A request that its home did not suit was counted twice](unfit_home_counts_request_twice.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
@@ -848,5 +892,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An upgraded cluster of stand-ins answered only 503](upgraded_router_needs_founder.md)
 - [`usage` misread logs that other tools had saved](usage_misreads_log.md)
 - [A request waited for an adapter's stream beside an idle engine](waiting_shift_holds_up_requests.md)
+- [A woken bridge still said that its engine was empty](woken_bridge_still_says_emptied.md)
+- [A fleet that woke from a pause refused another cell's model](woken_fleet_refuses_other_cells_model.md)
+- [A fleet that woke from a pause used a drained cell](woken_fleet_uses_drained_cell.md)
 - [A router that woke ended its forwarded streams](woken_router_ends_forwarded_streams.md)
+- [A format that had become one argument was no longer checked](wrapped_format_is_not_checked.md)
 - [The engine's template dropped text unseen](wrong_template_drops_text.md)
