@@ -12,7 +12,7 @@ import threading
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, known_bug, metric, promise
+from fleet import ask, in_background, metric
 from stepping import Stepping
 
 
@@ -340,24 +340,3 @@ def test_a_bridge_that_takes_over_keeps_the_reserved_seat_for_quiet_tenants(node
         own.process.terminate()
         eventually(lambda: any(own.name not in it for it in workers(router)), "a takeover")
         assert all(is_served("quiet") for _ in range(40))
-
-
-@known_bug("takeover_exceeds_seats")
-def test_an_heir_leaves_the_seats_that_a_draining_bridge_still_fills(nodes, pool):
-    router, engine = nodes.router(), nodes.engine(Stepping, seats=2)
-    old = member(nodes, [engine], "--engine-seats=2")
-    await_division(router, [old], [engine])
-    for first in (1, 2):
-        pool.submit(ask, router, [first] * 64, max_tokens=1500, stream=True, echo=True)
-    eventually(lambda: engine.clients == 2, "both seats to be taken")
-    new = member(nodes, [engine], "--engine-seats=2")
-    await_meeting([old, new])
-    old.process.terminate()
-    eventually(
-        lambda: [it["state"] for it in new.call("/engines").json()] == ["serving"], "its heir"
-    )
-    third = pool.submit(ask, router, [3] * 64, stream=True)
-    eventually(lambda: engine.clients > 2 or third.done(), "it to be sent or refused")
-    clients = engine.clients
-    router.kill()
-    promise(clients == 2, clients)

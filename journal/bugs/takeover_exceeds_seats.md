@@ -8,4 +8,4 @@
 
 **No fix was tried.**
 
-**Test.** `test_an_heir_leaves_the_seats_that_a_draining_bridge_still_fills`, which is expected to fail.
+**Test.** `an_heir_leaves_the_seats_that_a_draining_bridge_still_fills`, which is expected to fail. It runs on a virtual clock. One on real processes was dropped, since its heir did not serve within 30 s in 3 of 20 runs.

@@ -159,6 +159,7 @@ impl Translator {
                 Some(EngineEvent::AllBlocksCleared)
             }
             Event::ChunksStored(_) | Event::ChunksEvicted(_) => None,
+            Event::NamesStored(_) | Event::NamesEvicted(_) => None,
         }
     }
 }

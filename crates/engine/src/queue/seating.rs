@@ -293,6 +293,26 @@ mod tests {
         })
     }
 
+    /// The bridge before this one still fills so many of two seats.
+    fn does_heir_send_stream(running: u32) -> bool {
+        let mut queue = Queue::default();
+        queue.declare_seats(Some(2));
+        for millis in [0, 400, 800] {
+            let gauges = Gauges { running, progress: Some(millis), ..Gauges::default() };
+            queue.observe(at(millis), Some(gauges));
+        }
+        let ticket = queue.admit(at(900), entry("acme", 300)).unwrap();
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(900), |_| false).is_some()
+    }
+
+    #[test]
+    #[should_panic(expected = "takeover_exceeds_seats")]
+    fn an_heir_leaves_the_seats_that_a_draining_bridge_still_fills() {
+        assert!(does_heir_send_stream(1));
+        assert!(!does_heir_send_stream(2), "takeover_exceeds_seats");
+    }
+
     /// A request comes just after a step, and waits. Then one of it and a later request runs.
     fn is_later_one_kept(is_probe_served: bool) -> bool {
         let mut queue = Queue::default();
