@@ -750,4 +750,5 @@ def test_every_cached_prompt_of_a_batch_is_logged_as_cached(nodes, batch, has_ev
     assert ask(router, batch, "acme", max_tokens=1).status == 200
     first, second = (it["prompt_tokens"]["computed"] for it in nodes.logged(router))
     assert first == 322
-    promise(second == 2, second)
+    promise(second != 161 + 1)
+    assert second == 2

@@ -59,15 +59,16 @@ def test_a_request_that_kills_routers_and_freezes_bridges_reaches_two(world):
     assert 1 <= len(reached) <= 2, reached
 
 
-@pytest.mark.parametrize("way", ["live", "indirect"])
-def test_a_request_that_kills_whole_cells_reaches_two(world, way):
+@pytest.mark.parametrize(("way", "spared"), [("live", "a"), ("live", "ae"), ("indirect", "ae")])
+def test_a_request_that_kills_whole_cells_reaches_two(world, way, spared):
     def kill(handler, _):
         killed.append(name := cells[handler.engine])
         world.kill(name)
         return True
 
-    world.start("abcde", worker=None)
-    world.cells["a"].worker(), world.cells["e"].worker()
+    world.start(sorted(spared + "bcd"), worker=None)
+    for name in spared:
+        world.cells[name].worker()
     cells, killed = {world.cells[it].engine(on_request=kill): it for it in "bcd"}, []
     for engine, name in cells.items():
         world.cells[name].bridge(engine)
@@ -220,7 +221,8 @@ def test_requests_outlive_a_cell_whose_bridges_die_one_after_another(world, pool
     eventually(lambda: are_all_at(engines[1]), "the requests to move")
     second.kill()
     statuses = [it.result().status for it in answers]
-    promise(set(statuses) == {200}, statuses)
+    promise(502 not in statuses, statuses)
+    assert set(statuses) == {200}
 
 
 @pytest.mark.long
@@ -242,7 +244,8 @@ def test_requests_get_past_two_cells_whose_engines_hang(world, pool):
     c.bridge(c.engine(token_time=0))
     world.ready()
     statuses = list(pool.map(send, range(8)))
-    promise(set(statuses) == {200}, statuses)
+    promise(429 not in statuses, statuses)
+    assert set(statuses) == {200}
 
 
 def beside_an_idle_cell(world, names, **options):

@@ -61,4 +61,5 @@ def test_more_requests_than_a_router_can_read_in_ten_seconds_are_refused_in_time
                 with contextlib.suppress(BlockingIOError):
                     replies[link] = link.recv(1 << 20)
     refused = sum(it.count(b" 429 ") for it in replies.values())
+    assert router.is_running
     promise(refused >= len(replies) * count // 4, refused)

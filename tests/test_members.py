@@ -195,7 +195,8 @@ def test_a_store_with_no_link_at_home_does_not_confirm_for_a_parent_that_moved(n
     router, _, store = nodes.router(), nodes.worker(), nodes.store("--data", data, env=env)
     nodes.ready(), store.stop(), data.parent.rename(nodes.folder / "away")
     store.start(env=env), nodes.ready()
-    promise(awaits(purge(router, "acme"), store.name))
+    promise((done := purge(router, "acme")).returncode != 0)
+    assert awaits(done, store.name)
 
 
 @pytest.mark.parametrize("renamed", ["parent/data", "parent", "parent/data, with no home"])
@@ -258,7 +259,8 @@ def test_a_store_does_not_confirm_for_a_volume_that_was_renamed_on_its_host(node
     router, store, run_on = on_volumes(nodes)
     run_on("usual"), store.stop(), (nodes.folder / "usual").rename(nodes.folder / "away")
     run_on("usual")
-    promise(awaits(purge(router, "acme"), store.name))
+    promise((done := purge(router, "acme")).returncode != 0)
+    assert awaits(done, store.name)
 
 
 def test_a_store_on_a_bare_mount_point_does_not_confirm_for_its_disk(nodes):

@@ -6,9 +6,18 @@ import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import ask, known_bug, promise
+from tenancy import awaits
 from test_engine_history import LEAKY, LLAMA, await_hits, hits, purge, use_directly
 from test_engine_past import Uncounted
 from test_isolation import serve, tokens, verdict
+from test_stalls import cached_tokens
+
+
+def is_served_cold(router, prompt):
+    """The bug is a 503."""
+    answer = ask(router, prompt, "acme", max_tokens=1, cache_prompt=True)
+    promise(answer.status != 503, answer.body)
+    return answer.status == 200 and cached_tokens(answer) == 0
 
 
 @known_bug("killed_bridge_misses_other_users")
@@ -36,7 +45,9 @@ def test_a_cache_behind_an_engine_keeps_its_tenant_when_every_folder_is_lost(nod
 @pytest.mark.parametrize("settings", [LLAMA, LEAKY], ids=["llama.cpp", "another"])
 def test_a_fresh_engine_that_counts_nothing_and_ignores_salts_gives_hits(nodes, settings):
     (router, _), prompt = serve(nodes, nodes.engine(Uncounted, **settings)), tokens(320)
-    promise(hits(router, prompt, "acme") == 0 and hits(router, prompt, "acme"))
+    assert is_served_cold(router, prompt)
+    promise((again := hits(router, prompt, "acme")) != 0)
+    assert again
 
 
 @known_bug("upgrade_after_rollback_bars_engine")
@@ -52,7 +63,7 @@ def test_an_engine_keeps_its_tenant_after_a_run_of_nodes_that_record_no_history(
     for path, contents in saved.items():
         path.write_bytes(contents)
     router.start(), bridge.start(), nodes.ready()
-    promise(hits(router, tokens(320), "acme") == 0)
+    assert is_served_cold(router, tokens(320))
 
 
 @known_bug("restart_without_router_bars_engine")
@@ -62,7 +73,7 @@ def test_a_fresh_engine_serves_though_its_first_bridge_left_no_record(nodes):
     eventually(lambda: verdict(bridge) == ["backed"], "its trial")
     bridge.stop(), shutil.rmtree(nodes.folder / bridge.name)
     router.start(), bridge.start(), nodes.ready()
-    promise(hits(router, tokens(320), "acme") == 0)
+    assert is_served_cold(router, tokens(320))
 
 
 @known_bug("purge_of_only_engine_never_ends")
@@ -72,4 +83,6 @@ def test_a_purge_ends_though_the_only_engine_has_a_cache_behind_it(nodes):
     bridge.stop()
     forget = ["node", "forget", bridge.name, "--admin", router.admin]
     eventually(lambda: quillpath(*forget).returncode == 0, "its link's end")
-    promise(purge(router, "acme").returncode == 0)
+    done = purge(router, "acme")
+    promise(not awaits(done, "any worker or store"), done.stderr)
+    assert done.returncode == 0, done.stderr

@@ -91,7 +91,9 @@ def test_a_purge_of_a_misspelt_key_fails_without_a_tenants_file(nodes):
     nodes.ready()
     assert ask(router, [1] * 40, "acme").status == 200
     assert quillpath("purge", "sk-acme-1", "--admin", router.admin).returncode == 0
-    promise(quillpath("purge", "sk-amce-1", "--admin", router.admin).returncode == 1)
+    slip = quillpath("purge", "sk-amce-1", "--admin", router.admin)
+    promise(slip.returncode != 0)
+    assert slip.returncode == 1
 
 
 @known_bug("sliced_prompt_has_no_keep_alives")

@@ -49,4 +49,5 @@ def test_a_request_is_not_refused_for_a_long_prompt_that_has_ended_unseen(
     in_background(lambda: ask(router, prompt, max_tokens=1000, logprobs=logprobs))
     eventually(lambda: engine.seen, "the long prompt to be sent")
     answer = ask(router, ids(1, tokens))
-    promise(has_answered(answer, 4), answer.body)
+    promise(answer.status != 429, answer.body)
+    assert has_answered(answer, 4), answer.body

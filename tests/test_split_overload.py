@@ -22,4 +22,5 @@ def test_a_quiet_tenant_does_not_wait_behind_a_flood(nodes, pool):
             quiet.append(pool.submit(ask, router, prompt, "quiet", stream=True))
         time.sleep(0.3)
     answers = [(it.result().status, it.result().began) for it in quiet]
-    promise(all(status == 200 and began < 3 for status, began in answers), answers)
+    promise(all(status != 429 and began < 3 for status, began in answers), answers)
+    assert all(status == 200 for status, _ in answers), answers

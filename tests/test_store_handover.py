@@ -7,7 +7,7 @@ from pathlib import Path
 
 from clients import KEYS, prompt_of, quillpath
 from cluster import eventually, up
-from fleet import Proxy, ask, credit, in_background, metric, promise
+from fleet import Proxy, ask, credit, in_background, known_bug, metric, promise
 from releases.record import ENGINE_PROMPT, add_engine, ask_engine
 from tenancy import purge
 
@@ -102,6 +102,14 @@ def test_a_store_that_leaves_full_ones_says_how_many_blocks_were_left(nodes):
     assert stores[0].stop() == 0 and "the other stores are full" in stores[0].log()
     left = before - blocks(stores[1:], prompts)
     assert left > 0 and f" {left} blocks were not copied" in stores[0].log()
+
+
+@known_bug("handover_stops_early")
+def test_a_store_that_exits_with_0_has_handed_everything_over(nodes):
+    router, stores = start(nodes, 2, "--store-blocks", 2_048)
+    prompts = save(router, stores, 16)
+    before = blocks(stores, prompts)
+    promise(stores[0].stop() != 0 or blocks(stores[1:], prompts) == before)
 
 
 def test_a_store_retires_only_once_others_have_all_of_its_blocks_on_disk(nodes):

@@ -108,7 +108,8 @@ def survives_a_chmod_while_down(nodes, link):
     router.stop()
     nodes.tenants.chmod(nodes.tenants.stat().st_mode)
     router.start(), nodes.ready()
-    return takes(router, "sk-a") and not is_bad(router)
+    assert takes(router, "sk-a")
+    return not is_bad(router)
 
 
 @pytest.mark.parametrize("link", ["link.toml", "some/way/off/link.toml"])

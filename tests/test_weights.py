@@ -252,7 +252,8 @@ def test_an_adapters_first_request_is_split_without_waiting_for_a_whole_print(no
     router, (prefiller, _) = split_fleet(nodes, "vllm", [("prefill", {}), ("decode", {})])
     probes, prefiller.weights_of = [], weights_of
     assert ask(router, prompt_of(0, 4000), model="sql").text == ANSWER
-    promise(len(prefiller.exchange.used) == probes.count("sql") == 1)
+    promise(probes.count("sql") <= 1, probes)
+    assert len(prefiller.exchange.used) == probes.count("sql") == 1
 
 
 def test_an_adapter_that_is_replaced_in_place_is_not_split_with_the_old_one(nodes):

@@ -158,7 +158,8 @@ def test_a_founder_that_loses_its_folder_serves_no_other_model_under_the_name(no
     router.start().answers("/live")
     nodes.worker("--profile", "full")
     eventually(lambda: ask(router, [1]).status == 200, "the router to take the other worker")
-    promise(ask(router, [1, 2, 3], max_tokens=4).text == right.text)
+    assert (again := ask(router, [1, 2, 3], max_tokens=4)).status == 200
+    promise(again.text == right.text)
 
 
 @pytest.mark.parametrize(("block", "mixes"), [(128, False), (16, True)])
@@ -246,7 +247,8 @@ class Endless(SpellingEngine):
 def test_an_answer_does_not_end_at_a_smaller_window_than_the_fleets_largest(nodes, fields):
     answer = ask(with_two_windows(nodes, Filling)[0], **CHAT | fields)
     assert answer.is_whole
-    promise(len(answer.text.split()) == 1024 - 20)
+    promise(len(answer.text.split()) != 1000 - 20)
+    assert len(answer.text.split()) == 1024 - 20
 
 
 def test_a_stream_that_cannot_move_is_not_broken_at_a_smaller_window(nodes):
@@ -385,7 +387,8 @@ def test_a_long_stream_of_an_adapter_on_a_cpu_keeps_no_request_for_its_model_out
     bridge.kill()
     engine.stop()
     tuned.join()
-    promise(answer.is_whole)
+    promise(answer.status != 429, answer.body)
+    assert answer.is_whole
 
 
 def test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest(nodes):

@@ -889,6 +889,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
 - [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
 - [A certificate outside its dates replaced one that worked](unusable_renewal_replaces_good_certificate.md)
+- [A router that moves as it is upgraded can start without its removals](upgraded_router_moves_without_records.md)
 - [An upgraded cluster of stand-ins answered only 503](upgraded_router_needs_founder.md)
 - [`usage` misread logs that other tools had saved](usage_misreads_log.md)
 - [A request waited for an adapter's stream beside an idle engine](waiting_shift_holds_up_requests.md)

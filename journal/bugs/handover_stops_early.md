@@ -20,6 +20,8 @@ A store also exits with 0 when the others have no room for its blocks, so its op
 
 **Fix.** `quillpath node retire` asks a running store to leave for good. It counts only blocks that another store has synced and keeps within its size, since a provisional copy may be dropped at the next write. The store leaves the routers' lists only once all that it had is kept, so a refusal changes nothing for workers. It does not exit, or a supervisor would bring it back.
 
-**Test.** `test_a_store_retires_only_once_others_have_all_of_its_blocks_on_disk`. It replaces an expected failure which asked the same of a plain stop.
+**Test.** `test_a_store_retires_only_once_others_have_all_of_its_blocks_on_disk`.
 
 **Cost.** One more command. What a failed try has copied stays in the others' free room.
+
+**Still open.** A plain stop beside full stores exits with 0 as before. A second reader (a model) put its expected failure back, unchanged: `test_a_store_that_exits_with_0_has_handed_everything_over`.
