@@ -33,6 +33,23 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 
 Each find has a page in [bugs/](bugs/README.md), and the README's known issues list the open ones.
 
+## Changes to existing tests
+
+A second reader (a model), who wrote none of them, read those from 7c246034 to 6c33c7f8. No fault check changed, and no limit or seed. No existing test gained a retry, a skip or a mark that may pass.
+
+| Change | Verdict |
+|---|---|
+| Four fixtures wait with `tried()` | As strict. The wait is bounded, and comes before the first request. Their files' short tests also passed once without it |
+| Nine tests run `alone` | As strict, and CI still runs them. The one that a late rig fails meets [a listed bug](bugs/late_hang_holds_unstreamed_request.md) |
+| Two tests went with the fixes that 563f132b and da3974fd took back | Sound. Both bugs have expected failures |
+| Links are broken 40 to 200 times, not 40 | As strict. The first 40 breaks and every assertion are the same |
+| A request that kills whole cells got a fifth cell | Weaker. The case of four is back beside it |
+| A plain stop beside full stores lost its expected failure to `node retire` | Weaker, since [the stop is as it was](bugs/handover_stops_early.md). The test and its row are back |
+| `an_earlier_releases_folder_is_found…` expects an empty folder where it had expected a refusal | Weaker, and a removed key can work again. That is now [a known issue](bugs/upgraded_router_moves_without_records.md) |
+| `an_earlier_releases_folder_takes…` ignores a snapshot's later events | Left. Snapshots have a second event now, and two other tests match both |
+
+Every known issue has a strict expected failure and a page, and every expected failure has a row. Three marks may pass, each beside a strict one. Eighteen expected failures would also have accepted another fault, such as any error or a dead router. They now accept only their bug's symptom, or first check the rest.
+
 ## Not traced
 
 - The record of the first fixes to cells had 19 breaches with no known cause: 8 log lines that did not match around paused routers, 5 refusals during overlapping faults, 3 unstreamed waits of up to 13.8 s, a refusal just under a limit, a request's own work counted as cached, and 121 requests under a limit of 120 after all routers were killed.
