@@ -65,7 +65,7 @@ Every known issue has a strict expected failure and a page, and every expected f
 - In a cold start through bridges, an unstreamed prompt was once refused after 12.8 s. That has not come back since [the fix of the load](bugs/tenant_changes_overload_engines.md) in that run.
 - `test_an_unstreamed_answer_outlasts_a_pause_in_which_its_router_is_given_up` once lost its connection, and then passed 111 runs.
 - With no spare cell, killing two of a home's three routers refused 4 of 18 requests, as on 0.2.0. `ROUTERS_TRIED` is 2.
-- With Hermes's parser, a stop string within an unstreamed call gave its markup as text.
+- With Hermes's parser, a stop string within an unstreamed call gave its markup as text. Live vLLM 0.32 alone gives the same text and ending, in a chat and in a message, so that is the engine's answer.
 - Twelve moved streams differed under `deepseek_r1`. With a stop string, that parser garbles the engine's own streams too. Six only kept `<think>`.
 - Beside 0.2.0, a router that restarted on an old folder sent four requests to a drained cell.
 - A request that reaches a bridge just as that loses its engine waits there for 4 to 7 s, probably in `confirm_process`. Three got a 429 beside sound engines, which no script repeats.
@@ -74,6 +74,6 @@ Every known issue has a strict expected failure and a page, and every expected f
 - On a CPU, a bridge saves 0.2.0's blocks again under their new names as it loads them. A nearly full store then evicted blocks that 0.2.0 had kept.
 - A lagging router that restarted twice confirmed a repeated removal, and kept the old key.
 - A Helm rollback restores `image.pullSecrets`, the plug-in's Secrets and the ServiceMonitor's token.
-- A custom tool's wrapper that is encoded twice passes as its input.
+- A custom tool's wrapper that was encoded twice passed as its input, which [is fixed](bugs/wrapper_encoded_twice_is_input.md).
 - By the code, credit for a peer's blocks ignores the kind of engine.
 - `test_a_drained_cell_answers_nothing_after_all_routers_have_stood_still` once could not connect, on a build with a timer that was then taken out. It has passed 280 runs since.

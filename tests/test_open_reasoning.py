@@ -147,6 +147,14 @@ def test_reasoning_that_quotes_its_closing_tag_stays_out_of_the_answer(nodes):
     promise("One" not in shown)
 
 
+def test_a_moved_answer_counts_reasoning_behind_much_white_space_as_an_unbroken_one_does(nodes):
+    rig = fleet(nodes, "\n" * 8 + "<think>so it is, or not</think>yes")
+    whole = told(direct(rig, **CHAT | USAGE))
+    rig.cuts.append(15)
+    assert told(ask(rig.router, **CHAT | USAGE)) == whole
+    assert not rig.cuts
+
+
 @known_bug("moved_reasoning_count")
 def test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken_one_does(nodes):
     rig = fleet(nodes, "<think>so <pad>it is, or not</think>yes")

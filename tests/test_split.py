@@ -10,7 +10,7 @@ from api_servers import api_server
 from clients import prompt_of
 from cluster import eventually, up
 from engine import words
-from fleet import ask, credit, known_bug, metric, own_host, promise
+from fleet import ask, credit, metric, own_host
 from pairs import Exchange, Paired, SpellingPair
 from test_pods import EVENTS, PORT, REPLAY, bridge_of
 
@@ -278,10 +278,36 @@ def test_no_answer_uses_a_copy_whose_tokens_differ_though_they_were_counted_alik
     assert copy["cache_salt"] != answer["cache_salt"]
 
 
-@known_bug("split_pair_with_other_templates")
 def test_sglangs_that_show_no_tokens_do_not_pair_with_different_templates(split):
     rig = split(owner="sglang", counted=lambda _: None)
     rig.decoders[0].tokens = other_template
-    ask(rig.router, **CHAT)
-    breaches, rig.exchange.breaches = rig.exchange.breaches, []
-    promise("a ticket of another prompt" not in breaches)
+    answer = ask(rig.router, **CHAT)
+    assert answer.status == 502 and "/tokenize" in answer.body
+    assert not rig.exchange.used
+    del rig.decoders[0].tokens
+    assert ask(rig.router, prompt="No template has a part in this.").text == ANSWER
+
+
+def test_a_chat_that_sglang_refuses_to_tokenise_gets_its_reason(split):
+    def on_probe(handler, body):
+        if handler.path == "/tokenize" and body.get("user") == "odd":
+            return handler.reply({"message": "roles must alternate"}, 400)
+        return Paired.on_probe(handler.engine, handler, body)
+
+    rig = split(owner="sglang", on_probe=on_probe)
+    answer = ask(rig.router, **CHAT, user="odd")
+    assert answer.status == 400 and "roles must alternate" in answer.body
+    assert not rig.exchange.used
+    assert ask(rig.router, **CHAT).text == ANSWER
+
+
+def test_sglangs_tokens_are_compared_as_it_answers_from_them(split):
+    """Only its `/tokenize` heeds the field, and then leaves out the end of the template."""
+    rig = split(owner="sglang")
+    [prefiller], [decoder] = rig.prefillers, rig.decoders
+    decoder.tokens = other_template
+    decoder.counted = lambda it: (prefiller if "add_generation_prompt" in it else decoder).tokens(
+        it
+    )
+    assert ask(rig.router, **CHAT, add_generation_prompt=False).status in (429, 503)
+    assert prefiller.seen and not rig.exchange.used

@@ -614,6 +614,17 @@ def test_a_response_completes_no_call_with_an_input_that_the_model_did_not_give(
     assert json.loads(answer.body)["output"][0]["arguments"] == {"INVALID_JSON": given}
 
 
+def test_a_custom_tools_wrapper_is_not_its_input_though_it_is_encoded_twice(nodes):
+    send, custom = calls_as_told(nodes), {"type": "custom", "name": "shell"}
+    for text in ["ls -l", '{"input": "ls -l"}']:
+        wrapper = json.dumps({"input": text})
+        for given in [wrapper, json.dumps(wrapper)]:
+            answer = send(lambda _, it=given: it, custom)
+            assert json.loads(answer.body)["output"][0]["input"] == text
+    for given in ['{"input": "a\nb"}', '{"command": "ls"}']:
+        assert send(lambda _, it=given: json.dumps(it), custom).status == 502
+
+
 def test_a_format_beside_tools_keeps_the_types_that_it_inherits(nodes):
     def as_parsed_from_tags(schema):
         name, value = ("answer", {"n": 3}) if "answer" in schema["properties"] else ("n", 3)

@@ -5,8 +5,10 @@
 **How it showed.** `reasoning_tokens` was 1 or 2 away from that of an unbroken answer. The text and all other counts were right.
 
 **Cause.** The new engine counts only what it writes, so the bridge works out the rest by the parser's rules. It does not know which tokens give that parser no text, as special ones do,
-and it looks for the opening tag only among the first four.
+and it looked for the opening tag only among the first four.
 
-**Still open.** No fix for those two was tried.
+**Fix, for the tag.** The search begins behind the leading white space, of which it passes up to 63 tokens at a call to the engine each. On live vLLM 0.32, with such an answer cut after each of its tokens, with and without a stop string, 23 of 38 counts were off before and none after.
 
-**Test.** `test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken_one_does`, which is expected to fail.
+**Still open.** Tokens that give the parser no text. No fix was tried: the bridge would have to have the engine write each token that looks like a tag again, and see whether it counts. With a tool parser beside `qwen3`, a special token that we added was counted rightly in 32 of 32 moves, so only the scripted engine shows it now.
+
+**Tests.** `test_a_moved_answer_counts_reasoning_behind_much_white_space_as_an_unbroken_one_does`. `test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken_one_does` is expected to fail.

@@ -12,11 +12,15 @@ use crate::chunk::Part;
 use crate::plan::{CONTEXT, is_whole, leading_tag};
 use crate::{Planner, THOUGHTS, Trail, Vocabulary};
 
+/// An opening tag is sought behind so many tokens of white space. Each is a call to the engine.
+const MOST_SPACES: usize = 64;
+
 impl<V: Vocabulary> Planner<V> {
     /// The tokens so far that are reasoning, without its tags.
     pub(crate) async fn thoughts(&mut self) -> Result<Range<usize>> {
         let (all, mut start) = (self.trail.told, 0);
-        for end in (1..=all.min(CONTEXT)).rev() {
+        let spaces = self.spaces_before(all.min(MOST_SPACES)).await?;
+        for end in (spaces + 1..=all.min(spaces + CONTEXT)).rev() {
             let text = self.between(0, end).await?.unwrap_or_default();
             start = if leading_tag(text.trim_start()).is_some() { end } else { start };
         }

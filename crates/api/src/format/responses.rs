@@ -171,13 +171,17 @@ impl Responses {
     }
 }
 
-/// The model is asked for an object with one string. Some give just the string, or its bare text.
+/// The model is asked for an object with one string. Some give just the string, or its bare text,
+/// and some give the object's JSON as a string.
 fn custom_input(arguments: &str) -> Option<String> {
     if !arguments.trim_start().starts_with(['{', '"']) {
         return Some(arguments.into());
     }
-    let given: Value = from_str(arguments).ok()?;
-    given.get("input").unwrap_or(&given).as_str().map(String::from)
+    match from_str(arguments).ok()? {
+        Value::String(json) if json.trim_start().starts_with('{') => custom_input(&json),
+        Value::String(input) => Some(input),
+        object => object["input"].as_str().map(String::from),
+    }
 }
 
 fn status(finish: &Finish) -> &'static str {

@@ -43,7 +43,7 @@ fn rename_reasoning(chat: &mut Fields) {
 }
 
 /// The request as this kind of engine's `/tokenize` needs it, and whether it is a chat.
-fn worded(kind: EngineKind, body: &[u8], is_converted: bool) -> serde_json::Result<(Bytes, bool)> {
+fn worded(kind: EngineKind, body: &[u8], as_answered: bool) -> serde_json::Result<(Bytes, bool)> {
     let mut fields: Fields = serde_json::from_slice(body)?;
     let is_chat = fields.contains_key("messages");
     match kind {
@@ -56,7 +56,7 @@ fn worded(kind: EngineKind, body: &[u8], is_converted: bool) -> serde_json::Resu
             return Ok((for_llama(text.into(), frames != Some(false.into())), false));
         }
         // With this, SGLang would not render it as a chat that it answers.
-        _ if kind.is_sglang() && is_converted => drop(fields.remove("add_generation_prompt")),
+        _ if kind.is_sglang() && as_answered => drop(fields.remove("add_generation_prompt")),
         _ => {}
     }
     Ok((serde_json::to_vec(&fields)?.into(), is_chat))
@@ -67,18 +67,18 @@ fn for_llama(text: Value, frames: bool) -> Bytes {
 }
 
 impl Engine {
+    /// Unless it is `as_answered`, a chat's `add_generation_prompt` may change SGLang's tokens.
     pub async fn tokenise(
         &self,
         kind: EngineKind,
         model: &str,
         body: Bytes,
-        is_converted: bool,
+        as_answered: bool,
     ) -> anyhow::Result<Tokenised> {
         if kind == EngineKind::Other && !self.offers_rendering(kind).await? {
             return Ok(Tokenised::Unknown);
         }
-        let (mut body, is_chat) =
-            work_on(body, move |it| worded(kind, &it, is_converted)).await??;
+        let (mut body, is_chat) = work_on(body, move |it| worded(kind, &it, as_answered)).await??;
         let mut path = "/tokenize";
         if is_chat && kind == EngineKind::Vllm && self.uses_harmony(model).await? {
             path = "/v1/chat/completions/render";

@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::tokens::given_tokens;
-use super::{Counted, Forecast, refer};
+use super::{Counted, Forecast, JSON, refer};
 use crate::Bridge;
 use crate::body::Usage;
 use crate::ending::Choices;
@@ -34,6 +34,8 @@ const TICKET_WAIT: Duration = Duration::from_secs(2);
 /// A prefiller's job outlasts its ticket by so much, so that its router hears of a failure during
 /// the copy.
 const COPY_TIME: Duration = Duration::from_secs(3);
+const UNCOUNTED: &str = "a split SGLang answers a chat only if its /tokenize shows that both sides \
+    make the same tokens of it";
 
 /// A ticket that no engine has been given. Dropping it frees its blocks.
 pub struct Unused {
@@ -56,6 +58,26 @@ impl Drop for Unused {
 /// A hash of the prompt's tokens that a reply names.
 fn computed_prompt(reply: &[u8]) -> Option<u64> {
     prompt_ids(reply).map(|it| Prompt::of_json(&reply[it]).hash)
+}
+
+/// Engines with equal weights may still have other templates, or one that prints the time.
+fn is_same_prompt(own: Option<u64>, prefillers: Option<u64>) -> bool {
+    static WARNED: Once = Once::new();
+    if own != prefillers {
+        WARNED.call_once(|| {
+            tracing::warn!("a prefiller made other tokens of a prompt; compare chat templates");
+        });
+    }
+    own == prefillers
+}
+
+/// Whether a decoder that has `counted` these tokens may give its engine the ticket.
+fn has_own_prompt(ticket: &KvTicket, counted: Option<u64>) -> bool {
+    match ticket.prompt {
+        Some(prompt) => is_same_prompt(counted, prompt.counted),
+        // SGLang could otherwise answer nothing until the last node of 0.2.0 has gone.
+        None => !ticket.is_ready,
+    }
 }
 
 impl Bridge {
@@ -138,27 +160,16 @@ impl RelayJob {
         self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast))
     }
 
-    /// A hash of the tokens that the engine makes of a request, if it shows them.
-    async fn counted_prompt(&self, body: &Bytes) -> Result<Option<u64>> {
-        let Self { bridge, relay, .. } = self;
+    /// A hash of the tokens that the engine would answer a request from, or why it shows none.
+    async fn counted_prompt(&self, body: &Bytes) -> Result<Result<u64, Tokenised>> {
+        let bridge = &self.bridge;
         let (kind, model) = (bridge.change(|it| it.listing.kind), bridge.name_at_engine());
         let tokens = match work_on(body.clone(), given_tokens).await? {
             Some(tokens) => Tokenised::Tokens(tokens),
-            None => bridge.engine.tokenise(kind, &model, body.clone(), relay.is_converted).await?,
+            None => bridge.engine.tokenise(kind, &model, body.clone(), true).await?,
         };
-        let Tokenised::Tokens(tokens) = tokens else { return Ok(None) };
-        work_on(body.clone(), move |_| Some(Prompt::of(&tokens).hash)).await
-    }
-
-    /// Engines with equal weights may still have other templates, or one that prints the time.
-    fn is_same_prompt(&self, own: Option<u64>, prefillers: Option<u64>) -> bool {
-        static WARNED: Once = Once::new();
-        if own != prefillers {
-            WARNED.call_once(|| {
-                tracing::warn!("a prefiller made other tokens of a prompt; compare chat templates");
-            });
-        }
-        own == prefillers
+        let Tokenised::Tokens(tokens) = tokens else { return Ok(Err(tokens)) };
+        work_on(body.clone(), move |_| Ok(Prompt::of(&tokens).hash)).await
     }
 
     fn send_ticket(&self, ticket: KvTicket) {
@@ -178,7 +189,7 @@ impl RelayJob {
             // No decoder would take its ticket.
             return Ok(Update::Unsplit);
         }
-        let counted = self.counted_prompt(&body).await?;
+        let counted = self.counted_prompt(&body).await?.ok();
         let mut prefill = work_on(body, |it| vllm::Prefill::new(&it)).await??;
         let (sent, body) = (now(), std::mem::take(&mut prefill.body));
         let response = bridge.engine.send(Method::POST, &relay.path, headers, body).await?;
@@ -220,7 +231,15 @@ impl RelayJob {
         let port = self.bridge.state.lock().listing.bootstrap_port;
         let (host, port) = (engine.target.host.clone(), port.context("it has no bootstrap port")?);
         let weights = Some(self.weigh().await.clone());
-        let counted = self.counted_prompt(&body).await?;
+        let counted = match self.counted_prompt(&body).await? {
+            Ok(hash) => Some(hash),
+            // Only a chat passes through a template, and SGLang counts no batch as one prompt.
+            Err(_) if !self.relay.path.ends_with("/chat/completions") => None,
+            Err(Tokenised::Refused(status, error)) => {
+                return Ok(self.judge_error(status, JSON.into(), error));
+            }
+            Err(_) => return Ok(refer(502, UNCOUNTED)),
+        };
         let prompt = Some(PromptHashes { counted, computed: None });
         let room = sglang::Room { host, port, rank: engine.rank, lot: fastrand::u64(..) };
         let (body, fields) = work_on(body, move |it| room.open(&it)).await??;
@@ -249,12 +268,7 @@ impl RelayJob {
         let own = self.weigh().await;
         let has_own_weights = |ticket: &KvTicket| own.are_same_as(ticket.weights.as_ref());
         // vLLM dies of a copy that has too few blocks, so this cannot wait for the copy's reply.
-        let counted = self.counted_prompt(&body).await?;
-        let has_own_prompt = |ticket: &KvTicket| match ticket.prompt {
-            Some(prompt) => self.is_same_prompt(counted, prompt.counted),
-            // SGLang could otherwise answer nothing until the last node of 0.2.0 has gone.
-            None => !ticket.is_ready,
-        };
+        let counted = self.counted_prompt(&body).await?.ok();
         let (bridge, asked, (give, given)) = (&self.bridge, now(), oneshot::channel());
         if let Some(job) = bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
             job.kv_ticket = Some(give);
@@ -262,7 +276,7 @@ impl RelayJob {
         self.router.send(self.id, Update::NeedTicket);
         if let Ok(Ok(mut unused)) = timeout(TICKET_WAIT, given).await
             && unused.ticket.as_deref().is_some_and(has_own_weights)
-            && unused.ticket.as_deref().is_some_and(has_own_prompt)
+            && unused.ticket.as_deref().is_some_and(|it| has_own_prompt(it, counted))
             && let Some(fields) = unused.ticket.as_ref().map(|it| it.fields.clone())
             && let Ok(body) = work_on(body.clone(), move |it| with_ticket(&it, &fields)).await?
             && let Some(ticket) = unused.ticket.take_if(|it| now() - asked < it.life)
@@ -311,7 +325,7 @@ impl RelayJob {
                 let reply = read_whole(response.into_body()).await?;
                 Choices::default().read(&reply).is_ok()
                     && computed.is_some()
-                    && self.is_same_prompt(computed_prompt(&reply), computed)
+                    && is_same_prompt(computed_prompt(&reply), computed)
             }
             None => false,
         };
@@ -362,5 +376,27 @@ impl RelayJob {
             self.bridge.metrics.answered(ours, uncounted, usage.completion_tokens);
             state.hits(usage.counts.cached)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "split_pair_with_other_templates")]
+    fn sglang_takes_no_ticket_of_other_tokens_though_it_has_passed_release_0_2_0() {
+        let mut ticket = KvTicket {
+            fields: Bytes::new(),
+            life: sglang::TICKET_LIFE,
+            is_ready: false,
+            cached: 0,
+            weights: None,
+            prompt: Some(PromptHashes { counted: Some(1), computed: None }),
+        };
+        assert!(has_own_prompt(&ticket, Some(1)) && !has_own_prompt(&ticket, Some(2)));
+        // That release passes on only the fields that it knows.
+        ticket.prompt = None;
+        assert!(!has_own_prompt(&ticket, Some(2)), "split_pair_with_other_templates");
     }
 }
