@@ -21,6 +21,10 @@ These are the correlations on live vLLM 0.32 with SmolLM2-135M in bfloat16. Prin
 
 **Test.** `test_no_chat_is_finished_by_weights_that_differ_only_in_chats`. Its engines now differ in their odds after a tag. Before, no probe could have told them apart.
 
-**Still open.** No set of prompts shows every difference between weights. `test_no_chat_is_finished_by_weights_that_differ_only_where_no_probe_looks` keeps the earlier case, and is expected to fail.
+**Tried for the rest.** We built a bridge that trusts no print, so that without `--weights-version` a new engine must write a moved answer again unforced. That cured the expected failure, and [reloaded_weights_share_stream](reloaded_weights_share_stream.md)'s too.
+But equal engines then no longer went on from the last token, and a sampled stream cannot be written again: 11 tests of moves between equal weights failed. 0.2.0 promises those moves without a flag, so it was taken out.
+
+**Given up.** Engines show no digest of their weights, and a bridge need not share their disk. For any set of prompts there are two sets of weights that agree on it and differ elsewhere, as in the embedding of a token that it lacks, so no probe closes the gap.
+A check on the answer's own tokens would need the first engine's odds in the trail, and [scoring a text](same_path_other_weights.md) killed a vLLM with adapters. `test_no_chat_is_finished_by_weights_that_differ_only_where_no_probe_looks` keeps the earlier case, and is expected to fail.
 
 **Cost.** A print has about 1.6 times the tokens with two tags, and takes a few calls to the tokeniser.

@@ -22,6 +22,15 @@ A stream moves there, and an unstreamed answer begins again. A stream that [cann
 **Given up.** If those engines are busy or away, such a stream still takes a smaller window. Nothing tells a long chat from a short one before it ends, and every sampled chat on SGLang or llama.cpp is such a stream.
 So a hard need would [refuse short chats beside idle engines](short_chats_pile_on_largest.md) again, against 0.2.0's promise that a window within a sixteenth will do.
 
+We also built a router in which such a stream waits for the largest until 2 s before its deadline, as a moved answer does. Five scripted engines had windows of 8,000 and one had 8,016, and 60 short chats came in 15 s:
+
+| | First token, median and worst | Began in a smaller window |
+|---|---|--:|
+| It waits 0.5 s at most (in use) | 0.01, 0.02 s | 42 |
+| It waits until its last moment | 7.5, 7.8 s | 29 |
+
+The expected failure still failed, so that was taken out. Ending the stream with an error [had failed before](full_window_breaks_unmovable_stream.md).
+
 **Tests.** `test_a_stream_that_cannot_move_begins_in_the_largest_window`, `test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest` and its neighbours, `test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles`, `test_an_answer_without_a_limit_is_not_cut_while_the_larger_engine_restarts`,
 `test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt` and `a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it`.
 
