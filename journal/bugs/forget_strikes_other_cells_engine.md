@@ -12,4 +12,4 @@
 
 **Cost.** Two fields for each listed engine.
 
-**Later.** The router added the cell only at its next chore, so any cell could forget a bridge that was lost before that. It now does so as it reads the entry. This was found by reading, and has no test.
+**Later.** The router added the cell only at its next chore, so any cell could forget a bridge that was lost before that. It now does so as it reads the entry. This was found by reading. Its test is `an_engine_gets_its_cell_though_its_bridge_is_lost_before_the_next_chore`.

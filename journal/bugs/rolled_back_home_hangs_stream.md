@@ -8,6 +8,6 @@
 
 **Fix.** The stream ends in an error if the new link does not know of kept replies.
 
-**Test.** None in the suite, which has no build of 0.2.0. The finder's script shows it with one.
+**Test.** `test_an_engines_stream_ends_if_its_home_returns_as_a_release_without_kept_replies`. The suite has no build of 0.2.0, so the home returns as the build of `tests/next_release.py`, which greets as 0.2.0 does and skips that message.
 
 **Cost.** None.

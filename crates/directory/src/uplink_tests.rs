@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use quillpath_core::wire::{Event, JobId, Load, Member, Order, Role, Update};
+use quillpath_core::wire::{
+    Event, FromRouter, JobId, Load, Member, Order, Remains, Role, ToCell, ToRouter, Update,
+};
 use quillpath_node::link::Network;
 use std::sync::mpsc;
 use std::thread::{JoinHandle, sleep};
@@ -15,13 +18,14 @@ use std::time::Instant;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::ExtentId;
 use quillpath_core::wire::Slot;
-use quillpath_core::{BlockKey, ShortHash};
+use quillpath_core::{BlockKey, ShortHash, TenantTag};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::{Directory, DirectoryArgs, Watcher, WorkerLink};
+use crate::{Directory, DirectoryArgs, OtherCells, Watcher, WorkerLink};
 use quillpath_node::clock;
-use quillpath_node::link::{LinkArgs, STALL_LIMIT};
+use quillpath_node::ledger::unix_time;
+use quillpath_node::link::{LinkArgs, Receiver, STALL_LIMIT, Sender};
 use quillpath_node::uplink::*;
 
 const PROMISE: Duration = Duration::from_secs(5);
@@ -188,6 +192,34 @@ impl Watcher for Log {
     }
 }
 
+struct LoneCell(&'static str);
+
+impl OtherCells for LoneCell {
+    fn answer(
+        self: Arc<Self>,
+        _: ToCell,
+        _: (Sender<FromRouter>, Receiver<ToRouter>),
+    ) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn own(&self) -> Arc<str> {
+        self.0.into()
+    }
+
+    fn names(&self) -> Vec<Arc<str>> {
+        vec![self.own()]
+    }
+
+    fn routers(&self) -> Vec<(Arc<str>, Vec<Arc<str>>)> {
+        Vec::new()
+    }
+
+    fn advertised_by(&self, _: &str) -> Option<Arc<str>> {
+        None
+    }
+}
+
 struct Router {
     directory: Arc<Directory>,
     log: Arc<Log>,
@@ -216,8 +248,20 @@ impl Router {
     }
 
     fn with(address: &str, args: &DirectoryArgs) -> Self {
-        let directory = Directory::new(args);
-        let (network, log, process) = (network(address), Arc::<Log>::default(), Process::start());
+        Self::running(Directory::new(args), network(address))
+    }
+
+    fn in_cell(cell: &'static str) -> Self {
+        let directory =
+            Directory::new(&DirectoryArgs { founder: true, ..DirectoryArgs::default() });
+        let network = network("127.0.0.1:0");
+        directory.belong_to(Arc::new(LoneCell(cell)));
+        directory.take_purges("router", network.clone(), |_, _| Box::pin(async {}));
+        Self::running(directory, network)
+    }
+
+    fn running(directory: Arc<Directory>, network: Network) -> Self {
+        let (log, process) = (Arc::<Log>::default(), Process::start());
         process.runtime.block_on(directory.start(network.clone(), log.clone())).unwrap();
         Self { directory, log, address: network.advertised(), process }
     }
@@ -459,4 +503,22 @@ fn routers_that_divide_the_index_all_credit_every_prompt_and_none_for_too_long()
     soon(|| routers.iter().all(|router| (1..16).all(|prompt| router.credits(prompt))));
     let _frozen = worker.process.freeze();
     within(PROMISE, || !routers.iter().any(|it| (0..16).any(|prompt| it.credits(prompt))));
+}
+
+/// Otherwise any cell could forget it. The router's chores stand still, and its streams are read.
+#[test]
+fn an_engine_gets_its_cell_though_its_bridge_is_lost_before_the_next_chore() {
+    let router = Router::in_cell("b");
+    let bridge = Node::ready("bridge", &[&router]);
+    let keepers = || {
+        let (ledger, tags) = (router.directory.ledger().get(), [TenantTag::of("acme")]);
+        Vec::from_iter(ledger.members.keepers_of(&tags).map(|it| it.0.to_owned()))
+    };
+    let (chores, run) = (router.process.freeze(), ("bridge", bridge.uplink.incarnation()));
+    let ledger = bridge.uplink.ledger().clone();
+    ledger.change(|it| it.members.list_keeper(7, run, &Remains::Anyones, unix_time()));
+    soon(|| !keepers().is_empty());
+    drop(bridge);
+    soon(|| keepers() == ["b"]);
+    drop(chores);
 }
