@@ -6,6 +6,8 @@
 
 **Cause.** It takes stores' ranges from a peer, and neither question nor answer names a kind.
 
-**Fix.** None was tried. The question needs the names of the prompt's chunks, and the answer needs ranges for each kind.
+**Fix.** None was tried. The question needs the names of the prompt's chunks, and the answer needs ranges for each kind. Both change the wire between routers.
+The asking router cannot work the kind out alone: a store's slot and range say nothing of it, and the names that do are in the partition that it lacks.
+To credit no told range would need no new message. But a fleet of one kind would then recompute stored prompts whenever a router starts, which is the commoner and the larger loss.
 
 **Test.** `a_router_that_asks_another_credits_no_store_with_another_kinds_blocks`, which is expected to fail.
