@@ -68,7 +68,7 @@ Every known issue has a strict expected failure and a page, and every expected f
 - With Hermes's parser, a stop string within an unstreamed call gave its markup as text. Live vLLM 0.32 alone gives the same text and ending, in a chat and in a message, so that is the engine's answer.
 - Twelve moved streams differed under `deepseek_r1`. With a stop string, that parser garbles the engine's own streams too. Six only kept `<think>`.
 - Beside 0.2.0, a router that restarted on an old folder sent four requests to a drained cell.
-- A request that reaches a bridge just as that loses its engine waits there for 4 to 7 s, probably in `confirm_process`. Three got a 429 beside sound engines, which no script repeats.
+- A request that reaches a bridge just as that loses its engine waited there for 4 to 7 s, which [is fixed](bugs/frozen_engine_holds_unsent_request.md). Three got a 429 beside sound engines, which no script repeats.
 - One moved request reported 4,096 cached tokens, and was logged with 1,024.
 - Records of cells at a25f88b9 had a missing log line for a client that left, six streams that ended in errors after a cut and a kill, and a wait of 13.4 s under overlapping faults.
 - On a CPU, a bridge saves 0.2.0's blocks again under their new names as it loads them. A nearly full store then evicted blocks that 0.2.0 had kept.

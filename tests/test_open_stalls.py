@@ -186,7 +186,7 @@ def test_a_request_that_moves_between_engines_with_one_cache_saves_nothing_by_th
 
 
 @known_bug("late_hang_holds_unstreamed_request")
-def test_an_unstreamed_request_is_refused_in_time_if_its_prompt_hangs_a_moment_later(nodes):
-    answer = hung_beside_an_answer(nodes, "vllm", 1.5)
+def test_an_unstreamed_request_is_refused_in_time_if_it_hangs_late_and_there_are_no_events(nodes):
+    answer = hung_beside_an_answer(nodes, "vllm", 1.5, has_events=False)
     assert answer.status in (429, None), answer.body
     promise(answer.ended < 11, answer.ended)

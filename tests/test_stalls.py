@@ -281,7 +281,7 @@ def test_an_engine_that_returns_with_more_ranks_still_serves_every_tenant(nodes)
     assert has_answered(ask(router, ids(1, 300), "acme"), 4)
 
 
-def hung_beside_an_answer(nodes, owner, delay, **fields):
+def hung_beside_an_answer(nodes, owner, delay, has_events=True, **fields):
     """The answer to a request whose prompt hangs its engine so long after it has come."""
 
     def hang_in_prompt(handler, body):
@@ -290,9 +290,11 @@ def hung_beside_an_answer(nodes, owner, delay, **fields):
             handler.rank.running.add(threading.get_ident())
             stall(handler.rank, 20)
 
-    router, [engine] = bridged(nodes, 1, owner=owner, on_request=hang_in_prompt)
+    settings = {"owner": owner, "has_events": has_events, "on_request": hang_in_prompt}
+    router, [engine] = bridged(nodes, 1, **settings)
     in_background(lambda: ask(router, ids(1, 300), stream=True, max_tokens=2000))
     eventually(lambda: engine.seen, "the stream to begin")
+    eventually(lambda: not has_events or credit(router, ids(1, 300)), "its blocks")
     return ask(router, ids(2, 300), timeout=15, **fields)
 
 
@@ -301,9 +303,60 @@ def hung_beside_an_answer(nodes, owner, delay, **fields):
     ("owner", "fields"), [("vllm", {}), ("sglang", {}), ("other", {}), ("other", {"logprobs": 1})]
 )
 def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(nodes, owner, fields):
-    """A rig that is 0.2 s late meets `late_hang_holds_unstreamed_request`."""
     answer = hung_beside_an_answer(nodes, owner, 0.3, **fields)
     assert answer.status == 429 and answer.ended < 11
+
+
+@pytest.mark.parametrize("owner", ["vllm", "sglang"])
+def test_an_unstreamed_request_is_refused_in_time_if_its_prompt_hangs_a_moment_later(nodes, owner):
+    """Others' blocks are published meanwhile, as vLLM does for the answers that it decodes."""
+
+    def hang_in_prompt(handler, body):
+        time.sleep(1)
+        handler.rank.publish(handler.rank.stored(ids(4, 16), body["cache_salt"]))
+        time.sleep(0.5)
+        stall(handler.rank, 20)
+
+    router, [engine] = bridged(nodes, 1, owner=owner)
+    # The bridge must first see that routers count tokens as its engine does.
+    for seed in range(5, 9):
+        ask(router, ids(seed, 3000))
+    in_background(lambda: ask(router, ids(1, 300), stream=True, max_tokens=2000))
+    eventually(lambda: credit(router, ids(1, 300)), "the stream to begin")
+    engine.on_request = hang_in_prompt
+    answer = ask(router, ids(2, 300), timeout=15)
+    assert answer.status == 429 and answer.ended < 11
+
+
+@pytest.mark.parametrize("lost", ["its count", "its blocks", "its count and all events"])
+def test_a_running_answer_that_does_not_show_in_full_outlives_a_slow_step(nodes, pool, lost):
+    router, [engine] = bridged(nodes, 1)
+    rank = engine.ranks[0]
+    if "count" in lost:
+        rank.running = type("Uncounted", (set,), {"add": lambda *_: None})()
+    if lost != "its count":
+        rank.publish, engine.answers_replays = lambda *_: None, lost == "its blocks"
+    before = rank.generated
+    answer = pool.submit(ask, router, ids(1, 300), max_tokens=300)
+    eventually(lambda: rank.generated > before + 150, "three seconds of the answer")
+    stall(rank, 12)
+    assert has_answered(answer.result(), 300) and len(engine.seen) == 1
+
+
+@pytest.mark.parametrize("stream", [True, False])
+def test_a_request_leaves_an_engine_that_freezes_before_it_has_been_sent(nodes, stream):
+    """A bridge asks its engine for a page before it lets another tenant in."""
+    nodes.list_tenants("acme", "globex")
+    router, engines = bridged(nodes, 2)
+    nodes.tried()
+    prompt = ids(1, 8000)
+    holder = ask(router, prompt, "acme").worker
+    eventually(lambda: credit(router, prompt, "acme"), "credit")
+    seeds = itertools.count(2)
+    eventually(lambda: ask(router, ids(next(seeds), 300), "globex").worker == holder, "a change")
+    engines[int(holder[-1])].thawed.clear()
+    answer = ask(router, prompt, "acme", stream=stream)
+    assert has_answered(answer, 4) and answer.began < 4.5, answer.began
 
 
 def test_an_unstreamed_answer_that_has_begun_outlives_a_slow_step_of_the_only_engine(nodes, pool):

@@ -742,7 +742,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request that crashed engines went from cell to cell](killer_request_tours_cells.md)
 - [A split request was answered from another tenant's prompt](lapsed_ticket_reads_other_tenant.md)
 - [A router did not restart after its last tenant was removed](last_removal_keeps_router_down.md)
-- [A hang that begins a moment late holds an unstreamed request (open)](late_hang_holds_unstreamed_request.md)
+- [A hang that begins a moment late holds an unstreamed request (partly open)](late_hang_holds_unstreamed_request.md)
+- [A frozen engine held a request that it had not been sent](frozen_engine_holds_unsent_request.md)
 - [A purge that is heard late erases newer blocks too](late_purge_erases_newer_blocks.md)
 - [A name's new holder was refused beside its own engine](later_holder_refused_beside_own_engine.md)
 - [leftover_original_orphans_mount](leftover_original_orphans_mount.md)

@@ -233,9 +233,11 @@ impl RelayJob {
                 }
                 return Ok(Update::Unsplit);
             }
+            let lacks_prompt = !is_streaming && state.lacks_prompt(&self.relay);
             // After a pause only its router knows how much time it has.
             let is_late = self.came > state.pulse.woke_at()
-                && state.queue.given_up_at(self.ticket).is_some_and(|at| at <= now);
+                && (state.queue.given_up_at(self.ticket).is_some_and(|at| at <= now)
+                    || state.queue.has_hung_unbegun(now, self.ticket, &state.pulse, lacks_prompt));
             if !is_streaming && (is_late || state.queue.is_in_the_way(now, self.ticket)) {
                 drop(state);
                 return Ok(self.hand_back());
@@ -244,7 +246,7 @@ impl RelayJob {
             is_pressed = state.queue.is_pressed(now, self.ticket);
             // Its router may have put the second ask off, and the next step may be slow too.
             let is_held_up = was_advised && state.queue.is_quiet()
-                || state.queue.is_starved(self.ticket) && state.lacks_prompt(&self.relay);
+                || state.queue.is_starved(self.ticket) && lacks_prompt;
             let advice = state.queue.advice(now, self.ticket, &state.pulse);
             let advice = advice.or(is_held_up.then_some(Advice::AskAnother));
             was_advised |= advice == Some(Advice::AskAnother);
@@ -462,9 +464,7 @@ impl RelayJob {
             self.tokens_to_slice(inbox.tokens, &request.body).await
         };
         let (bridge, mut sliced, mut earlier) = (&self.bridge, 0, None);
-        if !is_streamed {
-            bridge.state.lock().queue.withhold(self.ticket);
-        }
+        bridge.state.lock().queue.withhold(self.ticket);
         bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
         loop {
             let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
@@ -476,8 +476,8 @@ impl RelayJob {
                 .get_or_insert_with(|| bridge.state.lock().tries.begin(&self.relay, cached));
             let Turn::Slice { to, .. } = turn else {
                 bridge.state.lock().turns.remove(&self.ticket);
+                bridge.change(|state| state.queue.release(now(), self.ticket));
                 if !is_streamed {
-                    bridge.change(|state| state.queue.release(now(), self.ticket));
                     // Its answer has begun, however near its deadline is.
                     let own = bridge.state.lock().queue.own_time(now(), self.ticket);
                     self.router.send(self.id, Update::Progress(own));

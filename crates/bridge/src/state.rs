@@ -244,7 +244,7 @@ impl State {
     }
 
     /// Whether the engine's events show that it has yet to finish a prompt. They may only be late,
-    /// so this can steer a request and must not fail it.
+    /// so this can steer a request and must not fail it by itself.
     pub fn lacks_prompt(&self, relay: &Relay) -> bool {
         let size = self.mirror.block_tokens().filter(|_| self.mirror.has_events());
         let blocks = size.map_or(0, |size| relay.prompt_tokens.saturating_sub(1) / size * size);

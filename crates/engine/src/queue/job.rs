@@ -71,7 +71,7 @@ pub struct QueuedJob {
     /// It takes no turn until this is known.
     pub form: Option<Form>,
     pub had_slice: bool,
-    /// It is unstreamed and still in the bridge, even if it has its turn.
+    /// The request itself is still in the bridge, even if it has its turn.
     pub is_withheld: bool,
     /// The seats that it takes: one for each of its answers.
     pub seats: u32,
@@ -208,6 +208,8 @@ pub struct Hidden {
     pub publishes_after: Option<Time>,
     /// Until this has shown, nothing says that a small prompt has had its first token.
     pub owed_step: Option<OwedStep>,
+    /// Until the engine has counted it through a step, any that it takes may be others'.
+    pub uncounted: Option<Uncounted>,
     /// When it was due, or when the engine last ran nothing.
     pub since: Time,
     /// The time in which the engine may have been at work on it, and up to when that is reckoned.
@@ -229,6 +231,13 @@ pub struct OwedStep {
     pub by: Time,
     /// One has, but it was another's if the engine soon runs nothing again.
     pub has_shown: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Uncounted {
+    /// When the engine's counts last lacked one of the bridge's answers.
+    pub at: Time,
+    pub deadline: Time,
 }
 
 /// A turn that can be learnt from once the engine says how much of it hit.

@@ -29,7 +29,7 @@ use foldhash::{HashMap, HashSet};
 use self::copies::Copies;
 use self::effort::Exertion;
 pub use self::job::Entry;
-use self::job::{Answer, Form, Hidden, OwedStep, QueuedJob, Running};
+use self::job::{Answer, Form, Hidden, OwedStep, QueuedJob, Running, Uncounted};
 pub use self::progress::{Advice, BEGUN, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
@@ -441,6 +441,7 @@ impl Queue {
         // What was published while it waited in the bridge may have made a hit of it.
         let looked_up = if job.had_slice { turn.sent } else { job.arrived };
         let has_new_block = job.block_tokens.is_some_and(|size| turn.tokens >= 2 * size);
+        let has_no_own_time = (job.most_allowed() + job.presumed).is_zero();
         let hidden = (!was_seen).then(|| Hidden {
             sent: turn.sent,
             most_allowed: job.most_allowed(),
@@ -449,11 +450,12 @@ impl Queue {
             starved: job.starved,
             served: Duration::ZERO,
             publishes_after: has_new_block.then_some(looked_up),
-            owed_step: (job.most_allowed() + job.presumed).is_zero().then(|| OwedStep {
+            owed_step: has_no_own_time.then(|| OwedStep {
                 after: if turn.is_under_way { turn.sent } else { now },
                 by: job.deadline(),
                 has_shown: false,
             }),
+            uncounted: has_no_own_time.then(|| Uncounted { at: now, deadline: job.deadline() }),
             since: now,
             reckoned: now,
             has_run: false,

@@ -139,6 +139,23 @@ impl Queue {
         hidden.is_some_and(|it| it.most_allowed.is_zero() && it.starved > MOST_STARVED)
     }
 
+    /// Whether an unstreamed request is past its deadline in an engine that stalled before its first
+    /// token. Counts lack a slow reader's stream too, so the engine's events must agree, once a
+    /// replay has shown that none is late or lost. `lacks_prompt` is what they say of its blocks.
+    pub fn has_hung_unbegun(
+        &self,
+        now: Time,
+        ticket: Ticket,
+        pulse: &Pulse,
+        lacks_prompt: bool,
+    ) -> bool {
+        let Some(hidden) = self.answers.get(&ticket).and_then(|it| it.hidden) else { return false };
+        self.is_stalled
+            && hidden.uncounted.is_some_and(|it| it.deadline <= now)
+            && pulse.has_replayed_last_step()
+            && (hidden.is_unpublished(pulse) || lacks_prompt && self.seats.gauges.is_some())
+    }
+
     pub fn is_quiet(&self) -> bool {
         self.is_quiet
     }
@@ -174,8 +191,11 @@ impl Queue {
         self.presume_begun(now, pulse);
         let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
         let runs_none = self.seats.gauges.is_some_and(Gauges::runs_none);
-        let scored = self.being_scored();
+        let (scored, answers) = (self.being_scored(), self.answers.len() as u32);
+        let counts_all = self.seats.gauges.is_some_and(|it| it.may_include(answers));
         for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
+            hidden.uncounted.iter_mut().filter(|_| !counts_all).for_each(|it| it.at = now);
+            hidden.uncounted.take_if(|it| stepped > it.at + LATER_STEP);
             let may_wait = scored != Some(hidden.sent);
             let runs_none = runs_none && may_wait;
             if runs_none {
@@ -226,7 +246,8 @@ impl Queue {
 
     /// What a request with no token is to do, if the engine has stalled, is starved or is slow.
     pub fn advice(&self, now: Time, ticket: Ticket, pulse: &Pulse) -> Option<Advice> {
-        if self.is_frozen && self.jobs.get(&ticket).is_some_and(|job| !job.is_in_engine()) {
+        let is_unsent = |job: &QueuedJob| !job.is_in_engine() || job.is_withheld;
+        if self.is_frozen && self.jobs.get(&ticket).is_some_and(is_unsent) {
             return pulse.awaited_until(now).is_none().then_some(Advice::Move(LONGEST_STALL));
         }
         let Some(silence) = pulse.stalled_for(now) else {

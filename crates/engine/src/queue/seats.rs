@@ -33,6 +33,11 @@ pub struct Gauges {
 }
 
 impl Gauges {
+    /// Whether the engine may have so many requests.
+    pub(super) fn may_include(self, requests: u32) -> bool {
+        self.only_scores || self.running + self.waiting >= requests
+    }
+
     /// Whether requests wait though none runs.
     pub(super) fn runs_none(self) -> bool {
         self.running == 0 && self.waiting > self.deferred

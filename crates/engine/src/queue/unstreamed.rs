@@ -22,7 +22,7 @@ const LAST_MOMENTS: Duration = Duration::from_millis(700);
 const HEADROOM: Duration = Duration::from_millis(2500);
 
 impl Queue {
-    /// Keeps a request from counting as begun until it is [released](Self::release), since the bridge
+    /// Keeps a request from counting as sent until it is [released](Self::release), since the bridge
     /// may have to check its engine once the turn has come.
     pub fn withhold(&mut self, ticket: Ticket) {
         self.jobs.entry(ticket).and_modify(|job| job.is_withheld = true);
@@ -229,6 +229,43 @@ mod tests {
         for blurred in [&[9200][..], &[9600], &[9000, 9100, 9200]] {
             assert_eq!(handed_back_beside_probes(blurred), Some(9600), "{blurred:?}");
         }
+    }
+
+    /// When a request is found to have hung an engine that steps for a stream until 2 s, and then
+    /// stalls. The engine counts so many as `running`, if it has gauges.
+    fn found_hung(running: Option<u32>, publishes: bool, lacks_prompt: bool) -> Option<u64> {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        let [stream, whole] = [true, false].map(|is_streamed| {
+            let ticket = queue.admit(at(0), entry("acme", 300)).unwrap();
+            queue.set_block_tokens(ticket, Some(16));
+            queue.ready(ticket, false, is_streamed);
+            queue.next_turn(at(0), |_| false).unwrap().0
+        });
+        queue.began(at(0), stream);
+        (100..15_000).step_by(100).find(|&millis| {
+            let now = at(millis);
+            queue.next_turn(now, |_| false);
+            queue.observe(now, running.map(|running| Gauges { running, ..Gauges::default() }));
+            match millis <= 2000 {
+                true if publishes => pulse.published(now, now),
+                true => pulse.stepped(now),
+                false => {}
+            }
+            pulse.begin_replay();
+            pulse.replayed();
+            queue.review(now, &pulse);
+            queue.has_hung_unbegun(now, whole, &pulse, lacks_prompt)
+        })
+    }
+
+    #[test]
+    fn a_request_has_hung_only_if_neither_counts_nor_events_have_shown_it() {
+        assert_eq!(found_hung(Some(1), false, false), Some(9300));
+        assert_eq!(found_hung(Some(1), true, true), Some(9300));
+        assert_eq!(found_hung(None, false, false), Some(9300));
+        assert_eq!(found_hung(Some(2), false, true), None);
+        assert_eq!(found_hung(Some(1), true, false), None);
+        assert_eq!(found_hung(None, true, true), None);
     }
 
     /// A long prompt that is predicted to end after the deadline of an unstreamed request.
