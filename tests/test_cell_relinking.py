@@ -125,7 +125,7 @@ def test_an_engines_stream_ends_if_its_home_returns_as_a_release_without_kept_re
     home.argv[0] = program
     home.start(env={next_release.AS_0_2_0: "1"})
     assert "event: error" in stream.result(15).body
-    sees(world["a"], b="live")
+    sees(world["a"], b="filling")
 
 
 def test_a_request_is_not_blamed_for_routers_that_only_lost_their_links(world, pool):

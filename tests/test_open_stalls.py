@@ -122,6 +122,8 @@ def test_a_request_that_is_in_the_slow_steps_of_two_engines_is_answered_by_a_thi
 
     router, engines = bridged(nodes, 3, on_request=share_a_slow_step)
     answer = ask(router, ids(1, 300), stream=True)
+    is_refused_after_two = answer.status == 429 and sum(bool(it.seen) for it in engines) == 2
+    assert is_refused_after_two or has_answered(answer, 4), answer.body
     promise(has_answered(answer, 4), answer.body)
 
 
@@ -168,7 +170,10 @@ def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_second
 ):
     router, [engine] = without_signs(nodes, 8, *flags)
     engine.on_request = lambda handler, _: handler.rank.awake.clear()
-    promise(ask(router, ids(1, 300), timeout=11, **fields).status == 429)
+    answer = ask(router, ids(1, 300), timeout=11, **fields)
+    is_held = answer.status is None and answer.ended >= 11 and engine.seen
+    assert is_held or answer.status == 429, answer.body
+    promise(answer.status == 429)
 
 
 def test_a_request_that_moves_between_engines_with_one_cache_saves_nothing_by_that(nodes):
