@@ -1,12 +1,10 @@
-"""Known errors in bills."""
+"""A stream is billed though the router that served it has left no line."""
 
 from cluster import eventually
-from fleet import known_bug, promise
 from test_cell_relinking import begin, engine_in
-from test_usage import usage
+from test_usage import line, usage
 
 
-@known_bug("killed_home_leaves_cut_stream_unbilled")
 def test_a_stream_that_ends_with_its_homes_router_is_billed_for_what_arrived(world, pool):
     engine_in(world, "b", token_time=0.05)
     answer, seen = begin(world, pool, 3000)
@@ -14,5 +12,16 @@ def test_a_stream_that_ends_with_its_homes_router_is_billed_for_what_arrived(wor
     world["b"].kill()
     arrived = len(answer.result().text.split())
     eventually(lambda: world.logged()["a"], "the first router's line")
-    rows, _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
-    promise(sum(int(it[-1]) for it in rows) == arrived, rows)
+    rows, _ = usage("--by=model", *world.folder.glob("*/*.requests"))
+    assert rows == [["coder", "1", "0", "0", "0", "0", str(arrived)]]
+
+
+def test_a_cut_adds_no_request_or_row_to_its_homes_line(tmp_path):
+    place = {"request": [0, 1], "number": 0, "from_token": 0}
+    nothing = dict.fromkeys(["fast", "peer", "store", "computed"], 0)
+    cut = {"model": "latest", "prompt_tokens": nothing, "output_tokens": 0}
+    cut["cell_try"] = place | {"number": 1, "from_token": 9, "is_cut": True}
+    lines = [line(user="ann", cell_try=place), line(outcome="failed", **cut)]
+    for order in (lines, lines[::-1]):
+        (log := tmp_path / "log").write_bytes(b"".join(order))
+        assert usage("--by=user,model", log)[0] == [["ann", "coder", "1", "0", "0", "7", "8", "9"]]

@@ -736,7 +736,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A kill can repeat a line of the request log (open)](kill_repeats_log_line.md)
 - [killed_command_hides_stale_link](killed_command_hides_stale_link.md)
 - [A killed home leaves part of an answer unbilled](killed_home_leaves_answer_unbilled.md)
-- [A stream that ends with its home's router is not billed (open)](killed_home_leaves_cut_stream_unbilled.md)
+- [A stream that ended with its home's router was not billed](killed_home_leaves_cut_stream_unbilled.md)
 - [A killed restore's draft outlived a purge](killed_restore_outlives_purge.md)
 - [A restore that root ran was killed, and the store never started](killed_root_restore_stops_store.md)
 - [A request that crashed engines went from cell to cell](killer_request_tours_cells.md)

@@ -404,7 +404,8 @@ impl<B: Backend> Journey<B> {
             return;
         };
         let cut = CellTry { from_token, is_cut: true, ..self.next_try() };
-        self.service.api.metering.report_cut(&self.path, &self.head, cut).await;
+        let model = self.bearing.model.as_deref();
+        self.service.api.metering.report_cut(&self.path, &self.head, model, cut).await;
     }
 
     pub fn note_sent(&mut self, piece: &Bytes) {

@@ -90,12 +90,19 @@ impl Metering {
         })
     }
 
-    pub(crate) async fn report_cut(&self, path: &str, head: &Head, cut: CellTry) {
+    pub(crate) async fn report_cut(
+        &self,
+        path: &str,
+        head: &Head,
+        model: Option<&str>,
+        cut: CellTry,
+    ) {
         let Some((entry, log)) = self.entry([path, ""], head).zip(self.log.as_ref()) else {
             return;
         };
         let (time, outcome, cause) = (time_now(), Outcome::Failed, Some(CELL_LINK_LOST));
-        log.add(&Entry { time, outcome, cause, cell_try: Some(cut), ..entry }, true);
+        let model = model.map(String::from);
+        log.add(&Entry { time, model, outcome, cause, cell_try: Some(cut), ..entry }, true);
         log.flush().await;
     }
 

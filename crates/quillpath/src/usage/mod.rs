@@ -84,9 +84,6 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
     let (mut seen, mut key) = (HashSet::new(), Vec::new());
     let mut add = |line: &Line<'_>| {
         line.cell_try.into_iter().for_each(|it| tries.note(it));
-        if line.cell_try.is_some_and(|it| it.is_cut) {
-            return Ok(());
-        }
         key.clear();
         for column in by {
             key.extend_from_slice(column.of(line).unwrap_or_default().as_bytes());
@@ -99,7 +96,8 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
         }
         sums[row].iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more);
         let Some(place) = line.cell_try else { return Ok(()) };
-        let it = Try { place, row, counts: counts(line), was_read: line.model.is_some() };
+        let was_read = line.model.is_some() && !place.is_cut;
+        let it = Try { place, row, counts: counts(line), was_read };
         tries.note_counts(&it).context("cannot write a temporary file")
     };
     for log in logs {

@@ -16,6 +16,7 @@ use super::Counts;
 const MEMORY_BYTES: usize = 64 << 20;
 const COMPUTED: usize = 4;
 
+/// A cut is the last of these, so that it is billed even if no home has left a line.
 pub struct Try {
     pub place: CellTry,
     /// The row to which its counts have been added.
