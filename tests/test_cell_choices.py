@@ -9,7 +9,7 @@ import zlib
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask
 from test_cell_differences import outcomes, start
 from world import cell_of, sees
 
@@ -261,7 +261,6 @@ def test_a_drain_fails_while_only_that_cell_has_the_version_that_takes_the_rest(
     eventually(lambda: drain(world, "a").returncode == 0, "the drain")
 
 
-@known_bug("returned_cell_drain_is_not_recorded")
 def test_the_drain_of_a_forgotten_cell_that_returned_outlasts_its_routers_folder(world):
     world.start("ab")
     assert drain(world, "b").returncode == 0
@@ -276,7 +275,7 @@ def test_the_drain_of_a_forgotten_cell_that_returned_outlasts_its_routers_folder
     replace(world, "b")
     sees(world["b"], a="live")
     states = {it["name"]: it["state"] for it in world["b"].call("/status").json()["cells"]}
-    promise(states["b"] == "drained", states)
+    assert states["b"] == "drained"
 
 
 def test_a_forgotten_cell_stays_drained_but_a_new_one_of_its_name_does_not(world):

@@ -831,7 +831,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request counted twice when its home lost a router](retried_visit_counts_twice.md)
 - [Retry-After ignored other cells](retry_after_ignores_other_cells.md)
 - [A retry was refused for its own first try](retry_meets_its_own_charge.md)
-- [A returned cell's drain is not recorded (open)](returned_cell_drain_is_not_recorded.md)
+- [A returned cell's drain was not recorded](returned_cell_drain_is_not_recorded.md)
 - [A returning router undid a drain](returning_router_undoes_drain.md)
 - [A router that was down brought a forgotten cell back](returning_router_undoes_forget.md)
 - [A cell that took a lost one's address hid it from purges](reused_address_hides_lost_cell.md)

@@ -230,10 +230,11 @@ impl Cells {
         self.record_heading(state.helm.heading(now));
     }
 
-    /// Release 0.2.0 keeps the orders that it takes only in the course.
+    /// Release 0.2.0 keeps the orders that it takes only in the course, and so does a cell that
+    /// was forgotten.
     fn record_heading(&self, (date, is_drain): (u64, bool)) {
         let (ledger, cell) = (self.directory.ledger(), &self.me.cell);
-        if ledger.get().members.lacks_order(cell, date, is_drain) {
+        if let Some(date) = ledger.get().members.missing_order(cell, date, is_drain) {
             let mut news = Membership::default();
             news.order(cell, is_drain, Duration::from_millis(date));
             ledger.merge(&news.into());

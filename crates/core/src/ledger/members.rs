@@ -155,10 +155,14 @@ impl Membership {
         self.drained.get(cell).and_then(|it| Some((it.edition, it.is_drain?)))
     }
 
-    /// Whether an order of this `date` would reverse the last one. No order is as good as a fill.
-    pub fn lacks_order(&self, cell: &str, date: u64, is_drain: bool) -> bool {
-        let is_reversed = |it: &Order| it.edition < date && (it.is_drain == Some(true)) != is_drain;
-        self.drained.get(cell).map_or(is_drain, is_reversed)
+    /// The date under which to record the order that a cell has followed since `date`, if that
+    /// reverses the last one. No order is as good as a fill.
+    pub fn missing_order(&self, cell: &str, date: u64, is_drain: bool) -> Option<u64> {
+        let last = self.drained.get(cell).cloned().unwrap_or_default();
+        match last.is_drain {
+            None => is_drain.then_some(date.max(last.edition)),
+            Some(was_drain) => (was_drain != is_drain && last.edition < date).then_some(date),
+        }
     }
 
     pub fn order(&mut self, cell: &str, is_drain: bool, unix_time: Duration) {
@@ -247,8 +251,9 @@ impl Membership {
     /// With all of its nodes.
     pub fn strike_cell(&mut self, cell: &str, unix_time: Duration) {
         self.cells.entry(cell.into()).or_default().set(false, unix_time);
-        if let Some(order) = self.drained.get_mut(cell).filter(|it| it.is_drain == Some(true)) {
-            order.set(None, unix_time);
+        if let Some(order) = self.drained.get_mut(cell).filter(|it| it.is_drain != Some(false)) {
+            // A drain that returns takes this date, and must yield to any fill that has followed it.
+            order.set(None, Duration::ZERO);
         }
         self.strike_keepers_of(cell, unix_time);
         for kind in Kind::ALL {
@@ -276,5 +281,25 @@ mod tests {
         }
         let at = |cell, address| members.router_at(cell, address).map(|it| &**it);
         assert_eq!([at("a", "one"), at("a", "three"), at("b", "one")], [Some("y"), None, None]);
+    }
+
+    #[test]
+    fn a_forgotten_drain_that_returns_yields_to_a_fill_or_a_forgetting_that_it_missed() {
+        let at = Duration::from_millis;
+        let mut forgotten = Membership::default();
+        forgotten.order("b", true, at(1_000));
+        let mut filled = forgotten.clone();
+        filled.order("b", false, at(2_000));
+        forgotten.strike_cell("b", at(3_000));
+        let mut returned = Membership::default();
+        returned.order("b", true, at(forgotten.missing_order("b", 1_000, true).unwrap()));
+        let is_drained_beside = |other: &Membership| {
+            let mut both = returned.clone();
+            both.merge(other);
+            both.order_to("b").map(|it| it.1)
+        };
+        assert_eq!([&forgotten, &filled].map(is_drained_beside), [Some(true), Some(false)]);
+        forgotten.strike_cell("b", at(4_000));
+        assert_eq!(is_drained_beside(&forgotten), None);
     }
 }
