@@ -57,7 +57,6 @@ Every known issue has a strict expected failure and a page, and every expected f
 - The fault check on cells passed one run of four, on a busy machine. At 80% load it refused 1,303 requests with room.
 - A router of 0.2.0 that takes `share v2=unset` loses v2's promotion in every cell.
 - At one router that is short of memory, batch work got 12 to 21 of 40 answers while interactive work waited.
-- `QUILLPATH_MODEL_ALIAS='a=x,b=y'` is read as one alias.
 - After three bridges lost power, two routers gave 503 in place of 429 for 4 s. Three scripts failed to repeat it.
 - `store restore` ignored `ledger.kept.json` after a return to 92908b1b, which [is fixed](bugs/restore_drops_kept_removal.md). A repeated removal at a router with an empty folder may close a successor's id.
 - In the simulator, a tenant with half of all the weight gets 40% beside 40 paced tenants.

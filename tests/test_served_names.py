@@ -68,6 +68,14 @@ def test_an_adapter_that_is_unloaded_falls_only_to_an_alias_that_spells_it_out(n
     assert engine.seen[-1]["model"] == MODEL
 
 
+def test_one_variable_gives_several_aliases(nodes, monkeypatch):
+    monkeypatch.setenv("QUILLPATH_MODEL_ALIAS", f"fast={MODEL},query=sql")
+    router, engine = nodes.router(), nodes.engine(adapters=["sql"])
+    nodes.bridge(engine), nodes.ready()
+    for alias, model in [("fast", MODEL), ("query", "sql")]:
+        assert ask(router, PROMPT, model=alias).status == 200 and engine.seen[-1]["model"] == model
+
+
 def test_every_adapter_is_offered_however_many(nodes):
     router = nodes.router("--model-alias", f"*={MODEL}")
     engine = nodes.engine(adapters=[f"tuned-{number:04}" for number in range(2000)])

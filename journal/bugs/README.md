@@ -641,6 +641,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A live split answer mixed two adapters](adapter_versions_mixed.md)
 - [Adapters were billed as their base model](adapters_are_billed_as_base_model.md)
 - [Stores deleted copies that a new store had not taken](added_store_deletes_second_copy.md)
+- [A list of aliases was read as one](alias_list_is_one_alias.md)
 - [An alias answered for another cell's model](alias_takes_other_cells_model.md)
 - [A backup succeeded without the engines' blocks](backup_leaves_out_absent_disk.md)
 - [bad_file_keeps_renamed_keys](bad_file_keeps_renamed_keys.md)

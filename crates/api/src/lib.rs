@@ -97,8 +97,8 @@ pub struct ApiArgs {
     pub model_tokenizer: Vec<(String, PathBuf)>,
 
     /// Another name for a model, in which * stands for any text, as in 'claude-*=coder'. May be
-    /// repeated, and the first that matches counts
-    #[arg(long, value_name = "NAME=MODEL")]
+    /// repeated or separated by commas, and the first that matches counts
+    #[arg(long, value_name = "NAME=MODEL", value_delimiter = ',')]
     pub model_alias: Vec<Alias>,
 
     #[command(flatten)]
