@@ -59,8 +59,11 @@ def test_lines_that_waited_for_the_disk_are_written_once_after_a_kill(nodes, fau
     promise_soon(lambda: log.read_text().count('"answered"') == 3, "three lines")
 
 
-@known_bug("kill_repeats_log_line")
-def test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_once(nodes):
+@pytest.mark.parametrize(
+    "to",
+    ["log.1", "log-20270105", pytest.param("own/log", marks=known_bug("kill_repeats_log_line"))],
+)
+def test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_once(nodes, to):
     log, spool = nodes.folder / "log", nodes.folder / "own" / "unlogged.jsonl"
     router, _ = nodes.router("--request-log", log, "--data", spool.parent), nodes.worker()
     nodes.ready()
@@ -68,11 +71,20 @@ def test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_o
     assert ask(router, [1], max_tokens=1).status == 200
     eventually(lambda: spool.exists() and spool.read_text().endswith("}\n"), "a copy")
     router.kill(), log.unlink()
-    rotated = shutil.copy(spool, nodes.folder / "log.1")
+    rotated = shutil.copy(spool, nodes.folder / to)
     router.start()
     eventually(lambda: not spool.exists(), "the copy to go")
     [(_, requests, *_)], _ = usage("--by=tenant", rotated, log)
     promise(requests == "1", requests)
+
+
+def test_the_spool_is_not_taken_for_a_rotation_of_a_log_beside_it(nodes):
+    (data := nodes.folder / "own").mkdir()
+    (spool := data / "unlogged.jsonl").write_text(line := '{"outcome":"answered"}\n')
+    shutil.copy(spool, data / "unlogged.next")
+    nodes.router("--request-log", data / "unlogged", "--data", data)
+    eventually(lambda: not spool.exists(), "the copy to go")
+    assert (data / "unlogged").read_text() == line
 
 
 def test_lines_that_a_slow_pipe_has_taken_are_not_written_again_after_a_stop(nodes):

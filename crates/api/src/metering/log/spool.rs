@@ -1,9 +1,10 @@
 //! A copy, in the router's own folder, of the lines that wait for the log's disk.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use serde::de::IgnoredAny;
@@ -12,6 +13,9 @@ use tokio::time::Instant;
 use tracing::error;
 
 use super::{INTERVAL, Progress, REMINDER, RequestLog, WRITE_TIME, open};
+
+/// A log that was last written this long before the spool has none of its lines.
+const MOST_LAG: Duration = Duration::from_secs(60);
 
 /// No two requests have the same line.
 type Lines = BTreeSet<Vec<u8>>;
@@ -126,19 +130,31 @@ impl Spool {
     /// Gives the `log` the `lines` that it lacks. A write that hung may have been made after all.
     fn restore(&self, log: &RequestLog, mut lines: Lines) {
         self.patiently(|| {
-            if log.path.is_file() {
-                for line in lines_of(&log.path)? {
-                    lines.remove(line?.trim_ascii());
-                }
-            }
-            Ok(())
+            if log.path.is_file() { drop_lines_of(&log.path, &mut lines) } else { Ok(()) }
         });
+        // These are no longer the router's files, so it does not wait for one that it cannot read.
+        for rotated in self.rotations_of(&log.path).unwrap_or_default() {
+            _ = drop_lines_of(&rotated, &mut lines);
+        }
         let text = joined(&lines);
         let mut unwritten = log.unwritten.lock();
         unwritten.lines.extend(text);
         unwritten.added += lines.len() as u64;
         unwritten.is_restored = true;
         log.has_lines.notify_one();
+    }
+
+    /// The files that the `log` may have been renamed to since it took some of the spool's lines.
+    fn rotations_of(&self, log: &Path) -> Option<Vec<PathBuf>> {
+        let since = self.path.metadata().ok()?.modified().ok()?.checked_sub(MOST_LAG)?;
+        let log = std::path::absolute(log).ok()?;
+        let (name, own) = (log.file_name()?.to_str()?, self.path.file_stem()?.to_str()?);
+        let is_rotation = |it: &str| it != name && it.starts_with(name) && !it.starts_with(own);
+        let is_recent = |it: Metadata| it.is_file() && it.modified().is_ok_and(|at| at >= since);
+        let files = fs::read_dir(log.parent()?).ok()?.flatten().filter(|it| {
+            it.file_name().to_str().is_some_and(is_rotation) && it.metadata().is_ok_and(is_recent)
+        });
+        Some(files.map(|it| it.path()).collect())
     }
 
     fn patiently<T>(&self, mut read: impl FnMut() -> io::Result<T>) -> T {
@@ -156,6 +172,10 @@ impl Spool {
 
 fn lines_of(path: &Path) -> io::Result<io::Split<BufReader<File>>> {
     Ok(BufReader::new(File::open(path)?).split(b'\n'))
+}
+
+fn drop_lines_of(path: &Path, lines: &mut Lines) -> io::Result<()> {
+    lines_of(path)?.try_for_each(|line| line.map(|it| _ = lines.remove(it.trim_ascii())))
 }
 
 fn joined(lines: &Lines) -> Vec<u8> {
