@@ -71,7 +71,6 @@ Every known issue has a strict expected failure and a page, and every expected f
 - One moved request reported 4,096 cached tokens, and was logged with 1,024.
 - Records of cells at a25f88b9 had a missing log line for a client that left, six streams that ended in errors after a cut and a kill, and a wait of 13.4 s under overlapping faults.
 - On a CPU, a bridge saves 0.2.0's blocks again under their new names as it loads them. A nearly full store then evicted blocks that 0.2.0 had kept.
-- A lagging router that restarted twice confirmed a repeated removal, and kept the old key.
 - A Helm rollback restores `image.pullSecrets`, the plug-in's Secrets and the ServiceMonitor's token.
 - A custom tool's wrapper that was encoded twice passed as its input, which [is fixed](bugs/wrapper_encoded_twice_is_input.md).
 - By the code, credit for a peer's blocks ignores the kind of engine.

@@ -108,7 +108,10 @@ def test_a_repeated_removal_spares_a_successor_that_is_out_for_now(nodes):
     assert takes(router, "sk-next")
 
 
-def test_a_repeated_removal_bars_the_keys_of_a_router_that_was_down_for_the_first(nodes):
+@pytest.mark.parametrize(
+    "restarts", [0, pytest.param(1, marks=known_bug("repeated_removal_spares_key_after_restart"))]
+)
+def test_a_repeated_removal_bars_the_keys_of_a_router_that_was_down_for_the_first(nodes, restarts):
     list_keys(nodes, acme=["sk-old"], other=["o"])
     copy = shutil.copy(nodes.tenants, nodes.folder / "copy.toml")
     list_keys(nodes, acme=["sk-new"], other=["o"])
@@ -119,7 +122,25 @@ def test_a_repeated_removal_bars_the_keys_of_a_router_that_was_down_for_the_firs
     quillpath("node", "forget", lagging.name, "--admin", near.admin)
     assert remove(near)
     lagging.start(), nodes.ready()
-    assert remove(lagging) and not takes(lagging, "sk-old")
+    for _ in range(restarts):
+        assert purge(lagging, "other").returncode == 0  # So it has saved the removal too.
+        lagging.restart(), nodes.ready()
+    assert remove(lagging)
+    promise(not takes(lagging, "sk-old"))
+
+
+def test_a_retried_removal_bars_the_keys_of_a_router_that_has_lost_its_folder_since(nodes):
+    list_keys(nodes, acme=["sk-old"], other=["o"])
+    copy = shutil.copy(nodes.tenants, nodes.folder / "copy.toml")
+    list_keys(nodes, acme=["sk-new"], other=["o"])
+    lagging, near, remove = nodes.router("--tenants", copy), serve(nodes), removal(nodes)
+    saved = nodes.folder / near.name / "ledger.json"
+    eventually(lambda: saved.exists() and lagging.name in saved.read_text(), "the routers to meet")
+    lagging.kill()
+    assert not remove(near)
+    shutil.rmtree(nodes.folder / lagging.name)
+    lagging.start(), nodes.ready()
+    assert remove(near) and not takes(lagging, "sk-old")
 
 
 @pytest.mark.parametrize("seed", range(3))

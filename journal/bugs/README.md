@@ -818,6 +818,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [remove_after_hand_edit_spares_old_key](remove_after_hand_edit_spares_old_key.md)
 - [A store confirms for a volume that was renamed on its host](renamed_volume_is_confirmed_for.md)
 - [A repeated removal closed the name's next holder (partly open)](repeated_removal_closes_successor.md)
+- [A repeated removal spares a lagging key after a second restart (open)](repeated_removal_spares_key_after_restart.md)
 - [A replaced router gave a fresh minute](replaced_cell_router_gives_fresh_minute.md)
 - [Repaired copies are evicted before older blocks](replaced_store_sheds_second_copies.md)
 - [A bridge's restart freed an engine that had leaked](restart_forgets_leak.md)

@@ -13,3 +13,7 @@
 **Cost.** A removal takes a second round of confirmations, and twice as many numbers in the ledger.
 
 **Left.** A removal that was never confirmed, or that 0.2.0 made, has no note, so its next try acts as a first. That is an expected failure in the same file.
+
+**Tried.** Treating every try at a closed id as a repeat, with or without the note. The expected failure then passed, but a removal exited with 0 while an old key still worked: `test_a_retried_removal_bars_the_keys_of_a_router_that_has_lost_its_folder_since`. That is worse, so it was taken out.
+
+In both cases a router with an empty folder has an entry that the order does not name, under a name with a closed id. In one it is the successor's, and in the other it is from a lagging file. Only a router that saw the entry come can tell. A fix needs that router to name the successor in the order or the ledger, which is a new field.
