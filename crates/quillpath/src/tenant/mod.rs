@@ -272,24 +272,31 @@ async fn remove(
     // A file that lags, or is rolled back, may give these keys another id than this one does.
     let mut earlier =
         Vec::from_iter(file.keys_of(name).into_iter().map(|key| TenantId::of_key(name, key)));
-    text::edit_one(&file.text, name, |entry| earlier.extend(entry.written_id()))?;
-    let mark = file.removal_mark(id);
+    let mut written = None;
+    text::edit_one(&file.text, name, |entry| written = entry.written_id())?;
+    earlier.extend(written);
+    // `keep` can put the written id back in force.
+    let marks = Vec::from_iter([id].into_iter().chain(written).map(|it| file.removal_mark(it)));
     let draft = (!keep_entry).then(|| file.draft(text)).transpose()?;
-    let is_first_try = match fs::File::create_new(&mark) {
-        // Another program's folder may be read-only.
-        Err(error) if error.kind() == ErrorKind::AlreadyExists || keep_entry => false,
-        made => made.map(|_| true).with_context(|| format!("cannot make {}", mark.display()))?,
-    };
+    let mut new_marks = Vec::new();
+    for mark in &marks {
+        match fs::File::create_new(mark) {
+            Ok(_) => new_marks.push(mark),
+            // Another program's folder may be read-only.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists || keep_entry => {}
+            Err(error) => return Err(error).context(format!("cannot make {}", mark.display())),
+        }
+    }
     let unconfirmed =
         "the removal is not confirmed, so the entry stays; it is safe to run this again";
     let outcome = names::remove(routers, name, id, &earlier).await;
-    if is_first_try && outcome.as_ref().is_err_and(|error| error.is::<names::Unsent>()) {
-        _ = fs::remove_file(&mark);
+    if outcome.as_ref().is_err_and(|error| error.is::<names::Unsent>()) {
+        new_marks.iter().for_each(|it| _ = fs::remove_file(it));
     }
     outcome.context(unconfirmed)?;
     let Some(draft) = draft else { return Ok(()) };
     draft.commit()?;
-    _ = fs::remove_file(&mark);
+    marks.iter().for_each(|it| _ = fs::remove_file(it));
     print([format!("Deleted the entry of {name:?}.")])
 }
 
