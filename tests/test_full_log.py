@@ -56,7 +56,10 @@ def test_lines_that_waited_for_the_disk_are_written_once_after_a_kill(nodes, fau
     log.write_text(first)
     router.start()
     eventually(lambda: not spool.exists(), "the copies to go")
-    promise_soon(lambda: log.read_text().count('"answered"') == 3, "three lines")
+    try:
+        promise_soon(lambda: log.read_text().count('"answered"') == 3, "three lines")
+    finally:
+        assert log.read_text().count('"answered"') in (0, 3) and router.answers("/ready")
 
 
 @pytest.mark.parametrize(
@@ -75,7 +78,8 @@ def test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_o
     router.start()
     eventually(lambda: not spool.exists(), "the copy to go")
     [(_, requests, *_)], _ = usage("--by=tenant", rotated, log)
-    promise(requests == "1", requests)
+    assert requests in ("1", "2")
+    promise(requests == "1")
 
 
 def test_the_spool_is_not_taken_for_a_rotation_of_a_log_beside_it(nodes):

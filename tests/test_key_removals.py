@@ -81,10 +81,13 @@ def test_a_repeated_removal_spares_a_successor_that_a_new_router_has_read(nodes,
     change(nodes, first, acme=["sk-next"], other=["o"])
     second = nodes.router("--join", first.listen)
     nodes.ready()
+    assert takes(second, "sk-next") and takes(first, "sk-next")
     assert remove(second) and not takes(second, "sk-old")
+    assert takes(second, "o") and takes(first, "o")
     promise(takes(second, "sk-next") and takes(first, "sk-next"))
 
 
+@known_bug("repeated_removal_closes_successor")
 def test_a_retried_removal_spares_the_id_that_its_key_got_while_a_router_was_down(nodes):
     list_keys(nodes, acme=with_id("one", "a"), other=["o"])
     lost, near, remove = nodes.router(), serve(nodes), removal(nodes)
@@ -95,7 +98,23 @@ def test_a_retried_removal_spares_the_id_that_its_key_got_while_a_router_was_dow
     assert not remove(near)
     change(nodes, near, acme=with_id("two", "a"), other=["o"])
     lost.start(), nodes.ready()
-    assert remove(near) and takes(near, "a") and takes(lost, "a")
+    assert takes(near, "a") and takes(lost, "a")
+    assert remove(near) and takes(near, "o") and takes(lost, "o")
+    promise(takes(near, "a") and takes(lost, "a"))
+
+
+def test_a_retried_removal_bars_its_key_under_an_id_that_came_before_the_first_try(nodes):
+    list_keys(nodes, acme=with_id("one", "a"), other=["o"])
+    copy = shutil.copy(nodes.tenants, nodes.folder / "copy.toml")
+    ahead, near, remove = nodes.router("--tenants", copy), serve(nodes), removal(nodes)
+    saved = nodes.folder / near.name / "ledger.json"
+    eventually(lambda: saved.exists() and ahead.name in saved.read_text(), "the routers to meet")
+    eventually((nodes.folder / ahead.name / "tenants-past.json").exists, "its record")
+    ahead.kill()
+    copy.write_text(copy.read_text().replace("'one'", "'two'"))
+    assert not remove(near)
+    ahead.start(), nodes.ready()
+    assert remove(near) and [takes(ahead, it) for it in "ao"] == [False, True]
 
 
 def test_a_repeated_removal_spares_a_successor_that_is_out_for_now(nodes):
@@ -125,7 +144,7 @@ def test_a_repeated_removal_bars_the_keys_of_a_router_that_was_down_for_the_firs
     for _ in range(restarts):
         assert purge(lagging, "other").returncode == 0  # So it has saved the removal too.
         lagging.restart(), nodes.ready()
-    assert remove(lagging)
+    assert remove(lagging) and takes(lagging, "o")
     promise(not takes(lagging, "sk-old"))
 
 
@@ -229,6 +248,19 @@ def test_no_key_is_made_for_an_id_that_an_unconfirmed_removal_has_closed(nodes):
     key = tenant(nodes, "add", "acme")
     eventually(lambda: takes(router, key), "the new key")
     assert not list(nodes.folder.glob(".tenants*"))
+
+
+def test_no_key_is_made_for_a_closed_id_that_keep_has_put_back(nodes):
+    key = tenant(nodes, "add", "acme")
+    nodes.tenants.write_text(nodes.tenants.read_text().replace(key, "sk-by-hand"))
+    router, file = nodes.router().answers("/ready"), ["--tenants", nodes.tenants]
+    assert quillpath("tenant", "remove", "acme", *file, "--admin", nodes.address()).returncode == 1
+    assert not list(nodes.folder.glob(".tenants*"))
+    removing = quillpath("tenant", "remove", "acme", *file, "--admin", router.admin)
+    assert "not confirmed" in removing.stderr
+    tenant(nodes, "keep", "acme")
+    refused = quillpath("tenant", "rotate", "acme", *file)
+    assert (refused.returncode, refused.stdout) == (1, "") and "tenant remove" in refused.stderr
 
 
 def test_a_removal_whose_output_cannot_be_written_is_finished(nodes):

@@ -143,7 +143,9 @@ def test_running_routers_of_two_networks_share_no_folder_though_their_http_is_th
 def test_a_router_without_files_keeps_its_folder_when_all_its_addresses_change(nodes):
     for _ in range(2):
         router_without_data(nodes, "--name", "router").answers("/live").kill()
-    promise(len(list(Path(os.environ["XDG_STATE_HOME"]).glob("*/router.router*"))) == 1)
+    folders = {it.name for it in Path(os.environ["XDG_STATE_HOME"]).glob("*/router.router*")}
+    assert folders - {"router.router2"} == {"router.router"}
+    promise(len(folders) == 1)
 
 
 def test_a_new_default_folder_is_also_where_release_0_2_0_would_look(nodes):

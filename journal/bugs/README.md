@@ -829,7 +829,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A restored store waited for a disk that had been given up](restored_store_takes_its_disk_for_away.md)
 - [A retired model's alias failed in cells](retired_models_alias_fails_in_cells.md)
 - [A canary that was tried again took every session](retried_canary_takes_every_session.md)
-- [A retried removal closed the entry's new id](retried_removal_closes_new_id.md)
+- [A retried removal closes the entry's new id (open)](retried_removal_closes_new_id.md)
+- [A retried removal spared its key under an id that had come before it](retried_removal_spares_earlier_new_id.md)
 - [A request counted twice when its home lost a router](retried_visit_counts_twice.md)
 - [Retry-After ignored other cells](retry_after_ignores_other_cells.md)
 - [A retry was refused for its own first try](retry_meets_its_own_charge.md)
@@ -844,6 +845,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A stream hung when its home came back as 0.2.0](rolled_back_home_hangs_stream.md)
 - [A router that had gone back to 0.2.0 never confirmed](rolled_back_router_never_confirms.md)
 - [A format beside tools lost the types that its schema inherited](root_combinator_escapes_schema_check.md)
+- [`tenant keep` hid a begun removal from `tenant rotate`](rotate_after_keep_prints_dead_key.md)
 - [rotate_prints_dead_key](rotate_prints_dead_key.md)
 - [rotate_succeeds_but_mount_keeps_key](rotate_succeeds_but_mount_keeps_key.md)
 - [A router that returns to an old address takes the folder that 0.2.0 left there](router_returns_to_stale_folder.md)

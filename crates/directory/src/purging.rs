@@ -91,8 +91,7 @@ impl Directory {
     /// Purges a name, and closes its id and the `earlier` ones.
     pub async fn remove(&self, name: Arc<str>, id: TenantId, earlier: &[TenantId]) -> PurgeReceipt {
         let (before, tag) = (self.informed().await, TenantTag::of(&name));
-        let is_retry = before.is_closed(tag, id);
-        let removal = Removal { id, is_retry, is_repeat: before.is_removal_confirmed(tag, id) };
+        let removal = Removal { id, is_repeat: before.is_removal_confirmed(tag, id) };
         self.ledger.change(|ledger| {
             ledger.remove(tag, id);
             ledger.close(tag, earlier);

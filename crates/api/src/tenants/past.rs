@@ -142,10 +142,8 @@ impl Tenants {
         if let Some(entry) = listing.tenants.get(name) {
             let keys = listing.keys.iter().filter(|it| **it.1 == *name);
             let keys = keys.map(|it| TenantId::of_key(name, *it.0));
-            // A router that missed the first try may have read the next id before it heard of that.
-            let is_next = removal.is_retry && ids.contains(&removal.id) && !ids.contains(&entry.id);
-            let is_apart = !entry.basis.is_from_keys()
-                && (is_next || !keys.clone().any(|it| ledger.is_closed(tag, it)));
+            let is_apart =
+                !entry.basis.is_from_keys() && !keys.clone().any(|it| ledger.is_closed(tag, it));
             let came_after = past.closed.get(name) == Some(&ledger.closed_count(name));
             let own = keys.chain([entry.id]);
             match came_after || is_apart {

@@ -247,8 +247,6 @@ pub struct Confirmations {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removal {
     pub id: TenantId,
-    /// That id was closed before this try, whether or not all confirmed it.
-    pub is_retry: bool,
     /// A confirmed removal has closed that id before, so the name may have changed hands.
     pub is_repeat: bool,
 }
