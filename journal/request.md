@@ -35,7 +35,7 @@ trigger is time that this job has really lost.
 ## Accepted answers
 
 An answer that has begun and lost its worker goes ahead of all new work, is taken at any predicted wait, and may use memory that new jobs may not. That
-opens a way to jump the queue: leave a stream unread until the router drops it, and read again. Such an answer goes on at the lowest priority instead.
+opens a way to jump the queue: leave a stream unread until the router drops it, and read again. Such an answer goes on in its tenant's own class instead ([why not the lowest](bugs/slow_reader_is_cut_behind_new_work.md)).
 
 ## Refusing only after a full search
 

@@ -864,6 +864,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router vouched for a bridge that had fallen silent](silent_bridge_is_vouched_for.md)
 - [A silent home held a request past its deadline](silent_home_holds_request.md)
 - [A prompt that is sliced has no keep-alives](sliced_prompt_has_no_keep_alives.md)
+- [A slow reader's stream is cut behind new work (partly open)](slow_reader_is_cut_behind_new_work.md)
 - [A slow reader loses its stream with a link between cells](slow_reader_loses_kept_stream.md)
 - [Engines paired by an adapter's name](split_adapters_pair_by_name.md)
 - [A split pair with different templates answers from other tokens](split_pair_with_other_templates.md)

@@ -175,6 +175,8 @@ pub struct Head {
 pub struct Request {
     /// Its `output` is what is still owed, so a later attempt goes on where the last ended.
     demands: Demands,
+    /// The class of its tenant's new requests.
+    own_priority: Priority,
     /// Taken at the first step.
     ticket: Option<Ticket>,
     head: Option<Head>,
@@ -224,6 +226,7 @@ impl Request {
         let (retry_at, refusals, failed, faults, full, is_stranded, usage) = Default::default();
         let waiting_since = arrived;
         Self {
+            own_priority: demands.share.priority.max(Priority::Interactive),
             demands,
             ticket,
             head,

@@ -52,7 +52,7 @@ impl Request {
             }
             // A client could otherwise go ahead of every tenant by not reading.
             AttemptError::Unread => {
-                self.demands.share.priority = Priority::Batch;
+                self.demands.share.priority = self.own_priority;
                 self.set_stranded(false);
             }
             _ => {

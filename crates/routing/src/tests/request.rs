@@ -275,7 +275,8 @@ fn the_one_worker_with_room_is_found() {
 
 #[test]
 fn an_answer_goes_on_ahead_of_new_work_unless_its_client_dropped_it() {
-    for (input, priority) in [(Cue::LinkLost, Priority::Accepted), (Cue::Overrun, Priority::Batch)]
+    for (input, priority) in
+        [(Cue::LinkLost, Priority::Accepted), (Cue::Overrun, Priority::Interactive)]
     {
         let mut rig = Rig::new(2);
         rig.start(Cue::Timer);
