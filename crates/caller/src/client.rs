@@ -22,16 +22,17 @@ const IDLE_TIME: Duration = Duration::from_secs(3);
 const RETRY_TIME: Duration = Duration::from_millis(20);
 const MAX_HEAD_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 100;
-/// A silent connection is probed so often.
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Health checks find a silent host long before so many probes have gone unanswered.
-const PROBES: u32 = 60;
+/// A connection is probed after so much silence, and then so often until a probe is answered.
+const QUIET_TIME: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// It is given up after so many. That outlasts the 9 s for which answers wait for a silent engine.
+const PROBES: u32 = 12;
 
 /// Connects to an engine. A caller that only reads would never learn that the other end has been
-/// reset, as by a firewall, so the kernel probes it.
+/// reset or cut off, as by a firewall, so the kernel probes it.
 pub async fn dial(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
     let socket = TcpStream::connect(address).await?;
-    let probing = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    let probing = TcpKeepalive::new().with_time(QUIET_TIME).with_interval(PROBE_INTERVAL);
     SockRef::from(&socket).set_tcp_keepalive(&probing.with_retries(PROBES))?;
     socket.set_nodelay(true)?;
     Ok(socket)
