@@ -904,6 +904,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A woken bridge still said that its engine was empty](woken_bridge_still_says_emptied.md)
 - [A fleet that woke from a pause refused another cell's model](woken_fleet_refuses_other_cells_model.md)
 - [A fleet that woke from a pause used a drained cell](woken_fleet_uses_drained_cell.md)
+- [A fleet whose bridges had also stood still refused another cell's model](woken_host_refuses_other_cells_model.md)
 - [A router that woke ended its forwarded streams](woken_router_ends_forwarded_streams.md)
 - [A format that had become one argument was no longer checked](wrapped_format_is_not_checked.md)
 - [The engine's template dropped text unseen](wrong_template_drops_text.md)

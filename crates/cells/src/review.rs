@@ -51,6 +51,8 @@ pub struct State {
     pub reviewed_at: Time,
     pub awake_since: Time,
     has_stood_still: bool,
+    /// Each cell with each model that it serves. A pause, and the waking after it, remove none.
+    served: HashSet<(Arc<str>, Arc<str>)>,
     /// When this router started or woke, unless it has been informed since.
     woke_at: Option<Time>,
 }
@@ -138,11 +140,32 @@ impl State {
             first_cells: None,
             awake_since: now,
             has_stood_still: false,
+            served: HashSet::default(),
             logged,
             used_at,
             reviewed_at,
             woke_at,
         }
+    }
+
+    /// Whether a cell that is heard is not yet back from this router's pause. Its bridges may have
+    /// stood still too, and then show no workers until they have tried their engines again.
+    fn is_any_waking(&mut self, view: &View, now: Time) -> bool {
+        let served = HashSet::from_iter(view.map.sites.iter().flat_map(|site| {
+            let models = site.profile.models.iter().filter(|it| !it.served_as.is_empty());
+            models.map(|it| (site.profile.router.cell.clone(), it.name.clone()))
+        }));
+        if now - self.reviewed_at < SILENCE && now - self.awake_since >= INFORMING_TIME {
+            self.served = served;
+            return false;
+        }
+        self.served.extend(served.iter().cloned());
+        let others = self.peers.live().map(|it| (it.cell(), &it.pulse));
+        self.has_stood_still
+            && others.chain([(&self.profile.router.cell, &self.pulse)]).any(|(cell, pulse)| {
+                pulse.workers > 0 && !pulse.takes_requests && !view.courses.contains_key(cell)
+                    || self.served.difference(&served).any(|it| it.0 == *cell)
+            })
     }
 }
 
@@ -276,11 +299,7 @@ impl Cells {
         let own = state.helm.course(now).filter(helm::is_draining);
         let are_all_drained = (own.is_some() || !view.courses.is_empty())
             && view.courses.values().all(helm::is_draining);
-        let others = state.peers.live().map(|it| (it.cell(), &it.pulse));
-        let is_any_waking = state.has_stood_still
-            && others.chain([(&self.me.cell, &state.pulse)]).any(|(cell, pulse)| {
-                pulse.workers > 0 && !pulse.takes_requests && !view.courses.contains_key(cell)
-            });
+        let is_any_waking = state.is_any_waking(&view, now);
         view.awaits_homes = now - state.awake_since < INFORMING_TIME
             && view.other_cells > 0
             && (are_all_drained || is_any_waking);
