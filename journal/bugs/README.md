@@ -721,6 +721,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
 - [A connection that only the engine has lost hangs its answer](half_open_engine_link_hangs_stream.md)
+- [A name that was spelt with an escape hid the model from the choice of a cell](escaped_name_hides_model.md)
 - [An answer waits if its connection to the engine is silently dropped (partly open)](dropped_engine_connection_hangs_answer.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
 - [A store that stopped gave up on one that was briefly out of reach](handover_out_of_reach_exits_0.md)

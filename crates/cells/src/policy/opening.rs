@@ -37,7 +37,9 @@ impl<'a> Opening<'a> {
         let (mut opening, mut salt) = (Self::default(), None);
         for [name, value] in quillpath_prompt::members(body, MOST_MEMBERS).unwrap_or_default() {
             let [name, value] = [name, value].map(|it| body.get(it).unwrap_or(&[]).trim_ascii());
-            match unquoted(name).unwrap_or_default() {
+            let respelt = name.contains(&b'\\').then(|| serde_json::from_slice::<String>(name));
+            let respelt = respelt.and_then(Result::ok);
+            match respelt.as_ref().map(String::as_bytes).or(unquoted(name)).unwrap_or_default() {
                 b"model" => opening.model = serde_json::from_slice(value).ok(),
                 b"cache_salt" => salt = unquoted(value),
                 b"prompt_cache_key" => opening.session = unquoted(value),

@@ -70,6 +70,13 @@ fn any_bytes_have_keys() {
     }
 }
 
+#[test]
+fn a_name_may_be_spelt_with_escapes() {
+    let plain = Opening::of("acme", None, br#"{"model":"m","prompt":"Hi"}"#);
+    let escaped = Opening::of("acme", None, br#"{"mod\u0065l":"m","\u0070rompt":"Hi"}"#);
+    assert_eq!((escaped.model.as_deref(), escaped.keys()), (Some("m"), plain.keys()));
+}
+
 fn home_key(heat: &mut Heat, prompt: &str) -> Option<HomeKey> {
     let body = json!({"prompt": prompt}).to_string();
     let opening = Opening::of("acme", None, body.as_bytes());
