@@ -660,6 +660,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [`status` hid a canary that rejected everything](canary_that_rejects_all_looks_sound.md)
 - [A cell in an outage looked live](cell_in_outage_looks_live.md)
 - [Requests were refused if their cell died ten seconds in](cell_lost_near_deadline_refuses.md)
+- [Cells refuse a tenant that is within its `open_requests` (partly open)](cells_refuse_under_open_limit.md)
 - [chart_guide_upgrade_drops_engines](chart_guide_upgrade_drops_engines.md)
 - [The chart kept engines from a name's next holder](chart_next_holder_is_barred.md)
 - [chart_removal_closes_no_id](chart_removal_closes_no_id.md)
@@ -690,6 +691,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A drain was confirmed while the cell kept most sessions](drained_cell_keeps_stable_version.md)
 - [A drained cell still answered](drained_cell_still_answers.md)
 - [A version that drained multiplied the saturation](draining_version_multiplies_saturation.md)
+- [An answer waits if its connection to the engine is silently dropped (partly open)](dropped_engine_connection_hangs_answer.md)
 - [Dropping `--founder` undid a rollback](dropped_founder_undoes_rollback.md)
 - [Requests are blamed for a cell whose bridges die in turn](dying_cell_blames_its_requests.md)
 - [An embedding was that of another tenant's image](embedding_gets_other_tenants_image.md)
@@ -697,6 +699,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An empty router folder undid a rollback that a store had saved](empty_router_undoes_rollback.md)
 - [A bridge listed an engine as serving while it was on trial](engine_on_trial_listed_as_serving.md)
 - [An engine's stream ends with its router](engine_stream_dies_with_router.md)
+- [A name that was spelt with an escape hid the model from the choice of a cell](escaped_name_hides_model.md)
 - [A renewed certificate was never read](expired_certificate_looks_healthy.md)
 - [A removal that got 401 blocked a rotation](failed_remove_blocks_rotate.md)
 - [A failed removal stopped a router that read a hard link](failed_remove_stops_linked_router.md)
@@ -721,8 +724,6 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
 - [A connection that only the engine has lost hangs its answer](half_open_engine_link_hangs_stream.md)
-- [A name that was spelt with an escape hid the model from the choice of a cell](escaped_name_hides_model.md)
-- [An answer waits if its connection to the engine is silently dropped (partly open)](dropped_engine_connection_hangs_answer.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
 - [A store that stopped gave up on one that was briefly out of reach](handover_out_of_reach_exits_0.md)
 - [A store that left stopped copying after 20 s](handover_stops_early.md)

@@ -49,16 +49,25 @@ impl Cells {
     ) -> Option<Decision> {
         let (account, shares, began) = (tenant.account(), &self.accounts.shares, clock::now());
         let elsewhere = || shares.lock().elsewhere(clock::now(), &account);
+        let may_try_after = |tries| tries < TRIES && clock::now() - began <= TRYING_TIME;
         let mut tries = 0;
         loop {
             tries += 1;
             let (before, asked) = (elsewhere(), clock::now());
             let (verdict, permit) =
                 self.directory.quotas.ask_beside(tenant, limits, estimate, before).await?;
+            // Cells are counted at different moments, so a client that has just moved on from one
+            // to another can count in both.
+            let is_in_doubt = |measure| match measure {
+                Measure::Requests => false,
+                _ if tries == 1 => true,
+                Measure::OpenRequests => before[measure as usize] > 0 && may_try_after(tries),
+                _ => false,
+            };
             let mut permit = match (permit, verdict.refusal) {
                 (Some(permit), _) => permit,
                 // A request that has just ended elsewhere may have made room.
-                (_, Some((measure, _))) if tries == 1 && measure != Measure::Requests => {
+                (_, Some((measure, _))) if is_in_doubt(measure) => {
                     self.exchange_now(&account).await;
                     continue;
                 }
@@ -91,7 +100,7 @@ impl Cells {
             drop(permit);
             let pause = (clock::now() - asked + Duration::from_millis(2)) * 2 * tries;
             self.exchange_now(&account).await;
-            if tries >= TRIES || clock::now() - began > TRYING_TIME {
+            if !may_try_after(tries) {
                 let refusal = Some((contested, Duration::from_secs(1)));
                 return Some((Verdict { refusal, ..verdict }, None));
             }

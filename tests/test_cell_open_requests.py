@@ -1,0 +1,62 @@
+"""Cells add up a tenant's open requests from counts of different moments."""
+
+import threading
+import time
+
+from fleet import ask, known_bug, promise
+from test_cell_accounts import APART
+
+
+def test_a_request_that_ends_while_another_cell_asks_for_its_count_makes_room(world, pool):
+    def hold(*_):
+        has_come.set()
+        may_end.wait(30)
+
+    has_come, may_end = threading.Event(), threading.Event()
+    world.start("ab", worker=None, regions=APART, delay=0.2, limits={"acme": "open_requests = 1"})
+    a, b = world.cells.values()
+    a.bridge(a.engine(token_time=0))
+    b.bridge(b.engine(token_time=0, on_request=hold))
+    world.ready()
+    first = pool.submit(ask, world["b"], [1], "acme", max_tokens=1)
+    assert has_come.wait(20)
+    assert ask(world["a"], [2], "acme", max_tokens=1).status == 429
+    second = pool.submit(ask, world["a"], [2], "acme", max_tokens=1)
+    # By then b has told its count, which is still on its way.
+    time.sleep(0.3)
+    may_end.set()
+    assert (first.result().status, second.result().status) == (200, 200), second.result().body
+
+
+@known_bug("cells_refuse_under_open_limit")
+def test_a_client_that_moves_on_from_a_far_cell_to_a_near_one_counts_once(world, pool):
+    """The tenant has two clients. One leaves c for b just after c has answered a's question."""
+
+    def hold(_, body):
+        if body["prompt"] == [1]:
+            has_come.release()
+            may_end.acquire(timeout=30)
+
+    def send(cell, prompt):
+        return ask(world[cell], prompt, "acme", max_tokens=1)
+
+    has_come, may_end = threading.Semaphore(0), threading.Semaphore(0)
+    regions = {name: name for name in "abc"}
+    world.start("abc", worker=None, regions=regions, limits={"acme": "open_requests = 2"})
+    for cell in world.cells.values():
+        cell.bridge(cell.engine(token_time=0, on_request=hold))
+    world.ready()
+    for proxy in world.proxies["a", "c"] + world.proxies["c", "a"]:
+        proxy.delay = 0.6
+    for _ in range(10):
+        mover = pool.submit(lambda: [send(cell, [1]) for cell in "cb"])
+        assert has_come.acquire(timeout=20)
+        other = pool.submit(send, "a", [2])
+        time.sleep(0.7)
+        may_end.release()
+        answers = [other.result()]
+        may_end.release()
+        answers += mover.result()
+        assert all(it.status == 200 or "open_requests = 2" in it.body for it in answers), answers
+        promise(all(it.status == 200 for it in answers), answers)
+        assert has_come.acquire(timeout=20)
