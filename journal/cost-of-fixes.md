@@ -189,3 +189,19 @@ No answer was wrong, and no request failed.
 | Refused at 4,500/s | 2,659, 0, 0 | none |
 
 At 1,500/s the medians rose by 4% for routers and 6% for workers, which is within the spread of the runs. The host was short of CPU in the run that refused.
+
+## The third fixes after 0.2.0
+
+The same comparison, of 41f27eb5 with 6c33c7f8. No answer was wrong.
+
+| | 41f27eb5 | 6c33c7f8 |
+|---|---|---|
+| At 1,500/s: routers' CPU-ms a chat | 3.86, 3.79, 3.59 | 3.98, 3.60, 3.60 |
+| Workers' | 4.84, 4.60, 4.52 | 4.75, 4.19, 4.31 |
+| Extra wait at p99, ms | 26, 18, 21 | 18, 17, 15 |
+| At 4,500/s: routers' CPU-ms a chat | 2.63, 2.58, 2.52 | 2.61, 2.60, 2.52 |
+| Workers' | 3.27, 3.05, 2.96 | 2.83, 2.71, 2.66 |
+| Extra wait at p99, ms | 1,713, 323, 221 | 303, 166, 93 |
+| Refused at 4,500/s | 2,178, 0, 0 | none |
+
+No cost shows beyond the spread of the runs. The host was short of CPU in the run that refused.
