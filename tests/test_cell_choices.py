@@ -11,6 +11,7 @@ from clients import prompt_of, quillpath
 from cluster import eventually
 from fleet import ask
 from test_cell_differences import outcomes, start
+from test_whole_answers import CHAT, Filling
 from world import cell_of, sees
 
 APART = {"a": "east", "b": "west"}
@@ -190,6 +191,38 @@ def test_a_request_leaves_a_hung_engine_for_another_cells(world, pool):
     world.callback(awake.set)
     awake.clear()
     assert long_prompts_get(world["a"], pool) == {(200, "b")}
+
+
+def start_with_windows(world, **windows):
+    world.start("".join(windows), worker=None)
+    for fleet, window in zip(world.cells.values(), windows.values(), strict=True):
+        fleet.bridge(fleet.engine(Filling, window=window, token_time=0))
+    world.ready()
+
+
+def windows_filled(router, **fields):
+    """By chats that have no limit, and that are enough to have every home."""
+    chats = ([{"role": "user", "content": f"{it}?"}] for it in range(16))
+    answers = [ask(router, tenant="acme", **CHAT | fields | {"messages": it}) for it in chats]
+    assert all(it.is_whole for it in answers)
+    return {len(it.text.split()) + 20 for it in answers}
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_chat_without_a_limit_gets_the_window_of_another_cell_while_that_runs(world, stream):
+    start_with_windows(world, a=200, b=400)
+    assert [windows_filled(world[it], stream=stream) for it in "ab"] == [{400}] * 2
+    world.kill("b")
+    sees(world["a"], b="lost")
+    assert windows_filled(world["a"], stream=stream) == {200}
+
+
+@known_bug("no_room_for_answer")
+def test_a_chat_without_a_limit_gets_the_slightly_larger_window_of_another_cell(world):
+    start_with_windows(world, a=396, b=400)
+    filled = windows_filled(world["a"])
+    assert filled <= {396, 400}
+    promise(filled == {400})
 
 
 def drain(world, cell):

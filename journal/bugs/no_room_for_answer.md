@@ -31,6 +31,8 @@ We also built a router in which such a stream waits for the largest until 2 s be
 
 The expected failure still failed, so that was taken out. Ending the stream with an error [had failed before](full_window_breaks_unmovable_stream.md).
 
+The last sixteenth is also open [between cells](home_cuts_answer_at_small_window.md).
+
 **Tests.** `test_a_stream_that_cannot_move_begins_in_the_largest_window`, `test_a_stream_that_fills_a_smaller_window_goes_on_in_the_largest` and its neighbours, `test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles`, `test_an_answer_without_a_limit_is_not_cut_while_the_larger_engine_restarts`,
 `test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt` and `a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it`.
 

@@ -313,7 +313,8 @@ impl Served {
         let has_fallback = other.is_some() && stays && !is_pressed;
 
         let (version, shares) = (version.map(|it| it.map(str::to_owned)), self.shares.clone());
-        let fit = Fit { version, shares, has_fallback, window, ..Fit::default() };
+        let mut fit = Fit { version, shares, has_fallback, window, ..Fit::default() };
+        fit.window = window.max(self.window_abroad(needs, &fit, tenant));
         let (ours, [least_window, full_window]) = needs.among(&fit, self.own_workers(), tenant);
         let has_lesser_window =
             ours.clone().any(|(it, _)| it.has_window(least_window) && !it.has_window(full_window));
@@ -322,5 +323,14 @@ impl Served {
         let named = likely.map(|(it, _)| it.weights.as_ref());
         let weights = named.reduce(|all, it| all.filter(|_| all == it)).flatten().cloned();
         Fit { weights, least_window, full_window, has_lesser_window, ..fit }
+    }
+
+    /// The least window that it would take in the other cells. Only engines that could begin now
+    /// count, so that a lost or drained cell makes no request wait.
+    fn window_abroad(&self, needs: &Needs, fit: &Fit, tenant: &Tenant) -> u32 {
+        let (theirs, _) = needs.among(fit, &self.workers[self.own_workers().len()..], tenant);
+        let able = theirs.filter(|(_, reach)| *reach > Reach::Awaited);
+        let largest = able.filter_map(|(it, _)| it.window).max().unwrap_or(0);
+        needs.wish.window(needs.wish.room(), largest)
     }
 }
