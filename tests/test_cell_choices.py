@@ -9,7 +9,7 @@ import zlib
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually
-from fleet import ask
+from fleet import ask, known_bug, promise
 from test_cell_differences import outcomes, start
 from test_whole_answers import CHAT, Filling
 from world import cell_of, sees

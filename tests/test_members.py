@@ -189,6 +189,21 @@ def test_a_store_on_a_copy_does_not_confirm_for_the_original_that_was_renamed_aw
     assert forget(router, first) == 0 and purge(router, "acme").returncode == 0
 
 
+@pytest.mark.parametrize("moves", [0, 1])
+def test_a_store_on_a_copy_at_another_path_does_not_confirm_for_the_original(nodes, moves):
+    router, _, store = filled(nodes)
+    data = original = Path(store.data).resolve()
+    first = f"{store.name}:{data}@{volume_of(data)}"
+    if moves:
+        store.stop(), store.start("--data", original := data.rename(nodes.folder / "moved"))
+        nodes.ready()
+    store.stop(), store.start("--data", shutil.copytree(original, nodes.folder / "copy"))
+    nodes.ready()
+    assert pending(purge(router, "acme")) == [first]
+    assert forget(router, first) == 0 and purge(router, "acme").returncode == 0
+    assert store.holders("other", PROMPT)
+
+
 @known_bug("moved_parent_is_confirmed_for")
 def test_a_store_with_no_link_at_home_does_not_confirm_for_a_parent_that_moved(nodes):
     data, env = nodes.folder / "parent/data", {"XDG_STATE_HOME": "/dev/null"}

@@ -102,6 +102,16 @@ def test_a_moved_router_keeps_its_removals_though_a_namesake_had_something_of_it
     assert takes(moved, "o") and not takes(moved, "a")
 
 
+def test_a_moved_router_keeps_its_removals_though_its_first_try_failed(nodes):
+    remove(nodes, first := namesake(nodes, "first"), "acme")
+    flags = ["--name", "router", "--tenants", nodes.tenants]
+    early = router_without_data(nodes, *flags, "--admin", first.admin.removeprefix("http://"))
+    assert early.process.wait(30) == 1 and early.says("cannot listen on --admin")
+    [it.kill() for it in nodes.nodes]
+    moved = namesake(nodes, "first", listen=early.listen)
+    assert takes(moved, "o") and not takes(moved, "a")
+
+
 @known_bug("router_returns_to_stale_folder")
 def test_a_router_keeps_its_removals_at_an_address_that_it_had_under_release_0_2_0(nodes):
     listen = nodes.address()
@@ -164,3 +174,14 @@ def test_namesake_bridges_of_two_clusters_keep_their_own_tenants(nodes):
         flags += ["--routers", router.listen, "--name", "gpu-0"]
         nodes.bridge(nodes.engine(owner="llamacpp"), *flags).answers("/ready")
         await_service(router, tenant)
+
+
+def test_a_new_cluster_writes_nothing_in_the_folder_of_a_namesake_of_release_0_2_0(nodes):
+    """That release takes no lock, so it may be running."""
+    namesake(nodes, "first", "--data", data := nodes.folder / "data")
+    [it.kill() for it in nodes.nodes]
+    (home := Path(os.environ["XDG_STATE_HOME"], "quillpath")).mkdir(exist_ok=True)
+    theirs = data.rename(home / f"router-{'0' * 16}")
+    before = (theirs / "ledger.json").read_bytes()
+    remove(nodes, namesake(nodes, "second"), "acme")
+    assert (theirs / "ledger.json").read_bytes() == before

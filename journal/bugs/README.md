@@ -771,6 +771,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A moved answer's count of reasoning can be off](moved_reasoning_count.md)
 - [A request that changed cells is billed twice](moved_request_is_billed_twice.md)
 - [A router that moved took a namesake's folder, or none](moved_router_takes_wrong_folder.md)
+- [A start that failed left an empty folder, which the router then took for its own](failed_start_steals_default_folder.md)
+- [A new cluster's router shared the folder of a namesake that was running 0.2.0](new_cluster_takes_running_old_folder.md)
+- [A home cut a chat at its own small window, while another cell's large engine idled](home_cuts_answer_at_small_window.md)
 - [A router that had moved turned its own store away](moved_router_turns_own_store_away.md)
 - [A router that had moved lost the list of members](moved_router_wipes_list_of_members.md)
 - [A moved stream changed its adapter](moved_stream_changes_adapter.md)
@@ -801,6 +804,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A prune left what only another cell held](prune_skips_other_cells.md)
 - [A purge was confirmed while an engine's bridge was lost](purge_confirmed_during_takeover.md)
 - [A store confirmed purges for a folder that had moved](purge_confirms_for_moved_folder.md)
+- [A store that ran on a copy confirmed purges for the original](purge_confirms_for_copied_folder.md)
 - [Routers with empty folders forgot a lost cell](purge_forgets_lost_cell.md)
 - [A purge was confirmed while the only store was down](purge_lost_with_every_ledger.md)
 - [purge_misses_key_named_default](purge_misses_key_named_default.md)

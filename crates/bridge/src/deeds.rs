@@ -6,7 +6,7 @@ use anyhow::Context;
 use k8s_openapi::api::coordination::v1::Lease;
 use kube::Api;
 use quillpath_core::ledger::{Claim, Claims};
-use quillpath_node::default_folder::{Seeker, Traits};
+use quillpath_node::default_folder::{Hold, Seeker, Traits};
 use quillpath_node::state::{StateFile, on_own_thread};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -31,26 +31,25 @@ pub struct Folder {
     file: Option<StateFile>,
     saved: parking_lot::Mutex<Claims>,
     writing: Arc<tokio::sync::Mutex<()>>,
-    _lock: Option<std::fs::File>,
 }
 
 impl Folder {
     /// No write has to succeed until there is a claim, so most bridges need no disk.
-    pub fn open(args: &Args, sources: &[Source]) -> anyhow::Result<Self> {
+    pub fn open(args: &Args, sources: &[Source]) -> anyhow::Result<(Self, Option<Hold>)> {
         let mut routers = args.holder.routers.clone();
         routers.sort();
         let (name, place) = (&args.holder.node.name, routers.join(","));
         let door = Some(Vec::from_iter(sources.iter().map(Source::to_string)).join(","));
         let traits = Traits::new(None, &[&args.holder.node.link.cluster_secret_file], door);
         let places = &[place.as_bytes()];
-        let (folder, lock) = match &args.data {
+        let (folder, hold) = match &args.data {
             Some(folder) => (Some(folder.clone()), None),
             None => Seeker { role: "bridge", name, record: FILE, places, traits }.find()?.unzip(),
         };
         let file = folder.map(|it| StateFile::new(&it, FILE));
         let found = file.as_ref().filter(|it| it.stamp().is_some());
         let saved: Claims = found.map(StateFile::load).transpose()?.unwrap_or_default();
-        Ok(Self { file, saved: saved.into(), writing: Arc::default(), _lock: lock.flatten() })
+        Ok((Self { file, saved: saved.into(), writing: Arc::default() }, hold))
     }
 
     pub fn claims(&self) -> Claims {

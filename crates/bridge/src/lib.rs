@@ -292,12 +292,12 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     let crew = Arc::new(Crew::default());
     let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.iter().cloned());
     let sources = Vec::from_iter(sources);
-    let (mut rolls, deeds) = match &args.pods.engine_selector {
-        Some(selector) => args.pods.follow(selector).await?,
-        None => (
-            sources::follow(&sources).map(Ok).boxed(),
-            Deeds::Folder(Folder::open(&args, &sources)?.into()),
-        ),
+    let ((mut rolls, deeds), mut hold) = match &args.pods.engine_selector {
+        Some(selector) => (args.pods.follow(selector).await?, None),
+        None => {
+            let (folder, hold) = Folder::open(&args, &sources)?;
+            ((sources::follow(&sources).map(Ok).boxed(), Deeds::Folder(folder.into())), hold)
+        }
     };
     let notice = args.group.as_ref().map(|_| Notice::default());
     if let Some((group, notice)) = args.group.as_ref().zip(notice.clone()) {
@@ -310,5 +310,6 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         }
     };
     admin::serve(&args, &crew).await?;
+    hold.iter_mut().for_each(|it| it.keep());
     crew.serve(Kit { args, network, deeds, key, socket }, rolls, stop).await
 }

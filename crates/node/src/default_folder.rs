@@ -87,10 +87,42 @@ struct Namesake {
     was_here: bool,
 }
 
+/// Tells namesakes that a folder's node runs.
+pub struct Hold {
+    /// None if the node has nowhere to write.
+    _lock: Option<File>,
+    draft: Option<Draft>,
+}
+
+/// A folder that was made for a node which has yet to start.
+struct Draft {
+    folder: PathBuf,
+    link: PathBuf,
+    earlier_target: Option<PathBuf>,
+}
+
+impl Hold {
+    /// Says that the node has started. A start that fails leaves no new folder, since the next would
+    /// take that for its own.
+    pub fn keep(&mut self) {
+        self.draft = None;
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        if let Some(Draft { folder, link, earlier_target }) = self.draft.take() {
+            _ = fs::remove_dir_all(folder);
+            if link.is_symlink() && fs::remove_file(&link).is_ok() {
+                _ = earlier_target.map(|it| symlink(it, link));
+            }
+        }
+    }
+}
+
 impl Seeker<'_> {
-    /// Its folder, and a lock that tells namesakes that it runs. It has no lock if it has nowhere to
-    /// write, and no folder either if it has no home.
-    pub fn find(&self) -> Result<Option<(PathBuf, Option<File>)>> {
+    /// Its folder, unless it has no home.
+    pub fn find(&self) -> Result<Option<(PathBuf, Hold)>> {
         let find = |home: PathBuf| {
             self.find_in(&home).with_context(|| {
                 format!("cannot use {}. Give this {} a --data folder", home.display(), self.role)
@@ -99,12 +131,12 @@ impl Seeker<'_> {
         state_home().map(find).transpose()
     }
 
-    fn find_in(&self, home: &Path) -> Result<(PathBuf, Option<File>)> {
-        let (folder, lock) = self.choose(home)?;
+    fn find_in(&self, home: &Path) -> Result<(PathBuf, Hold)> {
+        let (folder, hold) = self.choose(home)?;
         // A node may have nowhere to write, and then has nothing to find again.
         _ = self.note_traits(&folder);
         _ = self.link_place(home, &folder);
-        Ok((folder, lock))
+        Ok((folder, hold))
     }
 
     fn note_traits(&self, folder: &Path) -> Result<()> {
@@ -129,7 +161,7 @@ impl Seeker<'_> {
         (was_here && is_elsewhere) || self.traits.files_shared_with(running).1 > 0
     }
 
-    fn choose(&self, home: &Path) -> Result<(PathBuf, Option<File>)> {
+    fn choose(&self, home: &Path) -> Result<(PathBuf, Hold)> {
         let namesakes = self.namesakes(home)?;
         let rank = |it: &Namesake| {
             let likeness = self.likeness(it, namesakes.len() == 1);
@@ -139,13 +171,19 @@ impl Seeker<'_> {
         let mut ranked = Vec::from_iter(namesakes.iter().filter_map(|it| Some((rank(it)?, it))));
         ranked.sort_by_key(|it| it.0);
         for (_, Namesake { folder, traits, was_here }) in ranked.into_iter().rev() {
+            if traits.is_none() && !was_here {
+                // An earlier release takes no lock, so another cluster's node may be running there.
+                let own = self.new_folder(home);
+                copy_records(folder, &own.0)?;
+                return Ok(own);
+            }
             let lock = match lock(folder) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => None,
                 lock => Some(lock?),
             };
             match traits.as_ref().filter(|it| lock.is_none() && !self.replaces(it)) {
                 // Nobody has it, or this node is replacing the one that does.
-                None => return Ok((folder.clone(), lock)),
+                None => return Ok((folder.clone(), Hold { _lock: lock, draft: None })),
                 Some(running) if self.was_displaced_by(running, *was_here) => {
                     let (own, record) = (self.new_folder(home), folder.join(self.record));
                     if record.try_exists()? {
@@ -210,17 +248,21 @@ impl Seeker<'_> {
         Ok(entries.into_iter().filter_map(namesake).collect())
     }
 
-    fn new_folder(&self, home: &Path) -> (PathBuf, Option<File>) {
+    fn new_folder(&self, home: &Path) -> (PathBuf, Hold) {
         let first = format!("{}.{}", self.name, self.role);
         let (mut folder, mut number) = (home.join(&first), 1);
-        while (create_folder(home).is_ok())
-            && fs::create_dir(&folder).is_err_and(|it| it.kind() == ErrorKind::AlreadyExists)
-        {
-            number += 1;
-            folder = home.join(format!("{first}{number}"));
-        }
-        let lock = lock(&folder).ok();
-        (folder, lock)
+        let is_made = create_folder(home).is_ok()
+            && loop {
+                match fs::create_dir(&folder) {
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
+                    outcome => break outcome.is_ok(),
+                }
+                folder = home.join(format!("{first}{number}"));
+            };
+        let link = home.join(self.name_at(self.places[0]));
+        let draft = Draft { folder: folder.clone(), earlier_target: link.read_link().ok(), link };
+        let hold = Hold { _lock: lock(&folder).ok(), draft: is_made.then_some(draft) };
+        (folder, hold)
     }
 
     /// The link also leads release 0.2.0 to the folder, if the node is rolled back.
@@ -243,6 +285,16 @@ pub fn digest(place: &[u8]) -> String {
     hex::encode(&Sha256::digest(place)[..8])
 }
 
+fn copy_records(from: &Path, to: &Path) -> Result<()> {
+    for entry in fs::read_dir(from)? {
+        let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
+        if let Some(name) = name.to_str().filter(|it| it.ends_with(".json") && path.is_file()) {
+            StateFile::new(to, name).copy_from(&path)?;
+        }
+    }
+    Ok(())
+}
+
 fn own_network() -> Option<String> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/net").ok()?.display()))
@@ -262,22 +314,28 @@ mod tests {
 
     /// Starts a node whose file, place and door are those three letters. A hyphen is no file.
     /// Any further letters name its network.
-    fn start(home: &TempDir, cell: Option<&str>, how: &str) -> (PathBuf, Option<File>) {
+    fn start(home: &TempDir, cell: Option<&str>, how: &str) -> (PathBuf, Hold) {
+        let mut found = try_to_start(home, cell, how);
+        found.1.keep();
+        found
+    }
+
+    fn try_to_start(home: &TempDir, cell: Option<&str>, how: &str) -> (PathBuf, Hold) {
         let file = Some(PathBuf::from(&how[..1])).filter(|it| it != "-");
         let mut traits = Traits::new(cell.map(Into::into), &[&file], Some(how[2..3].into()));
         traits.network.as_mut().unwrap().push_str(&how[3..]);
         let places = &[&how.as_bytes()[1..2]];
-        let seeker = Seeker { role: "router", name: "one", record: "record", places, traits };
+        let seeker = Seeker { role: "router", name: "one", record: "record.json", places, traits };
         let found = seeker.find_in(home.path()).unwrap();
-        if !found.0.join("record").exists() {
-            fs::write(found.0.join("record"), how).unwrap();
+        if !found.0.join("record.json").exists() {
+            fs::write(found.0.join("record.json"), how).unwrap();
         }
         found
     }
 
     /// How the node was started that wrote the record which this one finds.
     fn found(home: &TempDir, how: &str) -> String {
-        fs::read_to_string(start(home, None, how).0.join("record")).unwrap()
+        fs::read_to_string(start(home, None, how).0.join("record.json")).unwrap()
     }
 
     #[test]
@@ -315,6 +373,16 @@ mod tests {
     }
 
     #[test]
+    fn a_start_that_fails_takes_no_folder_or_place_from_its_namesakes() {
+        let home = tempdir().unwrap();
+        let running = start(&home, None, "-11");
+        try_to_start(&home, None, "-12");
+        drop(running);
+        try_to_start(&home, None, "-11");
+        assert_eq!(found(&home, "-13"), "-11");
+    }
+
+    #[test]
     fn cells_share_files_but_no_folder() {
         let home = tempdir().unwrap();
         let [before, east, west] = [(None, "a11"), (Some("east"), "a22"), (Some("west"), "a33")]
@@ -330,7 +398,7 @@ mod tests {
                 let digest = hex::encode(&Sha256::digest(place)[..8]);
                 let folder = home.path().join(format!("one-{digest}"));
                 fs::create_dir(&folder).unwrap();
-                fs::write(folder.join("record"), place).unwrap();
+                fs::write(folder.join("record.json"), place).unwrap();
             }
             home
         };

@@ -7,7 +7,6 @@ pub mod metrics;
 pub mod monitor;
 mod page;
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -25,7 +24,7 @@ use quillpath_cells::{CellArgs, Cells};
 use quillpath_directory::{Directory, DirectoryArgs};
 use quillpath_node::args::NodeArgs;
 use quillpath_node::clock;
-use quillpath_node::default_folder::{Seeker, Traits};
+use quillpath_node::default_folder::{Hold, Seeker, Traits};
 use quillpath_node::ledger::{bar_earlier_routers, unix_time};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
@@ -56,7 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
     let ledger = directory.ledger().clone();
     let network = Network::new(&args.node.link)?.for_routers();
     ledger.belong_to(&network);
-    let (data, lock) = match &args.data {
+    let (data, mut hold) = match &args.data {
         Some(folder) => (Some(folder.clone()), None),
         None => default_folder(&args, &network)?.unzip(),
     };
@@ -131,11 +130,12 @@ pub async fn run(args: Args) -> Result<()> {
         cells,
     };
     admin::serve(&args.node, parts, registry).await?;
+    hold.iter_mut().for_each(Hold::keep);
     tracing::info!("serving clients on {}", api.address());
     let leaving = monitor.clone();
     let stop = stop.map(|()| {
         // A namesake that starts from now on may be this router at new addresses.
-        drop(lock);
+        drop(hold);
         leaving.note_leaving()
     });
     monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
@@ -143,8 +143,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The file is the folder's lock.
-fn default_folder(args: &Args, network: &Network) -> Result<Option<(PathBuf, Option<File>)>> {
+fn default_folder(args: &Args, network: &Network) -> Result<Option<(PathBuf, Hold)>> {
     let (name, address) = (&args.node.name, network.advertised());
     // Releases 4998ff3 and 9bb35fe named it after the secret too.
     let keyed =

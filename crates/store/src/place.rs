@@ -18,12 +18,15 @@ use quillpath_node::state::{StateFile, create_folder};
 use super::segment::unless_deleted;
 
 const FIRST_PLACE: &str = "folder.json";
+const LAST_PATH: &str = "path.json";
 const MOUNTS: &str = "/proc/self/mountinfo";
 
 pub fn places_of(folder: &Path) -> Result<FolderPlaces> {
     let record = StateFile::new(folder, FIRST_PLACE);
     record.set_aside_if_damaged()?;
-    let now = place_of(&fs::canonicalize(folder)?)?;
+    let path = fs::canonicalize(folder)?;
+    part_from_original(&path)?;
+    let now = place_of(&path)?;
     let first = record.load::<Option<String>>()?.unwrap_or_else(|| {
         let first = match note_of_move(&now).and_then(|it| it.stamp()) {
             Some(_) => format!("{now}+{:x}", fastrand::u32(..)),
@@ -37,6 +40,29 @@ pub fn places_of(folder: &Path) -> Result<FolderPlaces> {
         _ = note.save(&first);
     }
     Ok(FolderPlaces { first: first.into(), now: now.into() })
+}
+
+/// A copy needs a name of its own if its original is still where that was last opened.
+fn part_from_original(folder: &Path) -> io::Result<()> {
+    let record = StateFile::new(folder, LAST_PATH);
+    let last = record.peek::<PathBuf>();
+    if last.as_deref() == Some(folder) {
+        return Ok(());
+    }
+    let name = |it: &Path| StateFile::new(it, FIRST_PLACE).peek::<String>();
+    let is_original = |it: PathBuf| {
+        name(&it).is_some_and(|it| Some(it) == name(folder)) && inode(&it) != inode(folder)
+    };
+    if last.is_some_and(is_original) {
+        unless_deleted(fs::remove_file(folder.join(FIRST_PLACE)))?;
+    }
+    // As for its name, the next start tries again if the disk is full.
+    _ = record.save(&folder);
+    Ok(())
+}
+
+fn inode(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
 }
 
 /// Says that a folder elsewhere is known by this place. No witness sees a move to another disk.
@@ -131,9 +157,8 @@ impl Witness<'_> {
     }
 
     fn is_attached(&self) -> bool {
-        let [outer, inner] = [self.home.join(self.name), self.folder.join(&self.inner_name)]
-            .map(|it| it.metadata().ok().map(|it| (it.dev(), it.ino())));
-        outer.is_some() && outer == inner
+        let outer = inode(&self.home.join(self.name));
+        outer.is_some() && outer == inode(&self.folder.join(&self.inner_name))
     }
 
     fn has_seen_another(&self) -> bool {

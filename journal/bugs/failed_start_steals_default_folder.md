@@ -1,0 +1,13 @@
+# A start that failed left an empty folder, which the router then took for its own
+
+**Found by** an independent test (by a model). 0.2.0 loses its folder in any move.
+
+**How it showed.** A router without `--data` was started at new ports while the old one still had `--admin`, and exited with 1. Once the old one had stopped, the next start had an empty ledger. A removed key worked from an old tenants file, until another node brought the ledger.
+
+**Cause.** A node chooses its folder before it binds its ports. Beside a running namesake it made a new one, and noted its files and address there. That folder then resembled the router more than its own did.
+
+**Fix.** If a router or bridge fails before it has bound all its ports, it deletes the folder that it has just made, and puts the address's link back.
+
+**Tests.** `test_a_moved_router_keeps_its_removals_though_its_first_try_failed` and `a_start_that_fails_takes_no_folder_or_place_from_its_namesakes`.
+
+**Cost.** None is known. A start that is killed in that moment still leaves its folder.
