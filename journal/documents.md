@@ -7,7 +7,7 @@ An independent reading of 0.2.0's documents (by a model) listed 27 contradiction
 
 | | What disagreed | Settled by |
 |---|---|---|
-| D3 | An accepted answer goes ahead of all new work, yet a restarted stream is in the last class | A bug, [shown below](#bugs-that-stood-as-limits). The promise stays, and its page lists this as a breach |
+| D3 | An accepted answer goes ahead of all new work, yet a restarted stream is in the last class | A bug, [shown below](#bugs-that-stood-as-limits). Such a stream now keeps its tenant's class. The promise stays, and what is left is the known issue `slow_reader_is_cut_behind_new_work` |
 | D4 | One byte-identical answer, also from real engines | The README says beside the promises that engines' answers are not byte-identical. Cut streams are known issues |
 | D5 | Every breach is a known issue, yet some stood only as limits | Those twelve are known issues again, or fixed. The promises' page now has limits and breaches apart |
 | D7 | A prediction never fails a request | The promise is written down again. `quick_prompt_holds_others` is a known issue. A slow adapter is [fixed](bugs/slow_adapter_is_refused.md) from its third prompt on, and the rest is shown below |
@@ -61,11 +61,11 @@ Four sentences had become weaker than in 0.2.0:
 | A quiet tenant is refused beside "five or more" floods | The promise has no exception, and points to the known issue |
 | A router that wakes waits 9.3 s for its workers | That is within the ten seconds, as the page now says. The changelog names the fix and its cost |
 | A moved stream waits for an adapter's turn | Listed as a breach of the ten seconds. The changelog names the fix and its cost |
-| A store's plain stop exits with 0 and blocks left | 0.2.0 did too. The pages say when, and that `node retire` is the way to remove a store |
+| A store's plain stop exits with 0 and blocks left | 0.2.0 did too, and it is the known issue `handover_stops_early`. The pages say when, and that `node retire` is the way to remove a store |
 
 ## Bugs that stood as limits
 
-Both were shown on 6c33c7f8. No fix was tried.
+Both were shown on 6c33c7f8. The first has since been [partly fixed](bugs/slow_reader_is_cut_behind_new_work.md), and no fix of the second was tried.
 
 - **A slow reader's stream is cut behind new work** ([since fixed in part](bugs/slow_reader_is_cut_behind_new_work.md)). One light worker of 3,000 blocks had eight closed loops of cold prompts from another tenant. A client stopped reading for 26 s, so its job was cancelled. It restarted in the last class, got no token for 9.3 s, and ended in an error while 34 new requests were accepted. That happened in two runs of two. It finished without the pause, and also with the default memory, which kept its prompt.
 - **A slow adapter's first prompt is refused.** A scripted engine took 12 s for it in one step, and it got a 429 after 9.3 s though nothing else ran. That was one run.
