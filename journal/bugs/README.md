@@ -732,6 +732,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A hung engine refused requests beside an idle cell](hung_engine_refuses_beside_idle_cell.md)
 - [An idle version hid an overload from the autoscaler](idle_version_hides_overload.md)
 - [A response completed a call with an input that the model had not given](invalid_call_is_completed_with_other_input.md)
+- [A prompt that was too long got another cell's reason](last_cell_words_long_prompts_refusal.md)
 - [A custom tool's wrapper that was encoded twice passed as its input](wrapper_encoded_twice_is_input.md)
 - [keep_after_rename_stays_cold](keep_after_rename_stays_cold.md)
 - [key_name_holds_key](key_name_holds_key.md)

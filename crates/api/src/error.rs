@@ -64,6 +64,10 @@ impl ApiError {
         Self { is_unfit: true, ..self }
     }
 
+    pub fn is_unfit(&self) -> bool {
+        self.is_unfit
+    }
+
     /// Passes that on to the response that stands for this error.
     pub fn mark(&self, response: &mut Response<Reply>) {
         if self.is_unfit {
