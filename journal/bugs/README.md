@@ -640,6 +640,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A store whose disk was away looked healthy](absent_disk_looks_healthy.md)
 - [A live split answer mixed two adapters](adapter_versions_mixed.md)
 - [Adapters were billed as their base model](adapters_are_billed_as_base_model.md)
+- [An adapter's probe keeps the base model out of an idle engine (open)](adapters_probe_keeps_model_out.md)
 - [Stores deleted copies that a new store had not taken](added_store_deletes_second_copy.md)
 - [A list of aliases was read as one](alias_list_is_one_alias.md)
 - [An alias answered for another cell's model](alias_takes_other_cells_model.md)
@@ -723,6 +724,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A return to 0.2.0 reopened an id that was closed under a former secret](going_back_reopens_removed_id.md)
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
+- [A guessed count sent a request to a window that was too small (open in part)](guessed_count_cuts_answer.md)
 - [A connection that only the engine has lost hangs its answer](half_open_engine_link_hangs_stream.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
 - [A store that stopped gave up on one that was briefly out of reach](handover_out_of_reach_exits_0.md)
@@ -733,6 +735,10 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An idle version hid an overload from the autoscaler](idle_version_hides_overload.md)
 - [A response completed a call with an input that the model had not given](invalid_call_is_completed_with_other_input.md)
 - [A prompt that was too long got another cell's reason](last_cell_words_long_prompts_refusal.md)
+- [A slow adapter's first prompt is refused (open)](slow_adapters_first_prompt_is_refused.md)
+- [A decoder was credited with a copy that nothing could hit](split_stream_credits_decoder.md)
+- [A chat killed a decoder whose prefiller rendered it shorter](uncounted_difference_kills_decoder.md)
+- [A completion with no limit was routed as if it had 16 tokens](unlimited_completion_gets_small_window.md)
 - [A custom tool's wrapper that was encoded twice passed as its input](wrapper_encoded_twice_is_input.md)
 - [keep_after_rename_stays_cold](keep_after_rename_stays_cold.md)
 - [key_name_holds_key](key_name_holds_key.md)

@@ -8,6 +8,7 @@ use quillpath_core::PROMISED_WAIT;
 use quillpath_core::catalog::Catalog;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Claim, Needs, Served, Wish};
+use quillpath_core::offer::{EngineKind, Manner};
 use quillpath_core::task::Task;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Time};
 use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, rendering_bytes};
@@ -39,7 +40,7 @@ const ENTRY_TURN: Duration = Duration::from_millis(1);
 
 /// How long a request waits for a router that is starting. Its client may know of another.
 const READY_WAIT: Duration = Duration::from_secs(3);
-/// What engines give a completion that sets no limit. A chat may fill the window.
+/// What vLLM and SGLang give a completion that sets no limit. Any other answer may fill the window.
 const COMPLETION_TOKENS: u32 = 16;
 
 /// What is kept of a request's body, besides its prompt.
@@ -55,6 +56,7 @@ pub struct Asked {
     /// The body, if it has images and is Codex's, which cannot take back any that are refused.
     pub mendable: Option<Bytes>,
     pub max_tokens: Option<u32>,
+    lifts_limit: bool,
     pub stop: Vec<String>,
     pub is_streamed: bool,
     pub echoes_prompt: bool,
@@ -71,6 +73,17 @@ pub struct Asked {
 }
 
 impl Asked {
+    /// None if one of its model's engines may go on until the window is full.
+    fn longest_answer(&self, kind: Kind) -> Option<u32> {
+        let has_default = |it: &Manner| it.kind == EngineKind::Vllm || it.kind.is_sglang();
+        let usual = || {
+            let manners = || self.served.manners(&self.namespace.tenant);
+            (kind == Kind::Completion && manners().iter().all(has_default))
+                .then_some(COMPLETION_TOKENS)
+        };
+        self.max_tokens.or_else(usual).filter(|_| !self.lifts_limit)
+    }
+
     pub fn held_bytes(&self) -> usize {
         let stop_bytes: usize = self.stop.iter().map(String::len).sum();
         // A stream writes the echo twice at its start.
@@ -206,11 +219,11 @@ impl<B: Backend> Service<B> {
         };
         drop(bytes);
         if asked.model.is_engine() || head.version.is_some() {
-            let usual_tokens = (shape.kind() == Kind::Completion).then_some(COMPLETION_TOKENS);
             let wish = Wish {
                 prompt_tokens: prompt.token_count() as u32,
+                is_guessed: asked.is_guessed,
                 images: asked.images,
-                answer_tokens: asked.max_tokens.or(usual_tokens).or(self.api.answer_room),
+                answer_tokens: asked.longest_answer(kind).or(self.api.answer_room),
                 session: asked
                     .conversation
                     .unwrap_or_else(|| opening(&asked.namespace.tenant, &prompt)),
@@ -277,6 +290,7 @@ impl<B: Backend> Service<B> {
             images,
             mendable: (images > 0 && body.is_codex).then_some(body.bytes),
             max_tokens,
+            lifts_limit: body.lifts_limit,
             stop,
             is_streamed,
             echoes_prompt,

@@ -10,6 +10,16 @@ use crate::task::Tasks;
 use crate::weights::Print;
 use crate::{Namespace, Tenant};
 
+/// How vLLM, SGLang and llama.cpp name the window that a prompt does not fit.
+pub const WINDOW_WORDS: [&str; 6] = [
+    "context length",
+    "context size",
+    "context window",
+    "maximum model length",
+    "maximum allowed length",
+    "prompt is too long",
+];
+
 /// Engines turn one request into different tokens.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -58,6 +58,12 @@ impl<'a> Fields<'a> {
             && from_str::<Vec<&RawValue>>(prompt).is_ok_and(|it| it.len() > 1)
     }
 
+    /// Whether it has tools that are not to be called.
+    fn has_idle_tools(&self) -> bool {
+        let choice = from_str::<Option<String>>(self.text("tool_choice"));
+        self.is_set("tools", "[]") && choice.is_ok_and(|it| it.as_deref() == Some("none"))
+    }
+
     fn seal(&self) -> u64 {
         SEALED.iter().fold(0, |hash, name| xxh3_64_with_seed(self.text(name).as_bytes(), hash))
     }
@@ -154,6 +160,15 @@ mod tests {
         let others = json!([{"n": 2}, {"n": "2"}, {"prompt": [[1], [2]]}, {"prompt": ["a", "b"]},
             {"echo": true}, {"prompt_logprobs": 0}, {"truncate_prompt_tokens": -1}]);
         others.as_array().unwrap().iter().for_each(|it| assert!(!can_split(it.clone()), "{it}"));
+    }
+
+    #[test]
+    fn vllm_splits_no_chat_with_parts_that_its_count_may_miss() {
+        let can_split = |body| vllm::can_split(&bytes(body));
+        assert!(can_split(json!({"tools": [{}], "tool_choice": "auto", "documents": null})));
+        assert!(can_split(json!({"tool_choice": "none"})));
+        assert!(!can_split(json!({"tools": [{}], "tool_choice": "none"})));
+        assert!(!can_split(json!({"documents": [{"text": "a"}]})));
     }
 
     #[test]

@@ -22,12 +22,15 @@ const OF_THE_ANSWER: [&str; 5] =
 const LEASE_S: f64 = 30.0;
 
 /// Several answers or prompts would each use the one ticket. A decoder has no log probabilities for
-/// what it did not compute, and a cut prompt depends on the answer's limit.
+/// what it did not compute, and a cut prompt depends on the answer's limit. A decoder dies of a copy
+/// that is too short, and a count does not show how a side renders documents or idle tools.
 pub fn can_split(body: &[u8]) -> bool {
     Fields::read(body).is_ok_and(|body| {
         let needs_prompt = ["echo", "prompt_logprobs", "truncate_prompt_tokens"];
         !body.has_several_answers()
             && !body.is_batch()
+            && !body.has_idle_tools()
+            && !body.is_set("documents", "[]")
             && !needs_prompt.iter().any(|name| body.is_set(name, "false"))
     })
 }

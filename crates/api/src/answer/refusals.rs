@@ -6,19 +6,11 @@
 use std::borrow::Cow;
 
 use hyper::StatusCode;
+use quillpath_core::offer::WINDOW_WORDS;
 use serde_json::Value;
 
 use crate::error::{ApiError, BAD_IMAGE, TOO_LONG};
 
-/// How vLLM, SGLang and llama.cpp name the window that a prompt does not fit.
-const WINDOW: [&str; 6] = [
-    "context length",
-    "context size",
-    "context window",
-    "maximum model length",
-    "maximum allowed length",
-    "prompt is too long",
-];
 const MEDIA: [&str; 4] = ["image", "multimodal", "multi-modal", "text input"];
 /// llama.cpp gives this the status 500.
 const NO_IMAGES: &str = "image input is not supported";
@@ -37,7 +29,7 @@ pub fn engine_error(status: StatusCode, body: &[u8], has_images: bool) -> ApiErr
     let words = message.to_lowercase();
     let says = |any: &[&str]| any.iter().any(|it| words.contains(it));
     let (status, code) = match status.is_client_error() {
-        true if says(&WINDOW) => return ApiError::new(status, TOO_LONG, message).unfit(),
+        true if says(&WINDOW_WORDS) => return ApiError::new(status, TOO_LONG, message).unfit(),
         true if has_images && says(&MEDIA) => (StatusCode::BAD_REQUEST, BAD_IMAGE),
         true => (status, "invalid_request"),
         false if has_images && says(&[NO_IMAGES]) => (StatusCode::BAD_REQUEST, BAD_IMAGE),

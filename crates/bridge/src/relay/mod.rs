@@ -40,6 +40,7 @@ use super::body::{Outgoing, Usage};
 use super::ending::{Aborted, Choices};
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_up_to, read_whole};
 use super::job::{RelayJob, work_on};
+use super::state::State;
 use quillpath_node::clock::now;
 
 pub(super) const JSON: &str = "application/json";
@@ -59,6 +60,14 @@ pub struct Forecast {
     /// Another engine computes it, and `cached` is what that one held.
     pub is_prefilled: bool,
     pub batch: BatchHits,
+}
+
+impl Forecast {
+    /// Whether later requests can hit the prompt. What vLLM has copied lies under a salt that is
+    /// never used again.
+    fn stays_in(&self, state: &State) -> bool {
+        state.listing.keeps_prompts() && (!self.is_prefilled || state.listing.kind.is_sglang())
+    }
 }
 
 /// What is kept of an engine's usage, without the message that held it.
@@ -181,6 +190,7 @@ impl RelayJob {
                 self.note_engine_error(status);
                 refer(502, &format!("the engine answered its bridge with status {status}"))
             }
+            400 if self.lacks_room_to_begin(&body) => self.ask_for_room(HeldEnd::default()),
             400..500 => {
                 self.bridge.metrics.client_errors.inc();
                 self.send_head(status, content_type, 0);
@@ -222,7 +232,7 @@ impl RelayJob {
     /// Learns from a finished answer. Returns its hits, if the engine counts them.
     fn review(&self, usage: Option<&Counted>, forecast: Forecast) -> Option<u32> {
         if forecast.is_prefilled {
-            return self.review_decoding(usage);
+            return self.review_decoding(usage, forecast);
         }
         let (relay, metrics) = (&self.relay, &self.bridge.metrics);
         let loaded = self.found().loaded.cached();

@@ -1,5 +1,7 @@
 //! An answer that fills its engine's window is not whole while another engine has a larger one.
 
+use memchr::memmem;
+use quillpath_core::offer::WINDOW_WORDS;
 use quillpath_core::wire::{HeldEnd, Update};
 
 use super::Counted;
@@ -21,6 +23,15 @@ impl RelayJob {
         let fills =
             |window: u32| used.is_none_or(|it| it >= window.saturating_sub(RESERVED_TOKENS));
         choices.have_run_out && self.lesser_window().is_some_and(fills)
+    }
+
+    /// Whether the engine's `error` refuses a new answer for such a window.
+    pub(super) fn lacks_room_to_begin(&self, error: &[u8]) -> bool {
+        let says = |words: &&str| memmem::find(error, words.as_bytes()).is_some();
+        self.relay.trail.is_empty()
+            && !self.is_prefill()
+            && self.lesser_window().is_some()
+            && WINDOW_WORDS.iter().any(says)
     }
 
     pub(super) fn ask_for_room(&self, end: HeldEnd) -> Update {

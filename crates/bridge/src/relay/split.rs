@@ -362,14 +362,17 @@ impl RelayJob {
     }
 
     /// Learns from a decoder's answer, whose hits are the prefiller's and say nothing of this engine.
-    pub(super) fn review_decoding(&self, usage: Option<&Counted>) -> Option<u32> {
+    pub(super) fn review_decoding(
+        &self,
+        usage: Option<&Counted>,
+        forecast: Forecast,
+    ) -> Option<u32> {
         let ours = Counts { prompt: self.relay.prompt_tokens, cached: Some(self.held) };
         self.bridge.change(|state| {
             state.pulse.stepped(now());
             let (usage, hashes) = (usage?, &self.relay.short_hashes);
             let uncounted = Counts { cached: None, ..usage.counts };
-            // What vLLM has copied lies under a salt that is never used again.
-            if state.listing.keeps_prompts() && state.listing.kind.is_sglang() {
+            if forecast.stays_in(state) {
                 state.mirror.answered(hashes, self.stamp, uncounted.computed(ours));
             }
             state.queue.finished(now(), self.ticket, uncounted, usage.completion_tokens);

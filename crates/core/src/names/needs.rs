@@ -13,6 +13,8 @@ use crate::{Namespace, Tenant};
 
 /// Only an engine can count an image. This is the most that Qwen's models make of one.
 const IMAGE_TOKENS: u32 = 16_384;
+/// A model may make so many tokens of what is one in another vocabulary, such as a number's digits.
+const GUESS_ERROR: u32 = 4;
 /// A request leaves a quiet version only with so little time left, which another version needs to
 /// begin its answer.
 const LAST_MOMENT: Duration = Duration::from_millis(2500);
@@ -24,6 +26,8 @@ pub(super) const ALIKE: u32 = 16;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Wish {
     pub prompt_tokens: u32,
+    /// They were counted in another vocabulary than its engine's.
+    pub is_guessed: bool,
     /// The parts that those leave out, such as images.
     pub images: u32,
     /// None if the answer may fill the window.
@@ -117,7 +121,7 @@ impl Needs {
                 && fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == it.version())
         });
         let largest = ours.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
-        let full = self.wish.prompt_tokens.saturating_add(self.wish.room()).min(largest);
+        let full = self.wish.most_tokens(self.wish.room()).min(largest);
         let least = self.wish.window(self.wish.room(), largest);
         (ours, [least, full].map(|it| fit.window.max(it)))
     }
@@ -152,11 +156,19 @@ impl Needs {
 
 impl Wish {
     /// The window for its prompt and so long an answer, or nearly the `largest` if that is less.
+    /// The doubt of a guess rules out none that is nearly the largest.
     fn window(&self, answer_tokens: u32, largest: u32) -> u32 {
-        match self.prompt_tokens.saturating_add(answer_tokens) {
+        let counted = match self.prompt_tokens.saturating_add(answer_tokens) {
             whole if whole <= largest => whole,
             _ => largest - largest.saturating_sub(self.prompt_tokens) / ALIKE,
-        }
+        };
+        counted.max(self.most_tokens(answer_tokens).min(largest - largest / ALIKE))
+    }
+
+    /// Its prompt and so long an answer, however wrong a guess is.
+    fn most_tokens(&self, answer_tokens: u32) -> u32 {
+        let error = if self.is_guessed { GUESS_ERROR } else { 1 };
+        self.prompt_tokens.saturating_mul(error).saturating_add(answer_tokens)
     }
 
     /// The most that it may need beyond its prompt's tokens.
@@ -282,7 +294,9 @@ impl Served {
     /// The version and the window. Engines that are out of reach count too, so that a request
     /// waits for them rather than getting a lesser engine's refusal, or part of an answer.
     fn choose(&self, needs: &Needs, tenant: &Tenant) -> Fit {
-        let Needs { wish, is_pressed, .. } = *needs;
+        // A mere doubt of the count takes no session from its version, and no stream from the
+        // engine that holds its prompt.
+        let (wish, is_pressed) = (Wish { is_guessed: false, ..needs.wish }, needs.is_pressed);
         let workers = self.workers_for(tenant).filter(|(it, _)| it.may_serve(needs));
         // A prompt that fits no window goes where none is known, or to a largest for the refusal.
         let largest = workers.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
@@ -316,8 +330,9 @@ impl Served {
         let mut fit = Fit { version, shares, has_fallback, window, ..Fit::default() };
         fit.window = window.max(self.window_abroad(needs, &fit, tenant));
         let (ours, [least_window, full_window]) = needs.among(&fit, self.own_workers(), tenant);
+        let counted = full_window.min(wish.most_tokens(wish.room()));
         let has_lesser_window =
-            ours.clone().any(|(it, _)| it.has_window(least_window) && !it.has_window(full_window));
+            ours.clone().any(|(it, _)| it.has_window(least_window) && !it.has_window(counted));
         let is_any_up = ours.clone().any(|(_, reach)| *reach > Reach::Closed);
         let likely = ours.filter(|(_, reach)| *reach > Reach::Closed || !is_any_up);
         let named = likely.map(|(it, _)| it.weights.as_ref());

@@ -116,6 +116,8 @@ fn a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it() {
         ("m", sized(9, None), &[1]),
         ("m", sized(9000, None), &[1]),
         ("m", Wish { images: 1, ..sized(9, Some(1)) }, &[1]),
+        ("m", Wish { is_guessed: true, ..sized(2000, Some(2000)) }, &[0, 1]),
+        ("m", Wish { is_guessed: true, ..sized(2001, Some(2000)) }, &[1]),
         ("new", sized(9, Some(1)), &[1]),
         ("sql", sized(9, Some(1)), &[0]),
         ("sql", sized(50_000, Some(1)), &[0]),

@@ -49,7 +49,7 @@ impl Record {
     }
 
     #[inline]
-    fn place(&self, name: &str) -> Option<usize> {
+    pub(crate) fn place(&self, name: &str) -> Option<usize> {
         match &self.places {
             Some(places) => places.get(name).copied(),
             None => self.fields.iter().position(|(key, _)| **key == *name),

@@ -1,0 +1,94 @@
+"""A request gets a window with room, though its router cannot tell how long it will be."""
+
+import json
+
+import pytest
+from engine import Engine
+from fleet import ask, known_bug, promise
+
+
+class Bounded(Engine):
+    """Makes `size` tokens of any prompt, and writes `length` more if its window holds them."""
+
+    size, length, token_time = 900, 300, 0
+
+    def tokens(self, body):
+        is_clients = any(body is it for it in self.seen)
+        return list(range(self.size)) if is_clients else super().tokens(body)
+
+    def on_request(self, handler, body):
+        if self.size >= self.window:
+            problem = f"This model's maximum context length is {self.window} tokens."
+            return handler.reply({"error": {"message": problem, "code": 400}}, 400)
+        self.seen.append(body | {"max_tokens": min(self.length, self.window - self.size)})
+        return handler.answer(self.seen[-1])
+
+
+def fleet(nodes, windows, **settings):
+    router = nodes.router()
+    for window in windows:
+        nodes.bridge(nodes.engine(Bounded, window=window, **settings))
+    nodes.ready()
+    return router
+
+
+def chats(router, count=12, **fields):
+    """Each is guessed to have a little over 400 tokens."""
+    texts = (f"{number}" + " word" * 400 for number in range(count))
+    return [ask(router, messages=[{"role": "user", "content": it}], **fields) for it in texts]
+
+
+def lengths(answers):
+    assert {it.status for it in answers} == {200}
+    return {len(it.text.split()) for it in answers}
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("size", [900, 1100])
+def test_a_prompt_that_is_longer_than_was_guessed_gets_the_larger_window(nodes, size, stream):
+    router = fleet(nodes, [1024, 1024, 2048], owner="sglang", size=size)
+    assert lengths(chats(router, max_tokens=300, stream=stream)) == {300}
+
+
+@pytest.mark.parametrize(("size", "stream"), [(990, False), (1003, False), (1003, True)])
+def test_such_a_prompt_leaves_a_window_that_is_only_nearly_the_largest(nodes, size, stream):
+    router = fleet(nodes, [1000, 1000, 1024], size=size, length=20)
+    assert lengths(chats(router, max_tokens=20, stream=stream)) == {20}
+
+
+def test_a_prompt_that_fits_no_window_is_refused_by_the_largest(nodes):
+    for answer in chats(fleet(nodes, [1000, 1000, 1024], size=1100), max_tokens=20):
+        assert answer.status == 400 and "1024" in json.loads(answer.body)["error"]["message"]
+
+
+def test_a_guess_takes_no_stream_from_windows_that_are_nearly_the_largest(nodes):
+    router = fleet(nodes, [1000, 1000, 1024], owner="sglang", size=420, length=20)
+    answers = chats(router, 40, max_tokens=20, stream=True)
+    assert lengths(answers) == {20} and len({it.worker for it in answers}) == 3
+
+
+@known_bug("guessed_count_cuts_answer")
+def test_a_stream_that_cannot_move_is_not_cut_for_a_guess(nodes):
+    router = fleet(nodes, [1000, 1000, 1024], owner="sglang", size=990, length=20)
+    seen = lengths(chats(router, 24, max_tokens=20, stream=True))
+    assert seen <= {10, 20}
+    promise(seen == {20})
+
+
+@pytest.mark.parametrize(
+    ("owner", "limit"),
+    [
+        ("llamacpp", {}),
+        ("llamacpp", {"max_tokens": -1}),
+        ("llamacpp", {"max_tokens": 5, "n_predict": 300}),
+        ("vllm", {"max_tokens": None}),
+    ],
+)
+def test_a_completion_that_may_fill_a_window_gets_the_largest(nodes, owner, limit):
+    router = fleet(nodes, [1024, 1024, 2048], owner=owner)
+    assert lengths([ask(router, [first] * 900, **limit) for first in range(12)]) == {300}
+
+
+def test_a_completion_that_vllm_ends_after_16_tokens_may_take_any_window(nodes):
+    router = fleet(nodes, [1024, 2048], length=16)
+    assert len({ask(router, [first] * 900).worker for first in range(30)}) == 2
