@@ -52,6 +52,18 @@ def test_credit_ends_when_an_engine_empties_its_cache_and_does_not_say(nodes, is
     assert not credit(router, prompt)
 
 
+@known_bug("credit_without_events")
+def test_credit_ends_when_an_engine_is_emptied_and_then_left_idle(nodes):
+    router, [engine] = bridged(nodes, 1, "--let-engine-idle")
+    prompt = ids(1, 2000)
+    ask(router, prompt)
+    eventually(lambda: credit(router, prompt), "credit")
+    engine.ranks[0].cache.clear()
+    engine.on_probe = lambda handler, _: handler.rank.publish({"type": "AllBlocksCleared"})
+    time.sleep(5)
+    promise(not credit(router, prompt))
+
+
 @pytest.mark.parametrize("is_backed", [None, False])
 def test_a_salt_trial_gets_no_request_refused_at_an_engine_that_has_slowed_down(nodes, is_backed):
     router, [engine] = bridged(nodes, 1, is_backed=is_backed)

@@ -17,7 +17,7 @@ The request costs a hit of 600 tokens or more in place of one token. A busy engi
 | Where | Why | Test that is expected to fail |
 |---|---|---|
 | An engine without events evicts some prompts | Only asking for a prompt shows whether it is held, and asking caches it again. Asking for every credited prompt every 5 s would compute each evicted one again, and evict another for it | `test_credit_ends_when_an_engine_without_events_evicts_one_prompt` |
-| `--let-engine-idle` | vLLM publishes a reset, and updates its gauges, only after a step, and the flag forbids causing one. An engine that was reset and one that was not send the same bytes | The second case of `test_credit_ends_when_an_engine_empties_its_cache_and_does_not_say` |
+| `--let-engine-idle` | vLLM publishes a reset, and updates its gauges, only after a step, and the flag forbids causing one. An engine that was reset and one that was not send the same bytes | `test_credit_ends_when_an_engine_is_emptied_and_then_left_idle` |
 | The middle of a hybrid model's chain | The engine hits at 96 tokens and not at 32. The index holds one length for each chain, so credit for 96 is credit for 32. Cutting the chain at each evicted state takes the credit of every long prompt, since sliding windows always leave such states behind | `a_prompt_that_ends_where_a_hybrid_model_has_evicted_its_state_has_no_credit` |
 
 The last is not impossible. It needs each block to say whether a hit may end there, in the events, the index and every lookup. [One attempt](credit_in_a_hybrid_chain.md) was undone.
