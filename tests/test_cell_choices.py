@@ -217,6 +217,28 @@ def test_a_chat_without_a_limit_gets_the_window_of_another_cell_while_that_runs(
     assert windows_filled(world["a"], stream=stream) == {200}
 
 
+def test_a_chat_without_a_limit_awaits_no_cell_that_awaits_its_own_largest_window(world):
+    start_with_windows(world, a=200, b=800)
+    b = world.cells["b"]
+    [largest] = b.of("bridge")
+    b.bridge(b.engine(Filling, window=400, token_time=0)), world.ready()
+    largest.stop()
+    eventually(lambda: ask(world["a"], tenant="acme", **CHAT).status == 200, "an answer")
+    assert windows_filled(world["a"]) == {200}
+
+
+def test_a_request_without_a_limit_awaits_no_window_of_an_engine_that_it_cannot_ask(world):
+    world.start("ab", worker=None)
+    for fleet, window, owner in zip(
+        world.cells.values(), (200, 800), ("vllm", "sglang"), strict=True
+    ):
+        fleet.bridge(fleet.engine(window=window, owner=owner, token_time=0), "--trust-template")
+    world.ready()
+    fields = {"path": "/v1/responses", "model": "coder", "structured_outputs": {"regex": "a+"}}
+    answers = [ask(world["a"], tenant="acme", input=f"{it}?", **fields) for it in range(16)]
+    assert {(it.status, cell_of(it)) for it in answers} == {(200, "a")}
+
+
 @known_bug("no_room_for_answer")
 def test_a_chat_without_a_limit_gets_the_slightly_larger_window_of_another_cell(world):
     start_with_windows(world, a=396, b=400)

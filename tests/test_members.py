@@ -189,16 +189,18 @@ def test_a_store_on_a_copy_does_not_confirm_for_the_original_that_was_renamed_aw
     assert forget(router, first) == 0 and purge(router, "acme").returncode == 0
 
 
-@pytest.mark.parametrize("moves", [0, 1])
+@pytest.mark.parametrize("moves", ["never", "before", "after"])
 def test_a_store_on_a_copy_at_another_path_does_not_confirm_for_the_original(nodes, moves):
     router, _, store = filled(nodes)
     data = original = Path(store.data).resolve()
     first = f"{store.name}:{data}@{volume_of(data)}"
-    if moves:
+    if moves == "before":
         store.stop(), store.start("--data", original := data.rename(nodes.folder / "moved"))
         nodes.ready()
-    store.stop(), store.start("--data", shutil.copytree(original, nodes.folder / "copy"))
-    nodes.ready()
+    store.stop(), shutil.copytree(original, copy := nodes.folder / "copy")
+    if moves == "after":
+        original.rename(nodes.folder / "moved")
+    store.start("--data", copy), nodes.ready()
     assert pending(purge(router, "acme")) == [first]
     assert forget(router, first) == 0 and purge(router, "acme").returncode == 0
     assert store.holders("other", PROMPT)

@@ -176,12 +176,21 @@ def test_namesake_bridges_of_two_clusters_keep_their_own_tenants(nodes):
         await_service(router, tenant)
 
 
-def test_a_new_cluster_writes_nothing_in_the_folder_of_a_namesake_of_release_0_2_0(nodes):
+@pytest.mark.parametrize(
+    "has_secret",
+    [True, pytest.param(False, marks=known_bug("new_cluster_takes_running_old_folder"))],
+)
+def test_a_new_cluster_writes_nothing_in_the_folder_of_a_namesake_of_release_0_2_0(
+    nodes, has_secret
+):
     """That release takes no lock, so it may be running."""
     namesake(nodes, "first", "--data", data := nodes.folder / "data")
     [it.kill() for it in nodes.nodes]
     (home := Path(os.environ["XDG_STATE_HOME"], "quillpath")).mkdir(exist_ok=True)
     theirs = data.rename(home / f"router-{'0' * 16}")
     before = (theirs / "ledger.json").read_bytes()
-    remove(nodes, namesake(nodes, "second"), "acme")
-    assert (theirs / "ledger.json").read_bytes() == before
+    (secret := nodes.folder / "own secret").write_text("a secret that only the second cluster has")
+    second = namesake(nodes, "second", *[SECRET, secret] * has_secret)
+    assert takes(second, "a")
+    remove(nodes, second, "acme")
+    promise((theirs / "ledger.json").read_bytes() == before)

@@ -8,7 +8,9 @@
 
 **Fix.** That wish also counts the other cells' engines that could begin now, so the home refers the chat. A lost or drained cell's window does not count, so that its loss refuses nothing.
 
-**Test.** `test_a_chat_without_a_limit_gets_the_window_of_another_cell_while_that_runs`.
+**Tried first.** Taking the largest of all running engines abroad refused legal work in two ways, which a second independent test (by a model) found. If a cell was itself awaiting a still larger engine, it could not begin, and every such chat got a 503. And a larger engine of a kind that cannot take the request made its home give up, with a 400. Now a cell counts only by the rule that refers requests to it.
+
+**Tests.** `test_a_chat_without_a_limit_gets_the_window_of_another_cell_while_that_runs` and the two after it.
 
 **Cost.** Chats without a limit use only the cells with the largest windows, as they use only such engines within a cell. `--answer-room` spreads them again.
 

@@ -6,8 +6,12 @@
 
 **Cause.** A node with a secret or a tenants file took the only 0.2.0 folder of its name, in case it had moved as it was upgraded. That release takes no lock, so its folder looked stopped.
 
-**Fix.** Such a node starts with a copy of that folder's records, and writes nothing in the original.
+**Fix, in part.** A router passes over such a folder if its ledger is from another cluster secret.
 
-**Test.** `test_a_new_cluster_writes_nothing_in_the_folder_of_a_namesake_of_release_0_2_0`.
+**Tried first.** The node started with a copy of the folder's records. A second independent test (by a model) broke that in two ways, each with only one cluster. After a rollback and a removal, a second upgrade took the stale copy. And a first start that failed could leave a stub, beside which the next start had no ledger.
 
-**Cost.** The new cluster still inherits the other's purges and closed ids. A router that did move leaves its old folder behind, so going back to that address is now [router_returns_to_stale_folder](router_returns_to_stale_folder.md), as on 0.2.0.
+**Open** if the two clusters have the same secret or none, and for bridges, whose records name no secret. Nothing in a 0.2.0 folder then tells a running namesake from the same node before its move.
+
+**Test.** `test_a_new_cluster_writes_nothing_in_the_folder_of_a_namesake_of_release_0_2_0`, which is expected to fail without a secret.
+
+**Cost.** A router that gets a new secret and a new address as it is upgraded starts without its ledger, with a warning.

@@ -8,6 +8,8 @@
 
 **Fix.** A folder notes the path at which it was last opened, in `path.json`. If it is opened elsewhere, and another folder with its name is still at that path, it takes a new name. The original is then pending until it is forgotten.
 
+That missed the usual next step, `mv old old.bak`, as a second independent test (by a model) showed. So the witnesses of that path are asked too.
+
 **Test.** `test_a_store_on_a_copy_at_another_path_does_not_confirm_for_the_original`.
 
-**Cost.** One more small file. An original that is deleted only after the store has started must be forgotten too. A copy of a volume that is mounted in the original's place cannot see it, which belongs to [renamed_volume_is_confirmed_for](renamed_volume_is_confirmed_for.md).
+**Cost.** One more small file. An original that is deleted only after the store has started must be forgotten too. A copy cannot see an original whose mount point it has taken, that has run at a third path since, or that only 0.2.0 has opened. Those belong to [renamed_volume_is_confirmed_for](renamed_volume_is_confirmed_for.md).

@@ -152,6 +152,11 @@ impl Wordings {
     ) -> Result<(), ApiError> {
         let manners: Option<Vec<_>> = self.0.iter().map(|(it, _)| it.as_deref()).collect();
         let Some(manners) = manners.map(|it| it.concat()) else { return Ok(()) };
+        needs.manners = Some(manners.clone());
+        if !misfits.is_empty() {
+            // Another cell's window counts only if its engine can be asked.
+            served.renew(needs, tenant, std::time::Duration::MAX);
+        }
         let can_meet = |manner| served.can_meet(needs, tenant, manner);
         misfits.sort_by_key(|&(manner, _)| !can_meet(manner));
         if let Some((manner, refusal)) = misfits.into_iter().next()
@@ -160,7 +165,6 @@ impl Wordings {
         {
             return Err(ApiError::from(refusal).unfit());
         }
-        needs.manners = Some(manners);
         Ok(())
     }
 }

@@ -42,9 +42,11 @@ impl Folder {
         let door = Some(Vec::from_iter(sources.iter().map(Source::to_string)).join(","));
         let traits = Traits::new(None, &[&args.holder.node.link.cluster_secret_file], door);
         let places = &[place.as_bytes()];
+        let is_foreign = &|_: &_| false;
+        let seeker = Seeker { role: "bridge", name, record: FILE, places, traits, is_foreign };
         let (folder, hold) = match &args.data {
             Some(folder) => (Some(folder.clone()), None),
-            None => Seeker { role: "bridge", name, record: FILE, places, traits }.find()?.unzip(),
+            None => seeker.find()?.unzip(),
         };
         let file = folder.map(|it| StateFile::new(&it, FILE));
         let found = file.as_ref().filter(|it| it.stamp().is_some());

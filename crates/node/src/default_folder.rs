@@ -78,6 +78,8 @@ pub struct Seeker<'a> {
     /// What earlier releases named its folder after, beginning with release 0.2.0.
     pub places: &'a [&'a [u8]],
     pub traits: Traits,
+    /// Whether a folder's record shows that it was written under another cluster secret.
+    pub is_foreign: &'a dyn Fn(&Path) -> bool,
 }
 
 struct Namesake {
@@ -112,6 +114,8 @@ impl Hold {
 impl Drop for Hold {
     fn drop(&mut self) {
         if let Some(Draft { folder, link, earlier_target }) = self.draft.take() {
+            // A write that is under way may keep the folder or make it again, but not this file.
+            _ = fs::remove_file(folder.join(TRAITS));
             _ = fs::remove_dir_all(folder);
             if link.is_symlink() && fs::remove_file(&link).is_ok() {
                 _ = earlier_target.map(|it| symlink(it, link));
@@ -171,12 +175,6 @@ impl Seeker<'_> {
         let mut ranked = Vec::from_iter(namesakes.iter().filter_map(|it| Some((rank(it)?, it))));
         ranked.sort_by_key(|it| it.0);
         for (_, Namesake { folder, traits, was_here }) in ranked.into_iter().rev() {
-            if traits.is_none() && !was_here {
-                // An earlier release takes no lock, so another cluster's node may be running there.
-                let own = self.new_folder(home);
-                copy_records(folder, &own.0)?;
-                return Ok(own);
-            }
             let lock = match lock(folder) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => None,
                 lock => Some(lock?),
@@ -210,13 +208,14 @@ impl Seeker<'_> {
     fn likeness(&self, namesake: &Namesake, is_the_only_one: bool) -> [usize; 6] {
         let last = namesake.traits.as_ref();
         let (files, earlier_files) = last.map_or((0, 0), |it| self.traits.files_shared_with(it));
+        let is_sole_heir = last.is_none() && is_the_only_one && !self.traits.files.is_empty();
         [
             (last.is_none() && namesake.was_here).into(),
             files,
             namesake.was_here.into(),
             earlier_files,
             last.is_some_and(|it| self.traits.has_the_door_of(it)).into(),
-            (last.is_none() && is_the_only_one && !self.traits.files.is_empty()).into(),
+            (is_sole_heir && !(self.is_foreign)(&namesake.folder)).into(),
         ]
     }
 
@@ -230,18 +229,18 @@ impl Seeker<'_> {
         let namesake = |entry: fs::DirEntry| {
             let (folder, name) = (entry.path(), entry.file_name());
             let rest = name.to_str()?.strip_prefix(self.name)?;
+            let was_here = fs::canonicalize(&folder).is_ok_and(|it| here.contains(&it));
+            let has = |file| folder.join(file).try_exists().unwrap_or(true);
             let is_listed = match rest.strip_prefix('-') {
                 Some(digest) => {
-                    hex::decode(digest).is_ok_and(|it| it.len() == 8)
-                        && folder.join(self.record).try_exists().unwrap_or(true)
+                    hex::decode(digest).is_ok_and(|it| it.len() == 8) && has(self.record)
                 }
                 None => {
                     let unnumbered = rest.trim_end_matches(|it: char| it.is_ascii_digit());
-                    unnumbered.strip_prefix('.') == Some(self.role)
+                    unnumbered.strip_prefix('.') == Some(self.role) && (was_here || has(TRAITS))
                 }
             };
             (is_listed && !folder.read_link().is_ok_and(|it| it.iter().count() == 1)).then(|| {
-                let was_here = fs::canonicalize(&folder).is_ok_and(|it| here.contains(&it));
                 Namesake { traits: StateFile::new(&folder, TRAITS).peek(), folder, was_here }
             })
         };
@@ -285,16 +284,6 @@ pub fn digest(place: &[u8]) -> String {
     hex::encode(&Sha256::digest(place)[..8])
 }
 
-fn copy_records(from: &Path, to: &Path) -> Result<()> {
-    for entry in fs::read_dir(from)? {
-        let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
-        if let Some(name) = name.to_str().filter(|it| it.ends_with(".json") && path.is_file()) {
-            StateFile::new(to, name).copy_from(&path)?;
-        }
-    }
-    Ok(())
-}
-
 fn own_network() -> Option<String> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/net").ok()?.display()))
@@ -325,17 +314,24 @@ mod tests {
         let mut traits = Traits::new(cell.map(Into::into), &[&file], Some(how[2..3].into()));
         traits.network.as_mut().unwrap().push_str(&how[3..]);
         let places = &[&how.as_bytes()[1..2]];
-        let seeker = Seeker { role: "router", name: "one", record: "record.json", places, traits };
+        let seeker = Seeker {
+            role: "router",
+            name: "one",
+            record: "record",
+            places,
+            traits,
+            is_foreign: &|_| false,
+        };
         let found = seeker.find_in(home.path()).unwrap();
-        if !found.0.join("record.json").exists() {
-            fs::write(found.0.join("record.json"), how).unwrap();
+        if !found.0.join("record").exists() {
+            fs::write(found.0.join("record"), how).unwrap();
         }
         found
     }
 
     /// How the node was started that wrote the record which this one finds.
     fn found(home: &TempDir, how: &str) -> String {
-        fs::read_to_string(start(home, None, how).0.join("record.json")).unwrap()
+        fs::read_to_string(start(home, None, how).0.join("record")).unwrap()
     }
 
     #[test]
@@ -398,11 +394,14 @@ mod tests {
                 let digest = hex::encode(&Sha256::digest(place)[..8]);
                 let folder = home.path().join(format!("one-{digest}"));
                 fs::create_dir(&folder).unwrap();
-                fs::write(folder.join("record.json"), place).unwrap();
+                fs::write(folder.join("record"), place).unwrap();
             }
             home
         };
         assert_eq!(found(&with_folders(&["1"]), "a33"), "1");
+        let beside_a_failed_start = with_folders(&["1"]);
+        fs::create_dir(beside_a_failed_start.path().join("one.router")).unwrap();
+        assert_eq!(found(&beside_a_failed_start, "a33"), "1");
         let home = with_folders(&["1", "2"]);
         let starts = ["b33", "a11", "a22", "a42", "a11"];
         assert_eq!(starts.map(|it| found(&home, it)), ["b33", "1", "2", "2", "1"]);

@@ -7,7 +7,7 @@ pub mod metrics;
 pub mod monitor;
 mod page;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -21,6 +21,7 @@ use quillpath_api::tenants::Tenants;
 use quillpath_api::tenants::migration::ensure_migrated;
 use quillpath_api::{Api, ApiArgs};
 use quillpath_cells::{CellArgs, Cells};
+use quillpath_core::ledger::{ClusterId, Ledger};
 use quillpath_directory::{Directory, DirectoryArgs};
 use quillpath_node::args::NodeArgs;
 use quillpath_node::clock;
@@ -28,6 +29,7 @@ use quillpath_node::default_folder::{Hold, Seeker, Traits};
 use quillpath_node::ledger::{bar_earlier_routers, unix_time};
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
+use quillpath_node::state::StateFile;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -57,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     ledger.belong_to(&network);
     let (data, mut hold) = match &args.data {
         Some(folder) => (Some(folder.clone()), None),
-        None => default_folder(&args, &network)?.unzip(),
+        None => default_folder(&args, &network, ledger.get().cluster)?.unzip(),
     };
     if let Some(folder) = &data {
         args.api.tenants.iter().try_for_each(|file| ensure_migrated(file, folder))?;
@@ -143,7 +145,11 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn default_folder(args: &Args, network: &Network) -> Result<Option<(PathBuf, Hold)>> {
+fn default_folder(
+    args: &Args,
+    network: &Network,
+    cluster: ClusterId,
+) -> Result<Option<(PathBuf, Hold)>> {
     let (name, address) = (&args.node.name, network.advertised());
     // Releases 4998ff3 and 9bb35fe named it after the secret too.
     let keyed =
@@ -152,7 +158,11 @@ fn default_folder(args: &Args, network: &Network) -> Result<Option<(PathBuf, Hol
     let door = (args.api.http.port() != 0).then(|| args.api.http.to_string());
     let traits = Traits::new(args.cells.cell.clone(), &files, door);
     let places = &[address.as_bytes(), &keyed];
-    let found = Seeker { role: "router", name, record: "ledger.json", places, traits }.find()?;
+    let record = "ledger.json";
+    let is_foreign = &|folder: &Path| {
+        StateFile::new(folder, record).peek::<Ledger>().is_some_and(|it| it.cluster != cluster)
+    };
+    let found = Seeker { role: "router", name, record, places, traits, is_foreign }.find()?;
     // A container may have nowhere to write, and other nodes have the ledger too.
     let found = found.filter(|it| it.0.is_dir());
     if found.is_none() {

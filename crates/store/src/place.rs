@@ -42,7 +42,8 @@ pub fn places_of(folder: &Path) -> Result<FolderPlaces> {
     Ok(FolderPlaces { first: first.into(), now: now.into() })
 }
 
-/// A copy needs a name of its own if its original is still where that was last opened.
+/// A copy needs a name of its own if its original is still where that was last opened, or was renamed
+/// away from there.
 fn part_from_original(folder: &Path) -> io::Result<()> {
     let record = StateFile::new(folder, LAST_PATH);
     let last = record.peek::<PathBuf>();
@@ -50,10 +51,11 @@ fn part_from_original(folder: &Path) -> io::Result<()> {
         return Ok(());
     }
     let name = |it: &Path| StateFile::new(it, FIRST_PLACE).peek::<String>();
-    let is_original = |it: PathBuf| {
-        name(&it).is_some_and(|it| Some(it) == name(folder)) && inode(&it) != inode(folder)
+    let has_original = |last: PathBuf| {
+        name(&last).is_some_and(|it| Some(it) == name(folder)) && inode(&last) != inode(folder)
+            || witnesses(&last, folder).iter().any(Witness::has_seen_the_original)
     };
-    if last.is_some_and(is_original) {
+    if last.is_some_and(has_original) {
         unless_deleted(fs::remove_file(folder.join(FIRST_PLACE)))?;
     }
     // As for its name, the next start tries again if the disk is full.
@@ -99,17 +101,22 @@ fn volume_at<'a>(path: &str, mounts: &'a str) -> (&'a str, bool) {
     nearest.map_or(("", false), |(root, at)| (root.trim_end_matches('/'), path == Path::new(at)))
 }
 
-fn number_of(folder: &Path) -> io::Result<u64> {
-    let path = digest(folder.as_os_str().as_encoded_bytes());
-    let name = format!(".quillpath-{path}.json");
+/// Those of the place `at`, which a folder has now or has had.
+fn witnesses<'a>(at: &Path, folder: &'a Path) -> Vec<Witness<'a>> {
+    let path = digest(at.as_os_str().as_encoded_bytes());
     // The first goes along if the folder's parent is renamed. The second may be on another disk.
-    let at_home = stores_home().inspect(|it| sweep(it));
-    let homes = [("parent", folder.parent()), ("home", at_home.as_deref())];
-    let witnesses = Vec::from_iter(homes.into_iter().filter_map(|(kind, home)| {
-        let home = home.filter(|it| !it.starts_with(folder))?;
+    let homes = [("parent", at.parent().map(Path::to_owned)), ("home", stores_home())];
+    Vec::from_iter(homes.into_iter().filter_map(|(kind, home)| {
+        let (home, name) =
+            (home.filter(|it| !it.starts_with(at))?, format!(".quillpath-{path}.json"));
         // A folder that has moved stays linked to the witnesses of its earlier paths.
-        Some(Witness { home, name: &name, folder, inner_name: format!("{kind}-link-{path}.json") })
-    }));
+        Some(Witness { home, name, folder, inner_name: format!("{kind}-link-{path}.json") })
+    }))
+}
+
+fn number_of(folder: &Path) -> io::Result<u64> {
+    stores_home().iter().for_each(|it| sweep(it));
+    let witnesses = witnesses(folder, folder);
     if witnesses.iter().any(Witness::has_seen_the_original) {
         // Both exist, so the copy needs a name of its own.
         unless_deleted(fs::remove_file(folder.join(FIRST_PLACE)))?;
@@ -145,24 +152,24 @@ fn sweep(home: &Path) {
 
 /// A file with a name in `home` and one in `folder`. It holds the number of the folder's place.
 struct Witness<'a> {
-    home: &'a Path,
-    name: &'a str,
+    home: PathBuf,
+    name: String,
     folder: &'a Path,
     inner_name: String,
 }
 
 impl Witness<'_> {
     fn number(&self) -> Option<u64> {
-        StateFile::new(self.home, self.name).peek()
+        StateFile::new(&self.home, &self.name).peek()
     }
 
     fn is_attached(&self) -> bool {
-        let outer = inode(&self.home.join(self.name));
+        let outer = inode(&self.home.join(&self.name));
         outer.is_some() && outer == inode(&self.folder.join(&self.inner_name))
     }
 
     fn has_seen_another(&self) -> bool {
-        !self.is_attached() && self.home.join(self.name).metadata().is_ok_and(|it| it.nlink() > 1)
+        !self.is_attached() && self.home.join(&self.name).metadata().is_ok_and(|it| it.nlink() > 1)
     }
 
     /// Whether the folder is a copy of one that was renamed away from here.
@@ -176,14 +183,14 @@ impl Witness<'_> {
 
     fn attach(&self, number: u64) -> Result<()> {
         if !self.is_attached() || self.number() != Some(number) {
-            let link = self.home.join(self.name);
+            let link = self.home.join(&self.name);
             let draft = link.with_extension("draft");
-            create_folder(self.home)?;
+            create_folder(&self.home)?;
             unless_deleted(fs::remove_file(&draft))?;
             self.inner().save(&number)?;
             fs::hard_link(self.folder.join(&self.inner_name), &draft)?;
             fs::rename(draft, link)?;
-            fs::File::open(self.home)?.sync_all()?;
+            fs::File::open(&self.home)?.sync_all()?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Which of a model's engines may answer a request.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -126,6 +127,12 @@ impl Needs {
         (ours, [least, full].map(|it| fit.window.max(it)))
     }
 
+    fn can_begin_on(&self, (engine, reach): &(Traits, Reach), window: u32) -> bool {
+        *reach > Reach::Awaited
+            && engine.has_window(window)
+            && self.manners.as_ref().is_none_or(|all| all.contains(&engine.manner()))
+    }
+
     /// Its answer has begun on this engine, so only one with the same weights may finish it.
     pub fn keep_to(&mut self, offer: Arc<Offer>) {
         let Fit { least_window, full_window, .. } = self.fit;
@@ -225,11 +232,7 @@ impl Served {
     pub fn better_cells(&self, needs: &Needs, tenant: &Tenant) -> Vec<Arc<str>> {
         let can_begin = |workers| {
             let (mut ours, windows) = needs.among(&needs.fit, workers, tenant);
-            ours.any(|(it, reach)| {
-                *reach > Reach::Awaited
-                    && it.has_window(windows[usize::from(needs.claim == Claim::Made)])
-                    && needs.manners.as_ref().is_none_or(|all| all.contains(&it.manner()))
-            })
+            ours.any(|it| needs.can_begin_on(it, windows[usize::from(needs.claim == Claim::Made)]))
         };
         if self.abroad.is_empty() || can_begin(self.own_workers()) {
             return Vec::new();
@@ -340,12 +343,13 @@ impl Served {
         Fit { weights, least_window, full_window, has_lesser_window, ..fit }
     }
 
-    /// The least window that it would take in the other cells. Only engines that could begin now
-    /// count, so that a lost or drained cell makes no request wait.
+    /// The greatest of the least windows that it would take in other cells. Only cells that could
+    /// begin on it now count, so that it waits for none.
     fn window_abroad(&self, needs: &Needs, fit: &Fit, tenant: &Tenant) -> u32 {
-        let (theirs, _) = needs.among(fit, &self.workers[self.own_workers().len()..], tenant);
-        let able = theirs.filter(|(_, reach)| *reach > Reach::Awaited);
-        let largest = able.filter_map(|(it, _)| it.window).max().unwrap_or(0);
-        needs.wish.window(needs.wish.room(), largest)
+        let least_in = |(_, at): &(_, Range<usize>)| {
+            let (mut theirs, [least, _]) = needs.among(fit, &self.workers[at.clone()], tenant);
+            theirs.any(|it| needs.can_begin_on(it, least)).then_some(least)
+        };
+        self.abroad.iter().filter_map(least_in).max().unwrap_or(0)
     }
 }
