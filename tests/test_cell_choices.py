@@ -201,11 +201,10 @@ def start_with_windows(world, **windows):
 
 
 def windows_filled(router, **fields):
-    """By chats that have no limit, and that are enough to have every home."""
+    """By chats that have no limit, and that are enough to have every home. None is a failure."""
     chats = ([{"role": "user", "content": f"{it}?"}] for it in range(16))
     answers = [ask(router, tenant="acme", **CHAT | fields | {"messages": it}) for it in chats]
-    assert all(it.is_whole for it in answers)
-    return {len(it.text.split()) + 20 for it in answers}
+    return {len(it.text.split()) + 20 if it.is_whole else None for it in answers}
 
 
 @pytest.mark.parametrize("stream", [False, True])
@@ -223,8 +222,7 @@ def test_a_chat_without_a_limit_awaits_no_cell_that_awaits_its_own_largest_windo
     [largest] = b.of("bridge")
     b.bridge(b.engine(Filling, window=400, token_time=0)), world.ready()
     largest.stop()
-    eventually(lambda: ask(world["a"], tenant="acme", **CHAT).status == 200, "an answer")
-    assert windows_filled(world["a"]) == {200}
+    eventually(lambda: windows_filled(world["a"]) == {200}, "every chat to be answered in a")
 
 
 def test_a_request_without_a_limit_awaits_no_window_of_an_engine_that_it_cannot_ask(world):

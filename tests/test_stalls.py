@@ -300,7 +300,14 @@ def hung_beside_an_answer(nodes, owner, delay, has_events=True, **fields):
 
 @pytest.mark.alone
 @pytest.mark.parametrize(
-    ("owner", "fields"), [("vllm", {}), ("sglang", {}), ("other", {}), ("other", {"logprobs": 1})]
+    ("owner", "fields"),
+    [
+        ("vllm", {}),
+        ("vllm", {"has_events": False}),
+        ("sglang", {}),
+        ("other", {}),
+        ("other", {"logprobs": 1}),
+    ],
 )
 def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(nodes, owner, fields):
     answer = hung_beside_an_answer(nodes, owner, 0.3, **fields)
