@@ -70,7 +70,7 @@ Both were shown on 6c33c7f8. The first has since been [partly fixed](bugs/slow_r
 - **A slow reader's stream is cut behind new work** ([since fixed in part](bugs/slow_reader_is_cut_behind_new_work.md)). One light worker of 3,000 blocks had eight closed loops of cold prompts from another tenant. A client stopped reading for 26 s, so its job was cancelled. It restarted in the last class, got no token for 9.3 s, and ended in an error while 34 new requests were accepted. That happened in two runs of two. It finished without the pause, and also with the default memory, which kept its prompt.
 - **A slow adapter's first prompt is refused.** A scripted engine took 12 s for it in one step, and it got a 429 after 9.3 s though nothing else ran. That was one run.
 
-Two more are stated as breaches, and were not run again: credit under `--let-engine-idle`, and a quiet tenant beside endless answers on an engine whose seats cannot be counted.
+Two more were stated as breaches. Credit under `--let-engine-idle` was not run again. A quiet tenant beside endless answers [is still refused](bugs/uncounted_seats_all_fill.md) on an engine whose seats cannot be counted.
 
 ## What was compared
 

@@ -3,7 +3,8 @@
 import contextlib
 import time
 
-from fleet import ask
+from cluster import eventually
+from fleet import ask, known_bug, promise
 from test_stalls import ids
 
 
@@ -25,3 +26,29 @@ def test_another_cells_model_is_served_after_its_bridge_has_stood_still_too(worl
         time.sleep(3)
         answers = [pool.submit(send, it) for it in range(20)]
     assert [it.result().body for it in answers if it.result().status != 200] == []
+
+
+@known_bug("woken_cells_slow_trial_refuses")
+def test_another_cells_model_is_served_though_its_woken_bridges_trial_is_slow(world):
+    def send():
+        return ask(world["a"], [1], "acme", model="other", max_tokens=2)
+
+    def answer_slowly(*_):
+        time.sleep(max(0, woke + 6 - time.monotonic()))
+
+    world.start("ab", worker=None)
+    a, b = world.cells.values()
+    a.worker()
+    bridge = b.bridge(engine := b.engine(token_time=0), "--model=other")
+    world.ready()
+    b.tried()
+    assert send().status == 200
+    with contextlib.ExitStack() as pauses:
+        for node in (bridge, *world.routers()):
+            pauses.enter_context(node.paused())
+        time.sleep(3)
+        woke, engine.on_probe = time.monotonic(), answer_slowly
+    answer = send()
+    assert answer.status in (200, 503), answer
+    eventually(lambda: send().status == 200, "the trial's end")
+    promise(answer.status == 200, answer)

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import time
 
 import pytest
 from cluster import eventually
@@ -80,6 +81,20 @@ def test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_o
     [(_, requests, *_)], _ = usage("--by=tenant", rotated, log)
     assert requests in ("1", "2")
     promise(requests == "1")
+
+
+def test_a_line_that_was_written_long_before_the_spools_last_is_billed_once(nodes):
+    """These files remain if a write lands and then hangs for an hour, and the log is rotated."""
+    log, spool = nodes.folder / "log", nodes.folder / "own" / "unlogged.jsonl"
+    now = time.time()
+    stamps = (time.strftime("%FT%T.000Z", time.gmtime(it)) for it in (now - 3600, now))
+    landed, waiting = (json.dumps({"time": it, "outcome": "answered"}) + "\n" for it in stamps)
+    spool.parent.mkdir(), spool.write_text(landed + waiting)
+    (rotated := nodes.folder / "log.1").write_text(landed)
+    os.utime(rotated, (now - 3600, now - 3600))
+    nodes.router("--request-log", log, "--data", spool.parent)
+    eventually(lambda: not spool.exists(), "the copies to go")
+    assert log.read_text() == waiting
 
 
 def test_the_spool_is_not_taken_for_a_rotation_of_a_log_beside_it(nodes):

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, metric, promise
+from fleet import ask, in_background, known_bug, metric, promise
 from stepping import Stepping
 from test_groups import await_division, await_gossip, pair_before
 from test_stalls import bridged, ids
@@ -146,6 +146,33 @@ def test_a_quiet_tenant_gets_a_seat_when_long_answers_first_fill_a_vllm(nodes, i
     eventually(lambda: len(engine.seen) > 7, "the seats to fill")
     time.sleep(2)
     promise(ask(router, ids(11, 300), "quiet", stream=True).is_whole)
+
+
+class Uncountable(Stepping):
+    """A vLLM that limits its queue, and so refuses to be counted."""
+
+    def on_probe(self, handler, body):
+        return handler.reply({}, 400) if "n" in body else super().on_probe(handler, body)
+
+
+@pytest.mark.parametrize(
+    "flags", [["--engine-seats=8"], pytest.param([], marks=known_bug("uncounted_seats_all_fill"))]
+)
+def test_a_quiet_tenant_gets_a_seat_beside_endless_answers_in_an_uncounted_engine(nodes, flags):
+    nodes.list_tenants("quiet", "busy")
+    router, engine = nodes.router(), nodes.engine(Uncountable, seats=8)
+    nodes.bridge(engine, *flags)
+    nodes.tried()
+    assert ask(router, ids(0, 100), "quiet", stream=True).is_whole
+    begun = set()
+    for seed in range(1, 11):
+        body = {"stream": True, "max_tokens": 2000, "on_event": lambda _, it=seed: begun.add(it)}
+        in_background(lambda it=seed, body=body: ask(router, ids(it, 100), "busy", **body))
+    eventually(lambda: len(begun) >= 7, "the seats to fill")
+    time.sleep(2)
+    answer = ask(router, ids(11, 100), "quiet", stream=True)
+    assert answer.is_whole or answer.status == 429, answer
+    promise(answer.is_whole, (answer.status, answer.ended))
 
 
 def test_streams_in_an_engine_with_room_are_whole_and_run_once(nodes):

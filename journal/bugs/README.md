@@ -681,6 +681,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Stored blocks are named by every flag of the processor](cpu_flags_hide_stored_blocks.md)
 - [A call that was cut was marked as complete](cut_call_after_text_looks_completed.md)
 - [Requests are refused with room around a cell's loss](cut_cell_refuses.md)
+- [Four runs of the cells' fault check (open)](cell_fault_runs.md)
 - [A cut link doubled a limit](cut_link_doubles_limit.md)
 - [A router behind a rejecting firewall counted as stopped](cut_off_node_misses_purge.md)
 - [A cut-off worker's work was reported as a hit](cut_off_try_counts_as_cached.md)
@@ -735,6 +736,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An idle version hid an overload from the autoscaler](idle_version_hides_overload.md)
 - [A response completed a call with an input that the model had not given](invalid_call_is_completed_with_other_input.md)
 - [A prompt that was too long got another cell's reason](last_cell_words_long_prompts_refusal.md)
+- [A prompt that fits no cell is refused with a smaller window (open)](refusal_names_smaller_window.md)
 - [A slow adapter's first prompt is refused (open)](slow_adapters_first_prompt_is_refused.md)
 - [A decoder was credited with a copy that nothing could hit](split_stream_credits_decoder.md)
 - [A chat killed a decoder whose prefiller rendered it shorter](uncounted_difference_kills_decoder.md)
@@ -761,6 +763,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A failing disk cost answered requests their lines](log_loses_lines.md)
 - [An unstreamed answer that took over 9 s to fill a smaller window got a 429](long_answer_at_full_window_gets_429.md)
 - [A long answer stopped counting against its limit](long_answer_outlives_its_charge.md)
+- [After a long hang, a rotated log's line was billed twice](long_hang_bills_rotated_line_twice.md)
 - [One request closed a bridge's link again and again](long_salt_closes_links.md)
 - [A long turn of an adapter keeps new requests out (open)](long_turn_keeps_requests_out.md)
 - [A lost cell led to final errors](lost_cell_gives_final_errors.md)
@@ -904,6 +907,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Two cut links refuse a request beside an idle engine](two_cut_links_refuse_beside_idle_engine.md)
 - [A store was credited with another kind of engine's blocks](two_kinds_share_store_credit.md)
 - [A request that loses two routers is refused beside an idle cell](two_lost_routers_refuse_beside_idle_cell.md)
+- [Long answers take every seat of an engine that cannot be counted (open)](uncounted_seats_all_fill.md)
 - [A request that its home did not suit was counted twice](unfit_home_counts_request_twice.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
@@ -915,6 +919,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [`usage` misread logs that other tools had saved](usage_misreads_log.md)
 - [A request waited for an adapter's stream beside an idle engine](waiting_shift_holds_up_requests.md)
 - [A woken bridge still said that its engine was empty](woken_bridge_still_says_emptied.md)
+- [A woken cell's slow trial gets its model refused (open)](woken_cells_slow_trial_refuses.md)
 - [A fleet that woke from a pause refused another cell's model](woken_fleet_refuses_other_cells_model.md)
 - [A fleet that woke from a pause used a drained cell](woken_fleet_uses_drained_cell.md)
 - [A fleet whose bridges had also stood still refused another cell's model](woken_host_refuses_other_cells_model.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Writing a line and dropping its copy are two steps. No order of them is safe, since the other one loses lines. The next run looked for the line only at the log's own path.
 
-**Fix.** It also looks in the plain files beside the log whose names begin with the log's, unless they were last written over a minute before the copies. That covers the usual rotation.
+**Fix.** It also looks in the plain files beside the log whose names begin with the log's, unless they were last written over a minute before [the oldest of those lines](long_hang_bills_rotated_line_twice.md). That covers the usual rotation.
 
 **Cost.** After such a kill, the waiting lines come only once those files have been read.
 

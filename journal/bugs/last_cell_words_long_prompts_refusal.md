@@ -10,4 +10,4 @@
 
 **Test.** `test_a_long_prompt_is_refused_for_its_length_whichever_cell_is_asked_last`.
 
-**Cost.** The first router waits up to 0.25 s for such a refusal's body before it asks the next cell, and does not keep one that comes later. The request log has the last cell's cause. Among several cells that refuse for length, the window that the error names is still the last one's.
+**Cost.** The first router waits up to 0.25 s for such a refusal's body before it asks the next cell, and does not keep one that comes later. The request log has the last cell's cause. Among several cells that refuse for length, the window that the error names is [still the last one's](refusal_names_smaller_window.md).

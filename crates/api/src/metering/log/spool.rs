@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use jiff::Timestamp;
 use parking_lot::{Condvar, Mutex};
 use serde::de::IgnoredAny;
+use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tracing::error;
 
 use super::{INTERVAL, Progress, REMINDER, RequestLog, WRITE_TIME, open};
 
-/// A log that was last written this long before the spool has none of its lines.
+/// A log that was last written this long before the spool's oldest line has none of its lines.
 const MOST_LAG: Duration = Duration::from_secs(60);
 
 /// No two requests have the same line.
@@ -133,7 +135,7 @@ impl Spool {
             if log.path.is_file() { drop_lines_of(&log.path, &mut lines) } else { Ok(()) }
         });
         // These are no longer the router's files, so it does not wait for one that it cannot read.
-        for rotated in self.rotations_of(&log.path).unwrap_or_default() {
+        for rotated in self.rotations_of(&log.path, &lines).unwrap_or_default() {
             _ = drop_lines_of(&rotated, &mut lines);
         }
         let text = joined(&lines);
@@ -144,9 +146,11 @@ impl Spool {
         log.has_lines.notify_one();
     }
 
-    /// The files that the `log` may have been renamed to since it took some of the spool's lines.
-    fn rotations_of(&self, log: &Path) -> Option<Vec<PathBuf>> {
-        let since = self.path.metadata().ok()?.modified().ok()?.checked_sub(MOST_LAG)?;
+    /// The files that the `log` may have been renamed to since it took some of the spool's `lines`.
+    fn rotations_of(&self, log: &Path, lines: &Lines) -> Option<Vec<PathBuf>> {
+        let copied = self.path.metadata().ok()?.modified().ok()?;
+        let oldest = lines.iter().filter_map(|it| time_of(it)).fold(copied, SystemTime::min);
+        let since = oldest.checked_sub(MOST_LAG)?;
         let log = std::path::absolute(log).ok()?;
         let (name, own) = (log.file_name()?.to_str()?, self.path.file_stem()?.to_str()?);
         let is_rotation = |it: &str| it != name && it.starts_with(name) && !it.starts_with(own);
@@ -168,6 +172,11 @@ impl Spool {
             std::thread::sleep(REMINDER);
         }
     }
+}
+
+fn time_of(line: &[u8]) -> Option<SystemTime> {
+    let entry: Value = serde_json::from_slice(line).ok()?;
+    Some(entry["time"].as_str()?.parse::<Timestamp>().ok()?.into())
 }
 
 fn lines_of(path: &Path) -> io::Result<io::Split<BufReader<File>>> {
