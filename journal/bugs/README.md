@@ -737,6 +737,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A response completed a call with an input that the model had not given](invalid_call_is_completed_with_other_input.md)
 - [A prompt that was too long got another cell's reason](last_cell_words_long_prompts_refusal.md)
 - [A prompt that fits no cell is refused with a smaller window (open)](refusal_names_smaller_window.md)
+- [A request that moved to a woken cell was refused early (partly open)](moved_request_aged_by_homes_pause.md)
 - [A slow adapter's first prompt is refused (open)](slow_adapters_first_prompt_is_refused.md)
 - [A decoder was credited with a copy that nothing could hit](split_stream_credits_decoder.md)
 - [A chat killed a decoder whose prefiller rendered it shorter](uncounted_difference_kills_decoder.md)

@@ -27,4 +27,4 @@ the pause, and is still arriving after the router has caught up, is dated from i
 
 **Given up** on an HTTP/2 connection that has not been quiet since the router woke. A request that lay in its client's kernel behind a full window arrives at the same moment, and with the same bytes, as one that was sent just then. Ageing neither would break the ten seconds for the first. `a_request_that_is_sent_just_after_a_pause_is_not_aged` in `routing/stalls.rs` is expected to fail.
 
-**Also open: requests from other cells.** [A fault run](cell_fault_runs.md) led to this. A home's router was paused, and its engine then answered nothing. After a pause of 1.7 s, requests that were sent to another cell in the next half second were refused after 7.5 s, and later ones after 9.3 s. After 8 s or more, the first one or two that were forwarded were refused after 4.3 s. A forwarded request brings its own age, so it should need no guess. No fix was tried, and the only test is the one above, of the ageing itself.
+**Also open:** a request that a woken router forwards, and then takes back, [seems to be aged twice](moved_request_aged_by_homes_pause.md).

@@ -18,6 +18,6 @@
 
 **Test.** `test_a_request_is_refused_in_time_if_its_home_falls_silent_near_its_deadline`, which is expected to fail.
 
-**Open: the refusals.** No fix has been tried, and only the benchmark shows them. Two later runs, on a release build and a busy machine, refused none at 50% and 1,320 of 35,844 at 80%. With a cell killed, paused or drained, the two others are offered 120% of what they sustain, so those refusals are not with room. Those around cuts have not been traced.
+**Open: the refusals.** One cause [is fixed](moved_request_aged_by_homes_pause.md). No other fix has been tried, and only the benchmark shows them. Two later runs, on a release build and a busy machine, refused none at 50% and 1,320 of 35,844 at 80%. With a cell killed, paused or drained, the two others are offered 120% of what they sustain, so those refusals are not with room. [Four later runs](cell_fault_runs.md) at 50% refused three, which are traced there.
 
 **The late credit** came once more at 50%, and was not late. Both of a cell's routers had credited the store, ceased to for 0.3 s or more, and did so again, all between two of the checker's looks at that store. It may have evicted the blocks and been sent a new copy. That is unconfirmed.

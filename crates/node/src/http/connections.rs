@@ -43,6 +43,7 @@ pub(super) struct Entry {
 pub struct Connection {
     state: Mutex<State>,
     evicted: Notify,
+    is_detached: bool,
 }
 
 struct State {
@@ -154,6 +155,7 @@ impl Drop for Entry {
 
 impl Connection {
     fn new(unread: Option<Duration>) -> Arc<Self> {
+        let is_detached = unread.is_none();
         let state = State {
             tenant: None,
             claims: 0,
@@ -168,7 +170,7 @@ impl Connection {
             next: NextRequest::NeedsTurn,
             bytes_read: 0,
         };
-        Arc::new(Connection { state: state.into(), evicted: Notify::new() })
+        Arc::new(Connection { state: state.into(), evicted: Notify::new(), is_detached })
     }
 
     /// Stands for the links on which other routers' requests come.
@@ -207,6 +209,10 @@ impl Connection {
     /// How long ago the request that has just been read can have come, if that is known. The router
     /// may have stood still after the read, as well as before it.
     pub fn take_unread(&self) -> Option<Duration> {
+        if self.is_detached {
+            // Another router's request brings its age, which counts its time in the link.
+            return Some(Duration::ZERO);
+        }
         let state = &mut *self.state.lock();
         let own = state
             .unread

@@ -1,0 +1,31 @@
+# Four runs of the cells' fault check (open)
+
+`bench/run faults --cells` ran four times in a row after 0.2.0, at 50% load, on a busy machine. No check was changed. Each run had about 27,000 requests. No answer was wrong, and the promises on blocks, tenants, five seconds and ten seconds held in all.
+
+| Run | Breaches |
+|---|---|
+| 1 | A paused cell's prompt was only half warm in the next |
+| 2 | None |
+| 3 | Two refusals with room: one after a cell's pause, and one in a cell that was cut off |
+| 4 | One refusal with room, in a cell that was cut off |
+
+## The refusal after a pause
+
+A router [counted its pause against a request from another cell](moved_request_aged_by_homes_pause.md). That was fixed after these runs, and the benchmark was not run again.
+
+## The refusals in a cell that was cut off
+
+Both are [the known bug](cut_cell_refuses.md), and came during the purge that has one cell cut off both ways for 9 s. Each was an unstreamed request of 36,000 tokens, sent to that cell's router 2 to 3 s into the cut, and refused after 9.3 s.
+
+That cell had to take every context that came to its routers. Around the cut, its three workers computed three other contexts of 30,000 tokens cold in run 3, and five in run 4. Each takes a worker 2 s. Those that were answered waited up to 7.1 and 8.9 s, and the other cells' waits for such a context were at most 4.1 s. In the 11 s after the cut was noticed, the cell computed 85% and 79% of what its workers can. So there was room, but little, and the record does not show what went before the refused requests in their workers' queues.
+
+## The half-warm prompt
+
+The cause is not established. The check saw every block in the other two cells' stores, taken together, and paused the prompt's cell at once. A worker of the next cell then loaded 2,048 tokens and computed 2,209, where the check wants under half. It answered rightly, after 2.5 s.
+
+- **Not a slow store, and probably no eviction.** That cell's stores answered the checker within 3 ms meanwhile. Other copies that were followed around then lasted 10 s or more.
+- **A copy comes in parts,** one from each store. Of 70 prompts that were followed with no fault, six were seen partly copied, two of them with just 2,048 tokens. The rest followed within 60 ms. One prompt, at the run's start, had no copy after 2.5 s.
+- **Some prompts go to both other cells,** as three of those 70 did. One whole copy then satisfies the check, while the pause may cut the other short. That fits the record, which does not say what each store held.
+- **A whole copy is nearly always used.** Ten more pauses, made 1.5 s after the last prompt, moved 65 prompts. Of the 61 whose next cell had held a whole copy, 59 were warm, and two wholly cold. Those two were not traced. They may have been evicted, since the stores were full. One more went to the cell without its copy, and three had no whole copy. None was half warm in this way.
+
+A copy that is missing costs a recompute, which the README lists under `cut_cell_refuses`.
