@@ -681,7 +681,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Stored blocks are named by every flag of the processor](cpu_flags_hide_stored_blocks.md)
 - [A call that was cut was marked as complete](cut_call_after_text_looks_completed.md)
 - [Requests are refused with room around a cell's loss](cut_cell_refuses.md)
-- [Four runs of the cells' fault check (open)](cell_fault_runs.md)
+- [Five runs of the cells' fault check (open)](cell_fault_runs.md)
 - [A cut link doubled a limit](cut_link_doubles_limit.md)
 - [A router behind a rejecting firewall counted as stopped](cut_off_node_misses_purge.md)
 - [A cut-off worker's work was reported as a hit](cut_off_try_counts_as_cached.md)

@@ -1,4 +1,4 @@
-# Four runs of the cells' fault check (open)
+# Five runs of the cells' fault check (open)
 
 `bench/run faults --cells` ran four times in a row after 0.2.0, at 50% load, on a busy machine. No check was changed. Each run had about 27,000 requests. No answer was wrong, and the promises on blocks, tenants, five seconds and ten seconds held in all.
 
@@ -11,7 +11,7 @@
 
 ## The refusal after a pause
 
-A router [counted its pause against a request from another cell](moved_request_aged_by_homes_pause.md). That was fixed after these runs, and the benchmark was not run again.
+A router [counted its pause against a request from another cell](moved_request_aged_by_homes_pause.md). That was fixed after these runs.
 
 ## The refusals in a cell that was cut off
 
@@ -29,3 +29,11 @@ The cause is not established. The check saw every block in the other two cells' 
 - **A whole copy is nearly always used.** Ten more pauses, made 1.5 s after the last prompt, moved 65 prompts. Of the 61 whose next cell had held a whole copy, 59 were warm, and two wholly cold. Those two were not traced. They may have been evicted, since the stores were full. One more went to the cell without its copy, and three had no whole copy. None was half warm in this way.
 
 A copy that is missing costs a recompute, which the README lists under `cut_cell_refuses`.
+
+## A fifth run, with that fix
+
+It used a development build on nine cores. No answer was wrong or late, and nothing was refused around the pause. It had four breaches, of kinds that had come before.
+
+- **A refusal with room.** A stream of 36,000 tokens was sent to the same cell 2 s before that cut, and refused after 9.3 s. Two others like it were computed cold there, and waited about 7 s.
+- **A cold prompt.** A killed cell's prompt was wholly computed again, in 0.4 s. The record does not say whether the cell that took it was the one with its copy.
+- **Late credit, twice.** Both routers of a cell that was cut off left one store's blocks out of one look, and had them at the looks before and after. The store had them at each of its own looks. That is just what [was seen before](cut_cell_refuses.md), and the cause is still unconfirmed.
