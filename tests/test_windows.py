@@ -3,8 +3,10 @@
 import json
 
 import pytest
+from cluster import eventually
 from engine import Engine
 from fleet import ask, known_bug, promise
+from pairs import Exchange, Paired
 
 
 class Bounded(Engine):
@@ -65,6 +67,33 @@ def test_a_guess_takes_no_stream_from_windows_that_are_nearly_the_largest(nodes)
     router = fleet(nodes, [1000, 1000, 1024], owner="sglang", size=420, length=20)
     answers = chats(router, 40, max_tokens=20, stream=True)
     assert lengths(answers) == {20} and len({it.worker for it in answers}) == 3
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_guess_keeps_no_prompt_from_a_smaller_window_while_the_larger_is_away(nodes, stream):
+    router = fleet(nodes, [1024, 2048], owner="sglang", size=420, length=20)
+    nodes.of("bridge")[1].stop()
+    assert lengths(chats(router, max_tokens=20, stream=stream)) == {20}
+
+
+@pytest.mark.parametrize(
+    "limit",
+    [
+        {"max_tokens": 4},
+        pytest.param({}, marks=known_bug("unlimited_chat_refused_at_split_sglang")),
+    ],
+)
+def test_a_split_sglang_whose_windows_differ_answers_a_chat_that_fits_both(nodes, limit):
+    router, exchange = nodes.router(), Exchange()
+    for role, window in ("prefill", 8192), ("decode", 4096):
+        nodes.bridge(
+            nodes.engine(Paired, role=role, exchange=exchange, owner="sglang", window=window)
+        )
+    nodes.tried()
+    eventually(lambda: chats(router, 1, max_tokens=4)[0].status == 200, "the pair to serve")
+    answer = ask(router, messages=[{"role": "user", "content": " word" * 1200}], **limit)
+    assert answer.status in (200, 503)
+    promise(answer.status == 200)
 
 
 @known_bug("guessed_count_cuts_answer")

@@ -726,6 +726,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
 - [A guessed count sent a request to a window that was too small (open in part)](guessed_count_cuts_answer.md)
+- [A split SGLang whose windows differ refuses every chat without a limit](unlimited_chat_refused_at_split_sglang.md)
 - [A connection that only the engine has lost hangs its answer](half_open_engine_link_hangs_stream.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
 - [A store that stopped gave up on one that was briefly out of reach](handover_out_of_reach_exits_0.md)

@@ -8,8 +8,8 @@
 
 **Fix.** If a router or bridge fails before it has bound all its ports, it deletes the folder that it has just made, and puts the address's link back.
 
-A second independent test (by a model) found that a write which is under way can leave a stub of that folder. The stub then counted as a namesake. So a folder with no `node.json` and no link is now ignored.
+A second independent test (by a model) found that a write which is under way can leave a stub of that folder. The stub then counted as a namesake. So a folder with no `node.json` and no link is now ignored. It also found that the loser of two starts at once deleted the folder that the winner had come to share, in 3 of 30 tries. So a folder stays if another start has noted itself there.
 
-**Tests.** `test_a_moved_router_keeps_its_removals_though_its_first_try_failed` and `a_start_that_fails_takes_no_folder_or_place_from_its_namesakes`.
+**Tests.** `test_a_moved_router_keeps_its_removals_though_its_first_try_failed` and the two unit tests that begin `a_start_that_fails`.
 
 **Cost.** None is known. A start that is killed in that moment still leaves its folder.

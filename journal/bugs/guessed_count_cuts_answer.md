@@ -6,14 +6,15 @@
 
 **Cause.** The choice of a window took a count in the router's own vocabulary for exact.
 
-**Fix.** Such a prompt needs room for four times its count. Digits can differ threefold, and four is about a token for each byte of prose.
-That doubt rules out no window within a sixteenth of the largest, so engines that are nearly alike keep their spread and their hits. An answer that fills one of those goes on in the largest.
-If one refuses a request for its window, the bridge says that it is out of room, and the request begins again in the largest. That also covers images that are larger than was thought.
+**Fix.** Such a prompt may begin wherever its count fits, but it is owed room for four times that. Digits can differ threefold, and four is about a token for each byte of prose.
+An answer that fills a smaller window goes on in one of that size. If an engine refuses a request for its window, the bridge says that it is out of room, and the request begins again in the larger. That also covers images that are larger than was thought.
+A stream that cannot move begins in the larger if its wait there is short, unless the smaller is within a sixteenth of it.
 
-**Open.** A stream that cannot move still ends at a window within that sixteenth, if only the guess's error takes it there. Beginning it in the largest would take every such stream above a quarter of the window from the engine that holds its prompt, so that was not built.
+**Tried first.** Four times the count was a hard need. A second independent test (by a model) found three refusals of legal work in that. With the larger llama.cpp killed, a stream of 630 tokens ended in an error beside an idle window of 2,048. A split SGLang with windows of 8,192 and 4,096 refused every chat of 1,200 words. And a request that only the smaller engine's kind could take got a 400.
+
+**Open.** If only the guess's error takes an answer to a smaller window's end, it still ends there when the larger engines are busy, away or in another cell. So does a stream that cannot move within the last sixteenth, since beginning it in the largest would take every such stream above a quarter of the window from the engine that holds its prompt.
 A fix needs the bridge to have its engine count the prompt first.
 
-**Cost.** Without `--tokenizer`, a prompt above a quarter of a small window uses only the larger engines, and waits or is refused while those are full or away. Within a sixteenth, a request that fits no window is refused by two engines in turn.
-The doubt moves no session to another version, just as an image does not.
+**Cost.** Some prompts are computed twice, and one that fits no window is refused by two engines in turn. Where windows differ much, streams that cannot move fill the larger engines first.
 
-**Tests.** `test_a_prompt_that_is_longer_than_was_guessed_gets_the_larger_window` and the three after it. `test_a_stream_that_cannot_move_is_not_cut_for_a_guess` is expected to fail.
+**Tests.** `test_a_prompt_that_is_longer_than_was_guessed_gets_the_larger_window` and those after it. `test_a_stream_that_cannot_move_is_not_cut_for_a_guess` is expected to fail.

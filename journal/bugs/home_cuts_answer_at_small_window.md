@@ -12,6 +12,6 @@
 
 **Tests.** `test_a_chat_without_a_limit_gets_the_window_of_another_cell_while_that_runs` and the two after it.
 
-**Cost.** Chats without a limit use only the cells with the largest windows, as they use only such engines within a cell. `--answer-room` spreads them again.
+**Cost.** Chats without a limit use only the cells with the largest windows, as they use only such engines within a cell. `--answer-room` spreads them again. When such a cell loses its largest engine, these chats get a 503 for about a second, until the other cells have heard. Within one cell they get it for as long as that engine is awaited.
 
 **Open,** under [no_room_for_answer](no_room_for_answer.md). If the windows are within a sixteenth, the answer ends at its home's. An engine's stream [cannot change cells](engine_stream_dies_with_router.md), and referring every chat would idle a cell whose windows are a few tokens smaller. No fix was tried for unstreamed answers, which could be referred once they have filled the window.

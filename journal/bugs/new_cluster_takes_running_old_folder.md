@@ -14,4 +14,4 @@
 
 **Test.** `test_a_new_cluster_writes_nothing_in_the_folder_of_a_namesake_of_release_0_2_0`, which is expected to fail without a secret.
 
-**Cost.** A router that gets a new secret and a new address as it is upgraded starts without its ledger, with a warning.
+**Cost.** A router that gets a new secret and a new address as it is upgraded starts without its ledger, with a warning, as on 0.2.0. That is part of [upgraded_router_moves_without_records](upgraded_router_moves_without_records.md).

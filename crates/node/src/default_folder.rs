@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::state::{StateFile, create_folder};
+use crate::state::{Stamp, StateFile, create_folder};
 
 const TRAITS: &str = "node.json";
 const MOST_EARLIER_FILES: usize = 256;
@@ -101,6 +101,8 @@ struct Draft {
     folder: PathBuf,
     link: PathBuf,
     earlier_target: Option<PathBuf>,
+    /// Of the traits that it has noted there. A twin that shares the folder notes its own.
+    stamp: Option<Stamp>,
 }
 
 impl Hold {
@@ -113,14 +115,17 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        if let Some(Draft { folder, link, earlier_target }) = self.draft.take() {
-            // A write that is under way may keep the folder or make it again, but not this file.
-            _ = fs::remove_file(folder.join(TRAITS));
-            _ = fs::remove_dir_all(folder);
-            if link.is_symlink() && fs::remove_file(&link).is_ok() {
-                _ = earlier_target.map(|it| symlink(it, link));
-            }
+        let Some(Draft { folder, link, earlier_target, stamp }) = self.draft.take() else { return };
+        if StateFile::new(&folder, TRAITS).stamp() != stamp {
+            return;
         }
+        let is_linked = link.read_link().is_ok_and(|it| folder.ends_with(it));
+        if is_linked && fs::remove_file(&link).is_ok() {
+            _ = earlier_target.map(|it| symlink(it, link));
+        }
+        // A write that is under way may keep the folder or make it again, but not this file.
+        _ = fs::remove_file(folder.join(TRAITS));
+        _ = fs::remove_dir_all(folder);
     }
 }
 
@@ -136,9 +141,10 @@ impl Seeker<'_> {
     }
 
     fn find_in(&self, home: &Path) -> Result<(PathBuf, Hold)> {
-        let (folder, hold) = self.choose(home)?;
+        let (folder, mut hold) = self.choose(home)?;
         // A node may have nowhere to write, and then has nothing to find again.
         _ = self.note_traits(&folder);
+        hold.draft.iter_mut().for_each(|it| it.stamp = StateFile::new(&folder, TRAITS).stamp());
         _ = self.link_place(home, &folder);
         Ok((folder, hold))
     }
@@ -259,7 +265,8 @@ impl Seeker<'_> {
                 folder = home.join(format!("{first}{number}"));
             };
         let link = home.join(self.name_at(self.places[0]));
-        let draft = Draft { folder: folder.clone(), earlier_target: link.read_link().ok(), link };
+        let earlier_target = link.read_link().ok();
+        let draft = Draft { folder: folder.clone(), link, earlier_target, stamp: None };
         let hold = Hold { _lock: lock(&folder).ok(), draft: is_made.then_some(draft) };
         (folder, hold)
     }
@@ -376,6 +383,16 @@ mod tests {
         drop(running);
         try_to_start(&home, None, "-11");
         assert_eq!(found(&home, "-13"), "-11");
+    }
+
+    #[test]
+    fn a_start_that_fails_leaves_the_folder_that_its_twin_has_come_to_share() {
+        let home = tempdir().unwrap();
+        let loser = try_to_start(&home, None, "a11");
+        let (shared, _running) = start(&home, None, "a11");
+        assert_eq!(loser.0, shared);
+        drop(loser);
+        assert!(shared.join(TRAITS).exists() && shared.join("record").exists());
     }
 
     #[test]

@@ -163,13 +163,11 @@ impl Needs {
 
 impl Wish {
     /// The window for its prompt and so long an answer, or nearly the `largest` if that is less.
-    /// The doubt of a guess rules out none that is nearly the largest.
     fn window(&self, answer_tokens: u32, largest: u32) -> u32 {
-        let counted = match self.prompt_tokens.saturating_add(answer_tokens) {
+        match self.prompt_tokens.saturating_add(answer_tokens) {
             whole if whole <= largest => whole,
             _ => largest - largest.saturating_sub(self.prompt_tokens) / ALIKE,
-        };
-        counted.max(self.most_tokens(answer_tokens).min(largest - largest / ALIKE))
+        }
     }
 
     /// Its prompt and so long an answer, however wrong a guess is.
@@ -297,9 +295,7 @@ impl Served {
     /// The version and the window. Engines that are out of reach count too, so that a request
     /// waits for them rather than getting a lesser engine's refusal, or part of an answer.
     fn choose(&self, needs: &Needs, tenant: &Tenant) -> Fit {
-        // A mere doubt of the count takes no session from its version, and no stream from the
-        // engine that holds its prompt.
-        let (wish, is_pressed) = (Wish { is_guessed: false, ..needs.wish }, needs.is_pressed);
+        let Needs { wish, is_pressed, .. } = *needs;
         let workers = self.workers_for(tenant).filter(|(it, _)| it.may_serve(needs));
         // A prompt that fits no window goes where none is known, or to a largest for the refusal.
         let largest = workers.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
@@ -333,9 +329,11 @@ impl Served {
         let mut fit = Fit { version, shares, has_fallback, window, ..Fit::default() };
         fit.window = window.max(self.window_abroad(needs, &fit, tenant));
         let (ours, [least_window, full_window]) = needs.among(&fit, self.own_workers(), tenant);
-        let counted = full_window.min(wish.most_tokens(wish.room()));
+        // A mere doubt of the count takes no stream from a window that is nearly the full one.
+        let counted = full_window.min(wish.prompt_tokens.saturating_add(wish.room()));
+        let wanted = counted.max(full_window - full_window / ALIKE);
         let has_lesser_window =
-            ours.clone().any(|(it, _)| it.has_window(least_window) && !it.has_window(counted));
+            ours.clone().any(|(it, _)| it.has_window(least_window) && !it.has_window(wanted));
         let is_any_up = ours.clone().any(|(_, reach)| *reach > Reach::Closed);
         let likely = ours.filter(|(_, reach)| *reach > Reach::Closed || !is_any_up);
         let named = likely.map(|(it, _)| it.weights.as_ref());
