@@ -76,6 +76,17 @@ def test_a_guess_keeps_no_prompt_from_a_smaller_window_while_the_larger_is_away(
     assert lengths(chats(router, max_tokens=20, stream=stream)) == {20}
 
 
+def test_answers_that_only_together_are_longer_than_a_window_are_kept(nodes):
+    # An engine counts its answers' tokens together, which this one shows as a single long answer.
+    def write_three(handler, body):
+        handler.engine.seen.append(body := body | {"max_tokens": 660})
+        return handler.answer(body)
+
+    router = fleet(nodes, [1024, 4096], size=420, on_request=write_three)
+    answers = chats(router, 30, max_tokens=220, n=3)
+    assert lengths(answers) == {660} and len({it.worker for it in answers}) == 2
+
+
 @pytest.mark.parametrize(
     "limit",
     [

@@ -12,7 +12,9 @@ A stream that cannot move begins in the larger if its wait there is short, unles
 
 **Tried first.** Four times the count was a hard need. A second independent test (by a model) found three refusals of legal work in that. With the larger llama.cpp killed, a stream of 630 tokens ended in an error beside an idle window of 2,048. A split SGLang with windows of 8,192 and 4,096 refused every chat of 1,200 words. And a request that only the smaller engine's kind could take got a 400.
 
-**Open.** If only the guess's error takes an answer to a smaller window's end, it still ends there when the larger engines are busy, away or in another cell. So does a stream that cannot move within the last sixteenth, since beginning it in the largest would take every such stream above a quarter of the window from the engine that holds its prompt.
+A third test (by a model) found that three whole answers were dropped and written again, because their tokens together passed the window. So a request with several answers is taken at its count.
+
+**Open.** That leaves those as they were. If only the guess's error takes an answer to a smaller window's end, it still ends there when the larger engines are busy, away or in another cell. So does a stream that cannot move within the last sixteenth, since beginning it in the largest would take every such stream above a quarter of the window from the engine that holds its prompt.
 A fix needs the bridge to have its engine count the prompt first.
 
 **Cost.** Some prompts are computed twice, and one that fits no window is refused by two engines in turn. Where windows differ much, streams that cannot move fill the larger engines first.

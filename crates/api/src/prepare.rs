@@ -221,7 +221,8 @@ impl<B: Backend> Service<B> {
         if asked.model.is_engine() || head.version.is_some() {
             let wish = Wish {
                 prompt_tokens: prompt.token_count() as u32,
-                is_guessed: asked.is_guessed,
+                // Engines count several answers together, so those would seem to fill a window.
+                is_guessed: asked.is_guessed && asked.answers <= 1,
                 images: asked.images,
                 answer_tokens: asked.longest_answer(kind).or(self.api.answer_room),
                 session: asked
