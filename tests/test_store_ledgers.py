@@ -88,6 +88,23 @@ def test_another_clusters_purges_count_only_once_its_disk_is_admitted(nodes):
     assert [cached(router, "a", PROMPT) for _ in range(2)] == [0, WHOLE]
 
 
+@known_bug("namesakes_disk_holds_up_purges")
+def test_no_command_waits_for_the_members_that_a_namesake_clusters_disk_lists(nodes):
+    list_keys(nodes, acme=["a"])
+    other = nodes.router("--name", "router", "--data", nodes.folder / "elsewhere")
+    store, gone = (nodes.store().answers("/ready") for _ in range(2))
+    path = nodes.folder / store.name / "ledger.json"
+    eventually(lambda: path.exists() and gone.name in path.read_text(), "the list")
+    other.kill(), store.stop(), gone.stop()
+    router = nodes.router("--name", "router")
+    nodes.worker("--routers", router.listen), nodes.ready(), cached(router, "a", PROMPT)
+    eventually(lambda: router.call("/status").json()["index"]["worker_blocks"], "its blocks")
+    store.start("--routers", router.listen), nodes.ready()
+    outcome = purge(router, "acme")
+    assert outcome.returncode == 0 or awaits(outcome, gone.name)
+    promise(outcome.returncode == 0)
+
+
 def test_no_command_waits_for_the_members_that_another_clusters_disk_lists(nodes):
     list_keys(nodes, acme=["a"])
     other = nodes.router("--name", "elsewhere", "--data", nodes.folder / "elsewhere")

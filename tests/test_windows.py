@@ -107,6 +107,32 @@ def test_a_split_sglang_whose_windows_differ_answers_a_chat_that_fits_both(nodes
     promise(answer.status == 200)
 
 
+@known_bug("high_guess_refuses_beside_idle_engine")
+def test_a_prompt_that_is_shorter_than_was_guessed_is_not_refused_beside_its_window(nodes):
+    router = fleet(nodes, [400, 2048], size=200, length=20)
+    nodes.of("bridge")[1].stop()
+    [answer] = chats(router, 1, max_tokens=20)
+    assert answer.status in (200, 503)
+    promise(answer.status == 200)
+
+
+@known_bug("small_prefiller_refuses_guessed_prompt")
+def test_a_prompt_that_a_split_sglangs_smaller_prefiller_refuses_goes_to_the_larger(nodes):
+    def refuse(handler, body):
+        problem = "This model's maximum context length is 1024 tokens."
+        return handler.reply({"error": {"message": problem, "code": 400}}, 400)
+
+    router, side = nodes.router(), {"exchange": Exchange(), "owner": "sglang"}
+    for role in "prefill", "decode":
+        nodes.bridge(nodes.engine(Paired, role=role, window=2048, **side))
+    nodes.bridge(nodes.engine(Paired, role="prefill", window=1024, on_request=refuse, **side))
+    nodes.tried()
+    eventually(lambda: chats(router, 1, max_tokens=4)[0].status != 503, "the pairs to serve")
+    statuses = {it.status for it in chats(router, 40, max_tokens=4)}
+    assert statuses <= {200, 400}
+    promise(statuses == {200})
+
+
 @known_bug("guessed_count_cuts_answer")
 def test_a_stream_that_cannot_move_is_not_cut_for_a_guess(nodes):
     router = fleet(nodes, [1000, 1000, 1024], owner="sglang", size=990, length=20)

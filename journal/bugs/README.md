@@ -727,6 +727,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
 - [A guessed count sent a request to a window that was too small (open in part)](guessed_count_cuts_answer.md)
 - [A split SGLang whose windows differ refuses every chat without a limit](unlimited_chat_refused_at_split_sglang.md)
+- [A guess that is too high refuses a prompt beside an idle engine](high_guess_refuses_beside_idle_engine.md)
+- [A split SGLang's smaller prefiller refuses a prompt that a larger one takes](small_prefiller_refuses_guessed_prompt.md)
 - [A connection that only the engine has lost hangs its answer](half_open_engine_link_hangs_stream.md)
 - [An upgrade silently stopped erasing a name's cache at a hand-over](hand_over_no_longer_erases.md)
 - [A store that stopped gave up on one that was briefly out of reach](handover_out_of_reach_exits_0.md)
@@ -787,6 +789,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A new cluster's router shared the folder of a namesake that was running 0.2.0](new_cluster_takes_running_old_folder.md)
 - [A home cut a chat at its own small window, while another cell's large engine idled](home_cuts_answer_at_small_window.md)
 - [A router that had moved turned its own store away](moved_router_turns_own_store_away.md)
+- [A namesake cluster's disk holds up purges](namesakes_disk_holds_up_purges.md)
 - [A router that had moved lost the list of members](moved_router_wipes_list_of_members.md)
 - [A moved stream changed its adapter](moved_stream_changes_adapter.md)
 - [A long answer of an adapter keeps its model's requests off a CPU](moved_stream_dies_awaiting_shift.md)

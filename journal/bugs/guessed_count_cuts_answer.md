@@ -17,6 +17,6 @@ A third test (by a model) found that three whole answers were dropped and writte
 **Open.** That leaves those as they were. If only the guess's error takes an answer to a smaller window's end, it still ends there when the larger engines are busy, away or in another cell. So does a stream that cannot move within the last sixteenth, since beginning it in the largest would take every such stream above a quarter of the window from the engine that holds its prompt.
 A fix needs the bridge to have its engine count the prompt first.
 
-**Cost.** Some prompts are computed twice, and one that fits no window is refused by two engines in turn. Where windows differ much, streams that cannot move fill the larger engines first.
+**Cost.** Some prompts are computed twice, and so is an answer that reaches its own limit within 8 tokens of a smaller window. While the larger engines are away, a prompt that is too long for the others gets its 400 only after 7 to 8 s, and one that fits no window is refused by two engines in turn. Where windows differ much, streams that cannot move fill the larger engines first.
 
 **Tests.** `test_a_prompt_that_is_longer_than_was_guessed_gets_the_larger_window` and those after it. `test_a_stream_that_cannot_move_is_not_cut_for_a_guess` is expected to fail.

@@ -1,0 +1,11 @@
+# A guess that is too high refuses a prompt beside an idle engine (open)
+
+**Found by** an independent test (by a model), on live vLLM and on scripted engines.
+
+**How it shows.** Without `--tokenizer`, a chat of 630 tokens was guessed at about 1,000. While the engine with a window of 2,048 was away, it got a 503, though one of 1,024 was idle.
+
+**Cause.** The guess is the least window that a request takes.
+
+**Open.** No fix was tried. As for [a guess that is too low](guessed_count_cuts_answer.md), the engine would have to count the prompt first.
+
+**Test.** `test_a_prompt_that_is_shorter_than_was_guessed_is_not_refused_beside_its_window`, which is expected to fail.
