@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 from cluster import ROOT, binary
@@ -18,6 +19,7 @@ import check_recovery
 import check_room
 import check_service
 import check_tenants
+import client
 import traffic
 from record import Record, Recorder, Verdict
 
@@ -181,6 +183,26 @@ def hit_on_new_prompt(text, is_wrong, lost):
     before = {"asked": 19.9, "answered": 19.9, "count": 7}
     after = {"asked": 22.1, "answered": 22.1, "count": 7 + lost}
     return [request, counts | before, counts | after]
+
+
+def test_a_keep_alive_is_no_token_and_no_garble():
+    def read(*chunks):
+        async def arrive():
+            for chunk in chunks:
+                yield chunk
+
+        headers = {"x-quillpath-tokens": "computed=1", "x-quillpath-worker": "worker-0"}
+        headers["content-type"] = "text/event-stream"
+        response = SimpleNamespace(headers=headers, status=200, sent=0, chunks=arrive)
+        attempt = {"text": "", "gap": 0, "events": 0, "ids": []}
+        return asyncio.run(client.read("ids", response, attempt, None)), "first" in attempt
+
+    alive, done = b":\n\n", b"data: [DONE]\n\n"
+    assert read(alive, alive * 2) == ("short", False)
+    assert read(alive, alive + done) == ("whole", True)
+    for garbled in [done, alive], [b"x\n\n"]:
+        with pytest.raises(ValueError):
+            read(*garbled)
 
 
 def test_a_plan_that_fails_leaves_no_open_request_out_of_the_record():

@@ -21,6 +21,7 @@ from record import Recorder, Row
 # Far past every promise, so that a request that hangs is seen to.
 GIVE_UP_SECONDS = 40
 ATTEMPTS = 6
+KEEP_ALIVE = b":\n\n"
 # The OpenAI SDK's defaults.
 SDK_RETRIES, SDK_FIRST_WAIT, SDK_LONGEST_HINT = 2, 0.5, 60
 
@@ -125,14 +126,19 @@ async def read(form: str, response: web.Response, attempt: Row, leave: Row | Non
         await asyncio.Event().wait()
     end, unread, attempt["latest"] = "short", b"", attempt["head"]
     async for chunk in response.chunks():
+        if not unread and end == "short" and not chunk.replace(KEEP_ALIVE, b""):
+            # It has no token, so it ends no wait.
+            continue
         now = time.time()
         attempt["gap"], attempt["latest"] = max(attempt["gap"], now - attempt["latest"]), now
         attempt.setdefault("first", now)
         *events, unread = (unread + chunk).split(b"\n\n")
         for event in events:
-            fields = dict(line.split(": ", 1) for line in event.decode().split("\n"))
             if end != "short":
                 raise ValueError("an event follows the stream's end")
+            if event == KEEP_ALIVE.strip():
+                continue
+            fields = dict(line.split(": ", 1) for line in event.decode().split("\n"))
             meaning = formats.note_event(form, fields.get("event", ""), fields["data"], attempt)
             if meaning in ("whole", "error"):
                 end = meaning
