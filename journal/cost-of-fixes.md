@@ -205,3 +205,19 @@ The same comparison, of 41f27eb5 with 6c33c7f8. No answer was wrong.
 | Refused at 4,500/s | 2,178, 0, 0 | none |
 
 No cost shows beyond the spread of the runs. The host was short of CPU in the run that refused.
+
+## The last fixes after 0.2.0
+
+The same comparison, of 41f27eb5 with 3532f975. No answer was wrong, and no request failed. The few commits that followed touch only engines' windows, cells, folders and the request log, and were not timed.
+
+| | 41f27eb5 | 3532f975 |
+|---|---|---|
+| At 1,500/s: routers' CPU-ms a chat | 3.80, 3.76, 3.57 | 3.72, 3.57, 3.88 |
+| Workers' | 4.90, 4.88, 4.41 | 4.79, 4.53, 4.94 |
+| Extra wait at p99, ms | 65, 197, 16 | 227, 20, 33 |
+| At 4,500/s: routers' CPU-ms a chat | 2.54, 2.54, 2.54 | 2.58, 2.56, 2.43 |
+| Workers' | 3.20, 3.07, 2.93 | 3.22, 2.83, 3.02 |
+| Extra wait at p99, ms | 1,383, 929, 554 | 933, 128, 877 |
+| Refused at 4,500/s | 1,141, 0, 0 | none |
+
+The medians of CPU differ by 2% at most, which is less than the runs differ among themselves. At 4,500/s the machine was nearly saturated. Bridges and cells have never been timed in this way.

@@ -28,6 +28,13 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 | 8b18bb30: those to weights, on live vLLM | Equal weights moved in 6 of 6 tries, and split in 3 of 3 | 2, both regressions |
 | a25f88b9: those to cells and bills | 24 slow readers through 63 resets, and 6,283 bills | 4, with 2 regressions |
 | 88458eef: a store's credit for two kinds of engine | Restarts, purges, handovers and upgrades | 0 |
+| 6c33c7f8: 22 records of 99,135 requests and 1,284 faults, on ten fleets and on three cells | No wrong answer or embedding, and no foreign hit | 5 |
+| 6c33c7f8: split prefill, windows and isolation, on live vLLM and llama.cpp | 50 shapes of split request, and 20 with no hit across tenants | 5, with 2 regressions |
+| 6c33c7f8: upgrades, backups and commands | Four upgrades from 0.2.0 and back under load, about 4,900 faults in backups, restores and migrations, and 356 random histories | 5, with 1 regression |
+| f4c0acae: the fixes to folders, keys and bills | Backups with a missing mount, and 12 histories of drains | 5, with 3 regressions |
+| f4c0acae: those to cells and hung engines | Three records of 7,779 requests had no wrong answer | 3, with 2 regressions |
+| 3532f975: those to windows, also live | Windows within a sixteenth, and copies of stores' folders | 6, with 5 regressions |
+| 2dba6712: the repairs of those | The earlier finds' scripts, and 320 requests on eight split layouts | 3, with 1 regression |
 
 **Nearly every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
 
@@ -50,11 +57,26 @@ A second reader (a model), who wrote none of them, read those from 7c246034 to 6
 
 Every known issue has a strict expected failure and a page, and every expected failure has a row. Three marks may pass, each beside a strict one. Eighteen expected failures would also have accepted another fault, such as any error or a dead router. They now accept only their bug's symptom, or first check the rest.
 
+## The fault checks and fuzzers at the end
+
+Each ran once, on 5 to 7 cores of a busy machine. No answer's text was wrong in any, and the promises on blocks, five seconds and ten seconds held in all.
+
+| `bench/run faults` | Build | Requests | Breaches |
+|---|---|--:|---|
+| The long run | f4c0acae | 761,513 | 1,487. At least 1,476 follow from [one removal that could not be confirmed](bugs/namesakes_disk_holds_up_purges.md), or from the purges that waited with it. The others that it printed are below |
+| `--only fleet` | 2dba6712 | 237,985 | 2: one from [a fault of the check's own](bugs/check_speaks_plainly_to_tls_router.md), and 1.18 jobs for each request in a slowed fleet, where the limit is 1.1 |
+| `--bridged --only worker,router` | 2dba6712 | 95,473 | 2, both from [a fault of the check's own](bugs/check_takes_keep_alive_for_garble.md) |
+| `--congested 1.5 --load 0.76` | 2dba6712 | 123,827 | 5: four of [recovery and the time to a refusal](bugs/shedding_outlasts_shortage.md), and 79.4% carried in a dip where the limit is 80% |
+| `--quick --routers 9 --load 0.5` | 2dba6712 | 13,833 | None |
+| `--cells` | f4c0acae | | [One run of four passed](bugs/cell_fault_runs.md) |
+
+The six fuzzers ran for five minutes each on 6c33c7f8, and found nothing.
+
 ## Not traced
 
 - The record of the first fixes to cells had 19 breaches with no known cause: 8 log lines that did not match around paused routers, 5 refusals during overlapping faults, 3 unstreamed waits of up to 13.8 s, a refusal just under a limit, a request's own work counted as cached, and 121 requests under a limit of 120 after all routers were killed.
 - On 0.2.0, overlapping faults of cells gave waits of 10.8 and 11.8 s, and a moved Responses stream was silent for 17 s.
-- The fault check on cells passed one run of four, on a busy machine. At 80% load it refused 1,303 requests with room.
+- The fault check on cells passed one run of four at first, as it does now. At 80% load it refused 1,303 requests with room.
 - A router of 0.2.0 that takes `share v2=unset` loses v2's promotion in every cell.
 - At one router that is short of memory, batch work got 12 to 21 of 40 answers while interactive work waited.
 - After three bridges lost power, two routers gave 503 in place of 429 for 4 s. Three scripts failed to repeat it.
@@ -75,3 +97,11 @@ Every known issue has a strict expected failure and a page, and every expected f
 - A custom tool's wrapper that was encoded twice passed as its input, which [is fixed](bugs/wrapper_encoded_twice_is_input.md).
 - By the code, credit for a peer's blocks ignores the kind of engine.
 - `test_a_drained_cell_answers_nothing_after_all_routers_have_stood_still` once could not connect, on a build with a timer that was then taken out. It has passed 280 runs since.
+- In the long fault run, a full store that was killed and started 30 times with too few files came back without 1,856 of 79,872 recent blocks. Nine more tries, six of them on full stores, lost none.
+- `bench/run faults --only blackout,slow-fleet` takes 1.18 jobs for each request in the slowed fleet, where the limit is 1.1. After an overload too it takes 1.26, and 0.2.0 takes 1.17. Without the blackout both take 0.93, so jobs that are left from that may be counted.
+- The long run also had two requests refused with room at 9.3 s, and full stores that kept too few new prompts for the check of a rolling restart.
+- Records of cells at 6c33c7f8 had a 502 after the loss of only one engine, three 503s from a busy cell after a pause, and about 130 refusals in the backlogs after pauses of 11 s. A home seems to count a killed router's streams as open for 9 s.
+- Records at f4c0acae had a try that a pause had cancelled reported as 1,328 cached tokens, and a stream that was silent for 11.2 s after a cut of 8.4 s.
+- By the code, a batch tenant's stream that has changed cells and then goes unread begins again as interactive.
+- Chats with images on a split SGLang get a 502 if its `/tokenize` gives no ids for them. That has not been tried live.
+- In a wrapped format, the null branch of an `anyOf` may accept any members, and references that begin with `$id` are not followed.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import runpy
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -19,7 +20,6 @@ import check_recovery
 import check_room
 import check_service
 import check_tenants
-import client
 import traffic
 from record import Record, Recorder, Verdict
 
@@ -186,7 +186,10 @@ def hit_on_new_prompt(text, is_wrong, lost):
 
 
 def test_a_keep_alive_is_no_token_and_no_garble():
-    def read(*chunks):
+    # Another benchmark has a module of the same name.
+    client = runpy.run_path(ROOT / "bench/faults/client.py")
+
+    def read(*chunks, is_engines=True):
         async def arrive():
             for chunk in chunks:
                 yield chunk
@@ -195,7 +198,8 @@ def test_a_keep_alive_is_no_token_and_no_garble():
         headers["content-type"] = "text/event-stream"
         response = SimpleNamespace(headers=headers, status=200, sent=0, chunks=arrive)
         attempt = {"text": "", "gap": 0, "events": 0, "ids": []}
-        return asyncio.run(client.read("ids", response, attempt, None)), "first" in attempt
+        attempt |= {"engine_salt": "any"} if is_engines else {}
+        return asyncio.run(client["read"]("ids", response, attempt, None)), "first" in attempt
 
     alive, done = b":\n\n", b"data: [DONE]\n\n"
     assert read(alive, alive * 2) == ("short", False)
@@ -203,6 +207,8 @@ def test_a_keep_alive_is_no_token_and_no_garble():
     for garbled in [done, alive], [b"x\n\n"]:
         with pytest.raises(ValueError):
             read(*garbled)
+    with pytest.raises(ValueError):
+        read(alive, is_engines=False)
 
 
 def test_a_plan_that_fails_leaves_no_open_request_out_of_the_record():

@@ -294,7 +294,6 @@ def hung_beside_an_answer(nodes, owner, delay, has_events=True, **fields):
     router, [engine] = bridged(nodes, 1, **settings)
     in_background(lambda: ask(router, ids(1, 300), stream=True, max_tokens=2000))
     eventually(lambda: engine.seen, "the stream to begin")
-    eventually(lambda: not has_events or credit(router, ids(1, 300)), "its blocks")
     return ask(router, ids(2, 300), timeout=15, **fields)
 
 

@@ -10,7 +10,7 @@ from itertools import product
 
 import web
 from faults import Faults, names
-from fleet import ADMIN, HTTP, LEAVER, Node
+from fleet import ADMIN, LEAVER, Node
 from prompts import BLOCK, Segment
 from record import Fault, Row
 from traffic import LONG_ANSWER
@@ -131,9 +131,8 @@ async def replace_tenant(faults: Faults) -> None:
             await asyncio.sleep(RELOAD_SECONDS)
         faults.audit("tenants", "a removed tenant's stream ends", stream.done())
         for router in fleet.of("router"):
-            faults.audit(
-                "tenants", "a removed key is refused", not await takes(router, doomed["key"])
-            )
+            is_taken = await takes(faults.watch.nodes[router.name].url, doomed["key"])
+            faults.audit("tenants", "a removed key is refused", not is_taken)
         is_done, said = await removing
     is_listed = LEAVER in tomllib.loads(fleet.tenants.read_text())["tenants"]
     faults.audit("tenants", "an entry goes once that is confirmed", is_listed != is_done, said)
@@ -144,9 +143,9 @@ async def replace_tenant(faults: Faults) -> None:
     await stream
 
 
-async def takes(router: Node, key: object) -> bool:
+async def takes(url: str, key: object) -> bool:
     try:
-        await web.call(f"http://{router.ip}:{HTTP}/v1/models", str(key))
+        await web.call(f"{url}/v1/models", str(key))
     except web.BROKEN as error:
         return "answered 401" not in str(error)
     return True

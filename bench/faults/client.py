@@ -126,7 +126,8 @@ async def read(form: str, response: web.Response, attempt: Row, leave: Row | Non
         await asyncio.Event().wait()
     end, unread, attempt["latest"] = "short", b"", attempt["head"]
     async for chunk in response.chunks():
-        if not unread and end == "short" and not chunk.replace(KEEP_ALIVE, b""):
+        is_engines = "engine_salt" in attempt
+        if is_engines and not unread and end == "short" and not chunk.replace(KEEP_ALIVE, b""):
             # It has no token, so it ends no wait.
             continue
         now = time.time()
@@ -136,7 +137,7 @@ async def read(form: str, response: web.Response, attempt: Row, leave: Row | Non
         for event in events:
             if end != "short":
                 raise ValueError("an event follows the stream's end")
-            if event == KEEP_ALIVE.strip():
+            if event == KEEP_ALIVE.strip() and "engine_salt" in attempt:
                 continue
             fields = dict(line.split(": ", 1) for line in event.decode().split("\n"))
             meaning = formats.note_event(form, fields.get("event", ""), fields["data"], attempt)

@@ -683,6 +683,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Requests are refused with room around a cell's loss](cut_cell_refuses.md)
 - [Five runs of the cells' fault check (open)](cell_fault_runs.md)
 - [The fault check took a keep-alive for a garbled stream](check_takes_keep_alive_for_garble.md)
+- [The fault check took a failed handshake for a removed key that worked](check_speaks_plainly_to_tls_router.md)
 - [A cut link doubled a limit](cut_link_doubles_limit.md)
 - [A router behind a rejecting firewall counted as stopped](cut_off_node_misses_purge.md)
 - [A cut-off worker's work was reported as a hit](cut_off_try_counts_as_cached.md)

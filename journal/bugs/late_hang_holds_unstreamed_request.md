@@ -28,3 +28,5 @@ One sign cannot tell a hung prompt from a running answer in a slow step, and cut
 The test that found the bug now waits for its stream's blocks before it sends the request, so that a late rig meets the fix. It still runs `alone`, since a routine trial's blocks could hide a late hang from its new bridge.
 
 **Cost.** A running answer is refused if its engine stalls, has never counted it in full, and has published none of its prompt.
+
+**A second reading** (by a model). The fix had made an older test wait for its stream's blocks, which changed that test's timing, so the wait was taken out again. The first expected failure's own case, with events and at a new bridge, now passed 24 runs of 24. It is in no test, since a trial that publishes blocks just then would meet the part that is still open.

@@ -2,7 +2,7 @@
 
 **Found by** the long fault check, `bench/run faults`. This round's list of members caused it. The quick check does not show it.
 
-**How it shows.** The check gives a store the disk of another cluster that has the same secrets and the same router name. Every later purge and removal then waited for that cluster's store's folder. So the tenant whose removal had begun got 401s for the rest of the run, which were all but a few of its 1,487 breaches.
+**How it shows.** The check gives a store the disk of another cluster that has the same secrets and the same router name. Every later purge and removal then waited for that cluster's store's folder. So the tenant whose removal had begun got 401s for the rest of the run, which were 1,464 of its 1,487 breaches.
 
 **Cause.** A router that has lost its folder and moved [must take its members from a late store](moved_router_turns_own_store_away.md), or a purge would miss those that are down. It knows such a store only by the secret and its own name, which a namesake's disk has too.
 
