@@ -183,6 +183,8 @@ impl Seeker<'_> {
         for (_, Namesake { folder, traits, was_here }) in ranked.into_iter().rev() {
             let lock = match lock(folder) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => None,
+                // A start that failed has just deleted it.
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 lock => Some(lock?),
             };
             match traits.as_ref().filter(|it| lock.is_none() && !self.replaces(it)) {
@@ -226,10 +228,11 @@ impl Seeker<'_> {
     }
 
     fn namesakes(&self, home: &Path) -> io::Result<Vec<Namesake>> {
-        let entries = match fs::read_dir(home) {
-            Err(_) if !home.is_dir() => return Ok(Vec::new()),
-            entries => entries?.collect::<io::Result<Vec<_>>>()?,
-        };
+        // Not after a failure to read it, by when another node may have made it.
+        if !home.is_dir() {
+            return Ok(Vec::new());
+        }
+        let entries = fs::read_dir(home)?.collect::<io::Result<Vec<_>>>()?;
         let led_to = |place| fs::canonicalize(home.join(self.name_at(place))).ok();
         let here = Vec::from_iter(self.places.iter().copied().filter_map(led_to));
         let namesake = |entry: fs::DirEntry| {
@@ -316,20 +319,16 @@ mod tests {
         found
     }
 
-    fn try_to_start(home: &TempDir, cell: Option<&str>, how: &str) -> (PathBuf, Hold) {
+    fn seeker<'a>(cell: Option<&str>, places: &'a [&'a [u8]], how: &str) -> Seeker<'a> {
         let file = Some(PathBuf::from(&how[..1])).filter(|it| it != "-");
         let mut traits = Traits::new(cell.map(Into::into), &[&file], Some(how[2..3].into()));
         traits.network.as_mut().unwrap().push_str(&how[3..]);
-        let places = &[&how.as_bytes()[1..2]];
-        let seeker = Seeker {
-            role: "router",
-            name: "one",
-            record: "record",
-            places,
-            traits,
-            is_foreign: &|_| false,
-        };
-        let found = seeker.find_in(home.path()).unwrap();
+        let is_foreign = &|_: &Path| false;
+        Seeker { role: "router", name: "one", record: "record", places, traits, is_foreign }
+    }
+
+    fn try_to_start(home: &TempDir, cell: Option<&str>, how: &str) -> (PathBuf, Hold) {
+        let found = seeker(cell, &[&how.as_bytes()[1..2]], how).find_in(home.path()).unwrap();
         if !found.0.join("record").exists() {
             fs::write(found.0.join("record"), how).unwrap();
         }
@@ -393,6 +392,32 @@ mod tests {
         assert_eq!(loser.0, shared);
         drop(loser);
         assert!(shared.join(TRAITS).exists() && shared.join("record").exists());
+    }
+
+    #[test]
+    fn a_node_starts_while_another_makes_the_folder_for_all_nodes() {
+        let parent = tempdir().unwrap();
+        for number in 0..500 {
+            let home = parent.path().join(number.to_string());
+            let seeker = seeker(None, &[], "a11");
+            std::thread::scope(|scope| {
+                let maker = scope.spawn(|| fs::create_dir(&home).unwrap());
+                while !maker.is_finished() {
+                    assert!(seeker.namesakes(&home).unwrap().is_empty());
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn a_node_starts_though_a_namesakes_folder_is_deleted_as_it_chooses() {
+        let home = tempdir().unwrap();
+        let folder = home.path().join(format!("one-{}", digest(b"2")));
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join("record"), "").unwrap();
+        let is_foreign = &|folder: &Path| fs::remove_dir_all(folder).is_err();
+        let seeker = Seeker { is_foreign, ..seeker(None, &[b"1"], "a11") };
+        assert_eq!(seeker.find_in(home.path()).unwrap().0, home.path().join("one.router"));
     }
 
     #[test]
