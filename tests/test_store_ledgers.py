@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 from clients import quillpath
@@ -29,6 +30,15 @@ def is_turned_away(router, store):
 
     eventually(lambda: is_named() or store.name in live_at(router), "the store to dial")
     return is_named()
+
+
+def await_listing(store, *others):
+    """Waits until a store has saved a ledger that lists these stores' folders."""
+    path = Path(store.data) / "ledger.json"
+    eventually(
+        lambda: path.exists() and all(f"{it.name}:/" in path.read_text() for it in others),
+        "the list",
+    )
 
 
 def forge_another_purge(nodes, router, store):
@@ -105,6 +115,23 @@ def test_no_command_waits_for_the_members_that_a_namesake_clusters_disk_lists(no
     promise(outcome.returncode == 0)
 
 
+def test_no_command_waits_for_a_namesake_clusters_folder_that_another_store_runs_on(nodes):
+    list_keys(nodes, acme=["a"])
+    other = nodes.router("--name", "router", "--data", nodes.folder / "elsewhere")
+    first = nodes.store().answers("/ready")
+    await_listing(first, first)
+    other.kill(), first.stop()
+    disk = Path(first.data).rename(nodes.folder / "disk")
+    router = nodes.router("--name", "router")
+    flags = "--routers", router.listen
+    nodes.worker(*flags), first.start(*flags)
+    second = nodes.store(*flags)
+    nodes.ready(), cached(router, "a", PROMPT)
+    second.stop(), empty(nodes, second), disk.rename(second.data)
+    second.start(), nodes.ready()
+    assert purge(router, "acme").returncode == 0
+
+
 def test_no_command_waits_for_the_members_that_another_clusters_disk_lists(nodes):
     list_keys(nodes, acme=["a"])
     other = nodes.router("--name", "elsewhere", "--data", nodes.folder / "elsewhere")
@@ -153,6 +180,27 @@ def test_a_late_store_brings_the_members_to_a_router_that_has_moved(nodes, is_pu
     assert not is_purged or purge(router, "acme").returncode == 0
     is_turned_away(router, late.start(*move_an_empty_router(nodes, router, worker)))
     assert down.name in pending(purge(router, "acme"))
+
+
+@pytest.mark.parametrize("disk", ["its own", "another's", "a copy of another's"])
+def test_a_store_that_began_blank_still_brings_the_members_to_a_router_that_has_moved(nodes, disk):
+    list_keys(nodes, acme=["a"], other=["o"])
+    router, worker = nodes.router(), nodes.worker()
+    late, other, down = stores = [nodes.store() for _ in range(3)]
+    nodes.ready(), [await_listing(it, *stores) for it in stores]
+    flags = move_an_empty_router(nodes, router, worker)
+    late.start(*flags, "--data", nodes.folder / "blank").answers("/ready"), late.stop()
+    data, moved = late.data, nodes.folder / "moved"
+    if disk == "another's":
+        data = Path(other.data).rename(moved)
+    elif disk != "its own":
+        data = shutil.copytree(other.data, moved)
+    late.start(*flags, "--data", data).answers("/ready")
+    other.start(*flags, "--data", nodes.folder / "new").answers("/ready")
+    awaited = pending(purge(router, "acme"))
+    original = f"{other.name}:{Path(other.data).resolve()}@"
+    assert down.name in awaited
+    assert disk == "another's" or any(it.startswith(original) for it in awaited)
 
 
 def test_a_router_that_has_moved_lets_its_own_store_in_after_a_purge(nodes):
