@@ -185,6 +185,36 @@ def hit_on_new_prompt(text, is_wrong, lost):
     return [request, counts | before, counts | after]
 
 
+LATE_EVICTION = """
+import asyncio, sys, time, types
+import keeping
+
+async def main(destroyed):
+    began, held = time.monotonic(), (1 << 1024) - 1
+
+    async def stored(faults, markers):
+        return [held >> 64 * (time.monotonic() - began > 2.2)]
+
+    keeping.stored, audits = stored, []
+    faults = types.SimpleNamespace(audit=lambda *audit: audits.append(audit[2:]))
+    async with keeping.losing_nothing(faults, ["a prompt"], "a fault"):
+        await asyncio.sleep(began + 2.3 - time.monotonic())
+        held >>= destroyed
+    print(*audits[-1])
+
+asyncio.run(main(int(sys.argv[1])))
+"""
+
+
+@pytest.mark.parametrize(("destroyed", "is_sound"), [(0, True), (1, False)])
+def test_an_eviction_for_a_late_write_is_no_loss_and_one_block_more_is(destroyed, is_sound):
+    # It needs a process of its own, because the harness too has a module named `fleet`.
+    argv = [sys.executable, "-c", LATE_EVICTION, str(destroyed)]
+    environment = os.environ | {"PYTHONPATH": str(ROOT / "bench")}
+    said = subprocess.check_output(argv, cwd=ROOT / "bench/faults", env=environment, text=True)
+    assert said == f"{is_sound} {destroyed} of 960 were lost\n"
+
+
 def test_a_keep_alive_is_no_token_and_no_garble():
     # Another benchmark has a module of the same name.
     client = runpy.run_path(ROOT / "bench/faults/client.py")

@@ -18,6 +18,8 @@ from watch import Marker
 FILLER_TOKENS = 16_385
 FILLING_SPEED = 20
 FULL = 0.85
+# A worker gathers the blocks that it has evicted for so long, and then writes what stores lack.
+GATHER_SECONDS = 2
 
 
 async def stored(faults: Faults, markers: list[Marker]) -> list[int]:
@@ -53,7 +55,9 @@ async def fill(faults: Faults, part: float) -> list[Marker]:
 
 @contextlib.asynccontextmanager
 async def losing_nothing(faults: Faults, markers: list[Marker], what: str) -> AsyncIterator[None]:
-    """Nothing is sent meanwhile, so no store has a reason to evict."""
+    """Nothing is sent meanwhile, so no store has a reason to evict once the workers have written
+    what they gathered."""
+    await asyncio.sleep(GATHER_SECONDS)
     earlier, before = None, await stored(faults, markers)
     while before != earlier:
         await asyncio.sleep(1)
@@ -110,7 +114,6 @@ async def start_short_of_files(faults: Faults) -> None:
     async with faults.silent():
         markers = await fill(faults, 0.1)
         async with losing_nothing(faults, markers, "a passing error"):
-            await asyncio.sleep(2)
             with faults.during(Fault("start short of files", [store.name], "starting")):
                 assert store.process
                 store.signal(signal.SIGKILL)

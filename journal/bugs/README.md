@@ -682,6 +682,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A call that was cut was marked as complete](cut_call_after_text_looks_completed.md)
 - [Requests are refused with room around a cell's loss](cut_cell_refuses.md)
 - [Five runs of the cells' fault check (open)](cell_fault_runs.md)
+- [The fault check took an eviction for a loss of stored blocks](check_takes_eviction_for_loss.md)
 - [The fault check took a keep-alive for a garbled stream](check_takes_keep_alive_for_garble.md)
 - [The fault check took a failed handshake for a removed key that worked](check_speaks_plainly_to_tls_router.md)
 - [A cut link doubled a limit](cut_link_doubles_limit.md)
