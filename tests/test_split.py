@@ -288,6 +288,14 @@ def test_sglangs_that_show_no_tokens_do_not_pair_with_different_templates(split)
     assert ask(rig.router, prompt="No template has a part in this.").text == ANSWER
 
 
+@pytest.mark.parametrize("fields", [STREAM, {"prompt": "unread"}, {"add_special_tokens": None}])
+def test_sglang_splits_a_chat_with_fields_that_only_its_tokenising_refuses(split, fields):
+    rig = split(owner="sglang")
+    answer = ask(rig.router, **CHAT, **fields)
+    assert answer.is_whole and answer.text == ANSWER, answer.body
+    assert len(rig.exchange.used) == 1
+
+
 def test_a_chat_that_sglang_refuses_to_tokenise_gets_its_reason(split):
     def on_probe(handler, body):
         if handler.path == "/tokenize" and body.get("user") == "odd":

@@ -18,7 +18,7 @@ SGLang's `/tokenize` also heeds a client's `add_generation_prompt`, which its ch
 
 That costs older pairs their chats. By their source, 0.5.10 tokenises no chats, and 0.5.18 fails to if the tokeniser states no length. 0.5.23, the only release on which splitting was tried, has neither fault.
 Comparing `--chat-template` in `/server_info` was rejected, since a path says nothing of a file. A completion passes through no template, and is still split if it has no count, as a batch has none. The tokeniser is then taken to be that of the `--weights-version`.
-SGLang's side has been tried only on scripted engines.
+SGLang's side was at first tried only on scripted engines, and on a live pair it [refused every streamed chat](split_sglang_refuses_streamed_chats.md).
 
 **Given up, beside 0.2.0.** We built a decoder that refuses a ticket without hashes, and ran it on scripted SGLangs with the released program in each place:
 

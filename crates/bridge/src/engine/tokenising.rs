@@ -42,6 +42,16 @@ fn rename_reasoning(chat: &mut Fields) {
     }
 }
 
+/// SGLang's `/tokenize` refuses a stream, and heeds some fields that it ignores when it answers.
+fn trim_for_sglang(fields: &mut Fields, is_chat: bool, as_answered: bool) {
+    fields.retain(|name, _| match name.as_str() {
+        "stream" | "stream_options" => false,
+        "add_generation_prompt" | "add_special_tokens" => !as_answered,
+        "prompt" => !(is_chat && as_answered),
+        _ => true,
+    });
+}
+
 /// The request as this kind of engine's `/tokenize` needs it, and whether it is a chat.
 fn worded(kind: EngineKind, body: &[u8], as_answered: bool) -> serde_json::Result<(Bytes, bool)> {
     let mut fields: Fields = serde_json::from_slice(body)?;
@@ -55,8 +65,7 @@ fn worded(kind: EngineKind, body: &[u8], as_answered: bool) -> serde_json::Resul
             let (text, frames) = (fields.remove("prompt"), fields.remove("add_special_tokens"));
             return Ok((for_llama(text.into(), frames != Some(false.into())), false));
         }
-        // With this, SGLang would not render it as a chat that it answers.
-        _ if kind.is_sglang() && as_answered => drop(fields.remove("add_generation_prompt")),
+        _ if kind.is_sglang() => trim_for_sglang(&mut fields, is_chat, as_answered),
         _ => {}
     }
     Ok((serde_json::to_vec(&fields)?.into(), is_chat))
