@@ -790,6 +790,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router that moved took a namesake's folder, or none](moved_router_takes_wrong_folder.md)
 - [A start that failed left an empty folder, which the router then took for its own](failed_start_steals_default_folder.md)
 - [Of two nodes that started at once on a new machine, one could exit](simultaneous_first_starts_fail.md)
+- [Two namesakes that started at once ran on one folder](namesakes_start_into_one_folder.md)
+- [A node that had replaced another looked stopped](replacing_bridge_holds_no_lock.md)
+- [A split SGLang answered 502 to every streamed chat](split_sglang_refuses_streamed_chats.md)
 - [A new cluster's router shared the folder of a namesake that was running 0.2.0](new_cluster_takes_running_old_folder.md)
 - [A home cut a chat at its own small window, while another cell's large engine idled](home_cuts_answer_at_small_window.md)
 - [A router that had moved turned its own store away](moved_router_turns_own_store_away.md)

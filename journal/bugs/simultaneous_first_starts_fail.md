@@ -8,8 +8,8 @@
 
 The same mistake was one step further on. A node lists its namesakes' folders and then locks one, and [a start that fails](failed_start_steals_default_folder.md) can delete its folder in between.
 
-**Fix.** A node asks first and lists afterwards, and nothing ever deletes that folder. It passes over a namesake's folder that has gone. None of 20,000 such starts then failed.
+**Fix.** A node asks first and lists afterwards, and nothing ever deletes that folder. None of 20,000 such starts then failed. At first it also passed over a namesake's folder that had gone. [Nodes now take turns](namesakes_start_into_one_folder.md), which replaced that.
 
-**Tests.** `a_node_starts_while_another_makes_the_folder_for_all_nodes` and `a_node_starts_though_a_namesakes_folder_is_deleted_as_it_chooses`. Both failed with that error before the fix. The test in CI is unchanged.
+**Test.** `a_node_starts_while_another_makes_the_folder_for_all_nodes`, which failed with that error before the fix. The test in CI is unchanged.
 
 **Cost.** None.

@@ -116,6 +116,8 @@ impl Hold {
 impl Drop for Hold {
     fn drop(&mut self) {
         let Some(Draft { folder, link, earlier_target, stamp }) = self.draft.take() else { return };
+        // Until it has a stamp, the node's first turn has not ended.
+        let _turn = stamp.and(folder.parent()).map(take_turn);
         if StateFile::new(&folder, TRAITS).stamp() != stamp {
             return;
         }
@@ -141,8 +143,9 @@ impl Seeker<'_> {
     }
 
     fn find_in(&self, home: &Path) -> Result<(PathBuf, Hold)> {
-        let (folder, mut hold) = self.choose(home)?;
         // A node may have nowhere to write, and then has nothing to find again.
+        let _turn = create_folder(home).and_then(|()| take_turn(home));
+        let (folder, mut hold) = self.choose(home)?;
         _ = self.note_traits(&folder);
         hold.draft.iter_mut().for_each(|it| it.stamp = StateFile::new(&folder, TRAITS).stamp());
         _ = self.link_place(home, &folder);
@@ -183,13 +186,14 @@ impl Seeker<'_> {
         for (_, Namesake { folder, traits, was_here }) in ranked.into_iter().rev() {
             let lock = match lock(folder) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => None,
-                // A start that failed has just deleted it.
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 lock => Some(lock?),
             };
             match traits.as_ref().filter(|it| lock.is_none() && !self.replaces(it)) {
                 // Nobody has it, or this node is replacing the one that does.
-                None => return Ok((folder.clone(), Hold { _lock: lock, draft: None })),
+                None => {
+                    let lock = lock.map_or_else(|| lock_once_free(folder), Ok)?;
+                    return Ok((folder.clone(), Hold { _lock: Some(lock), draft: None }));
+                }
                 Some(running) if self.was_displaced_by(running, *was_here) => {
                     let (own, record) = (self.new_folder(home), folder.join(self.record));
                     if record.try_exists()? {
@@ -228,7 +232,6 @@ impl Seeker<'_> {
     }
 
     fn namesakes(&self, home: &Path) -> io::Result<Vec<Namesake>> {
-        // Not after a failure to read it, by when another node may have made it.
         if !home.is_dir() {
             return Ok(Vec::new());
         }
@@ -259,14 +262,13 @@ impl Seeker<'_> {
     fn new_folder(&self, home: &Path) -> (PathBuf, Hold) {
         let first = format!("{}.{}", self.name, self.role);
         let (mut folder, mut number) = (home.join(&first), 1);
-        let is_made = create_folder(home).is_ok()
-            && loop {
-                match fs::create_dir(&folder) {
-                    Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
-                    outcome => break outcome.is_ok(),
-                }
-                folder = home.join(format!("{first}{number}"));
-            };
+        let is_made = loop {
+            match fs::create_dir(&folder) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
+                outcome => break outcome.is_ok(),
+            }
+            folder = home.join(format!("{first}{number}"));
+        };
         let link = home.join(self.name_at(self.places[0]));
         let earlier_target = link.read_link().ok();
         let draft = Draft { folder: folder.clone(), link, earlier_target, stamp: None };
@@ -305,8 +307,27 @@ fn lock(folder: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+/// The lock passes to the returned file as soon as the node that has it ends.
+fn lock_once_free(folder: &Path) -> io::Result<File> {
+    let file = File::open(folder)?;
+    let same_file = file.try_clone()?;
+    std::thread::Builder::new().spawn(move || same_file.lock())?;
+    Ok(file)
+}
+
+/// Nodes choose and delete folders one at a time, so that a locked folder's traits are its node's.
+fn take_turn(home: &Path) -> io::Result<File> {
+    let file = File::open(home)?;
+    file.lock()?;
+    Ok(file)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
+    use std::thread;
+    use std::time::{Duration, Instant};
+
     use tempfile::{TempDir, tempdir};
 
     use super::*;
@@ -400,7 +421,7 @@ mod tests {
         for number in 0..500 {
             let home = parent.path().join(number.to_string());
             let seeker = seeker(None, &[], "a11");
-            std::thread::scope(|scope| {
+            thread::scope(|scope| {
                 let maker = scope.spawn(|| fs::create_dir(&home).unwrap());
                 while !maker.is_finished() {
                     assert!(seeker.namesakes(&home).unwrap().is_empty());
@@ -410,14 +431,30 @@ mod tests {
     }
 
     #[test]
-    fn a_node_starts_though_a_namesakes_folder_is_deleted_as_it_chooses() {
+    fn a_node_that_returns_as_a_namesake_takes_its_folder_does_not_share_it() {
+        for _ in 0..20 {
+            let (home, together) = (tempdir().unwrap(), Barrier::new(2));
+            found(&home, "a11");
+            let [one, other] = thread::scope(|scope| {
+                let start = |how| (together.wait(), start(&home, None, how)).1;
+                ["a11", "a22"].map(|it| scope.spawn(move || start(it))).map(|it| it.join().unwrap())
+            });
+            assert_ne!(one.0, other.0);
+        }
+    }
+
+    #[test]
+    fn a_replacement_holds_its_folder_once_the_node_before_it_has_ended() {
         let home = tempdir().unwrap();
-        let folder = home.path().join(format!("one-{}", digest(b"2")));
-        fs::create_dir(&folder).unwrap();
-        fs::write(folder.join("record"), "").unwrap();
-        let is_foreign = &|folder: &Path| fs::remove_dir_all(folder).is_err();
-        let seeker = Seeker { is_foreign, ..seeker(None, &[b"1"], "a11") };
-        assert_eq!(seeker.find_in(home.path()).unwrap().0, home.path().join("one.router"));
+        let replaced = start(&home, None, "a11");
+        let (folder, _running) = start(&home, None, "a21");
+        drop(replaced);
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while lock(&folder).is_ok() {
+            assert!(Instant::now() < deadline, "the folder is free");
+            thread::sleep(Duration::from_millis(10));
+        }
+        assert_eq!(found(&home, "a33"), "a33");
     }
 
     #[test]
