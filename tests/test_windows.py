@@ -141,6 +141,54 @@ def test_a_stream_that_cannot_move_is_not_cut_for_a_guess(nodes):
     promise(seen == {20})
 
 
+@known_bug("several_answers_refused_by_small_window")
+def test_a_request_for_several_answers_that_a_window_refuses_goes_to_the_larger(nodes):
+    # The larger is full until the smaller has had a request, so each must meet the smaller first.
+    def answer_second(handler, body):
+        if all(it["messages"] != body["messages"] for it in smaller.seen):
+            return handler.reply({}, 429)
+        return Bounded.on_request(handler.engine, handler, body)
+
+    router, sizes = nodes.router(), {"size": 1100, "length": 20}
+    nodes.bridge(smaller := nodes.engine(Bounded, window=1024, **sizes))
+    nodes.bridge(nodes.engine(Bounded, window=2048, on_request=answer_second, **sizes))
+    nodes.tried()
+    statuses = {it.status for it in chats(router, 4, max_tokens=20, n=2)}
+    assert statuses <= {200, 400}
+    promise(statuses == {200})
+
+
+@pytest.mark.parametrize(
+    "problem",
+    [
+        "This model's maximum context length is 1024 tokens.",
+        pytest.param(
+            "max_tokens must be at least 1, got 0. (parameter=max_tokens, value=0)",
+            marks=known_bug("prompt_that_fills_window_is_invalid"),
+        ),
+    ],
+    ids=["longer", "as_long"],
+)
+def test_a_prompt_that_leaves_no_room_for_an_answer_is_called_too_long(nodes, problem):
+    def refuse(handler, body):
+        return handler.reply({"error": {"message": problem, "code": 400}}, 400)
+
+    router = fleet(nodes, [1024], on_request=refuse)
+    answer = ask(router, path="/v1/responses", input="Hello", max_output_tokens=5)
+    assert answer.status == 400 and problem in answer.body
+    promise(json.loads(answer.body)["error"]["code"] == "context_length_exceeded")
+
+
+@known_bug("batch_needs_window_of_its_sum")
+def test_a_batch_takes_a_window_that_holds_each_of_its_prompts(nodes):
+    router = fleet(nodes, [1024, 2048], size=300, length=5)
+    assert ask(router, [[1] * 300] * 4, max_tokens=5).status == 200
+    nodes.of("bridge")[1].stop()
+    answer = ask(router, [[2] * 300] * 4, max_tokens=5)
+    assert answer.status in (200, 503)
+    promise(answer.status == 200)
+
+
 @pytest.mark.parametrize(
     ("owner", "limit"),
     [

@@ -729,6 +729,10 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A rollback gave a router a second default folder](going_back_splits_default_folder.md)
 - [One start of 92908b1b undid a removal](going_back_undoes_removal.md)
 - [A guessed count sent a request to a window that was too small (open in part)](guessed_count_cuts_answer.md)
+- [A stream with `logprobs` was taken for movable, and cut at a smaller window](stream_with_logprobs_is_cut_at_small_window.md)
+- [A request for several answers gets a smaller engine's 400 (open)](several_answers_refused_by_small_window.md)
+- [A prompt of exactly vLLM's window is not known to be too long (open)](prompt_that_fills_window_is_invalid.md)
+- [A batch needs a window for the sum of its prompts (open)](batch_needs_window_of_its_sum.md)
 - [A split SGLang whose windows differ refuses every chat without a limit](unlimited_chat_refused_at_split_sglang.md)
 - [A guess that is too high refuses a prompt beside an idle engine](high_guess_refuses_beside_idle_engine.md)
 - [A split SGLang's smaller prefiller refuses a prompt that a larger one takes](small_prefiller_refuses_guessed_prompt.md)

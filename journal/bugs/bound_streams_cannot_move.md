@@ -13,6 +13,7 @@ On vLLM a sampled one with a penalty is forced to repeat it, as under an engine'
 A seed of the bridge's own would make such answers repeatable, but vLLM then samples each such request by itself, with or without a fault.
 
 **Still open.** Several answers need a digest and a seam each. That was not tried.
+Streams with `logprobs` cannot move either, if they are completions, whose probabilities come with offsets into the text, or chats without token ids, where the same text may come in other tokens. An independent test (by a model) saw both end in an error on live SGLang 1.0.1. No fix was tried.
 
 **Tests.** `test_a_greedy_or_seeded_stream_with_a_state_is_written_again_by_the_same_request` and the two after it. `test_a_sampled_stream_with_a_grammar_outlives_its_bridge` is expected to fail.
 

@@ -120,7 +120,11 @@ pub fn can_move(kind: EngineKind, body: &[u8]) -> bool {
     let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(body).unwrap_or_default();
     let hides_ids = fields.get("include_reasoning").is_some_and(|it| it.get() == "false");
     Tracing::of(kind, fields.iter().map(|(name, it)| (&**name, it.get()))).is_some_and(|it| {
-        it.is_repeatable || it.bond == Bond::Free && it.hiding.is_some() && !hides_ids
+        match it.hiding.is_some() && !hides_ids {
+            true => it.is_repeatable || it.bond == Bond::Free,
+            // Only ids could show that the same text has come in the same tokens.
+            false => it.is_repeatable && !it.shows_tokens,
+        }
     })
 }
 
