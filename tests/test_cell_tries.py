@@ -72,7 +72,8 @@ def test_streams_that_a_purge_ends_are_logged_as_failed_in_every_cell(world, poo
         return ask(world["a"], prompt_of(seed, 100), "acme", **fields)
 
     def logged():
-        return [it["outcome"] for lines in world.logged().values() for it in lines]
+        lines = (it for lines in world.logged().values() for it in lines)
+        return [it["outcome"] for it in lines if "is_cut" not in it["cell_try"]]
 
     world.start("ab", worker=["--decode-tokens-per-s=10"])
     begun = set()

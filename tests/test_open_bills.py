@@ -1,7 +1,7 @@
-"""A stream is billed though the router that served it has left no line."""
+"""A stream from another cell is billed for what arrived, whatever its home has logged."""
 
 from cluster import eventually
-from test_cell_relinking import begin, engine_in
+from test_cell_relinking import begin, engine_in, finished_in_a_cut
 from test_usage import line, usage
 
 
@@ -14,6 +14,13 @@ def test_a_stream_that_ends_with_its_homes_router_is_billed_for_what_arrived(wor
     eventually(lambda: world.logged()["a"], "the first router's line")
     rows, _ = usage("--by=model", *world.folder.glob("*/*.requests"))
     assert rows == [["coder", "1", "0", "0", "0", "0", str(arrived)]]
+
+
+def test_a_stream_that_a_purge_ends_is_billed_for_what_arrived(world, pool):
+    stream = finished_in_a_cut(world, pool, lambda _: world["a"].call("/purge", {"tenant": "acme"}))
+    arrived = len(stream.result().text.split())
+    [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
+    assert (row[1], row[-1]) == ("1", str(arrived))
 
 
 def test_a_cut_adds_no_request_or_row_to_its_homes_line(tmp_path):

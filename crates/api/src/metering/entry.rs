@@ -90,17 +90,19 @@ impl Metering {
         })
     }
 
+    /// With no other `cause`, its home is out of reach.
     pub(crate) async fn report_cut(
         &self,
         path: &str,
         head: &Head,
         model: Option<&str>,
         cut: CellTry,
+        cause: Option<&'static str>,
     ) {
         let Some((entry, log)) = self.entry([path, ""], head).zip(self.log.as_ref()) else {
             return;
         };
-        let (time, outcome, cause) = (time_now(), Outcome::Failed, Some(CELL_LINK_LOST));
+        let (time, outcome, cause) = (time_now(), Outcome::Failed, cause.or(Some(CELL_LINK_LOST)));
         let model = model.map(String::from);
         log.add(&Entry { time, model, outcome, cause, cell_try: Some(cut), ..entry }, true);
         log.flush().await;
