@@ -101,7 +101,7 @@ The six fuzzers ran for five minutes each on 6c33c7f8, and found nothing.
 - On stores that hogs had crowded, the fault check twice saw routers credit a store with a chunk that it had lacked for 20 s or more. Each credit was gone 0.3 s later, so the store may have taken the chunk and evicted it between two samples.
 - `bench/run faults --only blackout,slow-fleet` takes 1.18 jobs for each request in the slowed fleet, where the limit is 1.1. After an overload too it takes 1.26, and 0.2.0 takes 1.17. Without the blackout both take 0.93, so jobs that are left from that may be counted.
 - The long run also had two requests refused with room at 9.3 s, and full stores that kept too few new prompts for the check of a rolling restart, [as they do after hogs](bugs/check_takes_eviction_for_loss.md).
-- Records of cells at 6c33c7f8 had a 502 after the loss of only one engine, three 503s from a busy cell after a pause, and about 130 refusals in the backlogs after pauses of 11 s. A home seems to count a killed router's streams as open for 9 s.
+- Records of cells at 6c33c7f8 had a 502 after the loss of only one engine, three 503s from a busy cell after a pause, and about 130 refusals in the backlogs after pauses of 11 s.
 - Records at f4c0acae had a try that a pause had cancelled reported as 1,328 cached tokens, and a stream that was silent for 11.2 s after a cut of 8.4 s.
 - By the code, a batch tenant's stream that has changed cells and then goes unread begins again as interactive.
 - Chats with images on a split SGLang get a 502 if its `/tokenize` gives no ids for them. That has not been tried live.

@@ -3,8 +3,10 @@
 import threading
 import time
 
-from fleet import ask, known_bug, promise
+from cluster import eventually
+from fleet import ask, known_bug, promise, promise_soon
 from test_cell_accounts import APART
+from test_cell_relinking import begin
 
 
 def test_a_request_that_ends_while_another_cell_asks_for_its_count_makes_room(world, pool):
@@ -60,3 +62,23 @@ def test_a_client_that_moves_on_from_a_far_cell_to_a_near_one_counts_once(world,
         assert all(it.status == 200 or "open_requests = 2" in it.body for it in answers), answers
         promise(all(it.status == 200 for it in answers), answers)
         assert has_come.acquire(timeout=20)
+
+
+@known_bug("killed_routers_streams_stay_open")
+def test_a_client_whose_router_is_killed_can_send_again_in_its_streams_cell(world, pool):
+    def send(cell):
+        return ask(world[cell], [2], "acme", model="coder", max_tokens=1)
+
+    world.start("ab", worker=None, limits={"acme": "open_requests = 1"})
+    a, b = world.cells.values()
+    a.worker()
+    b.bridge(b.engine(token_time=0.05))
+    world.ready()
+    # A test that stalls could miss the refusals of one round.
+    for _ in range(5):
+        eventually(lambda: send("a").status == 200, "a's link to b")
+        begin(world, pool, 3000)
+        assert "open_requests = 1" in send("b").body
+        world["a"].kill()
+        promise_soon(lambda: send("b").status == 200, "room for a request", 3)
+        world["a"].start().answers("/live")

@@ -20,6 +20,10 @@ def is_served_cold(router, prompt):
     return answer.status == 200 and cached_tokens(answer) == 0
 
 
+def is_decided(answer):
+    return (answer.status == 200 or "/emptied" in answer.body) and answer
+
+
 @known_bug("killed_bridge_misses_other_users")
 def test_nobody_hits_what_an_engine_cached_after_its_bridge_was_killed(nodes):
     engine = nodes.engine(**LEAKY)
@@ -74,6 +78,21 @@ def test_a_fresh_engine_serves_though_its_first_bridge_left_no_record(nodes):
     bridge.stop(), shutil.rmtree(nodes.folder / bridge.name)
     router.start(), bridge.start(), nodes.ready()
     assert is_served_cold(router, tokens(320))
+
+
+@known_bug("overlapping_restart_bars_engine")
+def test_an_engine_keeps_its_tenant_if_its_next_bridge_starts_before_the_last_exits(nodes):
+    router, old = serve(nodes, engine := nodes.engine(is_dated=False, **LEAKY))
+    await_hits(router, "acme")
+    # So that it hears the router only after the old bridge has left its record.
+    with (link := nodes.proxy(router.listen)).cut():
+        flags = ["--name", old.name, "--data", nodes.folder / old.name, "--routers", link.address]
+        new = nodes.bridge(engine, *flags).answers("/live")
+        eventually(lambda: verdict(new), "its first look at the engine")
+        old.stop()
+    eventually(lambda: verdict(new) == ["ignored"], "its trial")
+    answer = eventually(lambda: is_decided(ask(router, [1], "acme", max_tokens=1)), "a decision")
+    promise(answer.status == 200, answer.body)
 
 
 @known_bug("purge_of_only_engine_never_ends")
