@@ -64,7 +64,7 @@ pub use formats::responses::{ToolAlias, ToolKind};
 pub use history::Histories;
 pub use inline::begins_with_thought;
 pub use inputs::{Inputs, batch, most_tokens};
-pub use json::members::members;
+pub use json::members::{members, visit_members};
 pub use json::mended;
 pub use prompt::{Folded, Prompt};
 pub use refused_images::without_refused_images;

@@ -15,7 +15,6 @@ const STUB_BYTES: usize = 256;
 const STEP_BYTES: usize = 2 << 10;
 const MOST_KEYS: usize = 256;
 const MOST_BYTES: usize = 1 << 20;
-const MOST_MEMBERS: usize = 256;
 /// Claude Code begins its system prompt with this line, which differs in each request.
 const BILLING_LINE: &[u8] = b"x-anthropic-billing-header";
 
@@ -35,7 +34,7 @@ impl<'a> Opening<'a> {
     pub fn of(tenant: &str, session: Option<&'a str>, body: &'a [u8]) -> Self {
         let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
         let (mut opening, mut salt) = (Self::default(), None);
-        for [name, value] in quillpath_prompt::members(body, MOST_MEMBERS).unwrap_or_default() {
+        let whole = quillpath_prompt::visit_members(body, |[name, value]| {
             let [name, value] = [name, value].map(|it| body.get(it).unwrap_or(&[]).trim_ascii());
             let respelt = name.contains(&b'\\').then(|| serde_json::from_slice::<String>(name));
             let respelt = respelt.and_then(Result::ok);
@@ -49,6 +48,10 @@ impl<'a> Opening<'a> {
                 b"prompt" if opening.prompt.is_empty() => opening.prompt = value,
                 _ => {}
             }
+            Some(())
+        });
+        if whole.is_none() {
+            (opening, salt) = Default::default();
         }
         opening.seed = hash(salt.unwrap_or_default(), hash(tenant.as_bytes(), 0));
         let mut sessions = session.map(str::as_bytes).into_iter().chain(opening.session);

@@ -77,6 +77,15 @@ fn a_name_may_be_spelt_with_escapes() {
     assert_eq!((escaped.model.as_deref(), escaped.keys()), (Some("m"), plain.keys()));
 }
 
+#[test]
+fn a_body_may_have_any_number_of_members() {
+    let plain = Opening::of("acme", None, br#"{"model":"m","prompt":"Hi"}"#);
+    let more = String::from_iter((0..1000).map(|it| format!(r#""x{it}":1,"#)));
+    let body = format!(r#"{{"model":"earlier",{more}"model":"m",{more}"prompt":"Hi"}}"#);
+    let wide = Opening::of("acme", None, body.as_bytes());
+    assert_eq!((wide.model.as_deref(), wide.keys()), (Some("m"), plain.keys()));
+}
+
 fn home_key(heat: &mut Heat, prompt: &str) -> Option<HomeKey> {
     let body = json!({"prompt": prompt}).to_string();
     let opening = Opening::of("acme", None, body.as_bytes());

@@ -10,17 +10,32 @@ use super::unescape::{WINDOW, escapes};
 /// Where the name, with its quotes, and the value of each member lie, with any white space. The JSON
 /// must be known to be valid. It is none unless that is an object of up to `most` members.
 pub fn members(json: &[u8], most: usize) -> Option<Vec<[Range<usize>; 2]>> {
+    let mut found = Vec::new();
+    visit_members(json, |member| (found.len() < most).then(|| found.push(member)))?;
+    Some(found)
+}
+
+/// Gives `visit` each of the [`members`], however many, and keeps none. It is none if `visit` stops
+/// it by giving none, or if the object does not end.
+pub fn visit_members(
+    json: &[u8],
+    mut visit: impl FnMut([Range<usize>; 2]) -> Option<()>,
+) -> Option<()> {
     json.trim_ascii_start().strip_prefix(b"{")?;
-    dispatch!(Level::new(), simd => scan(simd, json, most))
+    dispatch!(Level::new(), simd => scan(simd, json, &mut visit))
 }
 
 #[inline(always)]
-fn scan<S: Simd>(simd: S, json: &[u8], most: usize) -> Option<Vec<[Range<usize>; 2]>> {
+fn scan<S: Simd>(
+    simd: S,
+    json: &[u8],
+    visit: &mut dyn FnMut([Range<usize>; 2]) -> Option<()>,
+) -> Option<()> {
     let (whole, rest) = json.as_chunks::<WINDOW>();
     let mut last = [b' '; WINDOW];
     last[..rest.len()].copy_from_slice(rest);
     let (mut carry, mut was_in_string, mut depth) = (0, 0, 0);
-    let (mut found, mut start, mut colon) = (Vec::new(), 0, None);
+    let (mut start, mut colon) = (0, None);
     for (number, bytes) in whole.iter().chain([&last]).enumerate() {
         let window = u8x64::from_slice(simd, bytes);
         let (openers, escaped) = escapes(window.simd_eq(b'\\').to_bitmask(), carry);
@@ -46,9 +61,11 @@ fn scan<S: Simd>(simd: S, json: &[u8], most: usize) -> Option<Vec<[Range<usize>;
                 (b'{', 0) => (start, depth) = (at + 1, 1),
                 (b':', 1) => colon = Some(at),
                 (b',' | b'}', 1) => {
-                    found.extend(colon.take().map(|colon| [start..colon, colon + 1..at]));
-                    if json[at] == b'}' || found.len() == most {
-                        return (json[at] == b'}').then_some(found);
+                    if let Some(colon) = colon.take() {
+                        visit([start..colon, colon + 1..at])?;
+                    }
+                    if json[at] == b'}' {
+                        return Some(());
                     }
                     start = at + 1;
                 }
