@@ -35,7 +35,7 @@ impl Ports {
         ensure!(ports.len() == count, "--port {first} leaves no room for three ports a router");
         for &port in &ports {
             ensure!(
-                self.claim(&format!("port-{port}"))? && self.is_free(port)?,
+                self.claim(&fixed_name(port))? && self.is_free(port)?,
                 "port {port} is in use; choose another --port, or 0 for any"
             );
         }
@@ -56,7 +56,8 @@ impl Ports {
             }
             if self.claim(&format!("group-{}", group[0] / GROUP))? {
                 for &port in group {
-                    if self.is_free(port)? {
+                    // Another `up` may have fixed it. The group's claim is the one that we keep.
+                    if try_claim(&fixed_name(port))?.is_some() && self.is_free(port)? {
                         ports.push(port);
                     }
                 }
@@ -74,12 +75,8 @@ impl Ports {
     }
 
     fn claim(&mut self, name: &str) -> anyhow::Result<bool> {
-        let address = SocketAddr::from_abstract_name(format!("quillpath-{name}"))?;
-        match UnixListener::bind_addr(&address) {
-            Ok(claim) => self.claims.push(claim),
-            Err(error) if error.kind() == ErrorKind::AddrInUse => return Ok(false),
-            Err(error) => return Err(error).context("cannot claim ports"),
-        }
+        let Some(claim) = try_claim(name)? else { return Ok(false) };
+        self.claims.push(claim);
         Ok(true)
     }
 
@@ -92,6 +89,19 @@ impl Ports {
             }
         }
         Ok(true)
+    }
+}
+
+fn fixed_name(port: u16) -> String {
+    format!("port-{port}")
+}
+
+fn try_claim(name: &str) -> anyhow::Result<Option<UnixListener>> {
+    let address = SocketAddr::from_abstract_name(format!("quillpath-{name}"))?;
+    match UnixListener::bind_addr(&address) {
+        Ok(claim) => Ok(Some(claim)),
+        Err(error) if error.kind() == ErrorKind::AddrInUse => Ok(None),
+        Err(error) => Err(error).context("cannot claim ports"),
     }
 }
 
@@ -124,6 +134,14 @@ mod tests {
         let port = first.pick(default_range(), 1).unwrap()[0];
         let error = ports().pick(port..=port, 1).unwrap_err();
         assert!(error.to_string().contains("--port-range"), "{error}");
+    }
+
+    #[test]
+    fn a_port_that_one_launcher_fixed_is_not_picked_by_another_while_nothing_listens() {
+        let mut first = ports();
+        let port = (9_100..10_000).find(|&port| first.fix(port, 1).is_ok()).unwrap();
+        let error = ports().pick(port..=port, 1).unwrap_err();
+        assert!(error.to_string().contains("has 0 free"), "{error}");
     }
 
     #[test]
