@@ -61,3 +61,15 @@ def test_the_user_can_erase_whatever_a_killed_restore_leaves(scene, killed_at):
         if not (scene.data / "restore-draft").exists():
             assert not closed_to_the_user(scene.data)
     assert step > 10
+
+
+def test_folders_that_a_killed_restore_made_do_not_mislead_the_next(scene, nodes, killed_at):
+    """A restore that runs beside another meets the same folders."""
+    for step in range(1, 5):
+        (home := nodes.folder / f"home-{step}").mkdir()
+        os.chown(home, USER, GROUP)
+        stores = home / "quillpath/stores"
+        assert killed_at(step, "restore", "--from", scene.backup, "--data", stores / "store-0")
+        assert restore(scene.backup, stores / "store-1").returncode == 0
+        assert {it.stat().st_uid for it in [stores, *stores.glob("store-1/**/*")]} == {USER}
+        assert not list(filter(Path.is_dir, closed_to_the_user(home)))

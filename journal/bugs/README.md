@@ -737,6 +737,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A bridge that starts before the last has exited bars its engine (open)](overlapping_restart_bars_engine.md)
 - [A purge billed tokens that were still between cells](purge_bills_unsent_window.md)
 - [A body with over 256 members hid the model from the choice of a cell](many_members_hide_model.md)
+- [Two restores at once left a store's folder to root](parallel_restores_leave_roots_folder.md)
 - [A split SGLang whose windows differ refuses every chat without a limit](unlimited_chat_refused_at_split_sglang.md)
 - [A guess that is too high refuses a prompt beside an idle engine](high_guess_refuses_beside_idle_engine.md)
 - [A split SGLang's smaller prefiller refuses a prompt that a larger one takes](small_prefiller_refuses_guessed_prompt.md)

@@ -111,10 +111,10 @@ fn ledgers_in(folder: &Path) -> Result<Vec<PathBuf>> {
 
 /// Makes a store's folder, for whoever could have made it in that place.
 fn make_home(data: &Path) -> io::Result<()> {
-    let (path, user) = (std::path::absolute(data)?, User::of(data, &[])?);
-    let missing = Vec::from_iter(path.ancestors().take_while(|it| !it.exists()));
-    create_folder(data)?;
-    missing.into_iter().try_for_each(|folder| user.give(folder))
+    match User::of(data, &[])? {
+        User::Caller => create_folder(data),
+        user => user.publish_folder(&std::path::absolute(data)?),
+    }
 }
 
 pub(super) fn back_up(data: &Path, to: &Path) -> Result<Manifest> {

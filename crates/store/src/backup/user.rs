@@ -1,9 +1,11 @@
 //! Whom restored files belong to, so that the store can open what root has made for it.
 
-use std::fs::{self, Metadata, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 const GROUP_WRITES: u32 = 0o020;
 /// As on `/tmp`, whose users do not share their files.
@@ -66,6 +68,27 @@ impl User {
             self.give(path)?;
         }
         Ok(())
+    }
+
+    /// Makes an absolute `path` and the missing folders above it, so that they outlast a power cut.
+    /// Each is the user's before it has its name, since another restore would take a folder of
+    /// root's to mean that the store is root's.
+    pub fn publish_folder(self, path: &Path) -> io::Result<()> {
+        let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+        self.publish_folder(parent)?;
+        let draft = parent.join(format!(".quillpath-{:016x}", fastrand::u64(..)));
+        fs::create_dir(&draft)?;
+        self.give(&draft).inspect_err(|_| _ = fs::remove_dir(&draft))?;
+        // A plain rename would replace an empty folder that another process has made and locked.
+        if renameat_with(CWD, &draft, CWD, path, RenameFlags::NOREPLACE).is_err() {
+            fs::remove_dir(&draft)?;
+            // Another was first, or the file system refuses the flag.
+            match fs::create_dir(path) {
+                Err(_) if path.is_dir() => {}
+                made => made.and_then(|()| self.give(path))?,
+            }
+        }
+        File::open(parent)?.sync_all()
     }
 }
 
