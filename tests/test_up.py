@@ -15,6 +15,7 @@ from urllib.request import urlopen
 import pytest
 from clients import complete, expected, prompt_of, quillpath, sources, text_of
 from cluster import binary, eventually, request, up
+from fleet import known_bug, promise
 
 SMALL = ["--profile", "light", "--workers", 2, "--store-blocks", 10_000]
 
@@ -143,6 +144,18 @@ def test_a_busy_port_or_folder_is_named(tmp_path):
         nodes = nodes_in(tmp_path)
         assert "another `quillpath up`" in refusal(command(tmp_path))
         assert nodes_in(tmp_path) == nodes
+
+
+@known_bug("up_picks_another_ups_fixed_port")
+def test_a_port_that_another_up_picked_is_refused_while_its_node_is_down(tmp_path):
+    with launched(command(tmp_path / "first")):
+        node = nodes_in(tmp_path / "first")[-1]
+        os.kill(node["pid"], signal.SIGKILL)
+        eventually(lambda: not Path(f"/proc/{node['pid']}").exists(), "it to be reaped")
+        port = urlsplit(node["admin"]).port
+        # The range is too small, so that the second starts no node either way.
+        message = refusal(command(tmp_path / "second", "--port", port, "--port-range", "9000-9001"))
+    promise(f"port {port} is in use" in message, message)
 
 
 def test_the_limit_on_open_files_is_raised_or_else_named(tmp_path):

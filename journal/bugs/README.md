@@ -757,7 +757,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A decoder was credited with a copy that nothing could hit](split_stream_credits_decoder.md)
 - [A chat killed a decoder whose prefiller rendered it shorter](uncounted_difference_kills_decoder.md)
 - [A completion with no limit was routed as if it had 16 tokens](unlimited_completion_gets_small_window.md)
-- [`up` picked a port that another `up` had been given](up_picks_another_ups_fixed_port.md)
+- [`up` picked a port that another `up` had been given (partly open)](up_picks_another_ups_fixed_port.md)
 - [A custom tool's wrapper that was encoded twice passed as its input](wrapper_encoded_twice_is_input.md)
 - [keep_after_rename_stays_cold](keep_after_rename_stays_cold.md)
 - [key_name_holds_key](key_name_holds_key.md)
