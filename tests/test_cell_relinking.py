@@ -128,6 +128,26 @@ def test_an_engines_stream_ends_if_its_home_returns_as_a_release_without_kept_re
     sees(world["a"], b="filling")
 
 
+@pytest.mark.long
+@known_bug("lost_home_restarts_streams_wait")
+def test_a_frozen_engines_stream_ends_in_time_though_its_home_is_lost_too(world, pool):
+    engine = engine_in(world, "b", token_time=0.05)
+    world.cells["b"].worker()
+    world.ready()
+    stream, _ = begin(world, pool, 3000)
+    frozen = time.monotonic()
+    engine.thawed.clear()
+    time.sleep(5)
+    # The link's own silence does count, so it must have had little.
+    sees(world["a"], b="live")
+    world["b"].kill()
+    # A home that outlives the stream's wait ends it in time, which would show no fix.
+    is_lost_first = time.monotonic() - frozen < 8 and not stream.done()
+    assert "event: error" in stream.result().body
+    silence = time.monotonic() - frozen
+    promise(is_lost_first and silence <= 10, (is_lost_first, silence))
+
+
 def test_a_request_is_not_blamed_for_routers_that_only_lost_their_links(world, pool):
     def hold(handler, _):
         if len(held) < 2:

@@ -786,6 +786,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A lost cell led to final errors](lost_cell_gives_final_errors.md)
 - [A lost cell's usage outlasted its minute](lost_cells_usage_outlasts_minute.md)
 - [A lost folder gave a canary other sessions](lost_folder_swaps_canarys_sessions.md)
+- [A lost home restarts a silent stream's wait (open)](lost_home_restarts_streams_wait.md)
 - [A running router did not replace a deleted ledger](lost_ledger_is_not_saved_again.md)
 - [A lost worker turned true hits into computed tokens](lost_worker_bills_true_hits.md)
 - [A certificate after a byte-order mark was skipped](marked_pem_loses_certificate.md)
@@ -933,6 +934,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request that its home did not suit was counted twice](unfit_home_counts_request_twice.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
+- [A request that was never sent earns its engine's freeze (open)](unsent_request_earns_frozen_time.md)
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
 - [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
 - [A certificate outside its dates replaced one that worked](unusable_renewal_replaces_good_certificate.md)

@@ -744,6 +744,32 @@ fn a_trial_that_one_reading_counts_earns_a_waiting_request_no_time() {
     assert_eq!(times[9], 0);
 }
 
+/// The own time of a small prompt that has its turn as its engine freezes for 7 s. The engine then
+/// counts one request as running for 2 s, and publishes blocks.
+fn own_time_after_freeze(is_sent: bool) -> Duration {
+    let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+    let ticket = queue.admit(at(0), entry("acme", 360)).unwrap();
+    queue.withhold(ticket);
+    queue.ready(ticket, false, true);
+    queue.next_turn(at(0), |_| false).unwrap();
+    if is_sent {
+        queue.release(at(0), ticket);
+    }
+    for now in (7000..=9000).step_by(400).map(at) {
+        pulse.published(now, now);
+        queue.observe(now, counts(1, 0));
+        queue.review(now, &pulse);
+    }
+    queue.own_time(at(9000), ticket)
+}
+
+#[test]
+#[should_panic(expected = "unsent_request_earns_frozen_time")]
+fn a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent() {
+    assert!(!own_time_after_freeze(true).is_zero());
+    assert!(own_time_after_freeze(false).is_zero(), "unsent_request_earns_frozen_time");
+}
+
 #[test]
 fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too() {
     // A trial passes it in each of the first seconds, and a probe in each of the rest.

@@ -1,0 +1,23 @@
+# A request that was never sent earns its engine's freeze (open)
+
+**Found by** an independent test (by a model).
+
+**How it shows.** The only engine, which has events, freezes for 8.5 s. At once a prompt of 360 tokens comes from another tenant than its last. The engine gets it after 10.6 s, and only then does the first token come. With two freezes of 6 s it took 13.3 s. A request of the engine's last tenant is refused at 9.3 s. Release 0.2.0 is as late with unstreamed requests, but refused streams in time, so for those this is a regression. We did not find its commit.
+
+**Cause.** The job has its turn, and waits in the bridge for `confirm_process` and `admit`. `accrue` in `crates/engine/src/queue/progress.rs` counts that as its own time. After the thaw the bridge tries its engine again. The gauges count that trial, and its blocks are published, so `review` takes the job's time for proven. The prompt then passes for a large one, and the whole wait is set aside.
+
+**Tried.** `review` proved nothing for a job that has its last turn and is still withheld. That ended the late answers, but refused others that come in time today, since every deadline is at 9.3 s and the answer comes 2 s after the thaw. We took it out. Each figure is from one run with a streamed request, and 13.3 s is the finder's.
+
+| Freeze | Today | With the change |
+|---|---|---|
+| 6.5 s | Answered at 8.4 s | Answered at 8.6 s |
+| 7 s | Answered at 9.1 s | Answered at 9.1 s |
+| 7.3 s | Answered at 9.4 s | 429 at 9.3 s |
+| 7.6 s | Answered at 9.8 s | 429 at 9.3 s |
+| 7.9 s | Answered at 9.9 s | 429 at 9.3 s |
+| 8.5 s | Answered at 10.6 s | 429 at 9.3 s |
+| Twice 6 s | Answered at 13.3 s | 429 at 9.3 s |
+
+**What a fix needs.** That change, if those refusals are accepted: other requests get them already. By reading, it is not whole. The wait stays in `own`, so the job's first real block would still prove it, and slices wait in the same place. The queue must be told when each turn really is sent, and count only from then.
+
+**Test.** `a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent`, which has a given clock and is expected to fail. Its assertions held with the change.
