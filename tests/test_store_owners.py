@@ -3,9 +3,13 @@
 import itertools
 import os
 import shutil
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
+from cluster import binary
+from fleet import known_bug, promise
 from test_store_restores import Scene, restore
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
@@ -73,3 +77,17 @@ def test_folders_that_a_killed_restore_made_do_not_mislead_the_next(scene, nodes
         assert restore(scene.backup, stores / "store-1").returncode == 0
         assert {it.stat().st_uid for it in [stores, *stores.glob("store-1/**/*")]} == {USER}
         assert not list(filter(Path.is_dir, closed_to_the_user(home)))
+
+
+@known_bug("parallel_restores_leave_roots_folder")
+def test_a_killed_restore_does_not_mislead_the_next_where_renames_take_no_flag(scene, nodes):
+    library, source = nodes.folder / "renames.so", Path(__file__).with_name("plain_renames.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    (home := nodes.folder / "home").mkdir()
+    os.chown(home, USER, GROUP)
+    stores = home / "stores"
+    argv = [binary(), "store", "restore", "--from", scene.backup, "--data", stores / "store-0"]
+    environment = os.environ | {"LD_PRELOAD": str(library), "KILL_AT_GIFT": str(stores)}
+    assert subprocess.run(argv, env=environment).returncode in (0, -signal.SIGKILL)
+    assert restore(scene.backup, stores / "store-1").returncode == 0
+    promise((stores / "store-1").stat().st_uid == USER)

@@ -1,4 +1,4 @@
-# Two restores at once left a store's folder to root
+# Two restores at once left a store's folder to root (partly open)
 
 **Found by** an independent test (by a model). 0.2.0 left root's files even without the race.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A kill can leave an empty folder named `.quillpath-` and a number.
 
-**What remains.** On a file system that refuses the flag, such as NFS, a folder is made in place and given away by the next call. The race there has shrunk from several syncs to the time between those two calls, but is not gone. A plain rename was not tried, since it would replace an empty folder that another process has locked.
+**Open.** On a file system that refuses the flag, such as NFS, a folder is made in place and given away by the next call. The race there has shrunk from several syncs to the time between those two calls, but is not gone. A plain rename was not tried, since it would replace an empty folder that another process has locked. `test_a_killed_restore_does_not_mislead_the_next_where_renames_take_no_flag` is expected to fail.
