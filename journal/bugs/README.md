@@ -737,7 +737,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A bridge that starts before the last has exited bars its engine (open)](overlapping_restart_bars_engine.md)
 - [A purge billed tokens that were still between cells](purge_bills_unsent_window.md)
 - [A body with over 256 members hid the model from the choice of a cell](many_members_hide_model.md)
-- [Two restores at once left a store's folder to root](parallel_restores_leave_roots_folder.md)
+- [Two restores at once left a store's folder to root (partly open)](parallel_restores_leave_roots_folder.md)
 - [A split SGLang whose windows differ refuses every chat without a limit](unlimited_chat_refused_at_split_sglang.md)
 - [A guess that is too high refuses a prompt beside an idle engine](high_guess_refuses_beside_idle_engine.md)
 - [A split SGLang's smaller prefiller refuses a prompt that a larger one takes](small_prefiller_refuses_guessed_prompt.md)
@@ -934,7 +934,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request that its home did not suit was counted twice](unfit_home_counts_request_twice.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
-- [A request that was never sent earns its engine's freeze (open)](unsent_request_earns_frozen_time.md)
+- [A request that was never sent earned its engine's freeze](unsent_request_earns_frozen_time.md)
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
 - [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
 - [A certificate outside its dates replaced one that worked](unusable_renewal_replaces_good_certificate.md)

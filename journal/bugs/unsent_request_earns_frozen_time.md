@@ -1,4 +1,4 @@
-# A request that was never sent earns its engine's freeze (open)
+# A request that was never sent earned its engine's freeze
 
 **Found by** an independent test (by a model).
 
@@ -6,9 +6,11 @@
 
 **Cause.** The job has its turn, and waits in the bridge for `confirm_process` and `admit`. `accrue` in `crates/engine/src/queue/progress.rs` counts that as its own time. After the thaw the bridge tries its engine again. The gauges count that trial, and its blocks are published, so `review` takes the job's time for proven. The prompt then passes for a large one, and the whole wait is set aside.
 
-**Tried.** `review` proved nothing for a job that has its last turn and is still withheld. That ended the late answers, but refused others that come in time today, since every deadline is at 9.3 s and the answer comes 2 s after the thaw. We took it out. Each figure is from one run with a streamed request, and 13.3 s is the finder's.
+**Fix.** `review` proves nothing for a job that has its last turn and is still withheld.
 
-| Freeze | Today | With the change |
+**Cost.** Such a request is now refused at 9.3 s, as all others are, where its answer might have come just before ten seconds. For that reason the change was first taken out, but a late answer breaks a promise and that refusal does not. Each figure is from one run with a streamed request, and 13.3 s is the finder's.
+
+| Freeze | Before | After |
 |---|---|---|
 | 6.5 s | Answered at 8.4 s | Answered at 8.6 s |
 | 7 s | Answered at 9.1 s | Answered at 9.1 s |
@@ -18,6 +20,6 @@
 | 8.5 s | Answered at 10.6 s | 429 at 9.3 s |
 | Twice 6 s | Answered at 13.3 s | 429 at 9.3 s |
 
-**What a fix needs.** That change, if those refusals are accepted: other requests get them already. By reading, it is not whole. The wait stays in `own`, so the job's first real block would still prove it, and slices wait in the same place. The queue must be told when each turn really is sent, and count only from then.
+**Not shown.** By reading, the wait stays in `own`, so the job's first real block would still prove it, and slices wait in the same place. To end that, the queue would have to be told when each turn really is sent.
 
-**Test.** `a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent`, which has a given clock and is expected to fail. Its assertions held with the change.
+**Test.** `a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent`, which has a given clock and fails without the fix.

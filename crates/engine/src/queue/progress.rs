@@ -184,7 +184,8 @@ impl Queue {
             let is_first =
                 !has_answers && turn.sent >= self.latest_computed && now >= self.own_blocks_until;
             let runs = if has_gauges { turn.runs && turn.ran } else { is_first };
-            if runs && pulse.published_at() > last.max(turn.sent) {
+            let is_unsent = job.is_in_engine() && job.is_withheld;
+            if runs && !is_unsent && pulse.published_at() > last.max(turn.sent) {
                 job.proven = job.own;
             }
         }

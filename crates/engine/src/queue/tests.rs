@@ -764,10 +764,9 @@ fn own_time_after_freeze(is_sent: bool) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "unsent_request_earns_frozen_time")]
 fn a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent() {
     assert!(!own_time_after_freeze(true).is_zero());
-    assert!(own_time_after_freeze(false).is_zero(), "unsent_request_earns_frozen_time");
+    assert!(own_time_after_freeze(false).is_zero());
 }
 
 #[test]
