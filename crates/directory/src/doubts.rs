@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
-use quillpath_core::ledger::{Kind, Ledger, Membership, Outline, folder_name};
+use quillpath_core::ledger::{Kind, Ledger, Outline};
 use quillpath_core::wire::FromRouter;
 use quillpath_core::{TenantTag, Time};
 use tracing::warn;
@@ -94,19 +94,6 @@ impl Directory {
         both.is_some_and(|(it, seal)| it.network.has_signed(&seal))
     }
 
-    /// Those that a store's ledger lists. If a store that we know is back on a folder that was moved
-    /// from another, it confirms for that folder, and no store ever will under the former name.
-    fn members_to_await(&self, store: &Node, theirs: &Ledger) -> Membership {
-        let (cell, name, mut members) = (self.cell(), &store.member.name, theirs.members.clone());
-        if let Some(folder) = &store.folder
-            && folder.name != folder_name(name, &folder.place)
-            && self.ledger.get().members.lists(Kind::Store, &cell, name)
-        {
-            members.drop_former_name(&cell, &folder.name);
-        }
-        members
-    }
-
     /// Takes what may be believed of a store's hello, or gives the reason to turn it away.
     pub(super) fn hear_store(
         &self,
@@ -143,7 +130,7 @@ impl Directory {
         }
         theirs.members.bring_stores_into(&self.cell());
         if may_be_ours {
-            self.ledger.merge(&self.members_to_await(store, &theirs).into());
+            self.ledger.merge(&theirs.members.clone().into());
         }
         if is_return {
             let mut repeated = Ledger::clone(&ours);

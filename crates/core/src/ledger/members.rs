@@ -1,6 +1,5 @@
 //! The cells, stores and routers that must confirm an operator's command, even while they are down.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -212,20 +211,6 @@ impl Membership {
         there.map(|it| it.0).filter(|it| store_of(it) == store).collect()
     }
 
-    /// This list is from `folder`, which has passed to another store. Leaves out its former name,
-    /// unless several folders were first opened at its place, as happens on identical hosts.
-    pub fn drop_former_name(&mut self, cell: &str, folder: &str) {
-        let first_place = |name: &str| name.strip_prefix(store_of(name)).map(str::to_owned);
-        let names = self.folders.values().flat_map(Table::keys);
-        let alike = names.filter(|it| first_place(it) == first_place(folder));
-        if let [former] = &Vec::from_iter(BTreeSet::from_iter(alike.cloned()))[..]
-            && **former != *folder
-        {
-            let cells = self.folders.iter_mut().filter(|it| [cell, NO_CELL].contains(&&**it.0));
-            cells.for_each(|it| _ = it.1.remove(former));
-        }
-    }
-
     pub fn list_router(&mut self, cell: &str, name: &str, address: Arc<str>, unix_time: Duration) {
         let entry = self.entry(Kind::Router, cell, name);
         entry.set(true, unix_time);
@@ -296,25 +281,6 @@ mod tests {
         }
         let at = |cell, address| members.router_at(cell, address).map(|it| &**it);
         assert_eq!([at("a", "one"), at("a", "three"), at("b", "one")], [Some("y"), None, None]);
-    }
-
-    #[test]
-    fn a_folders_former_name_is_dropped_only_if_it_can_be_no_other_folders() {
-        let left = |folders: &[(&str, &str)]| {
-            let mut members = Membership::default();
-            for (cell, name) in folders {
-                members.list_folder(cell, name, &"/data@1".into(), Duration::ZERO);
-            }
-            members.drop_former_name("a", "new:/data@1");
-            members.nodes(Kind::Folder).count()
-        };
-        let former = ("a", "x:/data@1");
-        assert_eq!(left(&[former, (NO_CELL, former.1)]), 0);
-        assert_eq!(left(&[former, ("a", "x:/data@2")]), 1);
-        for alike in [("a", "new:/data@1"), ("a", "y:/data@1"), ("b", "y:/data@1")] {
-            assert_eq!(left(&[former, alike]), 2);
-        }
-        assert_eq!([left(&[("a", "new:/data@1")]), left(&[("b", former.1)])], [1, 1]);
     }
 
     #[test]
