@@ -10,4 +10,4 @@
 
 **Test.** `a_node_that_returns_as_a_namesake_takes_its_folder_does_not_share_it`, which fails without the lock. The tester's script shared a folder within 7 tries, and now does not in 100.
 
-**Cost.** A user's nodes without `--data` start one after another for the time of three syncs each. One that is paused in that moment holds up the others' starts until it goes on or ends.
+**Cost.** A user's nodes without `--data` start one after another for the time of three syncs each. One that is paused in that moment [holds up the others' starts](paused_start_hangs_other_starts.md).

@@ -7,8 +7,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -16,6 +18,8 @@ use crate::state::{Stamp, StateFile, create_folder};
 
 const TRAITS: &str = "node.json";
 const MOST_EARLIER_FILES: usize = 256;
+/// For a turn, which takes milliseconds. A node heeds no signal meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// Where nodes keep what has no folder of its own. None if the user has no home.
 pub fn state_home() -> Option<PathBuf> {
@@ -117,7 +121,7 @@ impl Drop for Hold {
     fn drop(&mut self) {
         let Some(Draft { folder, link, earlier_target, stamp }) = self.draft.take() else { return };
         // Until it has a stamp, the node's first turn has not ended.
-        let _turn = stamp.and(folder.parent()).map(take_turn);
+        let _turn = stamp.and(folder.parent()).map(|it| take_turn(it, LONGEST_WAIT));
         if StateFile::new(&folder, TRAITS).stamp() != stamp {
             return;
         }
@@ -143,8 +147,13 @@ impl Seeker<'_> {
     }
 
     fn find_in(&self, home: &Path) -> Result<(PathBuf, Hold)> {
-        // A node may have nowhere to write, and then has nothing to find again.
-        let _turn = create_folder(home).and_then(|()| take_turn(home));
+        let _turn = match create_folder(home).and_then(|()| take_turn(home, LONGEST_WAIT)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                bail!("another node has been paused, or has hung, as it was starting there")
+            }
+            // A node may have nowhere to write, and then has nothing to find again.
+            turn => turn,
+        };
         let (folder, mut hold) = self.choose(home)?;
         _ = self.note_traits(&folder);
         hold.draft.iter_mut().for_each(|it| it.stamp = StateFile::new(&folder, TRAITS).stamp());
@@ -311,22 +320,26 @@ fn lock(folder: &Path) -> io::Result<File> {
 fn lock_once_free(folder: &Path) -> io::Result<File> {
     let file = File::open(folder)?;
     let same_file = file.try_clone()?;
-    std::thread::Builder::new().spawn(move || same_file.lock())?;
+    thread::Builder::new().spawn(move || same_file.lock())?;
     Ok(file)
 }
 
 /// Nodes choose and delete folders one at a time, so that a locked folder's traits are its node's.
-fn take_turn(home: &Path) -> io::Result<File> {
-    let file = File::open(home)?;
-    file.lock()?;
-    Ok(file)
+fn take_turn(home: &Path, patience: Duration) -> io::Result<File> {
+    let began = Instant::now();
+    loop {
+        match lock(home) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && began.elapsed() < patience => {
+                thread::sleep(Duration::from_millis(2));
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Barrier;
-    use std::thread;
-    use std::time::{Duration, Instant};
 
     use tempfile::{TempDir, tempdir};
 
@@ -455,6 +468,14 @@ mod tests {
             thread::sleep(Duration::from_millis(10));
         }
         assert_eq!(found(&home, "a33"), "a33");
+    }
+
+    #[test]
+    fn the_wait_for_a_paused_nodes_turn_ends() {
+        let home = tempdir().unwrap();
+        let _paused = take_turn(home.path(), LONGEST_WAIT).unwrap();
+        let error = take_turn(home.path(), Duration::from_millis(20)).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::WouldBlock);
     }
 
     #[test]
