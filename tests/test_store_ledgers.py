@@ -8,7 +8,7 @@ import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import credit, known_bug, live_at, promise
-from tenancy import awaits, cached, list_keys, pending, purge, takes
+from tenancy import awaits, cached, forget, list_keys, pending, purge, takes
 from test_members import empty, write_checked
 from test_removals import PROMPT, WHOLE, remove
 from test_rival_ledgers import disk_of_an_earlier_cluster
@@ -133,6 +133,31 @@ def test_no_command_waits_for_a_namesake_clusters_folder_that_another_store_runs
     outcome = purge(router, "acme")
     assert outcome.returncode == 0 or awaits(outcome, f"{first.name}:/")
     promise(outcome.returncode == 0)
+
+
+@pytest.mark.parametrize(
+    "has_removal", [False, pytest.param(True, marks=known_bug("namesakes_disk_unlists_member"))]
+)
+def test_a_namesake_clusters_disk_strikes_none_of_our_members_off(nodes, has_removal):
+    list_keys(nodes, acme=["a"], other=["o"])
+    router, _, down = nodes.router("--name", "router"), nodes.worker(), nodes.store()
+    nodes.ready(), cached(router, "a", PROMPT), await_listing(down, down)
+    eventually(lambda: router.call("/status").json()["index"]["worker_blocks"], "its blocks")
+    down.kill()
+    other = nodes.router("--name", "router", "--data", nodes.folder / "elsewhere")
+    flags = "--routers", other.listen
+    store = nodes.store(*flags).answers("/ready")
+    nodes.store(*flags, "--name", down.name).answers("/ready").stop()
+    eventually(lambda: forget(other, down.name) == 0, "its namesake to be forgotten")
+    if has_removal:
+        remove(nodes, other, "other")
+    # The store saves this list after the strike.
+    last = nodes.store(*flags).answers("/ready")
+    await_listing(store, last), store.stop(), last.stop(), other.stop()
+    for _ in range(2):
+        store.start("--routers", router.listen).answers("/ready")
+        promise(down.name in pending(purge(router, "acme")))
+        store.stop()
 
 
 def test_no_command_waits_for_the_members_that_another_clusters_disk_lists(nodes):

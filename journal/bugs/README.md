@@ -801,6 +801,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A router that moved took a namesake's folder, or none](moved_router_takes_wrong_folder.md)
 - [A start that failed left an empty folder, which the router then took for its own](failed_start_steals_default_folder.md)
 - [Of two nodes that started at once on a new machine, one could exit](simultaneous_first_starts_fail.md)
+- [A node that was paused as it started hung every other start](paused_start_hangs_other_starts.md)
+- [A namesake cluster's disk struck our members off (partly open)](namesakes_disk_unlists_member.md)
+- [A copy of a store's disk hid the original from a removal](copied_disk_hides_original.md)
 - [Two namesakes that started at once ran on one folder](namesakes_start_into_one_folder.md)
 - [A node that had replaced another looked stopped](replacing_bridge_holds_no_lock.md)
 - [A split SGLang answered 502 to every streamed chat](split_sglang_refuses_streamed_chats.md)

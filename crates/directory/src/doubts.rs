@@ -130,7 +130,7 @@ impl Directory {
         }
         theirs.members.bring_stores_into(&self.cell());
         if may_be_ours {
-            self.ledger.merge(&theirs.members.clone().into());
+            self.ledger.merge(&theirs.members.clone().only_listed().into());
         }
         if is_return {
             let mut repeated = Ledger::clone(&ours);

@@ -35,7 +35,7 @@ impl Note for Keeper {
 }
 
 impl Keeper {
-    fn keeps_some(&self) -> bool {
+    pub(super) fn keeps_some(&self) -> bool {
         self.keeps_anyones || self.tenant.is_some()
     }
 

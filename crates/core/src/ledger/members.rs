@@ -120,6 +120,17 @@ impl Membership {
         }
     }
 
+    /// What may be taken from a list that could be another cluster's: whom to wait for, and neither
+    /// its strikes nor its drains.
+    pub fn only_listed(mut self) -> Self {
+        let nodes = [&mut self.routers, &mut self.stores, &mut self.folders];
+        for table in nodes.into_iter().flat_map(Table::values_mut).chain([&mut self.cells]) {
+            table.retain(|_, it| it.is_listed);
+        }
+        self.keepers.retain(Keeper::keeps_some);
+        Self { drained: Table::new(), ..self }
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -281,6 +292,25 @@ mod tests {
         }
         let at = |cell, address| members.router_at(cell, address).map(|it| &**it);
         assert_eq!([at("a", "one"), at("a", "three"), at("b", "one")], [Some("y"), None, None]);
+    }
+
+    #[test]
+    fn a_doubted_list_adds_members_and_strikes_or_drains_none() {
+        let [early, late] = [1, 2].map(Duration::from_secs);
+        let mut ours = Membership::default();
+        ours.list_cell("a", early);
+        ours.list_router("a", "one", "here".into(), early);
+        ours.list_store("a", "one", early);
+        ours.list_folder("a", "one:/data", &"/data".into(), early);
+        let mut theirs = ours.clone();
+        theirs.strike_cell("a", late);
+        theirs.order("a", true, late);
+        let mut merged = ours.clone();
+        for members in [&mut ours, &mut theirs] {
+            members.list_store("a", "two", late);
+        }
+        merged.merge(&theirs.only_listed());
+        assert_eq!(merged, ours);
     }
 
     #[test]

@@ -76,6 +76,10 @@ impl<N: Note + Default> Roster<N> {
         self.0.iter().map(|(&engine, note)| (engine, note))
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&N) -> bool) {
+        Arc::make_mut(&mut self.0).retain(|_, note| is_kept(note));
+    }
+
     fn ages(&self) -> impl Iterator<Item = (u64, u64)> {
         self.0.iter().map(|(&engine, entry)| (entry.noted_at(), engine))
     }
