@@ -82,7 +82,12 @@ def test_streams_that_a_purge_ends_are_logged_as_failed_in_every_cell(world, poo
     world["a"].call("/purge", {"tenant": "acme"})
     assert all("event: error" in it.result().body for it in streams)
     eventually(lambda: len(logged()) == 16, "their lines")
-    assert set(logged()) == {"failed"}
+    lines = [it for lines in world.logged().values() for it in lines]
+    assert {it["outcome"] for it in lines} == {"failed"}
+    cuts = [tuple(it["cell_try"]["request"]) for it in lines if "is_cut" in it["cell_try"]]
+    assert len(cuts) == len(set(cuts))
+    [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
+    assert (row[1], row[-1]) == ("16", str(sum(len(it.result().text.split()) for it in streams)))
 
 
 def test_a_request_that_has_queued_in_a_silent_home_is_refused_before_the_link_is_given_up(

@@ -1,6 +1,10 @@
-"""A stream from another cell is billed for what arrived, whatever its home has logged."""
+"""A stream in a fleet of cells is billed for what arrived, whatever its home has logged."""
+
+import threading
+import time
 
 from cluster import eventually
+from fleet import ask
 from test_cell_relinking import begin, engine_in, finished_in_a_cut
 from test_usage import line, usage
 
@@ -19,6 +23,32 @@ def test_a_stream_that_ends_with_its_homes_router_is_billed_for_what_arrived(wor
 def test_a_stream_that_a_purge_ends_is_billed_for_what_arrived(world, pool):
     stream = finished_in_a_cut(world, pool, lambda _: world["a"].call("/purge", {"tenant": "acme"}))
     arrived = len(stream.result().text.split())
+    [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
+    assert (row[1], row[-1]) == ("1", str(arrived))
+
+
+def test_a_purge_bills_a_paused_client_of_its_routers_own_cell_for_what_arrived(world, pool):
+    def answer(handler, _):
+        handler.open_stream()
+        for word in handler.engine.words(3000):
+            handler.say(word, padding=" " * 50_000)
+            said.append(time.monotonic())
+        return True
+
+    def pause(_):
+        has_begun.set(), is_purged.wait()
+
+    said, has_begun, is_purged = [], threading.Event(), threading.Event()
+    engine_in(world, "a", on_request=answer)
+    world.callback(is_purged.set)
+    fields = {"model": "coder", "max_tokens": 3000, "stream": True, "on_event": pause}
+    stream = pool.submit(ask, world["a"], [1], "acme", **fields)
+    assert has_begun.wait(30)
+    eventually(lambda: said and time.monotonic() - said[-1] > 0.5, "the buffers to fill")
+    world["a"].call("/purge", {"tenant": "acme"})
+    is_purged.set()
+    arrived = len(stream.result().text.split())
+    eventually(lambda: any("is_cut" not in it["cell_try"] for it in world.logged()["a"]), "its try")
     [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
     assert (row[1], row[-1]) == ("1", str(arrived))
 

@@ -439,8 +439,7 @@ impl<B: Backend> Journey<B> {
     /// Logs how much of a stream its client has had, if a home may have counted more.
     pub async fn log_cut(&mut self) {
         let removal = self.watch.is_cancelled().then(|| ApiError::removed().cause());
-        let is_counted_here = removal.is_some() && self.is_here() && self.past.retries == 0;
-        let Some(from_token) = self.tokens_sent.filter(|_| !is_counted_here) else { return };
+        let Some(from_token) = self.tokens_sent else { return };
         let cut = CellTry { from_token, is_cut: true, ..self.next_try() };
         let model = self.bearing.model.as_deref();
         self.service.api.metering.report_cut(&self.path, &self.head, model, cut, removal).await;
