@@ -210,6 +210,24 @@ def test_a_late_store_brings_the_members_to_a_router_that_has_moved(nodes, is_pu
     assert down.name in pending(purge(router, "acme"))
 
 
+def test_a_stopped_router_knows_its_store_after_another_has_lost_its_folder_and_moved(nodes):
+    list_keys(nodes, acme=["a"], other=["o"])
+    router, worker, store = nodes.router(), nodes.worker(), nodes.store()
+    stopped = nodes.router("--join", router.listen)
+    nodes.ready()
+    path = Path(store.data) / "ledger.json"
+    eventually(lambda: path.exists() and stopped.name in path.read_text(), "the list")
+    stopped.stop()
+    eventually(lambda: '"is_listed":false' in path.read_text(), "the strike")
+    store.start(*move_an_empty_router(nodes, router, worker)).answers("/ready")
+    remove(nodes, router, "acme")
+    [it.kill() for it in (router, worker, store)]
+    stopped.start().answers("/live")
+    flags = "--routers", stopped.listen
+    worker.start(*flags), stopped.answers("/ready")
+    assert not is_turned_away(stopped, store.start(*flags)) and not takes(stopped, "a")
+
+
 @pytest.mark.parametrize("disk", ["its own", "another's", "a copy of another's"])
 def test_a_store_that_began_blank_still_brings_the_members_to_a_router_that_has_moved(nodes, disk):
     list_keys(nodes, acme=["a"], other=["o"])

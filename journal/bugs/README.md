@@ -803,6 +803,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Of two nodes that started at once on a new machine, one could exit](simultaneous_first_starts_fail.md)
 - [A node that was paused as it started hung every other start](paused_start_hangs_other_starts.md)
 - [A namesake cluster's disk struck our members off (partly open)](namesakes_disk_unlists_member.md)
+- [A namesake fleet's disk drains a cell (open)](namesakes_disk_drains_cell.md)
 - [A copy of a store's disk hid the original from a removal](copied_disk_hides_original.md)
 - [Two namesakes that started at once ran on one folder](namesakes_start_into_one_folder.md)
 - [A node that had replaced another looked stopped](replacing_bridge_holds_no_lock.md)
@@ -937,7 +938,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request that its home did not suit was counted twice](unfit_home_counts_request_twice.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
-- [A request that was never sent earned its engine's freeze](unsent_request_earns_frozen_time.md)
+- [A request that was never sent earns its engine's freeze (partly open)](unsent_request_earns_frozen_time.md)
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
 - [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
 - [A certificate outside its dates replaced one that worked](unusable_renewal_replaces_good_certificate.md)

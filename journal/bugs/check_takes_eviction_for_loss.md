@@ -19,4 +19,6 @@ Usually they evict older blocks than the check's. But five hogs had just filled 
 
 **Fix.** The check waits those 2 s before it makes its list, so its last look comes at least 3 s after the fill. The step with too few files used to wait 2 s after the list, so its kill comes when it did. The rolling restart and the purge begin 2 s later. One lost block is still a breach.
 
+**Second reader** (a model): as strict. The purge and the restart no longer overlap the workers' late writes. With a wrapper that deleted segments, both steps that it tried found the loss. The rolling restart missed a deletion of only the three newest segments, probably since they had been handed over.
+
 **Test.** `test_an_eviction_for_a_late_write_is_no_loss_and_one_block_more_is`. The changed check also caught a wrapper that deleted one segment during the short starts, as 3,328 blocks lost. All three steps pass on full stores, and lost no block on the crowded ones above, where they reported too few new prompts.

@@ -6,8 +6,8 @@
 
 **Cause.** The wait for a turn had no end, and it comes after a node has taken over its signals and before it heeds them.
 
-**Fix.** A node waits for up to 30 s. It then exits, and its error names the cause and advises `--data`. It does not go on without its turn, since it might share a folder.
+**Fix.** A node waits for up to 30 s. It then exits, and its error names the cause. It does not go on without its turn, since it might share a folder.
 
 **Test.** `the_wait_for_a_paused_nodes_turn_ends`. Beside a lock that was held by hand, a router still ran after 40 s before the fix, and now exits after 30 s.
 
-**Cost.** A signal can still wait for those 30 s.
+**Cost.** A signal can still wait for those 30 s, and a waiting node's own pause counts against them.

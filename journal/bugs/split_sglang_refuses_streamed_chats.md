@@ -10,6 +10,6 @@ For the same reason the two sides never compared a streamed completion's tokens,
 
 **Fix.** The bridge leaves out `stream` and `stream_options`. When it counts as the engine would answer, it also leaves out the fields that only `/tokenize` reads. The scripted SGLang now refuses what the real one does.
 
-**Test.** `test_sglang_splits_a_chat_with_fields_that_only_its_tokenising_refuses`, whose three cases fail without the fix.
+**Test.** `test_sglang_splits_a_chat_with_fields_that_only_its_tokenising_refuses`, whose three cases fail without the fix. On live pairs of 0.5.23 and 1.0.1 all four APIs now answer, whole and streamed. Those prefillers ran with one branch for CUDA switched off.
 
 **Cost.** None is known.

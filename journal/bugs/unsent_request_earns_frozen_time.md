@@ -1,4 +1,4 @@
-# A request that was never sent earned its engine's freeze
+# A request that was never sent earns its engine's freeze (partly open)
 
 **Found by** an independent test (by a model).
 
@@ -20,6 +20,6 @@
 | 8.5 s | Answered at 10.6 s | 429 at 9.3 s |
 | Twice 6 s | Answered at 13.3 s | 429 at 9.3 s |
 
-**Not shown.** By reading, the wait stays in `own`, so the job's first real block would still prove it, and slices wait in the same place. To end that, the queue would have to be told when each turn really is sent.
+**Open.** The wait stays in `own`, so the job's first real block still proves it, and slices wait in the same place. A second independent test (by a model) showed both on scripted engines (`unsent_wait_is_proven_by_first_block`). Prompts of 2.3 to 3.1 s were answered at 10.7 to 12.2 s, where 0.2.0 refuses in time, and sliced ones at up to 13.3 s. It did not show on live vLLM in 7 tries. The queue would have to be told when each turn really is sent, which was not tried.
 
-**Test.** `a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent`, which has a given clock and fails without the fix.
+**Test.** `a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent`, which has a given clock and fails without the fix. The test after it is expected to fail.

@@ -80,12 +80,12 @@ impl Directory {
     }
 
     /// Whether this router knows of no cache that their purges would end. It has run for as long as
-    /// its cluster, has served none of those names, and has no store that they do not list.
+    /// its cluster, has served none of those names, and has no store that they do not know.
     fn has_nothing_to_lose(&self, ours: &Ledger, theirs: &Ledger) -> bool {
         let is_idle = |tag| self.doubts.may_have_served.get().is_some_and(|it| !it(tag));
         let mut stores = ours.members.nodes(Kind::Folder);
         ours.was_founded_here()
-            && stores.all(|(cell, name)| theirs.members.lists(Kind::Folder, cell, name))
+            && stores.all(|(cell, name)| theirs.members.knows(Kind::Folder, cell, name))
             && theirs.news_for(ours).purged_names().all(is_idle)
     }
 
@@ -130,7 +130,7 @@ impl Directory {
         }
         theirs.members.bring_stores_into(&self.cell());
         if may_be_ours {
-            self.ledger.merge(&theirs.members.clone().only_listed().into());
+            self.ledger.merge(&theirs.members.clone().sparing(&ours.members).into());
         }
         if is_return {
             let mut repeated = Ledger::clone(&ours);

@@ -149,7 +149,7 @@ impl Seeker<'_> {
     fn find_in(&self, home: &Path) -> Result<(PathBuf, Hold)> {
         let _turn = match create_folder(home).and_then(|()| take_turn(home, LONGEST_WAIT)) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                bail!("another node has been paused, or has hung, as it was starting there")
+                bail!("a node that is starting there is paused or hung; or end that and try again")
             }
             // A node may have nowhere to write, and then has nothing to find again.
             turn => turn,

@@ -120,15 +120,17 @@ impl Membership {
         }
     }
 
-    /// What may be taken from a list that could be another cluster's: whom to wait for, and neither
-    /// its strikes nor its drains.
-    pub fn only_listed(mut self) -> Self {
-        let nodes = [&mut self.routers, &mut self.stores, &mut self.folders];
-        for table in nodes.into_iter().flat_map(Table::values_mut).chain([&mut self.cells]) {
-            table.retain(|_, it| it.is_listed);
+    /// What may be taken from a list that could be another cluster's: all but its strikes of the
+    /// members that `ours` lists.
+    pub fn sparing(mut self, ours: &Self) -> Self {
+        self.cells.retain(|cell, it| it.is_listed || ours.lists_cell(cell) != Some(true));
+        for kind in Kind::ALL {
+            for (cell, names) in self.of_mut(kind) {
+                names.retain(|name, it| it.is_listed || !ours.lists(kind, cell, name));
+            }
         }
-        self.keepers.retain(Keeper::keeps_some);
-        Self { drained: Table::new(), ..self }
+        self.keepers.retain(|engine, it| it.keeps_some() || ours.is_keeper(engine) != Some(true));
+        self
     }
 
     pub fn is_empty(&self) -> bool {
@@ -143,13 +145,16 @@ impl Membership {
         }
     }
 
-    fn entry(&mut self, kind: Kind, cell: &str, name: &str) -> &mut Enrolment {
-        let cells = match kind {
+    fn of_mut(&mut self, kind: Kind) -> &mut Table<Table<Enrolment>> {
+        match kind {
             Kind::Router => &mut self.routers,
             Kind::Store => &mut self.stores,
             Kind::Folder => &mut self.folders,
-        };
-        cells.entry(cell.into()).or_default().entry(name.into()).or_default()
+        }
+    }
+
+    fn entry(&mut self, kind: Kind, cell: &str, name: &str) -> &mut Enrolment {
+        self.of_mut(kind).entry(cell.into()).or_default().entry(name.into()).or_default()
     }
 
     pub fn cells(&self) -> impl Iterator<Item = &Arc<str>> {
@@ -187,6 +192,11 @@ impl Membership {
 
     pub fn lists(&self, kind: Kind, cell: &str, name: &str) -> bool {
         self.of(kind).get(cell).and_then(|it| it.get(name)).is_some_and(|it| it.is_listed)
+    }
+
+    /// Whether it is listed, or has been struck off.
+    pub fn knows(&self, kind: Kind, cell: &str, name: &str) -> bool {
+        self.of(kind).get(cell).is_some_and(|it| it.contains_key(name))
     }
 
     /// Where routers of this name have last run, whether or not they have stopped.
@@ -295,7 +305,7 @@ mod tests {
     }
 
     #[test]
-    fn a_doubted_list_adds_members_and_strikes_or_drains_none() {
+    fn a_doubted_list_strikes_off_only_members_that_we_do_not_list() {
         let [early, late] = [1, 2].map(Duration::from_secs);
         let mut ours = Membership::default();
         ours.list_cell("a", early);
@@ -304,13 +314,24 @@ mod tests {
         ours.list_folder("a", "one:/data", &"/data".into(), early);
         let mut theirs = ours.clone();
         theirs.strike_cell("a", late);
-        theirs.order("a", true, late);
         let mut merged = ours.clone();
         for members in [&mut ours, &mut theirs] {
             members.list_store("a", "two", late);
+            members.list_router("a", "stopped", "there".into(), early);
+            members.strike(Kind::Router, "a", "stopped", late);
         }
-        merged.merge(&theirs.only_listed());
+        merged.merge(&theirs.sparing(&merged));
         assert_eq!(merged, ours);
+    }
+
+    #[test]
+    #[should_panic(expected = "namesakes_disk_drains_cell")]
+    fn a_doubted_list_drains_no_cell() {
+        let [mut ours, mut theirs] = <[Membership; 2]>::default();
+        ours.list_cell("a", Duration::ZERO);
+        theirs.order("a", true, Duration::from_secs(1));
+        ours.merge(&theirs.sparing(&ours));
+        assert!(ours.drained.is_empty(), "namesakes_disk_drains_cell");
     }
 
     #[test]

@@ -76,8 +76,8 @@ impl<N: Note + Default> Roster<N> {
         self.0.iter().map(|(&engine, note)| (engine, note))
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(&N) -> bool) {
-        Arc::make_mut(&mut self.0).retain(|_, note| is_kept(note));
+    pub fn retain(&mut self, is_kept: impl Fn(u64, &N) -> bool) {
+        Arc::make_mut(&mut self.0).retain(|&engine, note| is_kept(engine, note));
     }
 
     fn ages(&self) -> impl Iterator<Item = (u64, u64)> {

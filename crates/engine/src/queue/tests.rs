@@ -746,14 +746,15 @@ fn a_trial_that_one_reading_counts_earns_a_waiting_request_no_time() {
 
 /// The own time of a small prompt that has its turn as its engine freezes for 7 s. The engine then
 /// counts one request as running for 2 s, and publishes blocks.
-fn own_time_after_freeze(is_sent: bool) -> Duration {
+fn own_time_after_freeze(sent_at_ms: Option<u64>) -> Duration {
     let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
     let ticket = queue.admit(at(0), entry("acme", 360)).unwrap();
     queue.withhold(ticket);
     queue.ready(ticket, false, true);
     queue.next_turn(at(0), |_| false).unwrap();
-    if is_sent {
-        queue.release(at(0), ticket);
+    if let Some(sent) = sent_at_ms.map(at) {
+        queue.review(sent, &pulse);
+        queue.release(sent, ticket);
     }
     for now in (7000..=9000).step_by(400).map(at) {
         pulse.published(now, now);
@@ -765,8 +766,15 @@ fn own_time_after_freeze(is_sent: bool) -> Duration {
 
 #[test]
 fn a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent() {
-    assert!(!own_time_after_freeze(true).is_zero());
-    assert!(own_time_after_freeze(false).is_zero());
+    assert!(!own_time_after_freeze(Some(0)).is_zero());
+    assert!(own_time_after_freeze(None).is_zero());
+}
+
+#[test]
+#[should_panic(expected = "unsent_request_earns_frozen_time")]
+fn a_request_that_is_sent_after_a_freeze_earns_no_time_for_that() {
+    let own = own_time_after_freeze(Some(7000));
+    assert!(own <= Duration::from_secs(2), "unsent_request_earns_frozen_time: {own:?}");
 }
 
 #[test]
