@@ -4,7 +4,8 @@ import threading
 import time
 
 from cluster import eventually
-from fleet import ask
+from fleet import ask, known_bug, promise
+from test_accounts import VOCABULARY
 from test_cell_relinking import begin, engine_in, finished_in_a_cut
 from test_usage import line, usage
 
@@ -51,6 +52,29 @@ def test_a_purge_bills_a_paused_client_of_its_routers_own_cell_for_what_arrived(
     eventually(lambda: any("is_cut" not in it["cell_try"] for it in world.logged()["a"]), "its try")
     [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
     assert (row[1], row[-1]) == ("1", str(arrived))
+
+
+@known_bug("purge_drops_last_slice_from_bill")
+def test_a_cut_stream_is_billed_for_every_token_of_its_events(world, pool):
+    def answer(handler, _):
+        handler.open_stream()
+        for _ in range(10):
+            handler.say("one two three four ")
+        return is_over.wait()
+
+    is_over = threading.Event()
+    engine_in(world, "b", on_request=answer)
+    world.callback(is_over.set)
+    world["b"].restart("--tokenizer", VOCABULARY)
+    world.ready()
+    stream, seen = begin(world, pool, 3000)
+    eventually(lambda: len(seen) >= 10, "its events")
+    world["b"].kill()
+    assert len(stream.result().text.split()) == 40
+    eventually(lambda: world.logged()["a"], "the first router's line")
+    [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
+    assert row[1] == "1" and int(row[-1]) >= 10
+    promise(int(row[-1]) >= 40, row)
 
 
 def test_a_cut_adds_no_request_or_row_to_its_homes_line(tmp_path):

@@ -804,6 +804,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A node that was paused as it started hung every other start](paused_start_hangs_other_starts.md)
 - [A namesake cluster's disk struck our members off (partly open)](namesakes_disk_unlists_member.md)
 - [A namesake fleet's disk drains a cell (open)](namesakes_disk_drains_cell.md)
+- [A namesake's engine takes the place of ours in the list (open)](namesakes_engine_replaces_ours.md)
+- [A cut's line leaves a stream's last text out of the bill (open)](purge_drops_last_slice_from_bill.md)
 - [A copy of a store's disk hid the original from a removal](copied_disk_hides_original.md)
 - [Two namesakes that started at once ran on one folder](namesakes_start_into_one_folder.md)
 - [A node that had replaced another looked stopped](replacing_bridge_holds_no_lock.md)

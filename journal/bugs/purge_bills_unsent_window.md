@@ -12,4 +12,4 @@ At first it wrote none for a stream of its own cell. A second independent test (
 
 **Tests.** `test_a_stream_that_a_purge_ends_is_billed_for_what_arrived`, which bills 40 tokens for 21 without the fix. `test_streams_that_a_purge_ends_are_logged_as_failed_in_every_cell` counted all lines, and now counts those of tries. A second reader found that weaker, and wrote its present checks of the cuts and the bill. `test_a_purge_bills_a_paused_client_of_its_routers_own_cell_for_what_arrived` bills 5 tokens for 4 without the second fix.
 
-**Cost.** One more line of the log for each such stream.
+**Cost.** One more line of the log for each such stream, and [a bill that is too low](purge_drops_last_slice_from_bill.md) on some engines.

@@ -35,7 +35,7 @@ impl Note for Keeper {
 }
 
 impl Keeper {
-    pub(super) fn keeps_some(&self) -> bool {
+    fn keeps_some(&self) -> bool {
         self.keeps_anyones || self.tenant.is_some()
     }
 
@@ -128,6 +128,20 @@ impl Ledger {
 mod tests {
     use super::*;
     use crate::ledger::History;
+
+    #[test]
+    #[should_panic(expected = "namesakes_engine_replaces_ours")]
+    fn a_doubted_list_does_not_give_our_engine_to_another_tenant() {
+        let [mut ours, theirs] = [(1, "acme"), (2, "other")].map(|(at, tenant)| {
+            let (mut members, kept) = (Membership::default(), Remains::Cached(tenant.into()));
+            members.list_keeper(0, ("x", Incarnation(at)), &kept, Duration::from_secs(at));
+            members
+        });
+        let awaited = |it: &Membership| it.keepers_of(&[TenantTag::of("acme")]).count();
+        assert_eq!(awaited(&ours), 1);
+        ours.merge(&theirs.sparing(&ours));
+        assert!(awaited(&ours) == 1, "namesakes_engine_replaces_ours");
+    }
 
     #[test]
     fn a_rollback_withdraws_only_the_mark_of_that_workers_latest_engine() {

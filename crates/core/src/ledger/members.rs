@@ -121,7 +121,7 @@ impl Membership {
     }
 
     /// What may be taken from a list that could be another cluster's: all but its strikes of the
-    /// members that `ours` lists.
+    /// cells, routers, stores and folders that `ours` lists.
     pub fn sparing(mut self, ours: &Self) -> Self {
         self.cells.retain(|cell, it| it.is_listed || ours.lists_cell(cell) != Some(true));
         for kind in Kind::ALL {
@@ -129,7 +129,6 @@ impl Membership {
                 names.retain(|name, it| it.is_listed || !ours.lists(kind, cell, name));
             }
         }
-        self.keepers.retain(|engine, it| it.keeps_some() || ours.is_keeper(engine) != Some(true));
         self
     }
 

@@ -76,10 +76,6 @@ impl<N: Note + Default> Roster<N> {
         self.0.iter().map(|(&engine, note)| (engine, note))
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(u64, &N) -> bool) {
-        Arc::make_mut(&mut self.0).retain(|&engine, note| is_kept(engine, note));
-    }
-
     fn ages(&self) -> impl Iterator<Item = (u64, u64)> {
         self.0.iter().map(|(&engine, entry)| (entry.noted_at(), engine))
     }
