@@ -221,3 +221,18 @@ The same comparison, of 41f27eb5 with 3532f975. No answer was wrong, and no requ
 | Refused at 4,500/s | 1,141, 0, 0 | none |
 
 The medians of CPU differ by 2% at most, which is less than the runs differ among themselves. At 4,500/s the machine was nearly saturated. Bridges and cells have never been timed in this way.
+
+## The repairs that followed
+
+The same comparison, of 41f27eb5 with 9a6792b4. No answer was wrong, and no request failed or was refused.
+
+| | 41f27eb5 | 9a6792b4 |
+|---|---|---|
+| At 1,500/s: routers' CPU-ms a chat | 3.71, 3.81, 3.42 | 3.70, 3.41, 3.71 |
+| Workers' | 4.31, 4.94, 4.05 | 4.83, 4.38, 4.60 |
+| Extra wait at p99, ms | 18, 242, 14 | 198, 20, 18 |
+| At 4,500/s: routers' CPU-ms a chat | 2.46, 2.52, 2.49 | 2.51, 2.48, 2.45 |
+| Workers' | 3.04, 3.05, 2.87 | 2.98, 3.07, 3.06 |
+| Extra wait at p99, ms | 1,275, 1,000, 249 | 517, 356, 649 |
+
+The workers' median at 1,500/s is 7% higher, which is within the spread of the runs. The other medians of CPU differ by under 1%.

@@ -35,6 +35,14 @@ Each test was by a model that wrote none of the code that it tested. It ran the 
 | f4c0acae: those to cells and hung engines | Three records of 7,779 requests had no wrong answer | 3, with 2 regressions |
 | 3532f975: those to windows, also live | Windows within a sixteenth, and copies of stores' folders | 6, with 5 regressions |
 | 2dba6712: the repairs of those | The earlier finds' scripts, and 320 requests on eight split layouts | 3, with 1 regression |
+| 0d360093: 17 records of 34,608 requests, with frozen engines, slow readers and cells | No wrong answer, leak or loss. 9,322 whole answers were each billed once | 5, with 3 regressions |
+| 0d360093: clients and windows, on live vLLM, llama.cpp and SGLang, also split | 171 comparisons with each of two SGLangs' own answers | 5, with 1 regression |
+| 0d360093: starts and commands at the same moment, and upgrades | 2,250 starts, 808 purges and 569 removals beside kills, and six upgrades and rollbacks | 5, with 3 regressions |
+| 1453dea8: the fixes to default folders and to a namesake's disk | 100 bridges started at once in under 0.7 s | 4, with 2 regressions |
+| 1e8b7bfa: those to waits, windows and SGLang's tokens, also live | No long prompt was newly refused, and no answer cut | 1 |
+| 1e8b7bfa: those to bills, bodies, restores and ports | About 800 purged streams, 543 odd bodies and 228 restores | 1 |
+| 8c522f09: the first fix to a doubted list of members | No purge was confirmed falsely | 3, all regressions |
+| 9a6792b4: its second form, and the last fix to bills | Eight ways to lose a router's folder, and 168 exact bills | 3, with 2 regressions |
 
 **Nearly every group of fixes had regressions, although each passed its own tests and scripts.** Most came from giving a missing fact its safe meaning, which then refused plain use. So a test of such a fix should begin with legal work.
 
@@ -68,6 +76,9 @@ Each ran once, on 5 to 7 cores of a busy machine. No answer's text was wrong in 
 | `--bridged --only worker,router` | 2dba6712 | 95,473 | 2, both from [a fault of the check's own](bugs/check_takes_keep_alive_for_garble.md) |
 | `--congested 1.5 --load 0.76` | 2dba6712 | 123,827 | 5: four of [recovery and the time to a refusal](bugs/shedding_outlasts_shortage.md), and 79.4% carried in a dip where the limit is 80% |
 | `--quick --routers 9 --load 0.5` | 2dba6712 | 13,833 | None |
+| `--tls --skew --only worker,router` | 0d360093 | 98,287 | None |
+| `--bridged --only fleet,light` | 0d360093 | 148,824 | None, though a time limit ended it as it exited |
+| The long run, on 9 cores | 1453dea8 | 729,794 | 3: two bursts of 34 and 14 refusals with room, while a worker was paused, a router killed and a store starved, and too few new prompts in crowded stores. That build had [a fix that was then taken back](bugs/namesakes_disk_holds_up_purges.md), so later ones will fail as the first long run did |
 | `--cells` | f4c0acae | | [One run of four passed](bugs/cell_fault_runs.md) |
 
 The six fuzzers ran for five minutes each on 6c33c7f8, and found nothing.
@@ -106,3 +117,11 @@ The six fuzzers ran for five minutes each on 6c33c7f8, and found nothing.
 - By the code, a batch tenant's stream that has changed cells and then goes unread begins again as interactive.
 - Chats with images on a split SGLang get a 502 if its `/tokenize` gives no ids for them. That has not been tried live.
 - In a wrapped format, the null branch of an `anyOf` may accept any members, and references that begin with `$id` are not followed.
+- One short fault run beside builds answered 91% after a cold start, where the limit is 95%.
+- A pause of about 2.3 s counts as one of a stream's two lost engines, so a later loss ends it although the first is sound again.
+- A resumed Responses stream is billed twice for its prompt's last partial block.
+- If a home is killed and it or the next home is of 0.2.0, the tokens before the kill go unbilled.
+- On live SGLang 1.0.1, a few streams of only partial characters ended in errors when they were broken near their end.
+- A small prompt that shares its prefix with a running one of 13 s got a 429 at 9.3 s, twice.
+- Two restores from one backup cannot run at once. An `up` just after a `kill -9` found its ports taken in 2 of 479 starts.
+- By the code, a store's delayed `give_up` could delete blocks just after a retiring peer has counted on them, and a router's `--data` has no lock.

@@ -95,6 +95,15 @@ class Cluster(contextlib.ExitStack):
 
         eventually(is_so, f"{count} live nodes", 60)
 
+    def await_idle(self):
+        """Until then a router may prefer an idle engine to the one that has a short prompt."""
+
+        def is_idle(router):
+            loads = (it.get("load") for it in self.admin(router, "/status")["nodes"])
+            return not any(it and it["jobs"] for it in loads)
+
+        eventually(lambda: all(map(is_idle, self.kubelet.running("router"))), "idle engines")
+
     def await_model(self, key, model=MODEL):
         """A new model gets a 503 for a second, until its name is defined."""
         for router in self.routers():
@@ -176,7 +185,9 @@ def replace_every_pod(cluster, command):
         command()
         cluster.await_replacement(old)
         cluster.await_live(5)
-    assert '"cached_tokens":624' in cluster.ask(key, prompt).body.replace(" ", "")
+    cluster.await_idle()
+    answer = cluster.ask(key, prompt)
+    assert '"cached_tokens":624' in answer.body.replace(" ", ""), (answer.headers, answer.body)
     assert all("could join as a worker" not in it.log() for it in cluster.kubelet.running("store"))
 
 

@@ -6,7 +6,7 @@
 
 **Cause.** A router that has lost its folder and moved [must take its members from a late store](moved_router_turns_own_store_away.md), or a purge would miss those that are down. It knows such a store only by the secret and its own name, which a namesake's disk has too. In the check, the folder that was awaited was that very disk. It was listed as `store-0`'s, and now ran and confirmed as `store-3`'s.
 
-**Tried, and taken back.** In acbad653 the router left that folder's former name out of the list, if it already listed the store and the folder had left the place where it was first opened. `--only foreign-disk,purge-tenant,replace-tenant` then had no breach, where it had had 11.
+**Tried, and taken back.** In acbad653 the router left that folder's former name out of the list, if it already listed the store and the folder had left the place where it was first opened. `--only foreign-disk,purge-tenant,replace-tenant` then had no breach, where it had had 11, and the whole long run had 3 of other kinds.
 
 But a copy on another host looks just like such a move. An independent test (by a model) had a removal confirmed while the original folder kept 64 of 64 blocks (`copied_disk_hides_original`). That needs a router that has lost every ledger and moved, a store that joins it blank and is then given the copy, and the original's store on a new folder. It is rare, but a false confirmation is worse than a wait that `quillpath node forget` ends.
 
