@@ -62,7 +62,10 @@ EDITS = {
         )
     ],
     "crates/directory/src/session.rs": [
-        (r"\(Some\(ToRouter::Noted", r'(Some(ToRouter::Later(it)), _) => info!("{it}"),\g<0>')
+        (
+            r"\(Some\(ToRouter::Noted",
+            r'(Some(ToRouter::Later(it)), _) => tracing::info!("{it}"),\g<0>',
+        )
     ],
     "crates/core/src/ledger/mod.rs": [last_in("struct Ledger", FIELD)],
     "crates/core/src/ledger/models/mod.rs": [

@@ -1,17 +1,14 @@
-//! Finds routers, keeps one link to each, and acts on what they say.
+//! Finds routers, and keeps one link to each.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io::ErrorKind::ConnectionRefused;
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::FutureExt;
-use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Retired};
@@ -24,43 +21,26 @@ use tracing::{info, warn};
 use super::reporter::Reporter;
 use super::ties::Whereabouts;
 use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared, Way};
-use crate::clock::{self, Alarm};
+use crate::clock;
 use crate::ledger::in_parts;
-use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, is_hang_up, resending_time};
+use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, is_hang_up};
 
-const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
+pub(super) const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
 /// A router that starts counts on every live node to dial it within this time.
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(5);
 /// An address is given up once it has not answered, and nobody has named it, for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
-/// How often a router is told again of the other routers that this node reaches.
-const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
-/// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// The first counts for two. The next probe comes before it, so a sound link wakes nobody.
-const FIRST_CHECK: Duration = Duration::from_millis(850);
-/// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
-/// still end, and after it a stream has just the time to go on over another link.
-const DEAD_AFTER: Duration = Duration::from_millis(7500);
-/// Otherwise it is given up after so long. Its router may only be paused, and a new link costs a
-/// snapshot, and a stand-in its jobs.
-const LONGEST_SILENCE: Duration = Duration::from_secs(12);
-/// After so long a silence, one link may come back long before the other.
-const DOUBT_AFTER: Duration = Duration::from_millis(1500);
 /// The time that one trial of a new connection gets, which is how often TCP would ask at first.
-const TRIAL: Duration = Duration::from_secs(1);
-/// The time in which a router that wakes from a pause speaks on its old links.
-const WAKING: Duration = Duration::from_millis(250);
+pub(super) const TRIAL: Duration = Duration::from_secs(1);
 /// Once the job link has closed, the time for the reason to arrive on the stream link.
 const LAST_WORDS: Duration = Duration::from_millis(100);
-const STOCK_PART: usize = 8192;
 const RETIRING_POLL: Duration = Duration::from_millis(20);
 
 pub struct Dialler {
-    shared: Arc<Shared>,
-    holder: Arc<dyn Holder>,
-    reporter: Arc<Reporter>,
+    pub(super) shared: Arc<Shared>,
+    pub(super) holder: Arc<dyn Holder>,
+    pub(super) reporter: Arc<Reporter>,
     roster: Mutex<Roster>,
     /// Every address that has a task dialling it, and when it was last named or reached.
     targets: Mutex<HashMap<Arc<str>, Time>>,
@@ -280,7 +260,7 @@ impl Dialler {
         }
     }
 
-    fn note(&self, news: Ledger, sender: &Sender<ToRouter>) {
+    pub(super) fn note(&self, news: Ledger, sender: &Sender<ToRouter>) {
         let (ledger, sender) = (self.shared.ledger.clone(), sender.clone());
         let news = if self.shared.role == Role::Store { news } else { news.without_seal() };
         ledger.merge(&news);
@@ -366,108 +346,7 @@ impl Dialler {
         }
     }
 
-    async fn serve(
-        self: &Arc<Self>,
-        dialled: &str,
-        (router, incarnation): (RouterId, Incarnation),
-        [sender, jobs]: [&Sender<ToRouter>; 2],
-        mut receiver: Receiver<FromRouter>,
-    ) -> Result<Infallible> {
-        let (mut alarm, mut next_check) = (Alarm::new()?, clock::now() + FIRST_CHECK);
-        let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
-        // Since both links were last known to pass. With jobs at stake, the job link must show that.
-        let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
-        let mut links = self.shared.links.subscribe();
-        let mut next_vouch = Time::ZERO;
-        loop {
-            let message = tokio::select! {
-                biased;
-                message = receiver.recv() => message.context("it closed the link")?,
-                () = alarm.at(next_check) => {
-                    next_check = clock::now() + CHECK_INTERVAL;
-                    if doubt.is_zero() {
-                        (silence, doubt) = (CHECK_INTERVAL, CHECK_INTERVAL);
-                    }
-                    anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
-                    let has_jobs = self.shared.ties.has_jobs(incarnation);
-                    if has_jobs && silence == DOUBT_AFTER && receipt.is_terminated() {
-                        receipt.set(jobs.delivered().fuse());
-                    }
-                    let grace = resending_time() + WAKING;
-                    if doubt + grace >= DEAD_AFTER && new_path.is_terminated() {
-                        // Those jobs lose nothing by a new link, and have little time left.
-                        let grace = if has_jobs { WAKING } else { grace };
-                        new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
-                    }
-                    (silence, doubt) = (silence + CHECK_INTERVAL, doubt + CHECK_INTERVAL);
-                    continue;
-                }
-                () = &mut receipt => {
-                    doubt = silence;
-                    new_path.set(Fuse::terminated());
-                    continue;
-                }
-                () = &mut new_path => bail!("it went silent, though new connections pass"),
-            };
-            silence = Duration::ZERO;
-            if receipt.is_terminated() {
-                (doubt, next_check) = (Duration::ZERO, clock::now() + FIRST_CHECK);
-                new_path.set(Fuse::terminated());
-            }
-            match message {
-                FromRouter::Probe(sent) => {
-                    self.reporter.probed(router, sent);
-                    let now = clock::now();
-                    self.update_roster(|roster| roster.heard(incarnation, now));
-                    if now >= next_vouch || links.has_changed()? {
-                        next_vouch = now + VOUCH_INTERVAL;
-                        let links = links.borrow_and_update();
-                        let addresses = links.iter().map(|link| link.address.clone()).collect();
-                        let _ = sender.send(&ToRouter::Routers(addresses));
-                    }
-                }
-                FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
-                FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
-                FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
-                FromRouter::Ledger(news) => self.note(*news, sender),
-                FromRouter::Disbelieved => self.shared.ledger.change(Ledger::drop_unsealed),
-                FromRouter::Copy { to, chunks } => {
-                    self.shared.network.expect_abroad(&to.address);
-                    self.holder.copy(to, &chunks)
-                }
-                FromRouter::TakeStock => {
-                    let stock = self.holder.stock();
-                    let parts = Vec::from_iter(stock.chunks(STOCK_PART).map(<[_]>::to_vec));
-                    sender.send_parts(parts.into_iter().chain([Vec::new()]).map(ToRouter::Stock));
-                }
-                FromRouter::Warning(problem) => warn!("this node is misconfigured: {problem}"),
-                FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
-                    let this = links.iter_mut().filter(|link| link.incarnation == incarnation);
-                    this.for_each(|link| link.caught_up = true);
-                }),
-                FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
-                _ => bail!("it spoke out of turn"),
-            }
-        }
-    }
-
-    /// Ends once `router` has welcomed a new connection, and its old link has had the `grace` to
-    /// speak too. A balancer may lead to another router, whose welcome proves nothing.
-    async fn await_new_path(&self, dialled: &str, router: Incarnation, grace: Duration) {
-        let welcome = || async {
-            let dialling =
-                self.shared.network.dial_with::<ToRouter, FromRouter>(dialled, Urgency::Patient);
-            let (_sender, mut receiver) = dialling.await.ok()?;
-            receiver.recv().await
-        };
-        while !matches!(timeout(TRIAL, welcome()).await, Ok(Some(FromRouter::Welcome { incarnation, .. })) if incarnation == router)
-        {
-            sleep(SHORTEST_REDIAL).await;
-        }
-        sleep(grace).await;
-    }
-
-    fn learn(self: &Arc<Self>, router: Incarnation, fleet: Fleet) {
+    pub(super) fn learn(self: &Arc<Self>, router: Incarnation, fleet: Fleet) {
         for address in &fleet.routers {
             if !self.shared.links.borrow().iter().any(|link| link.address == *address) {
                 self.target(address.clone());
@@ -478,7 +357,7 @@ impl Dialler {
         self.reporter.set_fleet_size(size);
     }
 
-    fn update_roster(&self, update: impl FnOnce(&mut Roster)) {
+    pub(super) fn update_roster(&self, update: impl FnOnce(&mut Roster)) {
         let mut roster = self.roster.lock();
         update(&mut roster);
         if let Some(stores) = roster.changed_stores(clock::now()) {

@@ -3,6 +3,7 @@
 mod dialler;
 mod reach;
 mod reporter;
+mod serving;
 mod tie;
 mod ties;
 

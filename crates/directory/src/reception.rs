@@ -1,0 +1,339 @@
+//! Takes the links that arrive, and follows a node's from its hello to their end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use quillpath_core::ledger::{Ledger, Outline};
+use quillpath_core::wire::Slot;
+use quillpath_core::wire::{FromRouter, Role, Ticket, ToRouter};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
+use tracing::{debug, info};
+
+use super::courier::Courier;
+use super::groups::Groups;
+use super::indexer::Input;
+use super::members::Node;
+use super::session::{Session, last_probe};
+use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
+use quillpath_node::clock;
+use quillpath_node::link::{Network, Peer, Receiver, STALL_LIMIT, Sender, Urgency};
+
+/// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
+const QUEUED_WORKER_PARTS: usize = 48;
+const QUEUED_STORE_PARTS: usize = 16;
+/// Once a node has closed its stream link, the time for its last updates to be read.
+const LAST_WORDS: Duration = Duration::from_millis(250);
+
+type Link = (Sender<FromRouter>, Receiver<ToRouter>);
+
+/// Pairs the links that arrive, and runs a session for each pair.
+pub struct Reception {
+    directory: Arc<Directory>,
+    watcher: Arc<dyn Watcher>,
+    courier: Arc<Courier>,
+    network: Network,
+    /// Stream links that wait for their job link, and whether each has only a store's secret.
+    tickets: Mutex<HashMap<(Ticket, bool), oneshot::Sender<Link>>>,
+    groups: Groups,
+    job_runtime: Handle,
+    stream_runtime: Handle,
+}
+
+impl Reception {
+    pub fn new(
+        directory: Arc<Directory>,
+        watcher: Arc<dyn Watcher>,
+        network: Network,
+        stream_runtime: Handle,
+    ) -> std::io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            courier: Courier::spawn(watcher.clone(), directory.pace.clone())?,
+            directory,
+            watcher,
+            network,
+            tickets: Mutex::default(),
+            groups: Groups::default(),
+            job_runtime: Handle::current(),
+            stream_runtime,
+        }))
+    }
+
+    pub fn receive(self: &Arc<Self>, link: Link) {
+        match link.1.urgency() {
+            Urgency::Patient if link.1.peer().foreign.is_some() => return,
+            Urgency::Prompt | Urgency::Bulk => self.job_runtime.spawn(self.clone().pair(link)),
+            Urgency::Patient => self.stream_runtime.spawn(self.clone().run(link)),
+        };
+    }
+
+    async fn pair(self: Arc<Self>, mut link: Link) {
+        let Peer { is_store, foreign, .. } = link.1.peer();
+        match timeout(STALL_LIMIT, link.1.recv()).await {
+            Ok(Some(first)) if foreign.is_some_and(|it| !self.directory.takes_from(it, &first)) => {
+            }
+            Ok(Some(ToRouter::Jobs(ticket))) => {
+                if let Some(waiting) = self.tickets.lock().remove(&(ticket, is_store)) {
+                    let _ = waiting.send(link);
+                }
+            }
+            // All the rest is between routers.
+            _ if is_store => {}
+            Ok(Some(ToRouter::Quota(hello))) => {
+                self.directory.quotas.clone().answer(*hello, link).await
+            }
+            Ok(Some(ToRouter::Keeper(engine, keeper))) if self.directory.has_caught_up() => {
+                let ledger = &self.directory.ledger;
+                ledger.change(|it| it.members.merge_keeper(engine, *keeper));
+                let keeper = Box::new(ledger.get().members.keeper(engine));
+                let _ = link.0.send(&FromRouter::Keeper { keeper, is_saved: ledger.saved().await });
+            }
+            Ok(Some(ToRouter::Mate { group, mate })) => {
+                self.groups.answer((group, mate), link).await
+            }
+            Ok(Some(ToRouter::Cell(hello))) if let Some(cells) = self.directory.cells.get() => {
+                cells.clone().answer(hello, link).await
+            }
+            Ok(Some(ToRouter::Inquiry(it))) => self.directory.answer_inquiry(it, link.0).await,
+            Ok(Some(ToRouter::Leftovers)) => self.directory.answer_leftovers(link.0).await,
+            Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
+            Ok(Some(ToRouter::Summary(mut summary))) => loop {
+                self.directory.keep_summary(summary);
+                let Ok(Some(ToRouter::Summary(next))) = timeout(STALL_LIMIT, link.1.recv()).await
+                else {
+                    break;
+                };
+                summary = next;
+            },
+            Ok(Some(ToRouter::Routers(routers))) => {
+                self.directory.members.lock().vouch(routers, clock::now());
+                let _ = link.0.send(&FromRouter::Met { address: self.network.advertised() });
+            }
+            Ok(Some(ToRouter::Purge(news))) => self.directory.answer_purge(&news, link.0).await,
+            Ok(Some(first @ ToRouter::Outline(_))) => {
+                self.directory.answer_trade(first, link).await
+            }
+            _ => {}
+        }
+    }
+
+    /// Welcomes a node, and waits for its hello and its job link.
+    async fn greet(
+        &self,
+        (sender, receiver): &mut Link,
+    ) -> Option<(Node, (Ledger, Box<Outline>), Link)> {
+        let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
+        let is_store = receiver.peer().is_store;
+        self.tickets.lock().insert((ticket, is_store), waiting);
+        let (incarnation, address) = (self.directory.incarnation, self.network.advertised());
+        let ledger = &self.directory.ledger;
+        let outline = ledger.get().outline().into();
+        let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket, outline });
+        let greeted = async {
+            let mut theirs = Ledger::default();
+            theirs.cluster = ledger.get().cluster;
+            let (member, role, incarnation, block_secret, outline, folder) = loop {
+                match timeout(STALL_LIMIT, receiver.recv()).await.ok()?? {
+                    ToRouter::Ledger(part) => theirs.merge(&part),
+                    ToRouter::Hello {
+                        member,
+                        role,
+                        incarnation,
+                        block_secret,
+                        ledger: last,
+                        outline,
+                        folder,
+                    } => {
+                        theirs.merge(&last);
+                        break (member, role, incarnation, block_secret, outline, folder);
+                    }
+                    _ => return None,
+                }
+                pace::give_way();
+            };
+            let (sender, gone) = (sender.clone(), Default::default());
+            let node = Node {
+                disk: folder.as_ref().map(|it| theirs.members.disks.recognise(&member.name, it)),
+                folder,
+                member,
+                role,
+                incarnation,
+                block_secret,
+                sender,
+                stock_takers: Default::default(),
+                unconfirmed: Default::default(),
+                remains: Default::default(),
+                is_leaving: false,
+                is_withdrawn: false,
+                lacks_disk: false,
+                unreached: Vec::new(),
+                gone,
+            };
+            Some((node, (theirs, outline), timeout(STALL_LIMIT, jobs).await.ok()?.ok()?))
+        };
+        let greeted = greeted.await;
+        self.tickets.lock().remove(&(ticket, is_store));
+        greeted
+    }
+
+    async fn run(self: Arc<Self>, mut link: Link) {
+        let (directory, welcomed) = (&*self.directory, clock::now());
+        let Some((mut node, (theirs, outline), (orders, updates))) = self.greet(&mut link).await
+        else {
+            return;
+        };
+        // Its job link took three to open.
+        let round_trip = (clock::now() - welcomed) / 3;
+        let (member, role, incarnation) =
+            (node.member.clone(), node.role.clone(), node.incarnation);
+        let (name, (sender, receiver)) = (member.name.clone(), link);
+        let turn_away = |reason: String| {
+            debug!("turned {name} away: {reason}");
+            let _ = sender.send(&FromRouter::TurnedAway(reason));
+        };
+        if receiver.peer().is_store && role != Role::Store {
+            return turn_away(
+                "its --cluster-secret-file is a store's, which admits no worker".into(),
+            );
+        }
+        let has_whole_secret = !receiver.peer().is_store;
+        let hello = (&theirs, &*outline);
+        if let Err(reason) =
+            directory.hear_hello(&node, has_whole_secret, hello, &self.network).await
+        {
+            return turn_away(reason);
+        }
+        directory.enrol_newcomer(&mut node, theirs.nonce().is_some());
+        drop(theirs);
+        let is_needed = matches!(&role, Role::Worker(spec) if self.watcher.is_in_use(spec));
+        let slot = match admit(directory, node, &outline, is_needed).await {
+            Ok(slot) => slot,
+            Err(reason) => return turn_away(reason),
+        };
+
+        directory.leases.answered(slot, welcomed);
+        let queue = directory.choose_queue(&role);
+        let watcher = match role.clone() {
+            Role::Worker(model) => (self.watcher)
+                .joined(slot, member, model, WorkerLink(orders.clone(), incarnation))
+                .map(|()| Some(&self.watcher)),
+            Role::Store => Ok(None),
+        };
+        match watcher {
+            Ok(watcher) => {
+                directory.followed.join(slot, &role, incarnation, sender.clone());
+                queue.push(slot, Input::Joined(incarnation, sender.clone()));
+                let runtime = updates.runtime().clone();
+                let passing = pass_updates(
+                    self.directory.clone(),
+                    updates,
+                    slot,
+                    watcher.cloned(),
+                    sender.clone(),
+                    round_trip,
+                );
+                let (task, mut passing) = passing.remote_handle();
+                runtime.spawn(task);
+                let parts =
+                    if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
+                let parts = Arc::new(Semaphore::new(parts));
+                let courier = watcher.map(|_| &*self.courier);
+                let session =
+                    Session { directory, network: &self.network, queue, courier, slot, parts };
+                let is_proxied = receiver.peer().is_proxied;
+                session.serve(&sender, receiver, last_probe(&name)).await;
+
+                directory.leases.link_closed(slot);
+                directory.followed.leave(slot);
+                sender.close();
+                let patience = if sender.was_hung_up() { LAST_WORDS } else { Duration::ZERO };
+                let ended = timeout(patience, &mut passing).await;
+                orders.close();
+                let round_trip = match ended {
+                    Ok(round_trip) => round_trip,
+                    Err(_) => passing.await,
+                };
+                if let Some(courier) = courier {
+                    let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
+                    self.watcher.link_ended(slot, LinkEnd { was_hung_up, is_proxied, round_trip });
+                    courier.left(slot).await;
+                }
+                info!("{name} has left");
+            }
+            Err(reason) => {
+                directory.leases.link_closed(slot);
+                turn_away(reason);
+            }
+        }
+        directory.members.lock().remove(slot, clock::now());
+        queue.push(slot, Input::Left);
+    }
+}
+
+/// Reads a job link to its end, and then closes the stream link. Returns the lesser of its last two
+/// round trips, since one may only have been read late.
+async fn pass_updates(
+    directory: Arc<Directory>,
+    mut updates: Receiver<ToRouter>,
+    slot: Slot,
+    watcher: Option<Arc<dyn Watcher>>,
+    stream: Sender<FromRouter>,
+    round_trip: Duration,
+) -> Duration {
+    let mut round_trips = [round_trip; 2];
+    while let Some(message) = updates.recv().await {
+        match (message, &watcher) {
+            (ToRouter::Job(id, update), Some(watcher)) => watcher.update(slot, id, update),
+            (ToRouter::Pong(sent), Some(watcher)) => {
+                round_trips = [round_trips[1], clock::now() - sent];
+                watcher.pong(slot, sent)
+            }
+            (ToRouter::Unreached(stores), _) => {
+                directory.members.lock().note_unreached(slot, stores)
+            }
+            (ToRouter::LacksDisk(lacks), _) => directory.members.lock().note_disk(slot, lacks),
+            (ToRouter::Withdrawn, _) => directory.members.lock().withdraw(slot),
+            (ToRouter::Leaving, _) => {
+                directory.members.lock().note_leaving(slot);
+                watcher.iter().for_each(|watcher| watcher.leaving(slot));
+            }
+            _ => break,
+        }
+    }
+    stream.close();
+    round_trips[0].min(round_trips[1])
+}
+
+/// Gives the node a slot, once any older link of that name is gone.
+async fn admit(
+    directory: &Directory,
+    node: Node,
+    outline: &Outline,
+    is_needed: bool,
+) -> Result<Slot, String> {
+    loop {
+        let gone = {
+            let mut members = directory.members.lock();
+            let Some((slot, old)) = members.named(&node.member.name) else {
+                directory.spread(&mut members, clock::now());
+                let slot = members.insert(node, outline, is_needed, clock::now())?;
+                directory.enrol(&members);
+                return Ok(slot);
+            };
+            // Two live nodes of one name would otherwise replace each other without end. One that
+            // has restarted dials again once its old link has closed, or has lost its lease.
+            if old.incarnation != node.incarnation
+                && directory.leases.is_responsive(slot, clock::now())
+            {
+                return Err(format!("the node at {} has the same --name", old.member.address));
+            }
+            old.sender.close();
+            old.gone.clone()
+        };
+        gone.cancelled().await;
+    }
+}

@@ -1,0 +1,141 @@
+//! Acts on what one router says, and notices when it says nothing.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture};
+use quillpath_core::Time;
+use quillpath_core::ledger::Ledger;
+use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+use super::RouterId;
+use super::dialler::{Dialler, SHORTEST_REDIAL, TRIAL};
+use crate::clock::{self, Alarm};
+use crate::link::{Receiver, Sender, Urgency, resending_time};
+
+/// How often a router is told again of the other routers that this node reaches.
+const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
+/// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The first counts for two. The next probe comes before it, so a sound link wakes nobody.
+const FIRST_CHECK: Duration = Duration::from_millis(850);
+/// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
+/// still end, and after it a stream has just the time to go on over another link.
+const DEAD_AFTER: Duration = Duration::from_millis(7500);
+/// Otherwise it is given up after so long. Its router may only be paused, and a new link costs a
+/// snapshot, and a stand-in its jobs.
+const LONGEST_SILENCE: Duration = Duration::from_secs(12);
+/// After so long a silence, one link may come back long before the other.
+const DOUBT_AFTER: Duration = Duration::from_millis(1500);
+/// The time in which a router that wakes from a pause speaks on its old links.
+const WAKING: Duration = Duration::from_millis(250);
+const STOCK_PART: usize = 8192;
+
+impl Dialler {
+    pub(super) async fn serve(
+        self: &Arc<Self>,
+        dialled: &str,
+        (router, incarnation): (RouterId, Incarnation),
+        [sender, jobs]: [&Sender<ToRouter>; 2],
+        mut receiver: Receiver<FromRouter>,
+    ) -> Result<Infallible> {
+        let (mut alarm, mut next_check) = (Alarm::new()?, clock::now() + FIRST_CHECK);
+        let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
+        // Since both links were last known to pass. With jobs at stake, the job link must show that.
+        let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
+        let mut links = self.shared.links.subscribe();
+        let mut next_vouch = Time::ZERO;
+        loop {
+            let message = tokio::select! {
+                biased;
+                message = receiver.recv() => message.context("it closed the link")?,
+                () = alarm.at(next_check) => {
+                    next_check = clock::now() + CHECK_INTERVAL;
+                    if doubt.is_zero() {
+                        (silence, doubt) = (CHECK_INTERVAL, CHECK_INTERVAL);
+                    }
+                    anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
+                    let has_jobs = self.shared.ties.has_jobs(incarnation);
+                    if has_jobs && silence == DOUBT_AFTER && receipt.is_terminated() {
+                        receipt.set(jobs.delivered().fuse());
+                    }
+                    let grace = resending_time() + WAKING;
+                    if doubt + grace >= DEAD_AFTER && new_path.is_terminated() {
+                        // Those jobs lose nothing by a new link, and have little time left.
+                        let grace = if has_jobs { WAKING } else { grace };
+                        new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
+                    }
+                    (silence, doubt) = (silence + CHECK_INTERVAL, doubt + CHECK_INTERVAL);
+                    continue;
+                }
+                () = &mut receipt => {
+                    doubt = silence;
+                    new_path.set(Fuse::terminated());
+                    continue;
+                }
+                () = &mut new_path => bail!("it went silent, though new connections pass"),
+            };
+            silence = Duration::ZERO;
+            if receipt.is_terminated() {
+                (doubt, next_check) = (Duration::ZERO, clock::now() + FIRST_CHECK);
+                new_path.set(Fuse::terminated());
+            }
+            match message {
+                FromRouter::Probe(sent) => {
+                    self.reporter.probed(router, sent);
+                    let now = clock::now();
+                    self.update_roster(|roster| roster.heard(incarnation, now));
+                    if now >= next_vouch || links.has_changed()? {
+                        next_vouch = now + VOUCH_INTERVAL;
+                        let links = links.borrow_and_update();
+                        let addresses = links.iter().map(|link| link.address.clone()).collect();
+                        let _ = sender.send(&ToRouter::Routers(addresses));
+                    }
+                }
+                FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
+                FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
+                FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
+                FromRouter::Ledger(news) => self.note(*news, sender),
+                FromRouter::Disbelieved => self.shared.ledger.change(Ledger::drop_unsealed),
+                FromRouter::Copy { to, chunks } => {
+                    self.shared.network.expect_abroad(&to.address);
+                    self.holder.copy(to, &chunks)
+                }
+                FromRouter::TakeStock => {
+                    let stock = self.holder.stock();
+                    let parts = Vec::from_iter(stock.chunks(STOCK_PART).map(<[_]>::to_vec));
+                    sender.send_parts(parts.into_iter().chain([Vec::new()]).map(ToRouter::Stock));
+                }
+                FromRouter::Warning(problem) => warn!("this node is misconfigured: {problem}"),
+                FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
+                    let this = links.iter_mut().filter(|link| link.incarnation == incarnation);
+                    this.for_each(|link| link.caught_up = true);
+                }),
+                FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
+                _ => bail!("it spoke out of turn"),
+            }
+        }
+    }
+
+    /// Ends once `router` has welcomed a new connection, and its old link has had the `grace` to
+    /// speak too. A balancer may lead to another router, whose welcome proves nothing.
+    async fn await_new_path(&self, dialled: &str, router: Incarnation, grace: Duration) {
+        let welcome = || async {
+            let dialling =
+                self.shared.network.dial_with::<ToRouter, FromRouter>(dialled, Urgency::Patient);
+            let (_sender, mut receiver) = dialling.await.ok()?;
+            receiver.recv().await
+        };
+        while !matches!(timeout(TRIAL, welcome()).await, Ok(Some(FromRouter::Welcome { incarnation, .. })) if incarnation == router)
+        {
+            sleep(SHORTEST_REDIAL).await;
+        }
+        sleep(grace).await;
+    }
+}
