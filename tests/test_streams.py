@@ -17,7 +17,6 @@ from cluster import up
 from fleet import pair
 from h2.settings import SettingCodes
 
-# Enough that the router batches their writes.
 STREAMS = 300
 TOKENS = 100
 

@@ -145,14 +145,13 @@ impl<B: Backend> Service<B> {
             true => Writer::stream(shape.format(envelope), sink, usage),
             false => Writer::whole(shape.format(envelope)),
         };
-        let batching = &self.api.batching;
         let mut response = match plan {
-            Plan::Relay => relay::respond(answer, tally, batching).await,
+            Plan::Relay => relay::respond(answer, tally).await,
             Plan::StandIn { output, sink, .. } => {
                 let mut writer = writer(sink);
                 let mut source = StandIn::new(answer, *output, earlier, usage, &mut writer);
                 match source.begin(&mut writer, &mut tally).await {
-                    Ok(()) => reply::respond(source, writer, tally, batching).await,
+                    Ok(()) => reply::respond(source, writer, tally).await,
                     Err(error) => tally.refuse(error).await,
                 }
             }
@@ -160,7 +159,7 @@ impl<B: Backend> Service<B> {
                 Ok(()) => {
                     let asking = Asking { max_tokens, stop };
                     let source = Translated::new(answer, usage, asking);
-                    reply::respond(source, writer(Sink::default()), tally, batching).await
+                    reply::respond(source, writer(Sink::default()), tally).await
                 }
                 Err(error) => {
                     if let Some(sent) = mendable.filter(|_| error.cause() == BAD_IMAGE) {
@@ -296,7 +295,7 @@ impl<B: Backend> Service<B> {
             output,
             max_tokens: asked.max_tokens,
             is_streamed: asked.is_streamed,
-            batch: self.api.batching.interval(),
+            batch: self.api.token_batch,
             is_resumed: head.last_event_id.is_some(),
             arrived: *arrived,
             in_socket: *in_socket,

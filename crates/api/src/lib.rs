@@ -59,7 +59,6 @@ pub use quillpath_node::share::{Backlog, Unread};
 pub use wording::{Shelved, Wording, Wordings};
 
 use self::admission::account::Accounts;
-use self::answer::batch::Batching;
 use self::body::Reply;
 use self::metering::Metering;
 use self::service::Service;
@@ -127,8 +126,8 @@ pub struct ApiArgs {
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
     pub request_mib: Option<u32>,
 
-    /// With over 256 streams open, write to each at most this often, which saves CPU. A first
-    /// token is never delayed. 0 writes every token at once
+    /// Write to each stream at most this often, which saves CPU. A first token is never delayed.
+    /// 0 writes every token at once
     #[arg(long, value_name = "MS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(..=1000))]
     pub token_batch_ms: u32,
 
@@ -207,7 +206,8 @@ pub struct Api {
     takes_any_key: bool,
     origins: Vec<Origin>,
     max_wait: Duration,
-    batching: Batching,
+    /// How long a worker may hold a token back, to send it with others.
+    token_batch: Duration,
     histories: Arc<Histories>,
     pub tokenizers: Tokenizers,
     aliases: Vec<Alias>,
@@ -257,7 +257,7 @@ impl Api {
             takes_any_key: args.tenants.is_none(),
             origins: args.clients.allow_origin.clone(),
             max_wait: Duration::from_secs_f32(args.clients.max_wait_s),
-            batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
+            token_batch: Duration::from_millis(args.token_batch_ms.into()),
             histories: Histories::new(history_bytes),
             tokenizers,
             aliases: args.model_alias.clone(),

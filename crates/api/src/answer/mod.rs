@@ -1,6 +1,5 @@
 //! Turns what a worker sends into what its client gets.
 
-pub mod batch;
 mod blocks;
 pub mod output;
 pub mod refusals;

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 
-use super::batch::Batching;
 use super::refusals::engine_error;
 use super::reply::{broken_off, next_piece};
 use crate::body::{EVENT_STREAM, Reply, event_stream};
@@ -66,18 +65,14 @@ pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<
     Ok(body)
 }
 
-pub async fn respond(
-    mut answer: impl Answer,
-    mut tally: Tally,
-    batching: &Batching,
-) -> Response<Reply> {
+pub async fn respond(mut answer: impl Answer, mut tally: Tally) -> Response<Reply> {
     let (status, content_type) = match head(&answer) {
         Ok(head) => head,
         Err(error) => return tally.refuse(error).await,
     };
     let is_stream = content_type.as_bytes().starts_with(EVENT_STREAM.as_bytes());
     let mut response = if status.is_success() && is_stream {
-        streamed(answer, tally, batching)
+        streamed(answer, tally)
     } else {
         match collect(&mut answer, &mut tally).await {
             Ok(body) if Outcome::of(status) == Outcome::Answered => {
@@ -101,10 +96,9 @@ pub async fn respond(
     response
 }
 
-fn streamed(answer: impl Answer, mut tally: Tally, batching: &Batching) -> Response<Reply> {
-    let (mut answer, counted, mut is_between_events) = (Some(answer), batching.clone(), true);
+fn streamed(answer: impl Answer, mut tally: Tally) -> Response<Reply> {
+    let (mut answer, mut is_between_events) = (Some(answer), true);
     event_stream(stream! {
-        let _counted = counted;
         while let Some(open) = &mut answer {
             match next_relayed(open, &mut tally).await {
                 Ok(Some(bytes)) if !open.is_finished() && !bytes.starts_with(ERROR_EVENT) => {

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use futures_util::Stream;
 use hyper::Response;
 
-use super::batch::Batching;
 use crate::body::{Reply, event_stream};
 use crate::error::ApiError;
 use crate::format::{Block, Ending, Format, Sink, Usage};
@@ -87,10 +86,9 @@ pub async fn respond(
     mut source: impl Source,
     mut writer: Writer,
     mut tally: Tally,
-    batching: &Batching,
 ) -> Response<Reply> {
     if writer.is_streamed() {
-        return event_stream(events(source, writer, tally, batching.clone()));
+        return event_stream(events(source, writer, tally));
     }
     let ending = loop {
         match source.step(&mut writer, &mut tally).await {
@@ -103,15 +101,9 @@ pub async fn respond(
     tally.answer(Outcome::Answered, body).await
 }
 
-fn events(
-    source: impl Source,
-    mut writer: Writer,
-    mut tally: Tally,
-    counted: Batching,
-) -> impl Stream<Item = Bytes> {
+fn events(source: impl Source, mut writer: Writer, mut tally: Tally) -> impl Stream<Item = Bytes> {
     let mut source = Some(source);
     stream! {
-        let _counted = counted;
         while let Some(open) = &mut source {
             if let Some(ending) = open.step(&mut writer, &mut tally).await.transpose() {
                 source = None;

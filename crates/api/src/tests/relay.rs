@@ -20,6 +20,13 @@ async fn an_engine_gets_the_request_whole_and_its_stream_is_passed_on() {
 }
 
 #[tokio::test]
+async fn a_routers_only_stream_is_asked_for_in_batches_too() {
+    let router = Router::start(Script::Relay(200, EVENTS, vec![Ok("data: [DONE]\n\n")]));
+    router.complete(json!({"model": "engine", "stream": true})).await;
+    assert_eq!(router.fleet.last_relayed.lock().take().unwrap().batch, Duration::from_millis(90));
+}
+
+#[tokio::test]
 async fn an_engines_broken_response_never_looks_whole() {
     let pieces = vec![Ok("data: {\"a"), Err(NO_WORKER)];
     let router = Router::start(Script::Relay(200, EVENTS, pieces.clone()));
