@@ -39,3 +39,11 @@ Only generators hold up a step. A workers' host that freezes is listed as silent
 **Making the requests.** Every generator must follow all requests, since never-seen tokens depend on them all. Three steps of 180 s at 40,000 a second took 131 s on one thread: about 30% drawing them, 27% in the tree of prompts, and 27% in the count of pinned memory. Those three now run side by side, in batches, and take 69 s. The CPU is about the same, 144 s against 131, and so is the peak of 3.4 GB. These are single runs, on three shared cores. A warm-up at full size takes longer than that, so the fleet no longer waits.
 
 **Not built.** The generator does not yet keep a conversation on one router, or follow load reports, since routers send none. It does send a request elsewhere when a router closes its connection, and reports how many. Its cost for each request is unchanged. The command has run in network namespaces only.
+
+## The question for the second run
+
+The first run refused 11% at 35,000 a second, with 21 routers. It said little of where the time went, and its fast tiers were not all full.
+
+**Does a2ddcd25 hold 40,000 a second if it has routers enough, and what gives way first above that?** One machine cannot say. It has 32 cores, and the nodes alone need about 170. What a router costs before its first request grows with the fleet, and a worker's cost grows with the routers, so more routers may not help. We also want each role's time, measured, before choosing what to make faster. [The table](where-the-time-goes.md) has the answer.
+
+**The smallest fleet that answers it.** In the first run a router took 1.35 cores and 1.3 ms for each chat. Routers held at 830 chats a second each, and refused at 1,670. So we take 36, at 1,110 each. Workers took 61 cores, so 30 machines of 8 will do in place of 40. Generators stay beside the routers, since a chat's 90 packets and 176 KB would cost more in the network's tunnels than the generator does. A fifth more machines are started, and those that lose the most time to their hosts are given back.

@@ -10,6 +10,7 @@ from board import Failed
 from cluster import binary
 
 ENDING = re.compile(r"step \d+: (\d+) answered, (\d+) refused and (\d+) failed")
+WAITS = re.compile(r"(\S+) s at p90 and (\S+) s at p99")
 
 
 class Generator:
@@ -52,6 +53,12 @@ class Generator:
         counts = ENDING.match(self.wait_for(f"step {step}:"))
         assert counts
         return dict(zip(["answered", "refused", "failed"], map(int, counts.groups()), strict=True))
+
+    def waits(self, step: int) -> list[float]:
+        """The extra wait at p90 and p99."""
+        waits = WAITS.search(self.wait_for(f"step {step}:"))
+        assert waits
+        return [min(float(it), 999) for it in waits.groups()]
 
     def finish(self) -> None:
         """It checks its answers, and saves its records."""

@@ -13,12 +13,13 @@ import subprocess
 import time
 from collections import Counter
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from board import Board, Failed
 from cluster import binary, request
 from generator import Generator
 from plan import FROZEN_SHARE, Cast, Step
+from stages import receiving
 from watch import Watch
 
 STORES_A_HOST = 2
@@ -27,6 +28,7 @@ STORED_BLOCK_BYTES = 132
 NOTICE_S = 3
 #: Before the first step, one generator also asks every worker how full it is.
 WORKERS_ASKED_A_SECOND = 300
+PROFILE_S = 10
 
 
 def derive(secret: str, purpose: str) -> str:
@@ -44,6 +46,12 @@ class Host(contextlib.ExitStack):
         self.nodes: list[dict[str, Any]] = []
         self.generator: Generator | None = None
         self.ups: list[subprocess.Popen[bytes]] = []
+        self.spans = self.enter_context(receiving())
+        is_traced = self.me in cast.routers and args.traced_share > 0
+        self.variables = os.environ | (self.spans.variables(args.traced_share) if is_traced else {})
+        #: When this host finished its part in the present phase, if it has one.
+        self.ended: float | None = None
+        self.counted = Counter[str]()
         self.callback(self.stop_nodes)
         for name in ("cluster", "block", "admin"):
             (self.dir / name).write_text(derive(args.secret, name))
@@ -81,16 +89,20 @@ class Host(contextlib.ExitStack):
             flags["store-blocks"] = min(wanted, fitting)
         return [*(f"--{name}={value}" for name, value in flags.items()), "--test-hooks", *args.up]
 
+    def spawn(self, argv: list[str], log: IO[str]) -> subprocess.Popen[bytes]:
+        self.ups.append(subprocess.Popen(argv, stdout=log, stderr=log, env=self.variables))
+        return self.ups[-1]
+
     def start_nodes(self) -> None:
         with (self.args.out / "up.log").open("w") as log:
-            up = subprocess.Popen([binary(), "up", *self.up_flags()], stdout=log, stderr=log)
-        self.ups.append(up)
+            up = self.spawn([binary(), "up", *self.up_flags()], log)
         while not (manifest := self.dir / "up/cluster.json").exists():
             if up.poll() is not None:
                 raise Failed((self.args.out / "up.log").read_text()[-1000:])
             time.sleep(0.1)
         self.nodes = json.loads(manifest.read_text())["nodes"]
         self.watch.pids += [(it["role"], it["pid"]) for it in self.nodes]
+        self.ended = time.time()
 
     def stop_nodes(self) -> None:
         """No node outlives `up`. Stores would otherwise hand their blocks to each other."""
@@ -100,16 +112,17 @@ class Host(contextlib.ExitStack):
 
     def start_fleet(self) -> None:
         """The first router comes first, then the others, and then all that dials them."""
-        cast, board, everyone = self.cast, self.board, len(self.args.hosts)
+        cast, board = self.cast, self.board
         if self.me != cast.routers[0]:
             board.read("routers", 1 if self.me in cast.routers else len(cast.routers))
         if self.me in cast.routers + cast.workers + cast.stores:
             self.start_nodes()
         if self.me in cast.routers:
             board.post("routers")
-        board.post("nodes", self.nodes)
+        if self.me in cast.playing:
+            board.post("nodes", self.nodes)
         if self.me in cast.generators:
-            nodes = [it for part in board.read("nodes", everyone).values() for it in part]
+            nodes = [it for part in board.read("nodes", len(cast.playing)).values() for it in part]
             (self.dir / "cluster.json").write_text(json.dumps({"nodes": nodes}))
         self.settle("started")
 
@@ -130,8 +143,17 @@ class Host(contextlib.ExitStack):
                 nodes = json.loads(self.admin(self.nodes[0], "/status"))["nodes"]
                 live = sum(it["state"] == "live" and it["role"] != "router" for it in nodes)
         if self.me in self.cast.routers:
+            self.ended = time.time()
             self.board.post(topic)
         self.board.read(topic, len(self.cast.routers))
+
+    def end_phase(self, name: str, began: float, until: float = math.inf, **more: object) -> None:
+        """Posts when this host finished its part, and what it did and used meanwhile."""
+        counts, samples = self.counts(), self.watch.between(began, until)
+        note = {"ended": self.ended, "samples": samples, "counts": counts - self.counted}
+        if self.me in self.cast.playing:
+            self.board.post(f"phase-{name}", note | {"stages": self.spans.take(began)} | more)
+        self.ended, self.counted = None, counts
 
     def start_generator(self) -> None:
         args, cast = self.args, self.cast
@@ -167,56 +189,77 @@ class Host(contextlib.ExitStack):
         is_hit = any(self.me in hosts.get(fault, []) for fault in step.faults)
         return frozen, self.nodes[-1:] * is_hit
 
-    def refusals(self) -> Counter[str]:
-        """By cause. A router that is down has none."""
+    def counts(self) -> Counter[str]:
+        """Its router's counters, but for tenants'. A router that is down has none."""
         with contextlib.suppress(OSError):
             if self.me in self.cast.routers:
-                pattern = r'^quillpath_refusals_total\{cause="(\w+)"\} (\d+)'
+                pattern = r"^quillpath_(?!tenant)(\w+_total\S*) (\d+)"
                 counts = re.findall(pattern, self.admin(self.nodes[0], "/metrics"), re.MULTILINE)
-                return Counter({cause: int(count) for cause, count in counts})
+                return Counter({name: int(count) for name, count in counts})
         return Counter()
 
-    def play(self, number: int, step: Step) -> float:
-        """Gives the share of the fleet's requests that got no answer."""
-        board, generators = self.board, len(self.cast.generators)
+    def warm(self, number: int) -> int:
+        """Sends the warm-up, or what the last step left unanswered. Gives the step's start."""
         if self.generator:
             self.generator.warm()
             # To make the later steps' requests beside this one would take CPU from it.
             self.generator.wait_for(f"step {len(self.args.steps)} is ready")
-            board.post(f"warm-{number}", time.time())
+            self.ended = time.time()
+            self.board.post(f"warm-{number}", self.ended)
         notice_s = NOTICE_S + self.args.workers / WORKERS_ASKED_A_SECOND * (number == 1)
-        start = math.ceil(max(board.read(f"warm-{number}", generators).values()) + notice_s)
+        ready = self.board.read(f"warm-{number}", len(self.cast.generators))
+        start = math.ceil(max(ready.values()) + notice_s)
         if self.generator:
             self.generator.tell(start)
-        refused, (frozen, killed) = self.refusals(), self.victims(step)
+        return int(start)
+
+    def play(self, number: int, step: Step, start: int) -> float:
+        """Gives the share of the fleet's requests that got no answer."""
+        self.counted, self.ended = self.counts(), None
+        (frozen, killed), waits = self.victims(step), []
         time.sleep(max(0, start + step.fault_second - time.time()))
         for nodes, how in [(frozen, signal.SIGSTOP), (killed, signal.SIGKILL)]:
             for node in nodes:
                 os.kill(node["pid"], how)
+        self.profile(number)
         time.sleep(max(0, start + step.seconds + 0.2 - time.time()))
-        samples = self.watch.between(start, start + step.seconds)
         if self.generator:
-            board.post(f"ended-{number}", self.generator.ending(number))
-        endings = sum(
-            map(Counter, board.read(f"ended-{number}", generators).values()), Counter[str]()
-        )
-        board.post(f"used-{number}", {"samples": samples, "refusals": self.refusals() - refused})
+            self.board.post(f"ended-{number}", self.generator.ending(number))
+            self.ended, waits = time.time(), self.generator.waits(number)
+        notes = self.board.read(f"ended-{number}", len(self.cast.generators))
+        endings = sum(map(Counter, notes.values()), Counter[str]())
+        self.end_phase(f"step-{number}", start, start + step.seconds, waits=waits)
         self.revive(frozen, killed)
         return 1 - endings["answered"] / max(1, endings.total())
+
+    def profile(self, number: int) -> None:
+        """Of each role that this is the middle host of, in the background."""
+        for role, hosts in self.cast.hosts_of().items():
+            if self.args.perf and hosts and self.me == hosts[len(hosts) // 2]:
+                pids = ",".join(str(pid) for it, pid in self.watch.pids if it == role)
+                data = self.dir / f"{role}-{number}.perf"
+                # It spins once a thread that it follows has ended.
+                perf = ["nice", "-n19", self.args.perf]
+                record = ["record", "-N", "-m32", "-F499", f"-o{data}", f"-p{pids}"]
+                with (self.args.out / "perf.log").open("a") as log:
+                    self.spawn([*perf, *record, "sleep", str(PROFILE_S)], log)
 
     def revive(self, frozen: list[dict[str, Any]], killed: list[dict[str, Any]]) -> None:
         for node in frozen:
             os.kill(node["pid"], signal.SIGCONT)
         for node in killed:
             with open(node["log"], "a") as log:
-                self.ups.append(subprocess.Popen(node["argv"], stdout=log, stderr=log))
-            node["pid"] = self.ups[-1].pid
+                node["pid"] = self.spawn(node["argv"], log).pid
             self.watch.pids.append((node["role"], node["pid"]))
 
     def finish(self) -> None:
         """The nodes go first, so that the check of the answers has every core."""
         self.stop_nodes()
         (self.args.out / "samples.json").write_text(json.dumps(self.watch.samples))
+        for data in self.dir.glob("*.perf"):
+            with (self.args.out / f"{data.stem}.profile").open("w") as text:
+                argv = [self.args.perf, "report", "--stdio", "--sort=comm,sym", f"-i{data}"]
+                subprocess.run(argv, stdout=text, stderr=subprocess.DEVNULL)
         if self.generator:
             self.generator.finish()
             if not (records := self.dir / "records").exists():

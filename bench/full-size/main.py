@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import network
+import phases
 import plan
 import report
 from board import FAILURES, Board, Failed, serving
@@ -42,30 +43,40 @@ def rehearse(args: argparse.Namespace) -> int:
 class Lead:
     """What the first host does besides its own part."""
 
-    def __init__(self, args: argparse.Namespace, board: Board) -> None:
+    def __init__(
+        self, args: argparse.Namespace, board: Board, cast: plan.Cast, surveys: dict[str, Any]
+    ) -> None:
         self.args, self.board, self.began = args, board, time.monotonic()
-        self.costs: list[dict[str, Any]] = []
+        self.cast, self.surveys = cast, surveys
+        self.phases: dict[str, Any] = {}
         self.seconds: dict[str, int] = {}
+        losses = {it: f"{surveys[it]['stolen_share']:.0%} stolen" for it in cast.left_out}
+        self.reach("surveyed", f"left out: {losses}")
 
     def reach(self, stage: str, news: object = "") -> None:
         self.seconds[stage] = round(time.monotonic() - self.began)
         print(f"{self.seconds[stage]:>5} s  {stage}  {news}", flush=True)
+        (self.args.out / "phases.json").write_text(json.dumps(self.so_far()))
 
-    def note_step(self, number: int, unanswered: float, cast: plan.Cast) -> None:
-        used = self.board.read(f"used-{number}", len(self.args.hosts), STRAGGLERS_S)
-        silent = sorted({*self.args.hosts} - {*used})
-        used = {host: it for host, it in used.items() if host not in cast.left_out}
-        self.costs.append(report.costs(used) | {"silent": silent})
-        (self.args.out / "costs.json").write_text(json.dumps(self.costs))
-        self.reach(f"step {number}", f"{unanswered:.3%} unanswered, {self.costs[-1]['total']}")
+    def so_far(self) -> dict[str, Any]:
+        hosts = {"cast": dataclasses.asdict(self.cast), "surveys": self.surveys}
+        return hosts | {"stages_s": self.seconds, "phases": self.phases}
 
-    def conclude(self, cast: plan.Cast, surveys: dict[str, Any]) -> int:
-        self.board.read("checked", len(cast.generators))
+    def note_phase(self, name: str, began: float, news: str = "") -> None:
+        notes = self.board.read(f"phase-{name}", len(self.cast.playing), STRAGGLERS_S)
+        phase = phases.summary(notes, self.cast, began, name.startswith("step"))
+        self.phases[name] = phase | {"silent": sorted(self.cast.playing - {*notes})}
+        self.reach(name, news)
+        phases.show(phase, self.cast, self.surveys)
+
+    def conclude(self) -> int:
+        self.board.read("checked", len(self.cast.generators))
         self.reach("checked")
         args = self.args
         whole = report.merged(sorted((args.dir / "board/records").glob("*.note")), args.out)
-        whole |= {"cast": dataclasses.asdict(cast), "surveys": surveys, "stages_s": self.seconds}
-        played = list(zip(args.steps, whole["steps"], self.costs, strict=False))
+        whole |= self.so_far()
+        costs_of_steps = [it for name, it in self.phases.items() if name.startswith("step")]
+        played = list(zip(args.steps, whole["steps"], costs_of_steps, strict=False))
         for planned, step, costs in played:
             step["costs"] = costs
             if planned.faults:
@@ -84,30 +95,38 @@ class Lead:
         return int(whole["wrong"] > 0)
 
 
-def take_part(args: argparse.Namespace, board: Board, lead: Lead | None) -> int:
+def take_part(args: argparse.Namespace, board: Board) -> int:
     board.post("present")
     board.read("present", len(args.hosts))
     board.post("survey", survey(args.survey_s))
     surveys = board.read("survey", len(args.hosts))
     cast = plan.Cast.of(args, surveys)
-    if lead:
-        losses = {it: f"{surveys[it]['stolen_share']:.0%} stolen" for it in cast.left_out}
-        lead.reach("surveyed", f"left out: {losses}")
+    lead = Lead(args, board, cast, surveys) if args.me == args.hosts[0] else None
     with Host(args, cast, board) as host:
+
+        def end_phase(name: str, began: float) -> None:
+            host.end_phase(name, began)
+            if lead:
+                lead.note_phase(name, began)
+
+        began = time.time()
         host.start_fleet()
-        if lead:
-            lead.reach("started")
+        end_phase("start", began)
+        began = time.time()
         if args.me in cast.generators:
             host.start_generator()
         for number, step in enumerate(args.steps, 1):
-            unanswered = host.play(number, step)
+            start = host.warm(number)
+            if number == 1:
+                end_phase("warm-up", began)
+            unanswered = host.play(number, step, start)
             if lead:
-                lead.note_step(number, unanswered, cast)
+                lead.note_phase(f"step-{number}", start, f"{unanswered:.3%} unanswered")
             if unanswered > args.give_up or number == len(args.steps):
                 break
             host.settle(f"settled-{number}")
         host.finish()
-    return lead.conclude(cast, surveys) if lead else 0
+    return lead.conclude() if lead else 0
 
 
 def main() -> int:
@@ -130,7 +149,7 @@ def main() -> int:
         if args.me == first:
             stack.enter_context(serving(first, args.dir / "board", token))
         try:
-            return take_part(args, board, Lead(args, board) if args.me == first else None)
+            return take_part(args, board)
         except (Exception, KeyboardInterrupt) as error:
             with contextlib.suppress(Failed):
                 board.patience_s = 0

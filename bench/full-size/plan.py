@@ -70,6 +70,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--give-up", type=float, default=0.2, help="end after a step with this share unanswered")
     add("--survey-s", type=float, default=10, help="for how long the hosts are timed at first")
     add("--limit-s", type=float, default=3000, help="end with an error after this long")
+    add("--traced-share", type=float, default=0.01, help="of requests, whose stages are timed")
+    add("--perf", help="the path of `perf`, to profile one host of each role in each step")
     add("--up", type=shlex.split, default="", help="more flags for `up`, as in --up='--log=warn'")
     add("--load", type=shlex.split, default="", help="more flags for `load`")
     args = parser.parse_args(QUICK.split() + argv if "--quick" in argv else argv)
@@ -101,6 +103,17 @@ class Cast:
         by_speed = iter(sorted(by_loss[: sum(counts)], key=lambda it: -surveys[it]["speed"]))
         routers, generators, workers, stores = ([next(by_speed) for _ in range(n)] for n in counts)
         return cls(routers, generators or routers, workers, stores, by_loss[sum(counts) :])
+
+    @property
+    def playing(self) -> set[str]:
+        return {*self.routers, *self.generators, *self.workers, *self.stores}
+
+    def hosts_of(self) -> dict[str, list[str]]:
+        roles = ("router", "generator", "worker", "store")
+        return {role: getattr(self, f"{role}s") for role in roles}
+
+    def role_of(self, host: str) -> str:
+        return next(role for role, hosts in self.hosts_of().items() if host in hosts)
 
     def workers_on(self, host: str, total: int) -> range:
         """Their numbers in the whole fleet."""

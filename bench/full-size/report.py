@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -10,30 +9,6 @@ from board import Failed
 from cluster import binary
 from figures import milliseconds
 from plan import Step
-
-#: Streams take four seconds, so costs are not steady before this.
-RAMP_S = 5
-
-
-def costs(used: dict[str, Any]) -> dict[str, Any]:
-    """One step's mean use, in all and on each host. `used` has each host's samples of it."""
-    hosts: dict[str, dict[str, float]] = {}
-    for host, note in sorted(used.items()):
-        samples = note["samples"][RAMP_S:] or note["samples"]
-        sums = Counter[str]()
-        for sample in samples:
-            sums.update(sample["cores"] | {"segments": sample["segments"]})
-        hosts[host] = {name: round(it / len(samples), 2) for name, it in sums.items()}
-    total = Counter[str]()
-    for means in hosts.values():
-        total.update(means)
-    memory = (it["gb"].get("router", 0) for note in used.values() for it in note["samples"])
-    return {
-        "total": {name: round(it, 2) for name, it in total.items()},
-        "largest_router_gb": max(memory, default=0),
-        "refusals": {host: note["refusals"] for host, note in used.items() if note["refusals"]},
-        "hosts": hosts,
-    }
 
 
 def merged(records: list[Path], out: Path) -> dict[str, Any]:

@@ -4,7 +4,7 @@ import multiprocessing
 import os
 import threading
 import time
-from collections import Counter
+from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -12,25 +12,43 @@ from typing import Any
 TICKS, PAGE_BYTES = os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGE_SIZE")
 
 
-def totals(pids: list[tuple[str, int]]) -> tuple[Counter[str], Counter[str]]:
-    """The ticks so far, and the pages now."""
-    user, nice, system, idle, _, irq, softirq, steal = map(
-        int, Path("/proc/stat").read_text().split()[1:9]
+def host_totals() -> dict[str, float]:
+    """So far: seconds of its cores, seconds in which some task was held up, and its traffic."""
+    user, nice, system, idle, disk, irq, softirq, steal = (
+        int(it) / TICKS for it in Path("/proc/stat").read_text().split()[1:9]
     )
-    ticks = Counter(host=user + nice + system + irq + softirq, idle=idle, stolen=steal)
-    pages = Counter[str]()
+    cores = {"user": user + nice, "kernel": system, "interrupts": irq + softirq}
+    totals = cores | {"host": sum(cores.values()), "disk": disk, "idle": idle, "stolen": steal}
+    for resource in ("cpu", "io", "memory"):
+        with suppress(OSError):
+            micros = Path(f"/proc/pressure/{resource}").read_text().split()[4]
+            totals[f"{resource}_pressure"] = int(micros.removeprefix("total=")) / 1e6
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    tcp = dict(zip(*(it.split() for it in lines if it.startswith("Tcp:")), strict=True))
+    names = {"segments": "OutSegs", "resent_segments": "RetransSegs", "dials": "ActiveOpens"}
+    totals |= {name: int(tcp[it]) for name, it in names.items()}
+    devices = (it.replace(":", " ").split() for it in Path("/proc/net/dev").read_text().split("\n"))
+    # A tunnel's traffic is also that of the device beneath it, so a sum would count it twice.
+    others = [it for it in devices if len(it) == 17 and it[1].isdigit() and it[0] != "lo"]
+    for name, column in {"bytes_in": 1, "packets_in": 2, "bytes_out": 9, "packets_out": 10}.items():
+        totals[name] = max((int(it[column]) for it in others), default=0)
+    return totals
+
+
+def role_totals(pids: list[tuple[str, int]]) -> tuple[dict[str, float], dict[str, float]]:
+    """Each role's seconds so far: on a core, of those in the kernel, and waiting for a core. And
+    its gigabytes now."""
+    seconds, memory = defaultdict[str, float](float), defaultdict[str, float](float)
     for role, pid in pids:
         with suppress(OSError):
             fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-            ticks[role] += int(fields[11]) + int(fields[12])
-            pages[role] += int(fields[21])
-    return ticks, pages
-
-
-def segments_sent() -> int:
-    lines = Path("/proc/net/snmp").read_text().splitlines()
-    names, counts = (it.split() for it in lines if it.startswith("Tcp:"))
-    return int(counts[names.index("OutSegs")])
+            seconds[role] += (int(fields[11]) + int(fields[12])) / TICKS
+            seconds[f"{role}_kernel"] += int(fields[12]) / TICKS
+            memory[role] += int(fields[21]) * PAGE_BYTES / 1e9
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                with open(f"/proc/{pid}/task/{thread}/schedstat", "rb", buffering=0) as file:
+                    seconds[f"{role}_queued"] += int(file.read().split()[1]) / 1e9
+    return seconds, memory
 
 
 def spin(seconds: float) -> float:
@@ -44,10 +62,11 @@ def survey(seconds: float) -> dict[str, float]:
     """Keeps every core busy, since a host withholds only the time that is asked for."""
     cores = len(os.sched_getaffinity(0))
     with multiprocessing.get_context("spawn").Pool(cores) as pool:
-        before = totals([])[0]
+        before = host_totals()
         speed = sum(pool.map(spin, [seconds] * cores, chunksize=1))
-        ticks = totals([])[0] - before
-    return {"cores": cores, "speed": round(speed), "stolen_share": ticks["stolen"] / ticks.total()}
+        spent = {name: it - before[name] for name, it in host_totals().items()}
+    stolen_share = spent["stolen"] / (spent["stolen"] + spent["host"] + spent["idle"])
+    return {"cores": cores, "speed": round(speed), "stolen_share": stolen_share}
 
 
 class Watch:
@@ -58,16 +77,17 @@ class Watch:
         threading.Thread(target=self.follow, daemon=True).start()
 
     def follow(self) -> None:
-        then, (before, _), sent = time.time(), totals(self.pids), segments_sent()
+        then, before = time.time(), host_totals()
         while True:
             time.sleep(1 - time.time() % 1)
-            now, (ticks, pages), segments = time.time(), totals(self.pids), segments_sent()
-            # A process that ends takes its ticks with it.
-            cores = {it: round(n / TICKS / (now - then), 2) for it, n in (ticks - before).items()}
-            memory = {role: round(count * PAGE_BYTES / 1e9, 2) for role, count in pages.items()}
-            rate = round((segments - sent) / (now - then))
-            self.samples.append({"time": int(now), "cores": cores, "gb": memory, "segments": rate})
-            then, before, sent = now, ticks, segments
+            now, (seconds, memory) = time.time(), role_totals(self.pids)
+            totals = host_totals() | seconds
+            # A process that ends takes its seconds with it.
+            spent = {name: max(0, it - before.get(name, it)) for name, it in totals.items()}
+            use = {name: round(it / (now - then), 2) for name, it in spent.items()}
+            gb = {role: round(it, 2) for role, it in memory.items()}
+            self.samples.append({"time": int(now), "use": use, "gb": gb})
+            then, before = now, totals
 
     def between(self, start: float, end: float) -> list[dict[str, Any]]:
         return [it for it in self.samples if start < it["time"] <= end]
