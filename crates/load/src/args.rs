@@ -80,6 +80,12 @@ pub struct Args {
     #[arg(value_parser = value_parser!(u16).range(1..), help_heading = "Traffic")]
     pub http2: Option<u16>,
 
+    /// Keep these requests on one router, and name them in the header x-session-affinity [default:
+    /// each request goes to any router]
+    #[arg(long, value_enum, num_args = 0..=1, default_missing_value = "conversation")]
+    #[arg(help_heading = "Traffic")]
+    pub affinity: Option<Affinity>,
+
     /// Retry a refusal twice, as the SDKs do, and then give its conversation up
     #[arg(long, conflicts_with_all = ["search", "notice"], help_heading = "Traffic")]
     pub retry: bool,
@@ -213,6 +219,15 @@ pub enum Format {
     Chat,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Affinity {
+    /// A conversation's turns, whose prompts begin with the same three segments
+    Conversation,
+    /// All that are about one repository, and so begin with the same two
+    Repository,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Profile {
@@ -230,8 +245,8 @@ impl Profile {
     }
 }
 
-/// One generator's share of the requests. It goes by position, so that every generator, and so
-/// every router, sees every user.
+/// One generator's share of the requests. Without affinity it goes by position, so that every
+/// generator, and so every router, sees every user.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
     pub index: u32,
@@ -242,11 +257,12 @@ impl Shard {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     pub fn select<T>(self, all: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
-        all.enumerate().filter_map(move |(position, item)| self.has(position).then_some(item))
+        all.enumerate().filter_map(move |(position, item)| self.has(None, position).then_some(item))
     }
 
-    pub fn has(self, position: usize) -> bool {
-        position % self.count as usize == self.index as usize
+    /// Requests with one `key` belong to one shard.
+    pub fn has(self, key: Option<u64>, position: usize) -> bool {
+        key.unwrap_or(position as u64) % u64::from(self.count) == u64::from(self.index)
     }
 }
 

@@ -85,8 +85,7 @@ fn sender<'a>(
             .context("cannot write chat text for this tokeniser; use --format ids")?,
     };
     let accounts = Accounts::new(target.tenants.as_deref(), args.target.one_tenant)?;
-    let stream = !args.no_stream;
-    let client = Arc::new(Client::new(target, stream, spelling, accounts)?);
+    let client = Arc::new(Client::new(target, args, spelling, accounts)?);
     Ok(Sender {
         runtime,
         crew: Crew::new(args.http2.map(usize::from)),
@@ -125,6 +124,7 @@ impl<'a> Session<'a> {
             format: args.format,
             stream,
             http2: args.http2,
+            affinity: args.affinity,
             decode_pace: target.decode_pace,
             retries: args.retry,
             real_engines: target.has_engines.then_some(traffic.fit),

@@ -100,6 +100,11 @@ impl Spelling {
         request.segments = [&[frame(0)], system, &[frame(1)], user, &[frame(2)]].concat();
     }
 
+    /// The segments that a request had before it was framed.
+    pub fn unframed(segments: &[Segment]) -> impl Iterator<Item = &Segment> {
+        segments.iter().filter(|segment| !FRAME_IDS.contains(&segment.id))
+    }
+
     /// The tokens that `id` stands for, up to the longest prompt.
     pub fn tokens(&self, id: u64) -> impl Iterator<Item = u32> {
         let frame = self.frames.as_ref().zip(FRAME_IDS.iter().position(|&frame| frame == id));

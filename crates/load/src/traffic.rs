@@ -66,7 +66,8 @@ impl Traffic {
         window: Option<u32>,
         client: Arc<Client>,
     ) -> anyhow::Result<Self> {
-        let (regions, zones) = (Regions::new(&client.zones, fleet), client.zones.len());
+        let (regions, zones) =
+            (Regions::new(&client.routers.zones, fleet), client.routers.zones.len());
         let trace = args.trace.as_deref().map(Trace::open).transpose()?;
         let longest = match &trace {
             Some(it) => it.warm_up.iter().chain(&it.timed).map(Request::prompt_tokens).max(),
@@ -159,7 +160,8 @@ impl Traffic {
             self.ledger.enter(&request);
             request
         });
-        self.shard.select(entered).collect()
+        let own = entered.enumerate().filter(|(at, it)| self.shard.has(self.client.key(it), *at));
+        own.map(|(_, request)| request).collect()
     }
 
     /// Fresh requests. After a trace's step, its warm-up is due again.
@@ -207,7 +209,8 @@ impl Traffic {
                 demands.into_iter().zip(pinned).map(|(it, pinned)| Demand { pinned, ..it });
             for ((request, conversation), demand) in batch.into_iter().zip(demands) {
                 // Only the generator that gave a conversation up knows that it did.
-                if self.shard.has(conversation.as_ref().map_or(position, |it| it.number)) {
+                let number = conversation.as_ref().map(|it| it.number as u64);
+                if self.shard.has(number.or_else(|| self.client.key(&request)), position) {
                     own.push(Turn { request, demand, conversation });
                 }
                 position += 1;

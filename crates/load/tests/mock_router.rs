@@ -27,6 +27,8 @@ enum Fault {
     Refuse,
     /// Refuses every prompt of 550 tokens, and no other.
     RefuseOne,
+    /// Refuses every prompt but the greeting.
+    RefuseAll,
     Lie,
     /// Lies in every answer, and in the rest of a resumed stream too.
     AlwaysLie,
@@ -48,7 +50,12 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
     let fault = if is_due { mock.fault } else { Fault::None };
     let body = quillpath_prompt::Body::parse(Kind::Tokenize, body).unwrap();
     let prompt = mock.tokenizer.encode(&body).unwrap();
-    if fault == Fault::Refuse || mock.fault == Fault::RefuseOne && prompt.len() == 550 {
+    let is_refused = match mock.fault {
+        Fault::RefuseOne => prompt.len() == 550,
+        Fault::RefuseAll => prompt.len() > 100,
+        _ => fault == Fault::Refuse,
+    };
+    if is_refused {
         return (StatusCode::TOO_MANY_REQUESTS, [("retry-after-ms", "1")]).into_response();
     }
     let lies = fault == Fault::Lie || mock.fault == Fault::AlwaysLie;
@@ -194,6 +201,17 @@ async fn a_spare_router_gets_requests_only_after_the_others_broke() {
     assert_eq!(endings(&report(Fault::None, &spare).await), [40, 0, 0, 0]);
     let [_, _, failed, wrong] = endings(&report(Fault::BreakMidStream, &spare).await);
     assert!(failed == 0 && wrong > 0);
+}
+
+#[tokio::test]
+async fn affinity_keeps_each_repository_on_one_router() {
+    let other = start_mock(Fault::RefuseAll).await;
+    // The first request has no repository, and each tenant has 13 others about one.
+    for seed in 0..4 {
+        let flags = format!("--url http://{other} --affinity repository --seed {seed}");
+        let [answered, refused, ..] = endings(&report(Fault::None, &flags).await);
+        assert!(answered + refused == 40 && answered % 13 <= 1, "{answered} and {refused}");
+    }
 }
 
 #[tokio::test]

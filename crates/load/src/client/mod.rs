@@ -3,11 +3,11 @@
 mod accounts;
 mod pool;
 mod reply;
+mod routers;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -26,19 +26,18 @@ pub use self::accounts::{Accounts, bearer};
 pub use self::pool::Pool;
 use self::reply::Reply;
 pub use self::reply::error_message;
+use self::routers::{Router, Routers};
+use crate::args::{Affinity, Args};
 use crate::check::Answer;
 use crate::measure::{Ages, StreamAges};
 use crate::spelling::Spelling;
 use crate::target::Target;
-use crate::zones::Zone;
-use crate::{Request, mix};
+use crate::{Request, mix, tenant_number};
 
 /// The longest silence that is borne, beyond the time to compute the whole prompt. Routers
 /// promise 10 s, and a breach should be measured rather than cut off.
 const PATIENCE: Duration = Duration::from_secs(20);
 const SILENCE: &str = "no response or next token in time";
-/// How long a router that broke a connection is passed over.
-const SHUN: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 4;
 /// The length of each token of a stand-in's answer.
 const TOKEN_BYTES: usize = 9;
@@ -46,10 +45,8 @@ const TOKEN_BYTES: usize = 9;
 pub type Http<B> = hyper_util::client::legacy::Client<HttpConnector, B>;
 
 pub struct Client {
-    routers: Vec<Router>,
-    spares: Vec<Router>,
-    pub zones: Vec<Zone>,
-    sent: AtomicU64,
+    pub routers: Routers,
+    affinity: Option<Affinity>,
     /// The fields of a body that every request shares, up to the value of `max_tokens`.
     opening: String,
     has_engines: bool,
@@ -59,12 +56,6 @@ pub struct Client {
     ages: Mutex<Ages>,
     pub spelling: Spelling,
     pub accounts: Accounts,
-}
-
-struct Router {
-    number: usize,
-    uri: Uri,
-    broke_at: Mutex<Option<Instant>>,
 }
 
 pub struct Exchange {
@@ -98,27 +89,19 @@ struct Progress {
 impl Client {
     pub fn new(
         target: &Target,
-        stream: bool,
+        args: &Args,
         spelling: Spelling,
         accounts: Accounts,
     ) -> anyhow::Result<Self> {
-        let router = |(number, url)| {
-            let uri = format!("{url}{}", spelling.path()).parse()?;
-            Ok(Router { number, uri, broke_at: None.into() })
-        };
-        let urls = target.urls.iter().chain(&target.spare_urls);
-        let mut routers = urls.enumerate().map(router).collect::<anyhow::Result<Vec<_>>>()?;
-        let spares = routers.split_off(target.urls.len());
+        let stream = !args.no_stream;
         let model = serde_json::json!(target.model.name);
         let streaming =
             if stream { r#""stream":true,"stream_options":{"include_usage":true},"# } else { "" };
         let length = if target.has_engines { r#""ignore_eos":true,"# } else { "" };
         let opening = format!(r#"{{"model":{model},{streaming}{length}"max_tokens":"#);
         Ok(Self {
-            routers,
-            spares,
-            zones: target.zones.clone(),
-            sent: 0.into(),
+            routers: Routers::new(target, spelling.path())?,
+            affinity: args.affinity,
             opening,
             has_engines: target.has_engines,
             stream,
@@ -150,10 +133,13 @@ impl Client {
         let patience = PATIENCE
             + Duration::from_secs_f64(f64::from(request.prompt_tokens()) / self.compute_pace);
         let mut progress = Progress::default();
-        let mut resends = 0;
+        let (key, mut resends) = (self.key(request), 0);
         let ending = loop {
-            let router = self.pick_router(request.zone);
+            let router = self.routers.pick(request.zone, key);
             let mut head = post(router.uri.clone(), &account);
+            if let Some(key) = key {
+                head = head.header("x-session-affinity", key);
+            }
             if let Some(id) = &progress.reply.last_event_id {
                 head = head.header("last-event-id", &id[..]);
             }
@@ -175,8 +161,8 @@ impl Client {
                 }
                 Err(Fault::Final(ending)) => break ending,
                 Err(Fault::Broken(cause)) => {
-                    *router.broke_at.lock() = Some(Instant::now());
-                    if resends + 1 >= ATTEMPTS.max(self.routers.len() as u32) {
+                    router.note_break();
+                    if resends + 1 >= ATTEMPTS.max(self.routers.regulars as u32) {
                         break Ending::Failed(format!("{}: {cause}", router.uri));
                     }
                     resends += 1;
@@ -194,7 +180,7 @@ impl Client {
         let mut body = vec![format!("{}1,", self.opening).into()];
         self.spelling.prompt(&request.segments, &mut body);
         body.push(Bytes::from_static(b"}"));
-        let router = self.pick_router(request.zone);
+        let router = self.routers.pick(request.zone, self.key(request));
         let (http, uri) = (pool.place(router), format!("{}/prefetch", router.uri).parse());
         let head = post(uri.expect("a path may go on"), &self.accounts.of(&request.tenant));
         let message = head.body(Slices(body.into())).map_err(|error| error.to_string())?;
@@ -208,21 +194,14 @@ impl Client {
         }
     }
 
-    /// At random, as a load balancer would, so that no user keeps to one router's memory.
-    /// If its zone's routers are down, a client turns to its region's, and then to any.
-    fn pick_router(&self, zone: Option<u16>) -> &Router {
-        let spin = mix(self.sent.fetch_add(1, Relaxed), 0) as usize;
-        let own = zone.and_then(|zone| self.zones.get(usize::from(zone)));
-        let (before, after) = self.zones.split_at((spin >> 16) % self.zones.len().max(1));
-        let is_near = |it: &&Zone| own.is_some_and(|own| own.region == it.region);
-        let zones = own.into_iter().chain(after.iter().chain(before).filter(is_near));
-        let nearest = zones.map(|zone| &self.routers[zone.routers.clone()]);
-        let mut rings = nearest.chain([&self.routers[..], &self.spares]).flat_map(|routers| {
-            let (before, after) = routers.split_at(spin % routers.len().max(1));
-            after.iter().chain(before)
-        });
-        (rings.find(|router| router.broke_at.lock().is_none_or(|at| at.elapsed() > SHUN)))
-            .unwrap_or(&self.routers[spin % self.routers.len()])
+    /// What the requests that keep to one router have in common, if any do.
+    pub fn key(&self, request: &Request) -> Option<u64> {
+        let count = match self.affinity? {
+            Affinity::Repository => 2,
+            Affinity::Conversation => 3,
+        };
+        let opening = Spelling::unframed(&request.segments).take(count);
+        Some(opening.fold(tenant_number(&request.tenant), |key, segment| mix(key, segment.id)))
     }
 
     async fn attempt(
@@ -300,7 +279,7 @@ impl Client {
 
     /// A frozen router is worth leaving. A lone one that is only slow would get the work twice.
     fn after_silence(&self) -> Fault {
-        if self.routers.len() > 1 {
+        if self.routers.regulars > 1 {
             Fault::Broken(SILENCE.into())
         } else {
             Fault::Final(Ending::Failed(SILENCE.into()))

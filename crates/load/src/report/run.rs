@@ -8,11 +8,11 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::Fleet;
-use crate::args::{Format, Profile, Shard};
+use crate::args::{Affinity, Format, Profile, Shard};
 use crate::engines::Fit;
 use crate::measure::{Ages, Record, Summary};
 
-const FILE_HEADER: &[u8] = b"quillpath load records 5\n";
+const FILE_HEADER: &[u8] = b"quillpath load records 6\n";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setup {
@@ -25,6 +25,7 @@ pub struct Setup {
     pub stream: bool,
     /// The most streams on a connection. Absent for HTTP/1.1.
     pub http2: Option<u16>,
+    pub affinity: Option<Affinity>,
     /// An answer's tokens a second, at the workers' speed. Absent if decoding is free.
     pub decode_pace: Option<f64>,
     pub retries: bool,

@@ -36,6 +36,7 @@ fn run_of(fast_tiers: FastTiers, tenant: &str, mishap: impl Fn(u64) -> Option<Ou
         format: Format::Chat,
         stream: true,
         http2: None,
+        affinity: None,
         decode_pace: None,
         retries: false,
         real_engines: None,

@@ -1,0 +1,75 @@
+//! Chooses each request's router, as a load balancer would.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use hyper::Uri;
+use parking_lot::Mutex;
+
+use crate::mix;
+use crate::target::Target;
+use crate::zones::Zone;
+
+/// How long a router that broke a connection is passed over.
+const SHUN: Duration = Duration::from_secs(1);
+
+pub struct Routers {
+    /// The spares come last.
+    all: Vec<Router>,
+    pub regulars: usize,
+    pub zones: Vec<Zone>,
+    picked: AtomicU64,
+}
+
+pub struct Router {
+    pub number: usize,
+    pub uri: Uri,
+    broke_at: Mutex<Option<Instant>>,
+}
+
+impl Router {
+    pub fn note_break(&self) {
+        *self.broke_at.lock() = Some(Instant::now());
+    }
+
+    fn is_up(&self) -> bool {
+        self.broke_at.lock().is_none_or(|at| at.elapsed() > SHUN)
+    }
+}
+
+impl Routers {
+    pub fn new(target: &Target, path: &str) -> anyhow::Result<Self> {
+        let router = |(number, url)| {
+            Ok(Router { number, uri: format!("{url}{path}").parse()?, broke_at: None.into() })
+        };
+        let urls = target.urls.iter().chain(&target.spare_urls);
+        Ok(Self {
+            all: urls.enumerate().map(router).collect::<anyhow::Result<_>>()?,
+            regulars: target.urls.len(),
+            zones: target.zones.clone(),
+            picked: 0.into(),
+        })
+    }
+
+    /// Requests with one `key` get one router, and those with none get any.
+    pub fn pick(&self, zone: Option<u16>, key: Option<u64>) -> &Router {
+        let key = key.unwrap_or_else(|| self.picked.fetch_add(1, Relaxed));
+        self.draw(zone, mix(key, 0))
+    }
+
+    /// If its zone's routers are down, a client turns to its region's, and then to any.
+    fn draw(&self, zone: Option<u16>, spin: u64) -> &Router {
+        let (regulars, spares) = self.all.split_at(self.regulars);
+        let own = zone.and_then(|zone| self.zones.get(usize::from(zone)));
+        let (before, after) = self.zones.split_at((spin >> 16) as usize % self.zones.len().max(1));
+        let is_near = |it: &&Zone| own.is_some_and(|own| own.region == it.region);
+        let zones = own.into_iter().chain(after.iter().chain(before).filter(is_near));
+        let nearest = zones.map(|zone| &regulars[zone.routers.clone()]);
+        // Rendezvous hashing, which spreads the keys of a router that is down over all the others.
+        let rank = |router: &&Router| mix(spin, router.number as u64);
+        (nearest.chain([regulars, spares]))
+            .find_map(|routers| routers.iter().filter(|it| it.is_up()).max_by_key(rank))
+            .or_else(|| regulars.iter().min_by_key(|it| *it.broke_at.lock()))
+            .expect("there is a router")
+    }
+}
