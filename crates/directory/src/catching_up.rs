@@ -198,5 +198,9 @@ impl Directory {
             true => news.without_seal(),
             false => believable_news(&self.ledger.get(), news, |it| network.has_signed(it)),
         });
+        let mut members = self.members.lock();
+        members.ledger_messages += 1;
+        // An engine that it lists must get its cell even if its bridge is lost now.
+        self.enrol(&members);
     }
 }

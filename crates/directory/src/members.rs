@@ -5,22 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quillpath_core::Time;
-use quillpath_core::ledger::{Applicant, Disk, Ledger, Outline, Seal, Vetting};
+use quillpath_core::ledger::{Applicant, Disk, Fingerprint, Ledger, Outline, Seal, Vetting};
 use quillpath_core::stamp::Pedigree;
-use quillpath_core::wire::FleetSize;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{
     Confirmations, Fleet, FromRouter, Incarnation, Member, Remains, Role, SecretId, Stock,
 };
+use quillpath_core::wire::{FleetSize, gossip_pause};
 use quillpath_index::stream::{Leases, MAX_SLOTS};
 use tokio_util::sync::CancellationToken;
 
 use super::Departure;
 use super::stock::StockTaker;
-use quillpath_node::ledger::in_parts;
 use quillpath_node::link::{Frame, Network, Sender};
 
-/// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
+/// A router is listed for this long after a node last vouched for it, which some do every 10 s.
 const ROUTER_LISTING: Duration = Duration::from_secs(25);
 const MAX_ROUTERS: usize = 1024;
 /// While nodes join more often than this, more are taken to be on their way.
@@ -42,6 +41,8 @@ pub struct Node {
     pub sender: Sender<FromRouter>,
     /// The editions of the ledger that it has been sent, and has not yet confirmed.
     pub unconfirmed: VecDeque<u64>,
+    /// The last that it has been sent.
+    pub edition: u64,
     pub remains: Remains,
     /// Those who wait for its answers to [`FromRouter::TakeStock`], in order.
     pub(super) stock_takers: VecDeque<StockTaker>,
@@ -72,19 +73,38 @@ impl Node {
     fn lacks(&self, edition: u64) -> bool {
         self.unconfirmed.front().is_some_and(|&oldest| oldest <= edition)
     }
+}
 
-    /// Sends a node that has just said hello whatever its copy of the ledger lacks. Even if that is
-    /// nothing it must confirm, since it may still be erasing.
-    fn catch_up(&mut self, ours: &Ledger, seal: Option<Seal>, theirs: &Outline) {
-        let mut lacking = ours.beyond(theirs);
-        lacking.seal = seal;
-        self.send_ledger(in_parts(lacking), 0);
-    }
+/// What is new in one edition of the ledger, ready to be sent.
+struct News {
+    parts: Vec<Ledger>,
+    /// Most news has only this part, which is encoded once for all.
+    last: Option<Frame<FromRouter>>,
+    edition: u64,
+    wants_note: bool,
+}
 
-    fn send_ledger(&mut self, parts: impl DoubleEndedIterator<Item = Box<Ledger>>, edition: u64) {
-        let parts = parts.inspect(|_| self.unconfirmed.push_back(edition));
-        self.sender.send_parts(parts.map(FromRouter::Ledger));
+impl News {
+    fn send(&self, node: &mut Node) {
+        node.edition = self.edition;
+        node.unconfirmed.extend(self.wants_note.then_some(self.edition));
+        node.sender.send_parts(self.parts.iter().map(|it| FromRouter::Ledger(it.clone().into())));
+        match &self.last {
+            Some(frame) => _ = node.sender.send_frame(frame),
+            // It must not go on as if it had been told.
+            None => node.sender.close(),
+        }
     }
+}
+
+/// How far the workers have been told of the ledger. Stores are told all at once.
+#[derive(Default)]
+struct Telling {
+    ledger: Arc<Ledger>,
+    /// The last edition that they were asked to confirm.
+    asked: u64,
+    /// Routine news waits until then.
+    next: Time,
 }
 
 #[derive(Default)]
@@ -104,15 +124,23 @@ pub struct Members {
     stores: BTreeMap<Member, Slot>,
     /// The oldest edition of the ledger that each store has not confirmed, and since when.
     awaited: BTreeMap<Slot, (u64, Time)>,
+    /// All stores, whether or not they answer.
+    store_slots: BTreeSet<Slot>,
     /// When each router was last vouched for.
     routers: BTreeMap<Arc<str>, Time>,
     /// What every node has been told.
     told: Fleet,
+    /// Until then it is not told of a change that leaves the stores as they are.
+    next_fleet: Time,
     /// The workers that are told of no stores, because their block secret is not the others'.
     outvoted: BTreeSet<Slot>,
     told_ledger: Arc<Ledger>,
+    fingerprint: Fingerprint,
     /// How often that has changed.
-    pub edition: u64,
+    edition: u64,
+    workers_told: Telling,
+    /// Those with news of the ledger, to and from nodes.
+    pub ledger_messages: u64,
     /// Of the ledger that was told.
     seal: Option<Seal>,
     pub sealer: Option<Network>,
@@ -148,8 +176,12 @@ impl Members {
         is_needed: bool,
         now: Time,
     ) -> Result<Slot, String> {
-        // Even one that is turned away, which then tells a router that has forgotten.
-        node.catch_up(&self.told_ledger, self.seal, its);
+        // Even one that is turned away, which then tells a router that has forgotten. And even if it
+        // lacks nothing it must confirm, since it may still be erasing.
+        self.news(self.told_ledger.beyond(its), true).send(&mut node);
+        // No command's edition is so early that it need not wait for that.
+        node.unconfirmed = [0].into();
+        self.ledger_messages += 1;
         let applicant = node.applicant();
         if let Some(worker) = &applicant
             && let Err(reason) = self.vetting.check(worker, &self.told_ledger, now)
@@ -166,6 +198,8 @@ impl Members {
         let slot = slot.ok_or_else(|| format!("a router follows at most {MAX_SLOTS} nodes"))?;
         if let Some(worker) = applicant {
             self.vetting.joined(slot, worker, now);
+        } else {
+            self.store_slots.insert(slot);
         }
         self.count_secrets();
         let _ = node.sender.send(&self.fleet_for(slot));
@@ -182,6 +216,7 @@ impl Members {
         self.vetting.left(slot, now);
         self.set_answering(slot, false);
         self.newcomers.remove(&slot);
+        self.store_slots.remove(&slot);
         if let Some(node) = self.nodes.remove(&slot) {
             self.slots.remove(&node.member.name);
             node.gone.cancel();
@@ -276,29 +311,64 @@ impl Members {
         now - self.last_join >= JOINING_LULL
     }
 
-    /// Tells every node what is new in the ledger, and says whether anything was.
-    pub fn tell_ledger(&mut self, ledger: Arc<Ledger>) -> bool {
-        if Arc::ptr_eq(&ledger, &self.told_ledger) {
-            return false;
-        }
-        self.edition += 1;
-        self.seal = self.sealer.as_ref().and_then(|it| it.seal(&ledger));
-        let mut news = ledger.news_for(&self.told_ledger);
-        news.seal = self.seal;
-        let mut parts = Vec::from_iter(in_parts(news));
-        // Most news has only this part, which is encoded once for all.
-        let last = Frame::new(&FromRouter::Ledger(parts.pop().expect("there is a part")));
-        for node in self.nodes.values_mut() {
-            node.send_ledger(parts.iter().cloned(), self.edition);
-            node.unconfirmed.push_back(self.edition);
-            match &last {
-                Ok(frame) => _ = node.sender.send_frame(frame),
-                // It must not go on as if it had been told.
-                Err(_) => node.sender.close(),
+    fn news(&self, mut ledger: Ledger, wants_note: bool) -> News {
+        ledger.seal = self.seal;
+        let mut parts = ledger.into_parts();
+        let (ledger, fingerprint) =
+            (parts.pop().expect("there is a part").into(), self.fingerprint);
+        let last = Frame::new(&FromRouter::News { ledger, fingerprint, wants_note }).ok();
+        News { parts, last, edition: self.edition, wants_note }
+    }
+
+    /// Tells the stores what is new in the ledger, and says whether anything was. Workers are told
+    /// too, if it is pressing or their turn has come.
+    pub fn tell_ledger(
+        &mut self,
+        (ledger, fingerprint): (Arc<Ledger>, Fingerprint),
+        now: Time,
+    ) -> bool {
+        let is_new = !Arc::ptr_eq(&ledger, &self.told_ledger);
+        if is_new {
+            (self.edition, self.fingerprint) = (self.edition + 1, fingerprint);
+            self.seal = self.sealer.as_ref().and_then(|it| it.seal(&ledger));
+            let news = self.news(ledger.news_for(&self.told_ledger), true);
+            for &slot in &self.store_slots {
+                self.nodes.entry(slot).and_modify(|node| news.send(node));
+                self.ledger_messages += 1;
             }
+            self.told_ledger = ledger;
         }
-        self.told_ledger = ledger;
-        true
+        let (ledger, told) = (&self.told_ledger, &self.workers_told);
+        let is_pressing = is_new && ledger.is_pressing_for(&told.ledger);
+        if is_pressing || now >= told.next && !Arc::ptr_eq(ledger, &told.ledger) {
+            self.tell_workers(is_pressing, now);
+        }
+        is_new
+    }
+
+    /// Has every node confirm all that the stores have been told. Returns that edition.
+    pub fn ask_for_notes(&mut self, now: Time) -> u64 {
+        if self.workers_told.asked != self.edition {
+            self.tell_workers(true, now);
+        }
+        self.edition
+    }
+
+    fn tell_workers(&mut self, wants_note: bool, now: Time) {
+        let old = std::mem::replace(&mut self.workers_told.ledger, self.told_ledger.clone());
+        let news = self.told_ledger.news_for(&old);
+        if wants_note {
+            self.workers_told.asked = self.edition;
+        } else if news.is_empty() {
+            return;
+        }
+        self.workers_told.next = now + gossip_pause(self.routers.len());
+        let news = self.news(news, wants_note);
+        let workers = self.nodes.values_mut().filter(|it| it.role != Role::Store);
+        for worker in workers.filter(|it| wants_note || it.edition != news.edition) {
+            news.send(worker);
+            self.ledger_messages += 1;
+        }
     }
 
     pub fn note_leaving(&mut self, slot: Slot) {
@@ -353,9 +423,12 @@ impl Members {
         all
     }
 
+    fn all_stores(&self) -> impl Iterator<Item = (Slot, &Node)> {
+        self.store_slots.iter().map(|slot| (*slot, &self.nodes[slot]))
+    }
+
     fn note_awaited(&mut self, now: Time) {
-        let stores = self.iter().filter(|(_, node)| node.role == Role::Store);
-        let awaited = stores.filter_map(|(slot, node)| {
+        let awaited = self.all_stores().filter_map(|(slot, node)| {
             let edition = *node.unconfirmed.front()?;
             let known = self.awaited.get(&slot).filter(|it| it.0 == edition);
             Some((slot, known.copied().unwrap_or((edition, now))))
@@ -373,7 +446,7 @@ impl Members {
     pub fn tell(&mut self, now: Time) {
         self.note_awaited(now);
         self.routers.retain(|_, vouched| now - *vouched < ROUTER_LISTING);
-        let withdrawn = self.nodes.values().filter(|it| it.is_withdrawn);
+        let withdrawn = self.all_stores().map(|it| it.1).filter(|it| it.is_withdrawn);
         let fleet = Fleet {
             size: FleetSize::of(self.nodes.len()),
             routers: self.routers(),
@@ -381,10 +454,12 @@ impl Members {
             is_outvoted: false,
             withdrawn: withdrawn.map(|it| it.member.clone()).collect(),
         };
-        if fleet != self.told
+        let is_pressing =
+            fleet.stores != self.told.stores || fleet.withdrawn != self.told.withdrawn;
+        if (is_pressing || fleet != self.told && now >= self.next_fleet)
             && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone()))
         {
-            self.told = fleet;
+            (self.told, self.next_fleet) = (fleet, now + gossip_pause(self.routers.len()));
             for (&slot, node) in &self.nodes {
                 if self.outvoted.contains(&slot) {
                     let _ = node.sender.send(&self.fleet_for(slot));

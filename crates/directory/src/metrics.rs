@@ -10,7 +10,9 @@ use quillpath_node::admin::Scrape;
 pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
     let queues = directory.queues.each_ref().map(Queue::summary);
     let totals = queues.iter().fold(Progress::default(), |sum, queue| sum + queue.totals);
+    let ledger_messages = directory.members.lock().ledger_messages;
     for (name, help, value) in [
+        ("ledger_messages", "News of the ledger, to and from nodes", ledger_messages),
         ("stream_batches_published", "Batches that nodes have published", totals.published),
         ("stream_batches_applied", "Batches that the index has taken in", totals.applied),
         ("stream_gaps", "Times that a stream fell out of step", totals.gaps),

@@ -91,8 +91,11 @@ impl Directory {
 
     /// Waits for the nodes to act on all that the ledger has now.
     pub(super) async fn confirmations(&self) -> Confirmations {
-        self.spread(&mut self.members.lock(), clock::now());
-        let edition = self.members.lock().edition;
+        let edition = {
+            let (members, now) = (&mut *self.members.lock(), clock::now());
+            self.spread(members, now);
+            members.ask_for_notes(now)
+        };
         let confirmed = async {
             while !self.members.lock().confirmations(edition).pending.is_empty() {
                 sleep(CHORE_INTERVAL).await;
@@ -116,7 +119,7 @@ impl Directory {
 
     /// Sends the nodes whatever is new in the ledger.
     pub(super) fn spread(&self, members: &mut Members, now: Time) {
-        if members.tell_ledger(self.ledger.get()) {
+        if members.tell_ledger(self.ledger.fingerprinted(), now) {
             members.vetting.review_by(now);
         }
     }

@@ -21,7 +21,7 @@ use super::members::Node;
 use super::session::{Session, last_probe};
 use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
-use quillpath_node::link::{Network, Peer, Receiver, STALL_LIMIT, Sender, Urgency};
+use quillpath_node::link::{Network, PATIENCE, Peer, Receiver, STALL_LIMIT, Sender, Urgency};
 
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
@@ -73,7 +73,7 @@ impl Reception {
 
     async fn pair(self: Arc<Self>, mut link: Link) {
         let Peer { is_store, foreign, .. } = link.1.peer();
-        match timeout(STALL_LIMIT, link.1.recv()).await {
+        match timeout(PATIENCE, link.1.recv()).await {
             Ok(Some(first)) if foreign.is_some_and(|it| !self.directory.takes_from(it, &first)) => {
             }
             Ok(Some(ToRouter::Jobs(ticket))) => {
@@ -137,7 +137,7 @@ impl Reception {
             let mut theirs = Ledger::default();
             theirs.cluster = ledger.get().cluster;
             let (member, role, incarnation, block_secret, outline, folder) = loop {
-                match timeout(STALL_LIMIT, receiver.recv()).await.ok()?? {
+                match timeout(PATIENCE, receiver.recv()).await.ok()?? {
                     ToRouter::Ledger(part) => theirs.merge(&part),
                     ToRouter::Hello {
                         member,
@@ -166,6 +166,7 @@ impl Reception {
                 sender,
                 stock_takers: Default::default(),
                 unconfirmed: Default::default(),
+                edition: 0,
                 remains: Default::default(),
                 is_leaving: false,
                 is_withdrawn: false,
@@ -173,7 +174,7 @@ impl Reception {
                 unreached: Vec::new(),
                 gone,
             };
-            Some((node, (theirs, outline), timeout(STALL_LIMIT, jobs).await.ok()?.ok()?))
+            Some((node, (theirs, outline), timeout(PATIENCE, jobs).await.ok()?.ok()?))
         };
         let greeted = greeted.await;
         self.tickets.lock().remove(&(ticket, is_store));

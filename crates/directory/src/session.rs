@@ -74,9 +74,7 @@ impl Session<'_> {
                     members.lock().vouch(routers, clock::now())
                 }
                 (Some(ToRouter::Ledger(news)), _) => {
-                    self.directory.hear_news(*news, !receiver.peer().is_store, self.network);
-                    // An engine that it lists must get its cell even if its bridge is lost now.
-                    self.directory.enrol(&members.lock());
+                    self.directory.hear_news(*news, !receiver.peer().is_store, self.network)
                 }
                 (Some(ToRouter::Stock(part)), _) => members.lock().took_stock(slot, part),
                 (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),

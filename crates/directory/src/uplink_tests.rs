@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use quillpath_core::stamp::{DiskRole, Stamp};
+use quillpath_core::stamp::{ClusterId, DiskRole, Stamp};
 use quillpath_core::wire::{
     Event, FromRouter, JobId, Load, Member, Order, Role, ToCell, ToRouter, Update,
 };
@@ -17,7 +17,7 @@ use std::sync::mpsc;
 use std::thread::{JoinHandle, sleep};
 use std::time::Instant;
 
-use quillpath_core::ledger::{Kept, Users};
+use quillpath_core::ledger::{Disk, Kept, Users};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::ExtentId;
 use quillpath_core::wire::Slot;
@@ -250,11 +250,15 @@ impl Router {
 
     fn in_cell(cell: &'static str) -> Self {
         let directory = Directory::new(&usual());
-        let network = network("127.0.0.1:0");
         directory.belong_to(Arc::new(LoneCell(cell)));
-        directory.ledger().change(|it| it.found(1, unix_time()));
+        Self::with_disk(directory, "router", mint())
+    }
+
+    fn with_disk(directory: Arc<Directory>, name: &str, cluster: ClusterId) -> Self {
+        let network = network("127.0.0.1:0");
+        directory.ledger().change(|it| it.found(1, Duration::ZERO));
         directory.take_purges(
-            ("router", Stamp::new(mint(), mint(), DiskRole::Router)),
+            (name, Stamp::new(cluster, mint(), DiskRole::Router)),
             network.clone(),
             || Box::pin(async {}),
         );
@@ -523,4 +527,53 @@ fn an_engine_gets_its_cell_though_its_bridge_is_lost_before_the_next_chore() {
     drop(bridge);
     soon(|| keepers() == ["b"]);
     drop(chores);
+}
+
+/// They have not joined each other, so all that they hear of each other comes through the workers.
+fn routers_with_workers(routers: usize, workers: usize) -> (Vec<Router>, Vec<Node>) {
+    let cluster = mint();
+    let start = |n| Router::with_disk(Directory::new(&usual()), &format!("router-{n}"), cluster);
+    let routers = Vec::from_iter((0..routers).map(start));
+    let addresses = Vec::from_iter(routers.iter().map(|it| &*it.address));
+    let start = |n| Node::start(&format!("w{n}"), "worker", &addresses);
+    let workers = Vec::from_iter((0..workers).map(start));
+    soon(|| workers.iter().all(|it| it.uplink.is_ready()));
+    (routers, workers)
+}
+
+fn agree(routers: &[Router], workers: &[Node]) -> bool {
+    let ledgers = routers.iter().map(|it| it.directory.ledger());
+    let mut ledgers = ledgers.chain(workers.iter().map(|it| it.uplink.ledger()));
+    ledgers.all(|it| it.fingerprinted().1 == routers[0].directory.ledger().fingerprinted().1)
+}
+
+#[test]
+fn the_ledgers_messages_on_a_link_do_not_grow_with_the_routers_that_start() {
+    let (routers, workers) = routers_with_workers(16, 8);
+    soon(|| agree(&routers, &workers));
+    let count =
+        || routers.iter().map(|it| it.directory.members.lock().ledger_messages).sum::<u64>();
+    let before = count();
+    for router in &routers {
+        // As each does when it starts.
+        router.directory.enrol_self();
+        sleep(Duration::from_millis(60));
+    }
+    soon(|| agree(&routers, &workers));
+    let for_each_pair = (count() - before) as usize / (routers.len() * workers.len());
+    assert!(for_each_pair <= 6, "{for_each_pair}");
+}
+
+#[test]
+fn a_purge_passes_at_once_and_learns_of_every_listing_that_routine_news_still_holds_back() {
+    let (routers, workers) = routers_with_workers(40, 1);
+    let (first, last, tag) = (&routers[0].directory, &routers[39].directory, TenantTag::of("acme"));
+    soon(|| first.routers().len() == 40 && agree(&routers, &workers));
+    let store = Disk { node: "store".into(), id: mint() };
+    workers[0].uplink.ledger().change(|it| it.members.disks.list_store(mint(), &store));
+    first.ledger().change(|it| it.purge_tag(tag));
+    assert!(routers[0].process.runtime.block_on(first.confirmations()).pending.is_empty());
+    assert!(first.ledger().get().members.disks.lists(&store));
+    // Routine news would wait for 7.8 s.
+    within(PROMISE, || last.ledger().get().has_retirements());
 }

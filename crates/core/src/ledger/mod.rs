@@ -34,7 +34,7 @@ pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::members::{Membership, NO_CELL};
 use self::models::Share;
 pub use self::models::{Models, Shares, TokenizerId, Window};
-pub use self::outline::Outline;
+pub use self::outline::{Fingerprint, Outline};
 pub use self::retired::Retired;
 pub use self::seal::Seal;
 use self::table::Table;
@@ -104,6 +104,15 @@ impl Ledger {
 
     pub fn without_seal(self) -> Self {
         Self { seal: None, ..self }
+    }
+
+    /// Whether it has news for `known` that must not wait. The rest is routine, and changes whenever
+    /// nodes come and go: which disks are listed, and who has served each name.
+    pub fn is_pressing_for(&self, known: &Self) -> bool {
+        let mut news = self.news_for(known).without_seal();
+        news.members.disks = Disks::default();
+        news.models.drop_listings();
+        !news.news_for(known).is_empty()
     }
 
     /// The part of this ledger that would change `known`.

@@ -16,7 +16,17 @@ pub struct Outline {
     models: u64,
 }
 
+/// Shows that two copies have the same entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(u64);
+
 impl Ledger {
+    pub fn fingerprint(&self) -> Fingerprint {
+        let Book { tenures: _, has_purge, has_earlier_caches, nonce, keyless_id } = self.book;
+        let book = (has_purge, has_earlier_caches, nonce, keyless_id);
+        Fingerprint(hash(&(self.outline(), book, &self.members, &self.shares)))
+    }
+
     pub fn outline(&self) -> Outline {
         Outline { tenures: self.book.tenures.digests(), models: hash(&self.models) }
     }

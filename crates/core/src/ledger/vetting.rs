@@ -44,6 +44,8 @@ pub struct Vetting {
     expected: Vec<ModelSpec>,
     /// With the time at which each joined.
     linked: BTreeMap<Slot, (Applicant, Time)>,
+    /// How many of the stand-ins among them have each block secret.
+    secrets: BTreeMap<Option<SecretId>, usize>,
     /// With the time at which each last tried.
     refused: BTreeMap<Arc<str>, (Applicant, Time)>,
     problems: BTreeMap<Arc<str>, String>,
@@ -67,12 +69,18 @@ impl Vetting {
     }
 
     pub fn joined(&mut self, slot: Slot, worker: Applicant, now: Time) {
+        self.left(slot, now);
+        if !worker.spec.is_engine() {
+            *self.secrets.entry(worker.block_secret).or_default() += 1;
+        }
         self.linked.insert(slot, (worker, now));
-        self.review_by(now + HEARING);
     }
 
     pub fn left(&mut self, slot: Slot, now: Time) {
-        self.linked.remove(&slot);
+        if let Some((worker, _)) = self.linked.remove(&slot).filter(|it| !it.0.spec.is_engine()) {
+            self.secrets.entry(worker.block_secret).and_modify(|count| *count -= 1);
+            self.secrets.retain(|_, count| *count > 0);
+        }
         self.review_by(now + HEARING);
     }
 
@@ -89,6 +97,9 @@ impl Vetting {
     /// The stand-in workers whose block secret is not their model's most common one. They would take
     /// the others' stored blocks for damaged, and write over them.
     pub fn outvoted(&self) -> BTreeSet<Slot> {
+        if self.secrets.len() < 2 {
+            return BTreeSet::new();
+        }
         let mut models: BTreeMap<&str, Vec<_>> = BTreeMap::new();
         for (&slot, (worker, _)) in self.linked.iter().filter(|(_, it)| !it.0.spec.is_engine()) {
             models.entry(&worker.spec.name).or_default().push((slot, worker.block_secret));

@@ -117,6 +117,10 @@ impl FleetSize {
         Self((nodes / NODES_PER_STEP).try_into().unwrap_or(u8::MAX))
     }
 
+    pub fn least_nodes(self) -> usize {
+        usize::from(self.0) * NODES_PER_STEP
+    }
+
     /// The mean time between a node's routine reports, of which a router then takes about 10,000 a
     /// second, or half as many from workers with time to spare. The longest leaves a late echo room
     /// in its lease, and a new block time to be credited within a second.
@@ -136,6 +140,12 @@ impl FleetSize {
     pub fn urgent_interval(self) -> Duration {
         Duration::from_millis(15) * self.0.into()
     }
+}
+
+/// The least time between two messages of routine news on one link. Every router has the same news
+/// for every node, and each router that starts adds to it.
+pub fn gossip_pause(routers: usize) -> Duration {
+    Duration::from_millis(100) * routers.saturating_sub(1).min(50) as u32
 }
 
 /// A question spells out at least so many blocks, which covers what most turns add.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::codec::known_items;
 use super::{JobId, Load, Mate, Order, Update, packed};
 use crate::TenantTag;
-use crate::ledger::{Disk, Keeper, Ledger, Membership, Outline, Witness};
+use crate::ledger::{Disk, Fingerprint, Keeper, Ledger, Membership, Outline, Witness};
 use crate::model::ModelSpec;
 use crate::stamp::Pedigree;
 use crate::wire::FleetSize;
@@ -267,7 +267,7 @@ pub enum ToRouter {
     },
     /// What the node has learnt from other routers.
     Ledger(Box<Ledger>),
-    /// The node has acted on one [`FromRouter::Ledger`], and a store has it on disk.
+    /// The node has acted on [`FromRouter::News`] that wants this, and a store has it on disk.
     Noted(Remains),
     /// From another router, which waits for [`FromRouter::Purged`] to confirm this news.
     Purge(Box<Ledger>),
@@ -327,8 +327,16 @@ pub enum FromRouter {
     /// Something for the node's log, about how it is set up.
     Warning(String),
     Fleet(Fleet),
-    /// The entries that the node may lack.
+    /// Entries that the other end may lack. To a node, it is a part that [`News`](Self::News) follows.
     Ledger(Box<Ledger>),
+    /// The last or only part of what the node may lack.
+    News {
+        ledger: Box<Ledger>,
+        /// Of the router's whole ledger. A node that has the same need tell it nothing.
+        fingerprint: Fingerprint,
+        /// The router waits for [`ToRouter::Noted`].
+        wants_note: bool,
+    },
     Purged(Box<Confirmations>),
     /// A reading of the router's clock, for the node to echo.
     Probe(Time),

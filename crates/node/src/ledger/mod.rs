@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use quillpath_core::ledger::{Ledger, Retired, SecretMark};
+use quillpath_core::ledger::{Fingerprint, Ledger, Retired, SecretMark};
 use quillpath_core::model::ModelSpec;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -33,6 +33,7 @@ pub struct SharedLedger {
     saved: Arc<OnceLock<watch::Receiver<Arc<Ledger>>>>,
     /// What does that, until it is started.
     saving: Arc<Mutex<Option<Saving>>>,
+    fingerprinted: Arc<Mutex<(Arc<Ledger>, Fingerprint)>>,
 }
 
 struct Saving {
@@ -51,6 +52,15 @@ impl SharedLedger {
 
     pub fn get(&self) -> Arc<Ledger> {
         self.current.borrow().clone()
+    }
+
+    /// The same with its fingerprint, which is worked out once.
+    pub fn fingerprinted(&self) -> (Arc<Ledger>, Fingerprint) {
+        let (mut last, current) = (self.fingerprinted.lock(), self.get());
+        if !Arc::ptr_eq(&last.0, &current) {
+            *last = (current.clone(), current.fingerprint());
+        }
+        last.clone()
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<Ledger>> {

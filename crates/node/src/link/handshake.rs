@@ -60,11 +60,16 @@ pub enum Side {
 
 impl Side {
     /// Resolves when a connection that has not greeted must make way. A node greets at once.
-    async fn is_crowded_out(&mut self) {
+    async fn is_crowded_out(&self) {
         let Self::Listener { is_full, .. } = self else { return std::future::pending().await };
-        tokio::time::sleep(GREETING_TIME).await;
-        _ = is_full.wait_for(|&is_full| is_full).await;
+        crowded_out(GREETING_TIME, is_full.clone()).await
     }
+}
+
+/// Resolves once a connection has had its `time`, and others wait for its place.
+pub async fn crowded_out(time: Duration, mut is_full: watch::Receiver<bool>) {
+    tokio::time::sleep(time).await;
+    _ = is_full.wait_for(|&is_full| is_full).await;
 }
 
 /// A connection on which both ends have proved the secret.
@@ -108,7 +113,7 @@ impl Credentials {
         self.has_secret
     }
 
-    pub async fn shake_hands(&self, mut tcp: TcpStream, mut side: Side) -> Result<Proved> {
+    pub async fn shake_hands(&self, mut tcp: TcpStream, side: Side) -> Result<Proved> {
         let (dialling, urgency, is_abroad, is_to_router) = match side {
             Side::Dialler { urgency, is_abroad, is_to_router } => {
                 (true, urgency, is_abroad, is_to_router)

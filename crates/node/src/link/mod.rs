@@ -19,14 +19,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use quillpath_core::ledger::{Ledger, Seal};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::stamp::ClusterId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -43,12 +43,15 @@ pub use self::channel::{
     Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender, is_hang_up,
 };
 pub use self::dialler::Dialler;
-use self::handshake::{Credentials, Proved, Side};
+use self::handshake::{Credentials, Proved, Side, crowded_out};
 pub use self::handshake::{Peer, WRONG_SECRET};
 pub use self::keys::{Keys, store_secret};
 
-/// The time allowed for connecting, and then for proving the secret.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+/// The time allowed for connecting, and then for proving the secret, where someone waits for it.
+pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+/// The time allowed to a peer that may only be slow, where giving up would gain nothing. Another
+/// try would cost it the same work again, just when it is short of time.
+pub const PATIENCE: Duration = Duration::from_secs(60);
 /// Connections that may be proving the secret at once. Others wait in the kernel's queue, where
 /// they take none of the files that clients need.
 const MAX_HANDSHAKES: usize = 256;
@@ -217,7 +220,25 @@ impl Network {
         Ok(channel::open(self.connect(address, urgency).await?))
     }
 
+    /// Once the other host has taken the connection, this waits for its turn there.
+    pub async fn dial_patiently<Out: Serialize, In: DeserializeOwned>(
+        &self,
+        address: &str,
+        urgency: Urgency,
+    ) -> Result<(Sender<Out>, Receiver<In>)> {
+        Ok(channel::open(self.connect_within(PATIENCE, address, urgency).await?))
+    }
+
     async fn connect(&self, address: &str, urgency: Urgency) -> Result<Proved> {
+        self.connect_within(HANDSHAKE_LIMIT, address, urgency).await
+    }
+
+    async fn connect_within(
+        &self,
+        limit: Duration,
+        address: &str,
+        urgency: Urgency,
+    ) -> Result<Proved> {
         let dialling = async {
             let connecting = async {
                 Ok(match urgency {
@@ -225,14 +246,14 @@ impl Network {
                     _ => TcpStream::connect(address).await?,
                 })
             };
-            let tcp = in_time(connecting).await?;
+            let tcp = within(HANDSHAKE_LIMIT, connecting).await?;
             ensure!(
                 tcp.peer_addr()?.ip().is_loopback() || self.credentials.has_secret(),
                 "it lies beyond loopback, so this node needs --cluster-secret-file"
             );
             let is_abroad = self.abroad.lock().contains(address);
             let side = Side::Dialler { urgency, is_abroad, is_to_router: !self.dials_stores };
-            let proved = in_time(secure(tcp, &self.credentials, side)).await?;
+            let proved = within(limit, secure(tcp, &self.credentials, side)).await?;
             ensure!(self.dials_stores || !proved.peer.is_store, "it has only a store's secret");
             Ok(proved)
         };
@@ -249,6 +270,8 @@ impl Network {
         let address = socket.local_addr()?;
         let tcp =
             socket.listen(ACCEPT_QUEUE).with_context(|| format!("cannot listen on {address}"))?;
+        // A dialler that is slow to greet then takes no place among the handshakes.
+        backoff::defer_accepting(&tcp, HANDSHAKE_LIMIT);
         info!(%address, advertised = %self.advertised, "listening for other nodes");
         Ok(Listener {
             tcp,
@@ -273,9 +296,9 @@ fn advertised(given: Option<&str>, bound: SocketAddr) -> String {
     }
 }
 
-async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
-    let outcome = timeout(HANDSHAKE_LIMIT, handshake).await.ok();
-    outcome.with_context(|| format!("no answer within {HANDSHAKE_LIMIT:?}"))?
+async fn within<T>(limit: Duration, handshake: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = timeout(limit, handshake).await.ok();
+    outcome.with_context(|| format!("no answer within {limit:?}"))?
 }
 
 async fn secure(tcp: TcpStream, credentials: &Credentials, side: Side) -> Result<Proved> {
@@ -285,13 +308,7 @@ async fn secure(tcp: TcpStream, credentials: &Credentials, side: Side) -> Result
 
 fn tune(tcp: &TcpStream) -> Result<()> {
     tcp.set_nodelay(true)?;
-    // The kernel ends a link whose other host has gone silent, with or without bytes in flight.
-    let socket = SockRef::from(tcp);
-    let keepalive = TcpKeepalive::new().with_time(STALL_LIMIT).with_interval(STALL_LIMIT / 5);
-    socket.set_tcp_keepalive(&keepalive)?;
-    socket.set_tcp_user_timeout(Some(STALL_LIMIT))?;
-    backoff::limit(&socket);
-    Ok(())
+    Ok(backoff::set_timers(&SockRef::from(tcp))?)
 }
 
 pub struct Listener<Out, In> {
@@ -348,10 +365,16 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
 
     fn begin_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
         let credentials = self.credentials.clone();
-        let side =
-            Side::Listener { patient: self.patient.clone(), is_full: self.is_full.subscribe() };
+        let is_full = self.is_full.subscribe();
+        let side = Side::Listener { patient: self.patient.clone(), is_full: is_full.clone() };
         self.handshakes.spawn(async move {
-            let stream = in_time(secure(tcp, &credentials, side)).await;
+            let stream = tokio::select! {
+                biased;
+                stream = within(PATIENCE, secure(tcp, &credentials, side)) => stream,
+                () = crowded_out(HANDSHAKE_LIMIT, is_full) => {
+                    Err(anyhow!("no answer within {HANDSHAKE_LIMIT:?}, while others wait"))
+                }
+            };
             // A port probe or an abandoned dial ends in a bare I/O error, and is not worth a line.
             if let Err(error) = &stream
                 && !error.is::<std::io::Error>()

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io::ErrorKind::ConnectionRefused;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,19 +12,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::ledger::{Ledger, Retired};
+use quillpath_core::ledger::{Fingerprint, Ledger, Retired};
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Order, Role, ToRouter};
 use quillpath_index::stream::Roster;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::gossip::Gossip;
 use super::reporter::Reporter;
 use super::ties::Whereabouts;
 use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared, Way};
 use crate::clock;
 use crate::ledger::in_parts;
-use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency, is_hang_up};
+use crate::link::{HANDSHAKE_LIMIT, PATIENCE, Receiver, Sender, Urgency, is_hang_up};
 
 pub(super) const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
 /// A router that starts counts on every live node to dial it within this time.
@@ -42,6 +44,7 @@ pub struct Dialler {
     pub(super) holder: Arc<dyn Holder>,
     pub(super) reporter: Arc<Reporter>,
     roster: Mutex<Roster>,
+    gossip: Gossip,
     /// Every address that has a task dialling it, and when it was last named or reached.
     targets: Mutex<HashMap<Arc<str>, Time>>,
     next_id: AtomicU64,
@@ -58,8 +61,14 @@ impl Dialler {
     pub fn start(shared: Arc<Shared>, holder: Arc<dyn Holder>, reporter: Arc<Reporter>) {
         let seeds: HashSet<Arc<str>> = shared.seeds.iter().map(|seed| (&**seed).into()).collect();
         let (roster, targets, next_id, retiring) = Default::default();
+        let gossip = Gossip::new(shared.ledger.clone(), shared.role == Role::Store);
         let dialler =
-            Arc::new(Self { shared, holder, reporter, roster, targets, next_id, retiring });
+            Arc::new(Self { shared, holder, reporter, roster, gossip, targets, next_id, retiring });
+        let it = dialler.clone();
+        dialler.shared.spawn(async move {
+            let fleet_size = || *it.shared.fleet_size.lock();
+            tokio::join!(it.gossip.pass_ledger_on(), it.gossip.vouch(fleet_size));
+        });
         dialler.retire(false);
         let sweeper = dialler.clone();
         let sweep = move |_| sweeper.retire(true);
@@ -102,8 +111,9 @@ impl Dialler {
 
     async fn keep_linked(self: Arc<Self>, address: Arc<str>) {
         let (mut pause, mut last_error) = (SHORTEST_REDIAL, String::new());
+        let mut patience = HANDSHAKE_LIMIT;
         while self.is_wanted(&address) {
-            match self.link(&address, !last_error.is_empty()).await {
+            match self.link(&address, !last_error.is_empty(), &mut patience).await {
                 Ok(()) => {
                     self.targets.lock().insert(address.clone(), clock::now());
                     (pause, last_error) = (SHORTEST_REDIAL, String::new());
@@ -156,13 +166,46 @@ impl Dialler {
         wanted
     }
 
+    /// Waits for one step of opening a link. A busy router only gets busier if it is dialled again. But
+    /// a balancer may have chosen one that is frozen, so an address that is not known to be a router's
+    /// own gets the `patience`, which doubles whenever it runs out.
+    async fn wait_for<T>(
+        &self,
+        (dialled, patience): (&Arc<str>, &mut Duration),
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (mut step, mut waited) = (pin!(step), Duration::ZERO);
+        loop {
+            if let Ok(outcome) = timeout(HANDSHAKE_LIMIT, &mut step).await {
+                return outcome;
+            }
+            waited += HANDSHAKE_LIMIT;
+            self.shared.untried.lock().remove(dialled);
+            let is_listed = self.roster.lock().lists_router(dialled);
+            // Jobs that wait have no time for a path that may be dead.
+            if waited >= if is_listed { PATIENCE } else { *patience }
+                || self.shared.ties.wait_for(dialled)
+            {
+                *patience = PATIENCE.min(2 * *patience);
+                bail!("cannot link to {dialled}: no answer in time");
+            }
+        }
+    }
+
     /// Runs one link to its end. It is an error if the router never caught up with this node.
-    async fn link(self: &Arc<Self>, dialled: &Arc<str>, had_failed: bool) -> Result<()> {
+    async fn link(
+        self: &Arc<Self>,
+        dialled: &Arc<str>,
+        had_failed: bool,
+        patience: &mut Duration,
+    ) -> Result<()> {
         let shared = &self.shared;
-        let (sender, mut receiver) = shared.network.dial_with(dialled, Urgency::Patient).await?;
-        let Ok(Some(FromRouter::Welcome { incarnation, address, ticket, outline })) =
-            timeout(STALL_LIMIT, receiver.recv()).await
-        else {
+        let opening = async {
+            let mut link = shared.network.dial_patiently(dialled, Urgency::Patient).await?;
+            Ok((link.1.recv().await, link))
+        };
+        let (welcome, (sender, receiver)) = self.wait_for((dialled, patience), opening).await?;
+        let Some(FromRouter::Welcome { incarnation, address, ticket, outline }) = welcome else {
             bail!("{dialled} gave no welcome: is it a router's --listen address?");
         };
         // A balancer may have led to another router than the one whose jobs are waiting.
@@ -180,12 +223,14 @@ impl Dialler {
                 async move { is_hidden.store(refuses(&advertised).await, Ordering::Relaxed) },
             );
         }
-        let (jobs, orders) = shared.network.dial(dialled).await?;
+        *patience = if is_proxied { 2 * HANDSHAKE_LIMIT } else { PATIENCE };
+        let opening = shared.network.dial_patiently(dialled, Urgency::Prompt);
+        let (jobs, orders) = self.wait_for((dialled, patience), opening).await?;
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
         let first = shared.links.send_if_modified(|links| {
             let first = !links.iter().any(is_this);
             if first {
-                let jobs = jobs.clone();
+                let (address, jobs) = (address.clone(), jobs.clone());
                 links.push(LinkedRouter { incarnation, address, jobs, caught_up: false });
             }
             first
@@ -212,6 +257,7 @@ impl Dialler {
             outline: told.outline().into(),
             folder: shared.folder.get().cloned(),
         });
+        self.gossip.add((incarnation, address), sender.clone(), told);
         let _ = jobs.send(&ToRouter::Jobs(ticket));
         shared.farewells.lock().iter().for_each(|farewell| _ = jobs.send(farewell));
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
@@ -226,13 +272,13 @@ impl Dialler {
         };
         let outcome = tokio::select! {
             never = log_recovery => never,
-            outcome = self.pass_ledger_on(&sender, told) => outcome,
             outcome = self.take_orders((id, incarnation), at, &jobs, orders) => outcome,
             outcome = self.serve(dialled, (id, incarnation), [&sender, &jobs], receiver) => outcome,
         };
         sender.close();
         jobs.close();
         self.reporter.remove(id);
+        self.gossip.remove(incarnation);
         self.let_go((id, incarnation));
         self.roster.lock().lost(incarnation);
         let caught_up = shared.links.borrow().iter().any(|link| is_this(link) && link.caught_up);
@@ -246,25 +292,25 @@ impl Dialler {
         Err(reason).with_context(|| format!("the link to {dialled} ended"))
     }
 
-    /// Routers need not have joined each other, so one learns of another's changes from the nodes.
-    async fn pass_ledger_on(
-        &self,
-        sender: &Sender<ToRouter>,
-        mut told: Arc<Ledger>,
-    ) -> Result<Infallible> {
-        let mut ledger = self.shared.ledger.subscribe();
-        loop {
-            let current = ledger.wait_for(|current| !Arc::ptr_eq(current, &told)).await?.clone();
-            sender.send_parts(in_parts(current.news_for(&told)).map(ToRouter::Ledger));
-            told = current;
-        }
+    pub(super) fn merge(&self, news: Ledger) {
+        let news = if self.shared.role == Role::Store { news } else { news.without_seal() };
+        self.shared.ledger.merge(&news);
+        self.retire(news.has_retirements());
     }
 
-    pub(super) fn note(&self, news: Ledger, sender: &Sender<ToRouter>) {
-        let (ledger, sender) = (self.shared.ledger.clone(), sender.clone());
-        let news = if self.shared.role == Role::Store { news } else { news.without_seal() };
-        ledger.merge(&news);
-        self.retire(news.has_retirements());
+    /// Confirms it on the `asker`'s link, if there is one.
+    pub(super) fn take_news(
+        &self,
+        router: Incarnation,
+        (news, fingerprint): (Ledger, Fingerprint),
+        asker: Option<&Sender<ToRouter>>,
+    ) {
+        self.merge(news);
+        self.gossip.heard(router, fingerprint);
+        let Some(sender) = asker.cloned() else { return };
+        // A command must wait for every member of which any of its witnesses has heard.
+        self.gossip.tell(router);
+        let ledger = self.shared.ledger.clone();
         let holder = self.holder.clone();
         tokio::spawn(async move {
             ledger.saved().await;
@@ -352,6 +398,7 @@ impl Dialler {
                 self.target(address.clone());
             }
         }
+        self.gossip.note_list(router, &fleet.routers);
         self.update_roster(|roster| roster.told(router, fleet, clock::now()));
         let size = self.roster.lock().fleet_size();
         self.reporter.set_fleet_size(size);

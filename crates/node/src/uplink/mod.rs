@@ -1,6 +1,7 @@
 //! A worker's, store's or bridge's links to every router.
 
 mod dialler;
+mod gossip;
 mod reach;
 mod reporter;
 mod serving;

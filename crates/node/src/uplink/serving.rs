@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
-use quillpath_core::Time;
 use quillpath_core::ledger::Ledger;
 use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
 use tokio::time::{sleep, timeout};
@@ -19,8 +18,6 @@ use super::dialler::{Dialler, SHORTEST_REDIAL, TRIAL};
 use crate::clock::{self, Alarm};
 use crate::link::{Receiver, Sender, Urgency, resending_time};
 
-/// How often a router is told again of the other routers that this node reaches.
-const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
 /// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The first counts for two. The next probe comes before it, so a sound link wakes nobody.
@@ -49,8 +46,6 @@ impl Dialler {
         let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
         // Since both links were last known to pass. With jobs at stake, the job link must show that.
         let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
-        let mut links = self.shared.links.subscribe();
-        let mut next_vouch = Time::ZERO;
         loop {
             let message = tokio::select! {
                 biased;
@@ -91,17 +86,16 @@ impl Dialler {
                     self.reporter.probed(router, sent);
                     let now = clock::now();
                     self.update_roster(|roster| roster.heard(incarnation, now));
-                    if now >= next_vouch || links.has_changed()? {
-                        next_vouch = now + VOUCH_INTERVAL;
-                        let links = links.borrow_and_update();
-                        let addresses = links.iter().map(|link| link.address.clone()).collect();
-                        let _ = sender.send(&ToRouter::Routers(addresses));
-                    }
                 }
                 FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
                 FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
-                FromRouter::Ledger(news) => self.note(*news, sender),
+                FromRouter::Ledger(part) => self.merge(*part),
+                FromRouter::News { ledger, fingerprint, wants_note } => self.take_news(
+                    incarnation,
+                    (*ledger, fingerprint),
+                    wants_note.then_some(sender),
+                ),
                 FromRouter::Disbelieved => self.shared.ledger.change(Ledger::drop_unsealed),
                 FromRouter::Copy { to, chunks } => {
                     self.shared.network.expect_abroad(&to.address);

@@ -80,6 +80,10 @@ impl Models {
         merge(&mut self.0, &other.0);
     }
 
+    pub(super) fn drop_listings(&mut self) {
+        self.0.values_mut().for_each(|it| it.names.clear());
+    }
+
     /// The part that would change `known`.
     pub fn news_for(&self, known: &Self) -> Self {
         let news = self.0.iter().filter_map(|(name, model)| match known.0.get(name) {
