@@ -22,7 +22,7 @@ A `serde_json::Value` cannot hold the 128 bits of a model's lots, so those pass 
 | Does a store's seal still hold? | Keep the old digest and verify the old seal; seal anew | Seal anew, if the whole secret is given. Migrating is the operator's word already. With a store's secret the copy stays unsealed until a router seals it |
 | Which dates do old members get? | Zero; the time of the migration; their old ones | Their old ones, strikes included. Folders are migrated apart, and some lag. Without the strikes a lagging copy brings back a forgotten store, and with equal dates an old strike can beat a later listing |
 | The same for engines' records | Leave `emptied_at` at zero; set it to the old note's date | The second, for the same reason: the later word then wins, as it did |
-| Whose purges does the one book get? | Every secret's; those of the secret in force | The second. A seed is a hash of the name's purges, so adding one ends a cache that is in use. The archives' tenant `kept` is that case. The price is that a lagging store's blocks from an earlier secret hit again if the cluster goes back to it, so the command says to purge again then |
+| Whose purges does the one book get? | Every secret's; those of the secret in force | The second. A seed is a hash of the name's purges, so adding one ends a cache that is in use. The archives' tenant `kept` is that case. Another secret's purges [count as one more](bugs/return_to_old_secret_undoes_purge.md) if the cluster goes back to it |
 | Whose removals? | Those of secrets that the ledger lists as former; every secret's | Every secret's. Release 0.2.0 listed no former secrets, so the first rule revives the archive's tenant `former`. The price is that a removal from another cluster's book, of the same name and id, now bars that entry where it once barred only its key |
 | Removals as terms? | Set `closed_below` to 1, and give living entries term 1; keep the old numbers as `barred` | The second. The first must edit the tenants file, which may be a read-only Secret, and there the dead entry and its successor both read term 0 |
 | A nonce for ledgers that have none? | Always; never; only if a cluster has begun | The last. A nonce makes a router count as founded. A store of 0.2.0 that never met a router must not found an empty ledger |

@@ -35,7 +35,7 @@ impl Ledger {
     /// The cache of an entry. It depends on nothing else but the name's purges.
     pub fn tenant(&self, name: Arc<str>, id: TenantId) -> Tenant {
         let tenure = self.tenure(TenantTag::of(&name));
-        let (generation, seed) = (tenure.generation(id, self.secret), tenure.seed(id));
+        let (generation, seed) = (tenure.generation(id, self.secret), tenure.seed(id, self.secret));
         Tenant::of(name, generation).seeded(seed).sealed(tenure.seal(id, seed))
     }
 

@@ -1,5 +1,6 @@
 //! All that is known of one tenant's name: its purges, and the terms that have been closed.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,10 @@ pub(super) struct Tenure {
     pub barred: Vec<u64>,
     /// An earlier release has ended the generations that it counted below this.
     pub floor: Generation,
+    /// Earlier releases kept each secret's purges apart. These are the secrets, in order, that had
+    /// purges of the name and were not in force at the migration.
+    #[serde(default)]
+    pub purged_under: Vec<SecretMark>,
 }
 
 impl Tenure {
@@ -87,6 +92,9 @@ impl Tenure {
         self.barred.sort();
         self.barred.dedup();
         self.floor = self.floor.max(other.floor);
+        self.purged_under.extend(&other.purged_under);
+        self.purged_under.sort();
+        self.purged_under.dedup();
     }
 
     pub fn purge(&mut self, writer: u64, secret: SecretMark) {
@@ -125,20 +133,28 @@ impl Tenure {
         self.barred.iter().any(|it| Some(it & ID_BITS) == id_bits)
     }
 
-    fn is_purged(&self) -> bool {
-        !self.purges.is_empty()
+    /// A return to an earlier secret counts as one more, if the name had any under that.
+    fn purges(&self, secret: SecretMark) -> Cow<'_, [(u64, u64)]> {
+        match self.purged_under.contains(&secret) {
+            true => [&self.purges[..], &[(secret.0, 0)]].concat().into(),
+            false => (&self.purges).into(),
+        }
+    }
+
+    fn is_purged(&self, secret: SecretMark) -> bool {
+        !self.purges(secret).is_empty()
     }
 
     /// Before a name's first purge they stand for the secret, so that a store can tell the blocks
     /// of an earlier one.
     pub fn purge_bits(&self, secret: SecretMark) -> u64 {
-        MARK | !ID_BITS & if self.is_purged() { hash(&self.purges) } else { secret.0 }
+        MARK | !ID_BITS & if self.is_purged(secret) { hash(&self.purges(secret)) } else { secret.0 }
     }
 
-    pub fn seed(&self, id: TenantId) -> u64 {
+    pub fn seed(&self, id: TenantId, secret: SecretMark) -> u64 {
         match id.inherited {
-            Some(generation) if !self.is_purged() && generation >= self.floor => generation.0,
-            _ => MARK | hash(&(number_of(id), &self.purges)),
+            Some(generation) if !self.is_purged(secret) && generation >= self.floor => generation.0,
+            _ => MARK | hash(&(number_of(id), self.purges(secret))),
         }
     }
 
@@ -155,7 +171,7 @@ impl Tenure {
     /// Whether blocks of this generation must go.
     pub fn has_ended(&self, generation: Generation, secret: SecretMark) -> bool {
         generation < self.floor
-            || self.is_purged() && generation.purge_bits() != self.purge_bits(secret)
+            || self.is_purged(secret) && generation.purge_bits() != self.purge_bits(secret)
             || self.bars_generation(generation)
     }
 }

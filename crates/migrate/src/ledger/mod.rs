@@ -105,7 +105,7 @@ impl Saved {
             let drawn_at = unix_time().as_millis() as u64;
             own.nonce.get_or_insert(Nonce { drawn_at, random: fastrand::u64(..) });
         }
-        let book = fold(&own, &Vec::from_iter(books.into_values()), advice);
+        let book = fold(&own, &books);
         let today = Today { cluster, book, models, members: members.today(&histories), shares };
         // Not by way of a `Value`, which cannot hold the 128 bits of lots.
         Ok(serde_json::from_str(&serde_json::to_string(&today)?)?)
@@ -113,29 +113,26 @@ impl Saved {
 }
 
 /// One book, with the removals of every secret and the purges of the one in force. Other secrets'
-/// purges would end caches that are in use, and their blocks cannot be reached under this one.
-fn fold(own: &Book, others: &[Book], advice: &mut Advice) -> Value {
-    let mut names = BTreeMap::from_iter(own.names().map(|(tag, it)| (tag, it.clone())));
-    for (tag, old) in others.iter().flat_map(Book::names) {
-        let name = names.entry(tag).or_default();
-        name.closed.extend(&old.closed);
-        if name.purges.is_empty() && !old.purges.is_empty() {
-            advice.insert(
-                "Some tenants were last purged under an earlier cluster secret. If you ever go back \
-                 to that secret, purge them again."
-                    .into(),
-            );
+/// purges would end caches that are in use, so they count only if the cluster goes back to theirs.
+fn fold(own: &Book, others: &BTreeMap<Mark, Book>) -> Value {
+    let mut names =
+        BTreeMap::from_iter(own.names().map(|(tag, it)| (tag, (it.clone(), Vec::<Mark>::new()))));
+    for (mark, book) in others {
+        for (tag, old) in book.names() {
+            let (name, purged_under) = names.entry(tag).or_default();
+            name.closed.extend(&old.closed);
+            purged_under.extend((!old.purges.is_empty() || old.floor > name.floor).then_some(mark));
         }
     }
     let mut tenures = Shards::new();
-    for (tag, it) in names.into_iter().filter(|it| it.1 != <_>::default()) {
-        let tenure =
-            json!({"purges": it.purges, "closed_below": 0, "barred": it.closed, "floor": it.floor});
+    for (tag, (it, purged_under)) in names.into_iter().filter(|it| it.1 != <_>::default()) {
+        let tenure = json!({"purges": it.purges, "closed_below": 0, "barred": it.closed,
+            "floor": it.floor, "purged_under": purged_under});
         tenures.entry(tag as u8).or_default().insert(tag, tenure);
     }
     json!({
         "tenures": tenures,
-        "has_purge": own.has_purge || others.iter().any(|it| it.has_purge),
+        "has_purge": own.has_purge || others.values().any(|it| it.has_purge),
         "has_earlier_caches": own.has_earlier_caches,
         "nonce": own.nonce,
         "keyless_id": own.keyless_id,

@@ -105,23 +105,23 @@ fn another_secrets_removals_hold_and_its_purges_and_nonce_change_no_cache() {
     let former = book(json!({"purges": [[7, 1]], "closed": [2], "floor": 4}), 3);
     let alone = migrated(json!({"facts": {MARK.to_string(): own()}}));
     let both = json!({"facts": {MARK.to_string(): own(), "1": former}});
-    let (ledger, advice) = advised(&both.to_string());
+    let ledger = migrated(both);
     assert_eq!([1, 2, 3].map(|id| ledger.bars(&acme(&ledger, id))), [true, true, false]);
     assert_eq!(acme(&ledger, 3).seed(), acme(&alone, 3).seed());
     assert_eq!(ledger.keyless("acme".into()).seed(), alone.keyless("acme".into()).seed());
     assert_eq!(ledger.nonce(), Some(9));
-    assert!(advice.iter().any(|it| it.contains("purge them again")));
 }
 
 #[test]
-#[should_panic(expected = "return_to_old_secret_undoes_purge")]
 fn a_purge_under_an_earlier_secret_holds_if_the_cluster_goes_back_to_that() {
     let former = book(json!({"purges": [[7, 1]], "closed": [], "floor": 0}), 3);
     let mut ledger = migrated(json!({"facts": {"1": former}}));
     let mut before_the_purge = Ledger::default();
     (ledger.secret.0, before_the_purge.secret.0) = (1, 1);
     let is_out_of_reach = acme(&ledger, 3).seed() != acme(&before_the_purge, 3).seed();
-    assert!(is_out_of_reach, "return_to_old_secret_undoes_purge");
+    assert!(is_out_of_reach);
+    assert!(ledger.is_retired(&acme(&before_the_purge, 3)));
+    assert!(!ledger.is_retired(&acme(&ledger, 3)));
 }
 
 #[test]
