@@ -977,8 +977,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Work that cannot stream waits unseen in an engine whose seats are unknown (open)](uncounted_seats_hold_whole_work.md)
 - [A store on a host from the same image confirmed for another's disk](cloned_host_confirms_purge.md)
 - [A router on a backup of its folder serves while it is alone (open)](restored_router_serves_alone.md)
-- [vLLM's suffix speculation drafts from other tenants' answers (open)](suffix_drafts_cross_tenants.md)
-- [Going back to an earlier secret undoes a purge that a store had missed (open)](return_to_old_secret_undoes_purge.md)
+- [vLLM's suffix speculation drafts from other tenants' answers](suffix_drafts_cross_tenants.md)
+- [Going back to an earlier secret undoes a purge that a store had missed](return_to_old_secret_undoes_purge.md)
 - [A lost router holds up an engine's record (open)](lost_router_holds_up_engines_record.md)
 - [Requests beside a frozen router are refused late, and without its name (open)](silent_router_is_not_named.md)
 - [`up` lists a turned-away engine as serving (open)](up_says_turned_away_engine_serves.md)

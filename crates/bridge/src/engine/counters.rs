@@ -14,6 +14,8 @@ pub struct Counters {
     queries: Option<f64>,
     hits: Option<f64>,
     connector_queries: Option<f64>,
+    /// Only an engine that speculates has it.
+    pub accepted_drafts: Option<f64>,
 }
 
 /// The sum of a page's series of one `name` that have this `label`.
@@ -41,6 +43,7 @@ impl Counters {
             queries: total("vllm:prefix_cache_queries_total", own),
             hits: total("vllm:prefix_cache_hits_total", own).map(|hits| hits + connector_hits),
             connector_queries: total("vllm:external_prefix_cache_queries_total", ""),
+            accepted_drafts: total("vllm:spec_decode_num_accepted_tokens_total", own),
         }
     }
 

@@ -86,6 +86,8 @@ pub struct Findings {
     pub cold: Tasks,
     /// Its weights have a version, and only the salt would keep other weights' blocks from it.
     pub relies_on_salt: bool,
+    /// It speculates, and has shown that it does not draft from other requests' answers.
+    pub drafts_apart: bool,
 }
 
 /// Combines the operator's word, the ledger's record and the current run's findings.

@@ -24,7 +24,7 @@ pub enum Doubt {
     Connector,
     #[error("its flag {0} is not known to add no cache")]
     Flag(String),
-    #[error("it drafts from a table of all requests' text")]
+    #[error("it may draft from a table of all requests' text")]
     Drafts,
     #[error("it does not say what lies behind it")]
     Silent,

@@ -5,6 +5,7 @@
 
 mod backing;
 mod cold;
+mod drafts;
 mod hangups;
 mod scorers;
 mod trial;
@@ -104,7 +105,11 @@ impl Watch {
         if kind == EngineKind::LlamaCpp {
             return Ok(SaltCheck::Ignored);
         }
-        if let Some(doubt) = self.unvouched_backing(kind).await? {
+        let mut doubt = self.unvouched_backing(kind).await?;
+        if doubt.is_none() && !self.args.trust_engine_cache && !kind.is_sglang() {
+            doubt = self.may_share_drafts().await?.then_some(Doubt::Drafts);
+        }
+        if let Some(doubt) = doubt {
             if check != SaltCheck::Backed {
                 tracing::warn!(
                     "a cache that ignores cache_salt may lie behind the engine, since {doubt}. It \
