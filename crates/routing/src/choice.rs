@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::claim::PRICE_S;
 use super::endpoints::{Endpoint, Unacknowledged};
-use super::score::{JOINING_S, level_engines, reading_s};
+use super::score::{JOINING_S, decoding_s, level_engines, reading_s};
 use super::sides::Scope;
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
@@ -151,13 +151,15 @@ struct Choice<'a> {
     claim: Option<(Slot, Claim)>,
     /// The memory that the request must leave free.
     awaited_blocks: u64,
+    /// The part of the time that the median worker's answers lose.
+    usual_slip: f32,
 }
 
 impl Pool {
     fn begin_choice<'a>(&'a self, query: &'a Query<'a>, search: Search<'a>) -> Choice<'a> {
-        let (mut rng, slots, claim) = {
-            let Common { slots, rng, claim, .. } = &mut *self.common.lock();
-            (rng.fork(), Arc::clone(slots), claim.get(query.now))
+        let (mut rng, slots, claim, usual_slip) = {
+            let Common { slots, rng, claim, retries, .. } = &mut *self.common.lock();
+            (rng.fork(), Arc::clone(slots), claim.get(query.now), retries.usual_slip)
         };
         let slots = search.scope.map_or(slots, |it| it.side.slots.clone());
         let mut survey = self.survey(query, &search, rng.u64(..));
@@ -166,7 +168,8 @@ impl Pool {
                 search.failed.contains(&slot) && search.lender != Some(slot)
             });
         }
-        Choice { pool: self, query, survey, search, slots, rng, claim, awaited_blocks: 0 }
+        let (pool, awaited_blocks) = (self, 0);
+        Choice { pool, query, survey, search, slots, rng, claim, awaited_blocks, usual_slip }
     }
 
     /// The workers that a search would begin with.
@@ -187,10 +190,8 @@ impl Pool {
         let stored =
             (choice.survey.store_to.saturating_sub(choice.survey.peer_to)) * BLOCK_TOKENS as u32;
         // One worker's pace prices every request, so that tenants pay alike wherever they are served.
-        let full_pace = |it: &Endpoint| {
-            it.is_open()
-                .then(|| it.load.paces.compute / it.load.shortage.map_or(1.0, |it| it.share))
-        };
+        let full_pace =
+            |it: &Endpoint| it.is_open().then(|| it.load.paces.compute / it.load.share());
         let pace = choice.slots.iter().find_map(|&slot| self.endpoints.read(slot, full_pace));
         let pace = pace.unwrap_or(Paces::stand_in(1.0).compute);
         ticket.price(Cost {
@@ -462,6 +463,7 @@ impl Choice<'_> {
             let mut demand = demand(load);
             demand.tokens = search.work(demand.tokens);
             let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
+            candidate.score += decoding_s(load, self.usual_slip);
             if search.may_displace() && load.offer.is_none() && !candidate.can_pin_all {
                 (candidate.estimate.has_room, candidate.can_pin_all) = (true, true);
                 candidate.score += DISPLACING_AFTER.as_secs_f32();

@@ -11,6 +11,8 @@ use quillpath_core::wire::{Member, Paces, Plan};
 
 /// So many relays are named. A read uses three at a time, and busy ones decline at once.
 const RELAYS_NAMED: usize = 24;
+/// A relay has at least this part of the reader's own pace, since the read ends with its slowest part.
+const RELAYS_PACE: f32 = 0.85;
 
 impl Pool {
     /// Adds relays to a plan that reads the store. Returns the block from which to send tokens,
@@ -35,10 +37,13 @@ impl Pool {
         let slots = Arc::clone(&self.common.lock().slots);
         let (before, after) = slots.split_at(slots.iter().position(|&it| it == of).unwrap_or(0));
         let others = after.iter().skip(1).chain(before).take(RELAYS_NAMED);
+        let least_share = RELAYS_PACE * self.shortage(of).share;
         let backlog = |&slot: &Slot| {
             self.endpoints.read(slot, |endpoint| {
                 let seconds = endpoint.load.inbound.seconds() + endpoint.load.outbound;
-                let is_fit = endpoint.is_open() && endpoint.is_good_source(query, slot);
+                let is_fit = endpoint.is_open()
+                    && endpoint.is_good_source(query, slot)
+                    && endpoint.load.share() >= least_share;
                 is_fit.then(|| (seconds, endpoint.member.clone()))
             })
         };

@@ -31,6 +31,8 @@ pub(super) struct Retries {
     loss: f32,
     /// Most of all the workers that answer probes are busy and starved.
     is_saturated: bool,
+    /// The part of the time that the median worker's answers lose.
+    pub usual_slip: f32,
 }
 
 impl Pool {
@@ -39,15 +41,16 @@ impl Pool {
     pub(super) fn observe_pace(&self, now: Time, leases: &Leases, sample: &[Slot], workers: usize) {
         let live = Vec::from_iter(sample.iter().filter(|&&it| leases.is_responsive(it, now)));
         let share_if_busy = |&&slot: &&Slot| {
-            self.endpoints.read(slot, |it| {
-                (it.load.seats.used > 0).then(|| it.load.shortage.map_or(1.0, |it| it.share))
-            })
+            self.endpoints.read(slot, |it| (it.load.seats.used > 0).then(|| it.load.share()))
         };
         let shares = Vec::from_iter(live.iter().filter_map(share_if_busy));
         let counts = shares.len() * workers >= FEWEST_WORKERS * sample.len().max(1);
         let starved = shares.iter().filter(|&&it| it < STARVED).count();
         let loss = if counts { 1.0 - median(shares) } else { 0.0 };
+        // Of two workers, the better one counts.
+        let usual_slip = -median(live.iter().map(|&&it| -self.shortage(it).slip).collect());
         let retries = &mut self.common.lock().retries;
+        retries.usual_slip = usual_slip;
         (retries.loss, retries.is_saturated) = (loss, counts && 2 * starved > live.len());
     }
 

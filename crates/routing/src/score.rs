@@ -8,7 +8,7 @@ use crate::admission::Network;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::scheduler::{Demand, Estimate};
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Load, TokenSources};
+use quillpath_core::wire::{Load, Shortage, TokenSources};
 
 /// Short jobs answer for no more than this much of the long work that they hold up. Without the
 /// cap, a fleet full of long work would drive them all onto too few workers.
@@ -28,6 +28,8 @@ pub(super) const MOVING: f32 = 2.4;
 pub(super) const JOINING_S: f32 = 3.0;
 /// A prompt with no more than this to compute runs beside a long one for only a few of an engine's steps.
 const SLIGHT_TOKENS: u32 = 8192;
+/// An agent's answer has about so many tokens. Clients' own limits are far higher, and say nothing.
+const USUAL_ANSWER_TOKENS: f32 = 500.0;
 /// By chance, equal engines' measured rates differ by the first factor, and now and then by the
 /// second. A request may lose so many seconds to find that out.
 const ALIKE: [f32; 2] = [2.0, 4.0];
@@ -49,6 +51,13 @@ pub(super) fn reading_s(load: &Load, tokens: usize, network: &Network) -> f32 {
     load.reading
         * (2.0 * MOVING * tokens as f32 / load.paces.peer.max(1.0)
             + network.copy_penalty_s(tokens as u32))
+}
+
+/// The time that a usual answer would lose on a worker that is behind its pace. Only what it loses
+/// beyond twice the fleet's `usual` slip counts, or chance would move sessions between busy machines.
+pub(super) fn decoding_s(load: &Load, usual: f32) -> f32 {
+    let Shortage { token_s, slip, .. } = load.shortage.unwrap_or(Shortage::NONE);
+    USUAL_ANSWER_TOKENS * token_s * (slip - 2.0 * usual - Shortage::SLIGHT).max(0.0)
 }
 
 /// Keeps errors of measurement from choosing between equal engines. One that seemed slower would
@@ -138,7 +147,7 @@ impl Candidate {
             is_idle: load.offer.is_some() && load.crowding == 0.0 && load.queue.used == 0,
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             is_claimed: false,
-            share: load.shortage.map_or(1.0, |it| it.share),
+            share: load.share(),
             score,
         }
     }

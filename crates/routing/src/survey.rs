@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Query;
-use super::endpoints::Endpoints;
+use super::endpoints::{Endpoint, Endpoints};
 use super::in_flight::Producer;
 use quillpath_core::chain::BlockKind;
 use quillpath_core::wire::Slot;
@@ -122,6 +122,7 @@ impl Survey {
         let tokens = |from: u32, to: u32| to.saturating_sub(from) as usize * BLOCK_TOKENS;
         let kinds =
             &endpoints.read(to, |it| Some(block_kinds(&it.load).to_vec())).unwrap_or_default();
+        let own_share = endpoints.read(to, |it| Some(it.load.share())).unwrap_or(1.0);
         // What a peer leaves over comes from the store as far as that reaches, and is then computed.
         let rest_s = |from: u32| {
             let stored_to = query.stored_to(from, kinds);
@@ -131,14 +132,16 @@ impl Survey {
         let mut best = (f32::INFINITY, None);
         let others = self.lenders().filter(|(slot, _)| *slot != to && !failed.contains(slot));
         for (slot, reach) in others.filter(|&(_, reach)| reach > own) {
-            let Some((outbound, source)) = endpoints.read(slot, |endpoint| {
-                endpoint
-                    .is_good_source(query, slot)
-                    .then(|| (endpoint.load.outbound, endpoint.member.clone()))
+            let Some((outbound, share, source)) = endpoints.read(slot, |endpoint| {
+                let Endpoint { load, member, .. } = endpoint;
+                let is_good = endpoint.is_good_source(query, slot);
+                is_good.then(|| (load.outbound, load.share(), member.clone()))
             }) else {
                 continue;
             };
-            let copy = outbound + paces.copy_s(tokens(own, reach), 0);
+            // A copy goes at the pace of its slower end.
+            let copy =
+                (outbound + paces.copy_s(tokens(own, reach), 0)) * (own_share / share).max(1.0);
             let seconds = if copy < best.0 { copy + rest_s(reach) } else { copy };
             if seconds < best.0 {
                 best = (seconds, Some((slot, source, reach)));

@@ -10,7 +10,7 @@ use super::pace::time_for;
 use quillpath_core::Time;
 use quillpath_core::model::{OutputToken, Seed};
 use quillpath_core::scheduler::Efficiency;
-use quillpath_core::wire::{PROGRESS_INTERVAL, Update};
+use quillpath_core::wire::{PROGRESS_INTERVAL, Shortage, Update};
 
 /// Tokens leave on ticks of this length, never early, so that many answers share one write.
 const TICK: Duration = Duration::from_millis(5);
@@ -19,6 +19,12 @@ const TICK: Duration = Duration::from_millis(5);
 const GRID: Duration = Duration::from_millis(10);
 /// A job that has lost this much time to its worker's want of CPU may do better elsewhere.
 pub const LAGGING_AFTER: Duration = Duration::from_secs(1);
+/// A decoder that is behind its pace goes on measuring it when its last answer ends, by timers of
+/// this length or up to twice that. It would otherwise look sound within seconds, and only late
+/// answers could show that it is not.
+const WATCH: Duration = Duration::from_millis(125);
+/// A timer's delay is weighed against this, as if it were that of a token.
+const WATCHED_GAP: Duration = Duration::from_millis(10);
 
 /// Without a pace, answers take turns of so many tokens, about 0.1 ms of CPU, between the worker's
 /// other duties. The longest answers would otherwise hold every tenant up for 10 ms each.
@@ -113,6 +119,8 @@ pub struct Decoder {
     /// When it was first used. Workers that share a clock would otherwise all send at once.
     epoch: Option<Time>,
     polled: Time,
+    /// When the timer of a slow decoder with no answer was set, and when it is due.
+    watch: Option<(Time, Time)>,
     pub efficiency: Efficiency,
 }
 
@@ -176,7 +184,25 @@ impl Decoder {
                 break;
             }
         }
+        if self.ticks.is_empty() {
+            return self.keep_watch(now);
+        }
+        self.watch = None;
         self.ticks.first().map(|&(tick, _)| tick)
+    }
+
+    fn keep_watch(&mut self, now: Time) -> Option<Time> {
+        if let Some((set, due)) = self.watch.take_if(|&mut (_, due)| due <= now) {
+            let (late, time) = (now - 2 * TICK - due, due - set);
+            let lost = time.mul_f32(late.div_duration_f32(late + WATCHED_GAP));
+            self.efficiency.add(now, time - lost, lost.max(late));
+        }
+        if self.watch.is_none() && self.efficiency.slip(now) > Shortage::SLIGHT {
+            // A fixed period could keep step with the host's own.
+            let lot = now.as_nanos().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+            self.watch = Some((now, now + WATCH + WATCH * lot as u32 / 256));
+        }
+        self.watch.map(|(_, due)| due)
     }
 
     /// When the first batch from that time on would leave, if the answers last.
@@ -238,6 +264,27 @@ mod tests {
                 prop_assert!(made <= sent && sent - made <= allowed, "token {index}");
             }
         }
+    }
+
+    /// The host runs for 20 ms in every 100 until the twentieth second, and the answer ends in the third.
+    #[test]
+    fn an_idle_decoder_stays_slow_for_as_long_as_its_host_does_and_then_rests() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let (mut decoder, mut out) = (Decoder::default(), Outbox::default());
+        let mut cache = Cache::new(1, 80, &Paces::stand_in(1.0));
+        let timing = Timing::new(at(0), Some(50.0), Duration::ZERO);
+        let (seed, pin) = (Seed([0; 32]), Pin::before(0));
+        let answer = Answer { takes_turns: true, seed, unsent: 0..60, pin, timing };
+        decoder.carry_on(at(0), (Caller(0), JobId(0)), answer, &mut cache);
+        let mut due = Some(at(0));
+        for ms in (0..30_000).filter(|ms| ms % 100 < 20 || *ms >= 20_000) {
+            if due.is_some_and(|it| it <= at(ms)) {
+                due = decoder.poll(at(ms), &mut cache, &mut out);
+            }
+            let slip = decoder.efficiency.slip(at(ms));
+            assert!(slip > 0.15 || !(1000..20_000).contains(&ms), "{slip} at {ms} ms");
+        }
+        assert_eq!((decoder.len(), due), (0, None));
     }
 
     #[test]

@@ -94,10 +94,11 @@ impl<K: Kernel> Worker<K> {
         let ready = || jobs().filter(|job| !job.is_stuck(now));
         let share = paces.compute / self.paces.compute;
         let token_s = self.decode_pace.map_or(0.0, f32::recip);
+        let slip = self.decoder.efficiency.slip(now);
         Load {
             engine: None,
             paces,
-            shortage: (share < SHORT_OF_CPU).then_some(Shortage { share, token_s }),
+            shortage: (share < SHORT_OF_CPU).then_some(Shortage { share, token_s, slip }),
             compute: Backlog::new(
                 ready().map(|job| job.lane_work(now, &paces)),
                 self.short_work.share(now),

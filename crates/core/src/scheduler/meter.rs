@@ -66,6 +66,10 @@ struct SpacedPauses {
 impl SpacedPauses {
     const SHORTEST: Duration = Duration::from_millis(250);
 
+    fn lost(&self, now: Time) -> f32 {
+        if now < self.until { self.lost } else { 0.0 }
+    }
+
     fn add(&mut self, now: Time, pause: Duration) {
         let Some(last) = self.last.replace(now) else { return };
         let (ran, pause) = (now - pause - last, pause.min(CLOSE));
@@ -99,8 +103,12 @@ impl Efficiency {
     /// It drifts back to 1 while the worker idles, so that one which was once slow is tried again.
     pub fn share(&self, now: Time) -> f32 {
         let worked = self.worked.share(now) + PRIOR;
-        let spaced = if now < self.spaced.until { self.spaced.lost } else { 0.0 };
-        (worked / (worked + self.lost.share(now))).min(1.0 - spaced)
+        (worked / (worked + self.lost.share(now))).min(1.0 - self.spaced.lost(now))
+    }
+
+    /// The part of all time that it has lately lost. One hiccup in a short job hardly moves it.
+    pub fn slip(&self, now: Time) -> f32 {
+        self.lost.share(now).max(self.spaced.lost(now)).min(1.0)
     }
 
     /// What a job that is under way must reckon with. New work gets the benefit of the doubt.

@@ -42,10 +42,14 @@ pub struct Shortage {
     pub share: f32,
     /// The seconds in which it would decode a token at full pace.
     pub token_s: f32,
+    /// The part of the time that its answers lose, or would if it had any.
+    pub slip: f32,
 }
 
 impl Shortage {
-    pub const NONE: Self = Self { share: 1.0, token_s: 0.0 };
+    pub const NONE: Self = Self { share: 1.0, token_s: 0.0, slip: 0.0 };
+    /// With no more slip than this, an answer of ten seconds ends within 0.2 s of its pace.
+    pub const SLIGHT: f32 = 0.02;
 }
 
 /// A worker's state at one moment. Each report replaces the one before, so none needs repair.
@@ -115,6 +119,11 @@ impl Load {
         self.paces.compute.min(if self.offer.is_some() { FASTEST_ENGINE } else { f32::INFINITY })
     }
 
+    /// The part of its full pace that the worker keeps.
+    pub fn share(&self) -> f32 {
+        self.shortage.map_or(1.0, |it| it.share)
+    }
+
     /// Whether the worker is likely to begin a short job soon, whatever routers send it meanwhile.
     /// An engine's figures say too little about that.
     pub fn has_slack(&self) -> bool {
@@ -141,7 +150,9 @@ impl Load {
         ]
         .iter()
         .all(|n| n.is_finite() && *n >= 0.0)
-            && self.shortage.is_none_or(|it| it.share > 0.0 && it.share <= 1.0 && it.token_s >= 0.0)
+            && self.shortage.is_none_or(|Shortage { share, token_s, slip }| {
+                share > 0.0 && share <= 1.0 && token_s >= 0.0 && (0.0..=1.0).contains(&slip)
+            })
             && self.compute.is_plausible()
             && self.inbound.is_plausible()
     }

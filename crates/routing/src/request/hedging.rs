@@ -54,7 +54,7 @@ impl Request {
         let Some(lead) = &mut self.attempts.lead else { return };
         lead.is_doubted = true;
         if lead.token_time.is_none() && !self.demands.is_streamed {
-            let Shortage { share, token_s } = router.query(|pool, _| pool.shortage(lead.slot));
+            let Shortage { share, token_s, .. } = router.query(|pool, _| pool.shortage(lead.slot));
             left_s += self.demands.output.len() as f32 * token_s * (1.0 / share - 1.0);
         }
         if self.demands.share.priority == Priority::Accepted {

@@ -53,6 +53,25 @@ fn turns_stay_when_most_of_the_fleet_is_starved() {
     assert_eq!(turns_that_leave(300), 0);
 }
 
+/// Where a short prompt goes, if the first of three workers is the nearest by 0.5 s.
+fn chosen_among(slips: [f32; 3]) -> Slot {
+    let mut rig = Rig::new(3);
+    for (slot, slip) in (0..).map(Slot).zip(slips) {
+        let shortage = Some(Shortage { share: 1.0 - slip, token_s: 0.02, slip });
+        let latency = if slot.0 == 0 { 0.0 } else { 0.5 };
+        rig.router.pool.report(Time::ZERO, slot, Load { shortage, latency, ..idle() });
+    }
+    rig.router.pool.errands(Time::ZERO, &rig.router.leases);
+    let Action::Start(route) = rig.step(Cue::Timer) else { panic!("it was not placed") };
+    route.slot
+}
+
+#[test]
+fn an_answer_avoids_a_worker_that_decodes_late_unless_most_do() {
+    assert_ne!(chosen_among([0.3, 0.0, 0.0]), Slot(0));
+    assert_eq!(chosen_among([0.3, 0.2, 0.2]), Slot(0));
+}
+
 impl Rig {
     /// A fifth of the workers are idle, and so look sound. The others have this share of their pace.
     fn run_at(&mut self, share: f32) {
