@@ -6,7 +6,7 @@ import signal
 from clients import prompt_of, quillpath
 from cluster import eventually, up
 from fleet import credit
-from world import answered, cell_of
+from world import answered, cell_of, cells_at, sees
 
 BLOCKS = 64 * 20 + 10
 
@@ -42,3 +42,51 @@ def test_a_lost_cells_conversation_finds_its_blocks_and_a_purge_finds_them_too()
         router = next(it for it in fleet.routers if it.cell != home)
         sources = answered(router, prompt).headers["x-quillpath-tokens"]
         assert int(sources.split("computed=")[1]) < len(prompt) / 2, sources
+
+
+def computed(answer):
+    return int(answer.headers["x-quillpath-tokens"].split("computed=")[1])
+
+
+def test_a_lost_regions_conversations_find_their_copies_at_either_other_regions_router():
+    flags = ["--cells", "east/a,west/b,north/c", "--cell-copies", "--workers", 1, "--stores", 1]
+    flags += ["--speed", 20, "--profile", "light", "--store-blocks", 100_000, "--test-hooks"]
+    with up(*flags, "--store-arg=--handover-s=0", tenants={"acme": "sk-acme-1"}) as fleet:
+        routers = {it.cell: it for it in fleet.routers}
+        prompts = [prompt_of(seed, 16 * BLOCKS) for seed in range(4)]
+
+        def heir(prompt):
+            assert cell_of(answered(routers["a"], prompt)) == "a"
+            held = {it.cell: sum(credit(it, prompt, "acme").values()) for it in fleet.stores}
+            return next((it for it in "bc" if held[it] == len(prompt)), None)
+
+        heirs = [eventually(lambda it=it: heir(it), "the copy") for it in prompts]
+        for worker in fleet.workers:
+            worker.call("/test/speed", {"speed": 0.5})
+        for node in (it for it in fleet.nodes if it.cell == "a"):
+            os.kill(node.pid, signal.SIGKILL)
+        for name in "bc":
+            eventually(lambda it=routers[name]: cells_at(it)["a"]["state"] != "live", "the loss")
+        for prompt, cell in zip(prompts, heirs, strict=True):
+            other = routers["b" if cell == "c" else "c"]
+            for turn in (prompt, [*prompt, 1]):
+                answer = answered(other, turn)
+                assert cell_of(answer) == cell and computed(answer) < len(prompt) / 2
+        # A region's own new conversations stay there.
+        for seed, name in enumerate("bcbc", start=4):
+            assert cell_of(answered(routers[name], prompt_of(seed, 9000))) == name
+
+
+def test_a_draining_cell_answers_a_conversation_until_its_new_home_has_computed_it(world):
+    world.start("ab", worker=["--speed", 20], regions={"a": "east", "b": "west"})
+    prompt = prompt_of("context", 16 * BLOCKS)
+    assert cell_of(answered(world["a"], prompt)) == "a"
+    world["a"].call("/cell/drain", {"seconds": 100_000})
+    sees(world["b"], a="draining")
+
+    first = answered(world["b"], [*prompt, 1])
+    assert cell_of(first) == "a" and computed(first) < 32
+    eventually(lambda: cell_of(answered(world["b"], [*prompt, 2])) == "b", "the move")
+    eventually(lambda: computed(answered(world["b"], [*prompt, 3])) < 32, "a hit")
+    # No client waited for the prompt at its new home, and none paid for it there.
+    assert all(it["prompt_tokens"]["computed"] < len(prompt) / 2 for it in world.logged()["b"])

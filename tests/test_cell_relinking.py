@@ -157,7 +157,6 @@ def test_a_request_is_not_blamed_for_routers_that_only_lost_their_links(world, p
 
 
 @pytest.mark.long
-@known_bug("cut_cell_refuses")
 def test_a_request_is_refused_in_time_if_its_home_falls_silent_near_its_deadline(world, pool):
     engine = engine_in(world, "b", on_request=lambda it, _: it.rank.awake.clear())
     world.callback(engine.ranks[0].awake.set)
@@ -165,7 +164,7 @@ def test_a_request_is_refused_in_time_if_its_home_falls_silent_near_its_deadline
     time.sleep(8.5)
     with world.cut("ab"):
         assert answer.result().status in (429, 503)
-    promise(answer.result().ended <= 10, answer.result().ended)
+    assert answer.result().ended <= 10
 
 
 def test_a_link_that_closes_does_not_count_as_a_failed_engine(world, pool):

@@ -36,11 +36,13 @@ pub struct Copying {
 }
 
 /// Where a conversation goes if the cell that is `serving` it is lost, or its home, which alone
-/// remembers that it has spilled.
+/// remembers that it has spilled, or their whole region.
 pub(crate) fn heirs(map: &Map, serving: &Arc<str>, key: HomeKey, model: &str) -> Vec<Arc<str>> {
     let without = |lost| map.home(key, Some(model), std::slice::from_ref(lost));
     let lost = std::iter::once(serving).chain(map.home(key, Some(model), &[]));
-    let mut heirs = Vec::from_iter(lost.filter_map(without).filter(|it| *it != serving).cloned());
+    let heirs = lost.filter_map(without).chain(map.heir(key, Some(model), |it| !map.is_near(it)));
+    let mut heirs = Vec::from_iter(heirs.filter(|it| *it != serving).cloned());
+    heirs.sort_unstable();
     heirs.dedup();
     heirs
 }

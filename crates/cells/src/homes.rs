@@ -10,6 +10,8 @@ use quillpath_node::clock;
 use crate::link::Link;
 use crate::policy::opening::Opening;
 use crate::policy::places::{Placing, is_cold};
+use crate::review::View;
+use crate::seeking::Lead;
 use crate::{Call, Cells, TICK};
 
 /// What decides where a request goes.
@@ -18,6 +20,13 @@ pub struct Bearing {
     pub key: HomeKey,
     /// `None` for a request that no cache helps, which any cell may answer.
     pub conversation: Option<Conversation>,
+}
+
+/// The other cell that is to answer a request.
+pub enum Spill {
+    Lasting(Arc<str>),
+    /// It drains, so the home is to compute the prompt before the next turn comes.
+    Once(Arc<str>),
 }
 
 impl Cells {
@@ -92,24 +101,37 @@ impl Cells {
         open.find(|it| it.profile.router == *router).map(|it| it.link.clone())
     }
 
-    /// The other cell that is to answer a request whose home is this one. `measure` gives the
+    /// Where a request whose home is this cell is to go instead. `measure` gives the
     /// prompt's tokens, and how many of them this cell lacks. It is seldom awaited.
     pub async fn spill(
         &self,
-        conversation: Conversation,
-        model: Option<&str>,
+        request: &Forwarded,
         measure: impl Future<Output = Option<(u32, u32)>>,
-    ) -> Option<Arc<str>> {
+    ) -> Option<Spill> {
+        let (conversation, model) = (request.conversation?, request.model.as_deref());
         let (own, key) = (&self.me.cell, conversation.key);
         let mut measured = None;
         let mut measure = std::pin::pin!(measure);
+        let is_stranger = !conversation.is_first_turn && !self.places.lock().knows(key);
+        let leads = if is_stranger { self.leads(request.home_key, model) } else { Vec::new() };
+        if !leads.is_empty() {
+            let (_, uncached) = *measured.insert(measure.as_mut().await?);
+            match Box::pin(self.seek(leads, request, uncached)).await {
+                Some(Lead { cell, is_draining: true }) => return Some(Spill::Once(cell)),
+                Some(Lead { cell, .. }) => {
+                    self.places.lock().note(key, Some((cell.clone(), clock::now())));
+                    return Some(self.tell_spill(&self.view.read(), key, cell));
+                }
+                None => {}
+            }
+        }
         let (mut places, (tokens, uncached)) = loop {
             {
                 let mut places = self.places.lock();
                 let placing = places.find(clock::now(), &self.view.read().map, own, model, key);
                 match (placing, measured) {
                     (Placing::Here, _) => return None,
-                    (Placing::There(cell), _) => return Some(cell),
+                    (Placing::There(cell), _) => return Some(Spill::Lasting(cell)),
                     (Placing::Open, Some(counts)) => break (places, counts),
                     (Placing::Open, None) => {}
                 }
@@ -122,10 +144,13 @@ impl Cells {
         let relief = relief.filter(|_| is_cold(conversation, tokens, uncached));
         places.note(key, relief.clone().map(|cell| (cell, clock::now())));
         view.map.expect(relief.as_ref().unwrap_or(own), model, uncached);
-        relief.inspect(|cell| {
-            self.spilled.inc();
-            view.siblings.iter().for_each(|it| it.send(ToCell::Spilled(key, cell.clone())));
-        })
+        relief.map(|cell| self.tell_spill(view, key, cell))
+    }
+
+    fn tell_spill(&self, view: &View, key: HomeKey, cell: Arc<str>) -> Spill {
+        self.spilled.inc();
+        view.siblings.iter().for_each(|it| it.send(ToCell::Spilled(key, cell.clone())));
+        Spill::Lasting(cell)
     }
 
     /// Ends once this cell has no workers for the model, unless it hands such requests back.

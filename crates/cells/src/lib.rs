@@ -15,6 +15,7 @@ mod peers;
 mod policy;
 mod replying;
 mod review;
+mod seeking;
 mod status;
 mod witnesses;
 
@@ -40,9 +41,9 @@ use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
 pub use self::args::CellArgs;
-pub use self::homes::Bearing;
+pub use self::homes::{Bearing, Spill};
 use self::limits::Accounts;
-pub use self::link::{Call, WINDOW_BYTES};
+pub use self::link::{Call, Heartbeat, WINDOW_BYTES};
 use self::policy::heat::Heat;
 use self::policy::places::Places;
 use self::replying::KeptReplies;

@@ -169,6 +169,11 @@ impl Link {
         TICK * self.unanswered.load(Relaxed) >= SILENCE
     }
 
+    /// Whether a probe has gone unanswered until the next one left.
+    fn is_quiet(&self) -> bool {
+        self.unanswered.load(Relaxed) > 1
+    }
+
     /// Those of its open requests.
     pub fn models(&self) -> HashSet<Option<Arc<str>>> {
         self.calls.lock().values().map(|it| it.model.clone()).collect()
@@ -284,7 +289,20 @@ pub struct Call {
     is_kept: bool,
 }
 
+/// Tells whether the router that has a call has begun to miss its probes.
+pub struct Heartbeat(Arc<Link>);
+
+impl Heartbeat {
+    pub fn is_missing(&self) -> bool {
+        self.0.is_quiet()
+    }
+}
+
 impl Call {
+    pub fn heartbeat(&self) -> Heartbeat {
+        Heartbeat(self.tie.lock().link.clone())
+    }
+
     /// Has it fail if the link has not taken the whole request by then.
     pub fn sent_by(mut self, deadline: Time) -> Self {
         self.deadline = self.in_line.as_ref().map(|_| Box::pin(sleep(deadline - clock::now())));
@@ -293,8 +311,8 @@ impl Call {
 }
 
 pub fn is_final(part: &ReplyPart) -> bool {
-    use ReplyPart::{Body, Elsewhere, Failed};
-    matches!(part, Failed | Elsewhere(_) | Body { is_last: true, .. })
+    use ReplyPart::{Body, Elsewhere, Failed, Lacks};
+    matches!(part, Failed | Elsewhere(_) | Lacks(_) | Body { is_last: true, .. })
 }
 
 impl Stream for Call {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use memchr::memmem::rfind;
-use quillpath_cells::{Bearing, Cells, SILENCE, TICK, WINDOW_BYTES};
+use quillpath_cells::{Bearing, Cells, Heartbeat, SILENCE, TICK, WINDOW_BYTES};
 use quillpath_core::wire::{Forwarded, Incarnation, Itinerary, Progress, ReplyPart};
 use quillpath_core::{DEADLINE, PROMISED_WAIT, Time};
 use quillpath_node::clock;
@@ -50,6 +50,8 @@ pub struct Journey<B> {
     /// The cell that is being asked, and its reply.
     cell: Arc<str>,
     reply: BoxStream<'static, ReplyPart>,
+    /// That of the other cell's router, until its response begins.
+    heartbeat: Option<Heartbeat>,
     /// How many of its routers have failed.
     failures: usize,
     /// What the router that is being asked has last said.
@@ -98,6 +100,7 @@ impl<B: Backend> Journey<B> {
             body,
             bearing,
             reply: stream::empty().boxed(),
+            heartbeat: None,
             failures: 0,
             progress: None,
             tokens_sent: None,
@@ -165,7 +168,9 @@ impl<B: Backend> Journey<B> {
             body: self.body.clone(),
             past: self.past.clone(),
             cached_tokens: self.cached_tokens.filter(|_| is_accepted),
+            is_question: false,
         };
+        self.heartbeat = None;
         let reply = match self.is_here() {
             true => Some(self.service.visit(
                 &self.cells,
@@ -174,10 +179,10 @@ impl<B: Backend> Journey<B> {
                 &self.connection,
                 Some(self.grant.clone()),
             )),
-            false => self
-                .cells
-                .call(request, Some(self.failures))
-                .map(|it| it.sent_by(self.deadline()).boxed()),
+            false => self.cells.call(request, Some(self.failures)).map(|call| {
+                self.heartbeat = (!is_accepted).then(|| call.heartbeat());
+                call.sent_by(self.deadline()).boxed()
+            }),
         };
         self.reply = reply.unwrap_or_else(|| stream::empty().boxed());
     }
@@ -193,8 +198,10 @@ impl<B: Backend> Journey<B> {
             self.waiting_since = clock::now();
         }
         loop {
-            let part = self.watch.run_until_cancelled(self.reply.next()).await;
-            let part = part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed);
+            let part = match self.heartbeat.is_some() && self.progress.is_some() {
+                true => Box::pin(self.part_in_time()).await?,
+                false => self.part().await?,
+            };
             if part == ReplyPart::Failed {
                 Box::pin(self.count_lost_router()).await?;
             }
@@ -215,7 +222,7 @@ impl<B: Backend> Journey<B> {
                     return Err(lost());
                 }
                 ReplyPart::Head { status, headers, is_unfit } => {
-                    self.cached_tokens = cached_in(&headers);
+                    (self.cached_tokens, self.heartbeat) = (cached_in(&headers), None);
                     return Ok(ReplyPart::Head { status, headers, is_unfit });
                 }
                 ReplyPart::Body { tokens, .. } => {
@@ -239,9 +246,31 @@ impl<B: Backend> Journey<B> {
                     return Err(lost());
                 }
                 ReplyPart::InDoubt | ReplyPart::Kept(_) | ReplyPart::Alive => {}
-                ReplyPart::Failed | ReplyPart::Elsewhere(_) => Box::pin(self.recover()).await?,
+                ReplyPart::Failed | ReplyPart::Elsewhere(_) | ReplyPart::Lacks(_) => {
+                    Box::pin(self.recover()).await?
+                }
             }
         }
+    }
+
+    async fn part(&mut self) -> Result<ReplyPart, ApiError> {
+        let part = self.watch.run_until_cancelled(self.reply.next()).await;
+        Ok(part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed))
+    }
+
+    /// The home refuses at the deadline. If it has just fallen silent, the promise would be broken
+    /// before it counted as lost, so in those last moments one missed probe is enough.
+    async fn part_in_time(&mut self) -> Result<ReplyPart, ApiError> {
+        while self.lateness() < PROMISED_WAIT - DEADLINE {
+            let pause = (self.deadline() - clock::now()).max(TICK / 5);
+            if let Ok(part) = timeout(pause, self.part()).await {
+                return part;
+            }
+            if self.is_late() && self.heartbeat.as_ref().is_some_and(Heartbeat::is_missing) {
+                return Err(lost());
+            }
+        }
+        self.part().await
     }
 
     fn deadline(&self) -> Time {

@@ -15,7 +15,7 @@ use futures_util::{Stream, StreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use hyper::{Method, Response};
-use quillpath_cells::{Cells, TICK};
+use quillpath_cells::{Cells, Spill, TICK};
 use quillpath_core::wire::{Forwarded, KeptId, ReplyPart};
 use quillpath_node::clock;
 use quillpath_node::http::{BUFFER_BYTES, Connection};
@@ -96,7 +96,7 @@ impl<B: Backend> Service<B> {
     async fn welcome(
         &self,
         cells: &Cells,
-        mut request: Forwarded,
+        request: Forwarded,
         visit: Arc<Visit>,
         connection: &Arc<Connection>,
         grant: Option<Arc<Grant>>,
@@ -105,7 +105,7 @@ impl<B: Backend> Service<B> {
         let endpoint = Endpoint::at(&request.path, &Method::POST).or(Err(ReplyPart::Failed))?;
         let (mut parts, ()) = hyper::Request::new(()).into_parts();
         parts.uri = request.path.parse().or(Err(ReplyPart::Failed))?;
-        parts.headers = header_map(std::mem::take(&mut request.headers));
+        parts.headers = header_map(request.headers.clone());
         let is_own = grant.is_some();
         let grant = match grant {
             Some(grant) => grant,
@@ -119,7 +119,7 @@ impl<B: Backend> Service<B> {
         if !is_own {
             hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;
         }
-        if !is_own && !request.is_accepted {
+        if !is_own && !request.is_accepted && !request.is_question {
             let entering = async {
                 let room = self.api.accounts.reserve(&request.tenant, connection)?;
                 self.enter(&head, &room, patience).await
@@ -129,13 +129,20 @@ impl<B: Backend> Service<B> {
             }
         }
         let received = || Received { bytes: request.body.clone(), arrived, patience };
-        if let Endpoint::Generate(shape) | Endpoint::Prefetch(shape) = endpoint
-            && let Some(conversation) = request.conversation
-        {
+        if let Endpoint::Generate(shape) | Endpoint::Prefetch(shape) = endpoint {
             let measure =
                 async { Box::pin(self.measure(shape, &head, received(), connection)).await.ok() };
-            if let Some(cell) = cells.spill(conversation, request.model.as_deref(), measure).await {
-                return Err(ReplyPart::Elsewhere(cell));
+            if request.is_question {
+                return Err(measure.await.map_or(ReplyPart::Failed, |it| ReplyPart::Lacks(it.1)));
+            }
+            match cells.spill(&request, measure).await {
+                Some(Spill::Lasting(cell)) => return Err(ReplyPart::Elsewhere(cell)),
+                Some(Spill::Once(cell)) => {
+                    let (service, received) = (self.clone(), received());
+                    tokio::spawn(async move { _ = service.warm(shape, &head, received).await });
+                    return Err(ReplyPart::Elsewhere(cell));
+                }
+                None => {}
             }
         }
         let mut body = Upload::of(Received { bytes: request.body, arrived, patience });

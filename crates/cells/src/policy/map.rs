@@ -90,7 +90,7 @@ impl Map {
         self.sites.iter().find(|it| **it.name() == *cell)
     }
 
-    fn is_near(&self, site: &Site) -> bool {
+    pub fn is_near(&self, site: &Site) -> bool {
         site.profile.router.region == self.region
     }
 
@@ -109,14 +109,33 @@ impl Map {
 
     /// Weighted rendezvous hashing, so a cell that comes or goes moves only its own share.
     pub fn home(&self, key: HomeKey, model: Option<&str>, shun: &[Arc<str>]) -> Option<&Arc<str>> {
+        self.draw(key, model, |it| !shun.contains(it.name()), |it| self.is_near(it))
+    }
+
+    /// The same in the eyes of a router whose own region is gone, so all routers agree on it.
+    pub fn heir(
+        &self,
+        key: HomeKey,
+        model: Option<&str>,
+        is_left: impl Fn(&Site) -> bool,
+    ) -> Option<&Arc<str>> {
+        self.draw(key, model, is_left, |_| false)
+    }
+
+    fn draw(
+        &self,
+        key: HomeKey,
+        model: Option<&str>,
+        counts: impl Fn(&Site) -> bool,
+        is_preferred: impl Fn(&Site) -> bool,
+    ) -> Option<&Arc<str>> {
         if model.is_none() && !self.has_one_model() {
             return None;
         }
-        let able = self.sites.iter().filter(|it| it.model(model).is_some());
-        let able = able.filter(|it| !shun.contains(it.name()));
+        let able = self.sites.iter().filter(|it| it.model(model).is_some() && counts(it));
         let most = able.clone().map(|it| it.fill).fold(0.0, f32::max);
         let score = |site: &Site| f64::from(site.weight) / -site.lots(key)[0].ln();
-        able.max_by_key(|it| (it.admits(key, most), self.is_near(it), score(it).to_bits()))
+        able.max_by_key(|it| (it.admits(key, most), is_preferred(it), score(it).to_bits()))
             .map(Site::name)
     }
 

@@ -53,6 +53,10 @@ impl Places {
         older.chain(&self.newer).filter_map(|(&key, it)| Some((key, it.clone()?.0))).collect()
     }
 
+    pub fn knows(&self, key: HomeKey) -> bool {
+        self.newer.contains_key(&key) || self.older.contains_key(&key)
+    }
+
     /// Where a request is to be answered that has come to its `home`.
     pub fn find(
         &mut self,

@@ -168,6 +168,8 @@ pub struct Forwarded {
     pub bounds: Bounds,
     #[serde(default)]
     pub past: Itinerary,
+    /// It is not to be answered. The reply is [`ReplyPart::Lacks`].
+    pub is_question: bool,
 }
 
 /// What has become of a request at the routers that were asked before.
@@ -262,6 +264,8 @@ pub enum ReplyPart {
     Kept(KeptId),
     /// The reply to a [`ToCell::Inquire`], if it is yes.
     Alive,
+    /// The tokens of the prompt that this cell would compute.
+    Lacks(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
