@@ -59,6 +59,7 @@ fn chosen_among(slips: [f32; 3]) -> Slot {
     for (slot, slip) in (0..).map(Slot).zip(slips) {
         let shortage = Some(Shortage { share: 1.0 - slip, token_s: 0.02, slip });
         let latency = if slot.0 == 0 { 0.0 } else { 0.5 };
+        rig.router.leases.answered(slot, Time::ZERO);
         rig.router.pool.report(Time::ZERO, slot, Load { shortage, latency, ..idle() });
     }
     rig.router.pool.errands(Time::ZERO, &rig.router.leases);
