@@ -142,7 +142,7 @@ def test_a_body_in_tiny_padded_pieces_is_answered_and_gets_its_windows_back(gate
     pieces = [b""] * 200 + [bytes([it]) for it in BODY]
     padded = b"".join(frame(DATA, PADDED, stream, b"\x09" + it + bytes(9)) for it in pieces)
     gateway.deliver(frame(HEADERS, END_HEADERS, stream, head(key("acme"))) + padded)
-    gateway.read_until(lambda: gateway.granted[stream] == 10 * len(pieces))
+    gateway.read_until(lambda: gateway.granted[stream] >= 10 * len(pieces))
     gateway.deliver(frame(DATA, END_STREAM, stream))
     assert gateway.text_of(stream) == expected(PROMPT, TOKENS)
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use futures_util::FutureExt;
-use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONNECTION, HeaderValue, UPGRADE};
 use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
@@ -22,7 +21,7 @@ use super::format::Shape;
 use super::head::{Head, header_value};
 use super::prepare::{hold, window};
 use super::{Alias, Api, Backend, Observer, RefusalKind};
-use quillpath_node::http::{self, Connection};
+use quillpath_node::http::{self, Connection, Inbound};
 
 /// A model's name follows it.
 const MODEL_PATH: &str = "/v1/models/";
@@ -103,7 +102,7 @@ impl<B: Backend> http::Handler for Service<B> {
     // Boxed, because a connection keeps room for this future for as long as it is open.
     fn handle(
         self: Arc<Self>,
-        request: hyper::Request<Incoming>,
+        request: hyper::Request<Inbound>,
         connection: Arc<Connection>,
     ) -> impl Future<Output = Response<Reply>> + 'static {
         let welcome = Welcome::of(&request, &self.api.origins);
@@ -167,7 +166,7 @@ fn forbidden() -> ApiError {
     ApiError::new(StatusCode::FORBIDDEN, "forbidden_origin", message)
 }
 
-fn asks_for_websocket(request: &hyper::Request<Incoming>) -> bool {
+fn asks_for_websocket(request: &hyper::Request<Inbound>) -> bool {
     let upgrade = || request.headers().get(UPGRADE);
     request.method() == Method::GET
         && upgrade().is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"websocket"))

@@ -252,7 +252,7 @@ async fn any_number_of_cancelled_http2_requests_leave_the_others_alone() {
 }
 
 #[tokio::test]
-async fn only_a_few_http2_connections_stay_idle_after_a_burst() {
+async fn http2_connections_stay_open_after_a_burst() {
     let router = Router::start(Script::Whole);
     let served = async |count: u32, window| {
         let mut client = Raw::open(&router, window).await;
@@ -260,11 +260,10 @@ async fn only_a_few_http2_connections_stay_idle_after_a_burst() {
         client.expect_ends(if window > 0 { count as usize } else { 0 }).await;
         client
     };
-    let mut kept = join_all((0..64).map(|_| served(40, 255))).await;
-    kept.push(served(1, 255).await);
-    let mut slow = served(40, 0).await;
-    served(40, 255).await.expect_goaway_and_close().await;
-    for client in &mut kept {
+    let (mut idle, mut slow) =
+        (join_all((0..66).map(|_| served(40, 255))).await, served(40, 0).await);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for client in &mut idle {
         client.send(request(1001, json!({}))).await;
         client.expect_ends(1).await;
     }

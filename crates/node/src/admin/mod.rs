@@ -16,7 +16,6 @@ use axum::routing::get;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::Request;
-use hyper::body::Incoming;
 use prometheus_client::encoding::{prometheus_text, text};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -88,7 +87,7 @@ struct Routes {
 }
 
 impl Routes {
-    async fn call(&self, request: Request<Incoming>, connection: Arc<Connection>) -> Response {
+    async fn call(&self, request: Request<http::Inbound>, connection: Arc<Connection>) -> Response {
         let _held = match guard::is_open(&request) {
             true => None,
             false => match self.in_flight.try_acquire() {
@@ -114,7 +113,7 @@ impl Handler for Routes {
 
     async fn handle(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        request: Request<http::Inbound>,
         connection: Arc<Connection>,
     ) -> Response<Self::Body> {
         let (head, body) = self.call(request, connection).await.into_parts();

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
+use tokio::task::AbortHandle;
 
 use self::rounds::Rounds;
 pub use self::rounds::Seat;
@@ -122,7 +123,10 @@ pub(crate) fn serve<F: Future<Output = ()> + Send>(
 
 /// Runs a connection's stream on this thread, unless another has more time for it. A gateway's one
 /// connection may bring more work than a thread can do.
-pub(crate) fn spawn_stream(connection: usize, task: impl Future<Output = ()> + Send + 'static) {
+pub(crate) fn spawn_stream(
+    connection: usize,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> AbortHandle {
     let task = CONNECTION.scope(connection, task);
     let other = HERE.get().and_then(|here| {
         here.rounds.keep_measuring();
@@ -130,7 +134,7 @@ pub(crate) fn spawn_stream(connection: usize, task: impl Future<Output = ()> + S
         fastrand::choice(all()).filter(|other| 2 * other.rounds.lateness() < excess)
     });
     match other {
-        Some(other) => other.runtime.spawn(task),
-        None => tokio::spawn(task),
-    };
+        Some(other) => other.runtime.spawn(task).abort_handle(),
+        None => tokio::spawn(task).abort_handle(),
+    }
 }

@@ -55,8 +55,6 @@ struct State {
     used_at: Instant,
     /// When a claim last ended.
     served_at: Option<Instant>,
-    /// Unclaimed HTTP/2 responses that the client has yet to take.
-    untaken: usize,
     /// Its latest request is wanted even if the client leaves.
     outlives_client: bool,
     /// The longest that bytes have lain in its socket since this was last taken.
@@ -162,7 +160,6 @@ impl Connection {
             seat: None,
             used_at: Instant::now(),
             served_at: None,
-            untaken: 0,
             outlives_client: false,
             unread,
             read_at: Instant::now(),
@@ -280,17 +277,6 @@ impl Connection {
 
     pub(super) fn has_served_within(&self, time: Duration) -> bool {
         self.state.lock().served_at.is_some_and(|at| at.elapsed() < time)
-    }
-
-    /// Counts an unclaimed response as waiting, and says how many are.
-    pub(super) fn await_client(&self) -> usize {
-        let mut state = self.state.lock();
-        state.untaken += 1;
-        state.untaken
-    }
-
-    pub(super) fn client_took(&self) {
-        self.state.lock().untaken -= 1;
     }
 
     /// Resolves when the connection has been idle for `limit`, or is idle and must make way.

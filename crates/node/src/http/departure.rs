@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use hyper::Response;
-use hyper::body::Body;
+use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::CONTENT_TYPE;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -45,7 +45,7 @@ impl Probes {
 
 impl Exchange {
     /// Any other body has no place for a probe.
-    pub fn respond(&self, response: &Response<impl Body>, has_chunks: bool) {
+    pub fn respond<B: Body>(self, response: Response<B>, has_chunks: bool) -> Response<Probed<B>> {
         let kind = response.headers().get(CONTENT_TYPE);
         *self.0.0.lock() = match response.body().size_hint().exact() {
             None if has_chunks => ZEROS,
@@ -54,6 +54,33 @@ impl Exchange {
             }
             _ => &[],
         };
+        response.map(|body| Probed { body, _exchange: self })
+    }
+}
+
+/// A response's body, with which its exchange ends.
+pub(super) struct Probed<B> {
+    body: B,
+    _exchange: Exchange,
+}
+
+impl<B: Body + Unpin> Body for Probed<B> {
+    type Data = B::Data;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+        Pin::new(&mut self.body).poll_frame(cx)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }
 

@@ -4,11 +4,11 @@ mod connections;
 mod departure;
 mod drain;
 mod express;
-mod frames;
-mod linger;
+mod inbound;
 mod origin;
+mod outlet;
 mod socket;
-mod streams;
+mod two;
 mod unread;
 
 use std::convert::Infallible;
@@ -26,15 +26,14 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONNECTION, EXPECT, HeaderValue};
-use hyper::server::conn::{http1, http2};
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper::{Request, Response, StatusCode, Version};
 use hyper_util::rt::TokioIo;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -44,9 +43,10 @@ use tokio_util::task::TaskTracker;
 
 pub use self::connections::{Claim, Connection};
 pub use self::drain::TooLate;
-pub use self::linger::Lingering;
+pub use self::inbound::{CutShort, Inbound};
 pub use self::origin::{is_for_another_name, is_from_another_site};
-pub use self::streams::Claimed;
+pub use self::outlet::{Direct, Outlet};
+pub use self::two::Claimed;
 use crate::pem;
 use crate::renewal::{Loaded, Renewed};
 
@@ -54,9 +54,8 @@ use self::connections::Connections;
 use self::departure::{Probes, Probing};
 use self::drain::{Peer, until};
 use self::express::{Express, Line, Shared};
-use self::frames::{Paced, Traffic};
 use self::socket::{Ending, Socket};
-use self::streams::{Places, StreamTasks, Watched};
+use self::two::Places;
 use crate::cores;
 
 /// The longest request body without media, for clients and the admin API alike.
@@ -68,17 +67,12 @@ pub const BUFFER_BYTES: usize = 32 * 1024;
 pub const UNSENT_BYTES: usize = 32 * 1024;
 /// An HTTP/1 connection reads so many times before other tasks run, while each read brings so much.
 const READS_IN_A_ROW: (usize, usize) = (10, 4096);
-/// Requests in flight on one HTTP/2 connection.
-const STREAMS: u32 = 256;
 /// How long the rest of a refused request is read and discarded.
 const LINGER: Duration = Duration::from_secs(5);
 /// A notice of a turn is read for this long after its HTTP/1 client has left.
 const LAST_INPUT_TIME: Duration = Duration::from_secs(1);
-/// HTTP/2 connections that may stay idle although a burst has left them up to half a megabyte each.
-/// A gateway's few keep their places, and the others are closed when they fall idle.
-const GROWN_CONNECTIONS: usize = 64;
-/// How long an HTTP/2 connection is idle before it is told to close, if it may not stay, and how
-/// long requests that cross that notice are then waited for.
+/// How long an HTTP/2 connection is idle before it is told to close in a drain, and how long
+/// requests that cross that notice are then waited for.
 const CLOSING_TIME: Duration = Duration::from_millis(500);
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -105,7 +99,7 @@ pub trait Handler: Send + Sync + 'static {
     /// leave some connections unclaimed, or no new one could be accepted.
     fn handle(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        request: Request<Inbound>,
         connection: Arc<Connection>,
     ) -> impl Future<Output = Response<Self::Body>> + Send + 'static;
 }
@@ -154,7 +148,6 @@ pub async fn serve<H: Handler>(
         limits,
         connections: Connections::new(limits.connections),
         places: Places::new().into(),
-        grown: Semaphore::new(GROWN_CONNECTIONS),
         draining: CancellationToken::new(),
         is_late: AtomicBool::new(false),
         cut_off: CancellationToken::new(),
@@ -182,7 +175,6 @@ struct Server<H> {
     limits: Limits,
     connections: Arc<Connections>,
     places: Arc<Places>,
-    grown: Semaphore,
     draining: CancellationToken,
     /// A tenth of the drain has passed.
     is_late: AtomicBool,
@@ -264,115 +256,38 @@ impl<H: Handler> Server<H> {
         connection: &Arc<Connection>,
     ) {
         let serving = self.serving.token();
-        if is_http2 {
-            connection.note_shared();
-        }
         // A token of its own, because polling a shared one takes a shared lock.
         let draining = self.draining.child_token();
-        let (probes, peer, traffic) = (Probes::default(), Peer::default(), Traffic::default());
-        let service = service_fn(|mut request: Request<Incoming>| {
-            connection.touch();
-            if is_http2 {
-                peer.note(request.headers());
-                if peer.is_python() && self.is_late.load(Ordering::Relaxed) {
-                    request.extensions_mut().insert(TooLate);
-                }
-                let expected = request.headers().get(EXPECT);
-                if expected.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue")) {
-                    traffic.ask_for_bodies();
-                }
-            }
-            let (exchange, has_chunks) = (probes.begin(), request.version() == Version::HTTP_11);
-            let unframed = (request.version() == Version::HTTP_10).then(|| ending.clone());
-            let response = self.handler.clone().handle(request, connection.clone());
-            let watched = is_http2.then(|| connection.clone());
-            let places = self.places.clone();
-            let connections = self.connections.clone();
-            response.map(move |mut response| {
-                // A flood's connections are never idle, so they would keep all newcomers waiting.
-                let is_refusal = response.status() == StatusCode::TOO_MANY_REQUESTS;
-                if is_refusal && !is_http2 && connections.are_full() {
-                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-                }
-                // HTTP/1.0 ends a stream by closing, so only a reset tells a cut one from a whole one.
-                if let Some(ending) = unframed
-                    && response.body().size_hint().exact().is_none()
-                {
-                    ending.reset_on_close(true);
-                }
-                exchange.respond(&response, has_chunks);
-                Watched::response(response, watched, &places, exchange)
-            })
-        });
         let may_linger = if is_http2 {
             // Boxed, or every HTTP/1 connection would carry room for it.
-            let may_linger = Box::pin(async {
-                let tasks = StreamTasks::new(self.limits.write_time);
-                let mut protocol = pin!(
-                    http2::Builder::new(tasks.clone())
-                        .max_concurrent_streams(STREAMS)
-                        .max_pending_accept_reset_streams(frames::RESETS_IN_A_TURN)
-                        // It counts over a connection's life. `Paced` bounds those that wait.
-                        .max_local_error_reset_streams(None)
-                        .max_header_list_size(BUFFER_BYTES as u32)
-                        .max_send_buf_size(BUFFER_BYTES)
-                        .serve_connection(TokioIo::new(Paced::new(&mut socket, &traffic)), service)
-                );
-                let step = |cx: &mut task::Context, is_closing| {
-                    if is_closing {
-                        protocol.as_mut().graceful_shutdown();
-                    }
-                    // The tasks of cancelled streams end when they first run. Reading waits for that.
-                    if tasks.count() <= 2 * STREAMS as usize {
-                        traffic.begin_turn();
-                    }
-                    let mut polled = protocol.as_mut().poll(cx);
-                    // The second time it has no data, and so flushes what was gathered.
-                    if polled.is_pending() && traffic.is_gathering() {
-                        polled = protocol.as_mut().poll(cx);
-                    }
-                    if traffic.is_gathering() {
-                        cx.waker().wake_by_ref();
-                    }
-                    polled
-                };
-                let too_large = async {
-                    traffic.grown.notified().await;
-                    match self.grown.try_acquire() {
-                        Ok(_place) => pending().await,
-                        Err(_) => settled(connection, &traffic).await,
-                    }
-                };
-                let may_be_told = async {
-                    draining.cancelled().await;
-                    let newest = traffic.newest_stream();
-                    let sends_more = until(|| traffic.newest_stream() > newest);
-                    either(sends_more, settled(connection, &traffic)).await;
-                    until(|| !peer.is_python()).await;
-                };
-                let cut_off = self.cut_off.child_token();
-                let unwanted = either(either(too_large, may_be_told), cut_off.cancelled());
-                let driven = self.drive(step, unwanted, settled(connection, &traffic), connection);
-                let may_be_dismissed = async {
-                    draining.cancelled().await;
-                    until(|| peer.is_python() && !traffic.owes_client()).await;
-                };
-                tokio::select! {
-                    biased;
-                    may_linger = driven => Some(may_linger),
-                    () = may_be_dismissed => None,
-                    // Last, so that it runs only when all that was read has been handed on.
-                    never = unread::watch(&ending, &traffic, connection) => match never {},
-                }
-            })
-            .await;
-            match may_linger {
-                Some(may_linger) => may_linger,
-                // hyper's GOAWAY has a PING behind it, which would cost Python all that it reads
-                // together with those two.
-                None => socket.write_all(&traffic.goaway()).await.is_ok(),
-            }
+            Box::pin(self.multiplex(&mut socket, &ending, &draining, connection)).await
         } else {
+            let probes = Probes::default();
+            let service = service_fn(|request: Request<Incoming>| {
+                connection.touch();
+                let (exchange, has_chunks) =
+                    (probes.begin(), request.version() == Version::HTTP_11);
+                let unframed = (request.version() == Version::HTTP_10).then(|| ending.clone());
+                let request = request.map(Inbound::from);
+                let response = self.handler.clone().handle(request, connection.clone());
+                let connections = self.connections.clone();
+                response.map(move |mut response| {
+                    // A flood's connections are never idle, so they would keep all newcomers waiting.
+                    if response.status() == StatusCode::TOO_MANY_REQUESTS && connections.are_full()
+                    {
+                        response
+                            .headers_mut()
+                            .insert(CONNECTION, HeaderValue::from_static("close"));
+                    }
+                    // HTTP/1.0 ends a stream by closing, so only a reset tells a cut one from a whole one.
+                    if let Some(ending) = unframed
+                        && response.body().size_hint().exact().is_none()
+                    {
+                        ending.reset_on_close(true);
+                    }
+                    Ok::<_, Infallible>(exchange.respond(response, has_chunks))
+                })
+            });
             let (express, line) = (Express::new(), Line::new(&mut socket));
             express
                 .run(&line, async {
@@ -403,7 +318,7 @@ impl<H: Handler> Server<H> {
                             let polled = protocol.as_mut().poll(cx);
                             if polled.is_ready() || connection.take_bytes_read() < READS_IN_A_ROW.1
                             {
-                                return polled;
+                                return polled.map(|it| it.err().is_none_or(|it| it.is_parse()));
                             }
                         }
                         Poll::Pending
@@ -444,21 +359,70 @@ impl<H: Handler> Server<H> {
         }
     }
 
+    /// Serves HTTP/2, and says whether its client may still have something to read.
+    async fn multiplex(
+        &self,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        ending: &Ending,
+        draining: &CancellationToken,
+        connection: &Arc<Connection>,
+    ) -> bool {
+        connection.note_shared();
+        let shared = &two::Shared::new(self.places.clone(), self.limits.write_time);
+        let peer = Peer::default();
+        let mut protocol = two::Protocol::new(&mut *socket, shared.clone(), |mut request| {
+            connection.touch();
+            peer.note(request.headers());
+            if peer.is_python() && self.is_late.load(Ordering::Relaxed) {
+                request.extensions_mut().insert(TooLate);
+            }
+            self.handler.clone().handle(request, connection.clone())
+        });
+        let step = move |cx: &mut task::Context, is_closing: bool| {
+            is_closing.then(|| protocol.shut_down());
+            protocol.poll(cx).map(|ended| ended.is_ok())
+        };
+        let is_draining = async {
+            draining.cancelled().await;
+            let newest = shared.newest_stream();
+            either(until(|| shared.newest_stream() > newest), settled(connection, shared)).await;
+        };
+        let may_be_told = async {
+            either(is_draining, until(|| shared.is_unwanted())).await;
+            until(|| !peer.is_python()).await;
+        };
+        let may_be_dismissed = async {
+            either(draining.cancelled(), until(|| shared.is_unwanted())).await;
+            until(|| peer.is_python() && !shared.owes_client()).await;
+        };
+        let cut_off = self.cut_off.child_token();
+        let unwanted = either(may_be_told, cut_off.cancelled());
+        tokio::select! {
+            biased;
+            may = self.drive(step, unwanted, settled(connection, shared), connection) => return may,
+            () = may_be_dismissed => {}
+            // Last, so that it runs only when all that was read has been handed on.
+            never = unread::watch(ending, shared, connection) => match never {},
+        }
+        // The usual GOAWAY has a PING behind it, which would cost Python all that it reads together
+        // with those two.
+        socket.write_all(&shared.goaway()).await.is_ok()
+    }
+
     /// Runs a protocol to its end, and says whether its client may still have something to read.
     ///
     /// `step` is told once to take no more requests, when the connection is `unwanted`. A client may
     /// never acknowledge that, so `settled` then ends the wait.
     async fn drive(
         &self,
-        mut step: impl FnMut(&mut task::Context, bool) -> Poll<hyper::Result<()>>,
+        mut step: impl FnMut(&mut task::Context, bool) -> Poll<bool>,
         unwanted: impl Future<Output = ()>,
         settled: impl Future<Output = ()>,
         connection: &Connection,
     ) -> bool {
-        let is_orderly = |ended: hyper::Result<()>| ended.err().is_none_or(|it| it.is_parse());
         let has_expired = tokio::select! {
             biased;
-            ended = poll_fn(|cx| step(cx, false)) => return is_orderly(ended),
+            ended = poll_fn(|cx| step(cx, false)) => return ended,
             () = unwanted => false,
             () = connection.expired(self.limits.head_time) => true,
         };
@@ -473,7 +437,7 @@ impl<H: Handler> Server<H> {
         let cut_off = self.cut_off.child_token();
         tokio::select! {
             biased;
-            ended = closing => is_orderly(ended),
+            ended = closing => ended,
             () = settled => true,
             () = connection.expired(self.limits.write_time) => false,
             () = cut_off.cancelled() => false,
@@ -489,10 +453,10 @@ async fn either(one: impl Future<Output = ()>, other: impl Future<Output = ()>) 
 }
 
 /// Resolves once an HTTP/2 connection has been idle for a moment, with every response written.
-async fn settled(connection: &Connection, traffic: &Traffic) {
+async fn settled(connection: &Connection, shared: &two::Shared) {
     loop {
         connection.expired(CLOSING_TIME).await;
-        if !traffic.owes_client() {
+        if !shared.owes_client() {
             return;
         }
         sleep(CLOSING_TIME).await;

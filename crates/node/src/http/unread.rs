@@ -8,8 +8,8 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use super::Connection;
-use super::frames::Traffic;
 use super::socket::Ending;
+use super::two::Shared;
 
 /// The pause between looks at a socket that had nothing to read. It is about as long as a stall that
 /// ages requests, so a look is due as soon as the router wakes.
@@ -21,12 +21,8 @@ const MOST_ROUND_TRIP: Duration = Duration::from_secs(5);
 
 /// Keeps noting when an HTTP/2 connection is empty. The kernel dates only the newest bytes, which says
 /// nothing of the other requests among them.
-pub(super) async fn watch(
-    socket: &Ending,
-    traffic: &Traffic,
-    connection: &Connection,
-) -> Infallible {
-    let is_empty = || !traffic.is_turn_over() && socket.is_drained();
+pub(super) async fn watch(socket: &Ending, shared: &Shared, connection: &Connection) -> Infallible {
+    let is_empty = || shared.is_emptied() && socket.is_drained();
     loop {
         let (looked, was_empty) = (Instant::now(), is_empty());
         sleep(QUIET + 2 * time(socket.tcp(), |info| info.tcpi_rtt / 1000).min(MOST_ROUND_TRIP))

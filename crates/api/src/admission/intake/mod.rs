@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::StatusCode;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use tokio::time::Instant;
@@ -18,7 +18,7 @@ use super::account::Reservation;
 use super::offload::Patience;
 use crate::error::ApiError;
 use crate::prepare::Received;
-use quillpath_node::http::{BUFFER_BYTES, Lingering, MAX_BODY_BYTES};
+use quillpath_node::http::{BUFFER_BYTES, Inbound, MAX_BODY_BYTES};
 use quillpath_node::lateness;
 
 /// A window of 262,144 tokens holds about 190 screenshots, and agents send them all in every turn.
@@ -35,7 +35,7 @@ const POOLED_BYTES: usize = 512 * 1024;
 
 /// A request's body, yet to be read.
 pub struct Upload {
-    body: Lingering,
+    body: Inbound,
     encoding: Result<Option<Encoding>, Unsupported>,
     is_read: bool,
     most_bytes: usize,
@@ -49,11 +49,11 @@ pub struct Upload {
 struct Unsupported;
 
 impl Upload {
-    pub fn new(request: &Parts, body: Incoming, may_have_media: bool) -> Self {
+    pub fn new(request: &Parts, body: Inbound, may_have_media: bool) -> Self {
         let most_bytes = if may_have_media { MAX_MEDIA_BODY_BYTES } else { MAX_BODY_BYTES };
         let is_read = body.is_end_stream();
-        let (headers, body) = (&request.headers, Lingering::new(body, request.version));
-        let name = headers.get(CONTENT_ENCODING).map(|name| name.as_bytes().to_ascii_lowercase());
+        let name =
+            request.headers.get(CONTENT_ENCODING).map(|name| name.as_bytes().to_ascii_lowercase());
         let encoding = match name.as_deref() {
             None | Some(b"" | b"identity") => Ok(None),
             Some(b"gzip" | b"x-gzip") => Ok(Some(Encoding::Gzip)),
@@ -65,7 +65,7 @@ impl Upload {
     }
 
     pub fn of(received: Received) -> Self {
-        let (body, received) = (Lingering::default(), Some(received.into()));
+        let (body, received) = (Inbound::default(), Some(received.into()));
         Self { body, encoding: Ok(None), is_read: true, most_bytes: 0, replacement: None, received }
     }
 
@@ -90,6 +90,7 @@ impl Upload {
             return self.body.decline();
         }
         let Ok(_place) = place else { return };
+        self.body.skip();
         let discard = async {
             let mut length = 0;
             while let Some(frame) = self.body.frame().await {
@@ -155,13 +156,20 @@ impl Upload {
             return Err(too_large(self.most_bytes));
         }
         let mut gathered = Gathered { most_bytes: self.most_bytes, ..Gathered::default() };
-        gathered.open(declared.unwrap_or(SEGMENT_BYTES), room)?;
+        let first_bytes = declared.unwrap_or(SEGMENT_BYTES);
+        room.hold(footprint(first_bytes))?;
         while let Some(frame) = self.body.frame().await {
-            let broken = |_| ApiError::bad_request("the request body is cut short or malformed");
-            let turns = gathered.length / TURN_BYTES;
-            if let Ok(piece) = frame.map_err(broken)?.into_data() {
-                gathered.push(&piece, room)?;
+            let frame = frame.map_err(|error| ApiError::bad_request(error.to_string()))?;
+            let (turns, piece) =
+                (gathered.length / TURN_BYTES, frame.into_data().unwrap_or_default());
+            if self.body.is_http2() && declared == Some(piece.len()) {
+                (self.body, self.is_read) = (Inbound::default(), true);
+                return Ok(piece);
             }
+            if gathered.capacity == 0 {
+                gathered.open(first_bytes, room)?;
+            }
+            gathered.push(&piece, room)?;
             if gathered.length / TURN_BYTES > turns {
                 room.account.turns.reading.give_way().await;
             }

@@ -1,0 +1,28 @@
+//! A way for any thread to add to a response that is being streamed, without its task.
+
+use std::sync::Arc;
+
+/// A connection, as its outlets see it.
+pub trait Direct: Send + Sync {
+    /// See [`Outlet::try_send`]. `exchange` tells the connection's requests apart.
+    fn try_send(&self, exchange: u32, bytes: &[u8]) -> bool;
+}
+
+/// It is among a request's extensions, if the protocol has one.
+#[derive(Clone)]
+pub struct Outlet {
+    connection: Arc<dyn Direct>,
+    exchange: u32,
+}
+
+impl Outlet {
+    pub fn new(connection: Arc<dyn Direct>, exchange: u32) -> Self {
+        Self { connection, exchange }
+    }
+
+    /// Sends all of `bytes` or none, and says which. They follow all that the response's body has
+    /// given. It sends only while that body is waiting for more, and its client is keeping up.
+    pub fn try_send(&self, bytes: &[u8]) -> bool {
+        bytes.is_empty() || self.connection.try_send(self.exchange, bytes)
+    }
+}

@@ -1,0 +1,302 @@
+//! Serves one HTTP/2 connection.
+//!
+//! The `h2` crate's own server would pass each 16 KiB of a body through three queues, and write each
+//! frame by itself. It also cannot leave a body with its client until the request is let in. Here the
+//! connection's task reads bodies into their buffers, and writes whatever its streams have added to
+//! one [output](output::Output).
+
+mod frames;
+mod heads;
+mod output;
+mod places;
+mod session;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod uploads;
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use h2::Reason;
+use hyper::body::Body;
+use hyper::{Method, Request, Response};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
+
+use self::frames::{Event, GOAWAY, Reader};
+pub use self::places::{Claimed, Places};
+use self::session::{Opened, STREAMS, Session};
+use self::stream::Responder;
+pub use self::stream::Upload;
+use super::{Direct, Inbound, Outlet};
+use crate::cores::{self, Seat};
+use crate::lateness;
+
+/// What one read may bring. A thread's connections share the buffer, which so stays in its cache.
+const READ_BYTES: usize = 64 * 1024;
+/// What a connection may read before other tasks run. A frame counts as so many bytes more, and one
+/// that is not of data as so many.
+const TURN_BYTES: usize = 256 * 1024;
+const FRAME_COSTS: [usize; 2] = [128, 4096];
+/// Bodies stay with their clients for this long after the router was last busy.
+const NARROW_TIME: Duration = Duration::from_secs(5);
+
+thread_local! {
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// What a connection's task shares with its streams.
+pub struct Shared {
+    session: Mutex<Session>,
+    /// That of the connection's task.
+    seat: Option<Seat<'static>>,
+    places: Arc<Places>,
+    write_time: Duration,
+    /// A stream's task outlasts a reset until it next runs.
+    tasks: AtomicUsize,
+    /// The responses under way that are not [`Claimed`].
+    unclaimed: AtomicUsize,
+    /// A response has asked for the connection to close.
+    is_unwanted: AtomicBool,
+    /// The last read found nothing.
+    is_emptied: AtomicBool,
+    is_flushed: AtomicBool,
+}
+
+impl Shared {
+    pub fn new(places: Arc<Places>, write_time: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            session: Session::new().into(),
+            seat: cores::seat(),
+            places,
+            write_time,
+            tasks: 0.into(),
+            unclaimed: 0.into(),
+            is_unwanted: false.into(),
+            is_emptied: false.into(),
+            is_flushed: false.into(),
+        })
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.tasks.load(Relaxed) >= 2 * STREAMS
+    }
+
+    pub fn is_unwanted(&self) -> bool {
+        self.is_unwanted.load(Relaxed)
+    }
+
+    /// Whether all that has been taken from the socket has been handed on.
+    pub fn is_emptied(&self) -> bool {
+        self.is_emptied.load(Relaxed)
+    }
+
+    /// Whether closing the connection would lose part of a response.
+    pub fn owes_client(&self) -> bool {
+        let session = self.session.lock();
+        !self.is_flushed.load(Relaxed) || session.output.len() > 0 || session.owes_reply()
+    }
+
+    pub fn newest_stream(&self) -> u32 {
+        self.session.lock().newest_stream()
+    }
+
+    /// The frame that ends a connection whose requests have all been answered.
+    pub fn goaway(&self) -> Vec<u8> {
+        let (mut frame, payload) =
+            (Vec::new(), session::goaway(self.newest_stream(), Reason::NO_ERROR));
+        frames::write(&mut frame, GOAWAY, 0, 0, &payload);
+        frame
+    }
+}
+
+/// What is sent so waits for the thread's next round, in which one write serves all streams.
+impl Direct for Shared {
+    fn try_send(&self, stream: u32, bytes: &[u8]) -> bool {
+        let session = &mut *self.session.lock();
+        let was_empty = session.output.len() == 0;
+        let is_sent = session.try_send(stream, bytes);
+        match (session.output.writer.as_ref().filter(|_| is_sent && was_empty), self.seat) {
+            (Some(writer), Some(seat)) => seat.wake_in_turn(writer.clone(), Duration::ZERO),
+            (Some(writer), None) => writer.wake_by_ref(),
+            (None, _) => {}
+        }
+        is_sent
+    }
+}
+
+/// Cancels its streams when it is dropped.
+pub struct Protocol<S, H> {
+    socket: S,
+    handle: H,
+    shared: Arc<Shared>,
+    reader: Reader,
+    /// What was read, and had to wait for another turn.
+    unread: Vec<u8>,
+    writing: Vec<u8>,
+    written: usize,
+    busy_at: Option<Instant>,
+    /// The client has broken the protocol, and is only told so.
+    is_broken: bool,
+}
+
+impl<S, H, F, B> Protocol<S, H>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+    H: FnMut(Request<Inbound>) -> F,
+    F: Future<Output = Response<B>> + Send + 'static,
+    B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
+{
+    pub fn new(socket: S, shared: Arc<Shared>, handle: H) -> Self {
+        let (unread, writing, written, busy_at, is_broken) = Default::default();
+        let reader = Reader::new();
+        Self { socket, handle, shared, reader, unread, writing, written, busy_at, is_broken }
+    }
+
+    /// Tells the client to send no more requests.
+    pub fn shut_down(&self) {
+        self.shared.session.lock().say_farewell();
+    }
+
+    /// It reads before it writes, so that a last request is handed over although its client has gone.
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.shared.session.lock().output.writer = None;
+        let mut scratch = SCRATCH.take();
+        scratch.resize(READ_BYTES, 0);
+        let read = self.poll_read(cx, &mut scratch);
+        SCRATCH.set(scratch);
+        let written = self.poll_write(cx);
+        match (read, written) {
+            (Poll::Ready(ended), _) => Poll::Ready(ended),
+            (_, Poll::Ready(Err(error))) if self.may_give_up() => Poll::Ready(Err(error)),
+            (_, Poll::Ready(Ok(true))) => Poll::Ready(Ok(())),
+            _ => Poll::Pending,
+        }
+    }
+
+    /// Whether a failed write may end the connection. If not, reading has had its task woken again.
+    fn may_give_up(&self) -> bool {
+        self.shared.is_emptied() || !self.may_read()
+    }
+
+    fn may_read(&self) -> bool {
+        !self.is_broken && !self.shared.session.lock().output.owes_too_much()
+    }
+
+    /// It is ready once the client has sent all that it will.
+    fn poll_read(&mut self, cx: &mut Context<'_>, scratch: &mut [u8]) -> Poll<io::Result<()>> {
+        let (mut turn, earlier) = (TURN_BYTES, std::mem::take(&mut self.unread));
+        self.shared.is_emptied.store(false, Relaxed);
+        self.take_in(&earlier, &mut turn);
+        while turn > 0 && self.may_read() {
+            let mut buffer = ReadBuf::new(scratch);
+            let read = Pin::new(&mut self.socket).poll_read(cx, &mut buffer);
+            self.shared.is_emptied.store(read.is_pending(), Relaxed);
+            ready!(read)?;
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            self.take_in(buffer.filled(), &mut turn);
+        }
+        // Otherwise a write lets it go on.
+        if turn == 0 {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    fn take_in(&mut self, mut bytes: &[u8], turn: &mut usize) {
+        while !bytes.is_empty() && !self.is_broken {
+            if *turn == 0 || self.shared.is_crowded() {
+                (self.unread, *turn) = (bytes.to_vec(), 0);
+                return;
+            }
+            let before = bytes.len();
+            let opened = self.reader.next(&mut bytes).and_then(|event| {
+                let cost = FRAME_COSTS[usize::from(!matches!(event, Some(Event::Data(_))))];
+                *turn = turn.saturating_sub(before - bytes.len() + cost);
+                event.map_or(Ok(None), |event| self.shared.session.lock().receive(event))
+            });
+            match opened {
+                Ok(opened) => opened.into_iter().for_each(|it| self.open(it)),
+                Err(reason) => {
+                    let session = &mut *self.shared.session.lock();
+                    session.close_all();
+                    session.go_away(reason);
+                    self.is_broken = true;
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, Opened { stream, request, has_body }: Opened) {
+        let (shared, is_head) = (&self.shared, request.method() == Method::HEAD);
+        let upload =
+            |declared| Upload { shared: shared.clone(), stream, declared, is_declined: false };
+        let mut request =
+            request.map(|declared| Inbound::of_stream(has_body.then(|| upload(declared))));
+        request.extensions_mut().insert(Outlet::new(shared.clone(), stream));
+        let response = (self.handle)(request);
+        let responding = Responder::new(shared.clone(), stream).respond(response, is_head);
+        let task = cores::spawn_stream(Arc::as_ptr(shared).addr(), responding);
+        if lateness::current() > lateness::BUSY {
+            self.busy_at = Some(Instant::now());
+        }
+        self.busy_at.take_if(|it| it.elapsed() > NARROW_TIME);
+        let session = &mut *shared.session.lock();
+        session.adopt(stream, task);
+        session.set_narrow(self.busy_at.is_some());
+    }
+
+    /// It is ready once all has left, and then says whether the connection is over.
+    fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<bool>> {
+        loop {
+            while self.written < self.writing.len() {
+                match ready!(
+                    Pin::new(&mut self.socket).poll_write(cx, &self.writing[self.written..])
+                )? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    bytes => self.written += bytes,
+                }
+            }
+            ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
+            let has_written = std::mem::take(&mut self.written) > 0;
+            self.writing.clear();
+            let session = &mut *self.shared.session.lock();
+            if session.output.len() == 0 {
+                if session.shrink_if_idle() {
+                    self.writing = Vec::new();
+                    session.output.swap(&mut Vec::new());
+                }
+                session.output.writer = Some(cx.waker().clone());
+                self.shared.is_flushed.store(true, Relaxed);
+                return Poll::Ready(Ok(session.is_over()));
+            }
+            // Streams on other threads could keep it writing for ever.
+            if has_written || session.output.owes_too_much() {
+                cx.waker().wake_by_ref();
+            }
+            if has_written {
+                return Poll::Pending;
+            }
+            self.shared.is_flushed.store(false, Relaxed);
+            session.output.swap(&mut self.writing);
+            session.unblock();
+        }
+    }
+}
+
+impl<S, H> Drop for Protocol<S, H> {
+    fn drop(&mut self) {
+        self.shared.session.lock().close_all();
+    }
+}

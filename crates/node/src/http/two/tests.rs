@@ -1,0 +1,451 @@
+//! Holds the framing and the streams to the `h2` crate's, as a decoder, as a server and as a client.
+
+use std::collections::BTreeMap;
+use std::future::{pending, poll_fn};
+use std::task::Waker;
+
+use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt};
+use h2::frame::Frame;
+use http_body_util::{BodyExt, Full, StreamBody};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::time::{sleep, timeout};
+
+use super::frames::*;
+use super::uploads::WINDOW_BYTES;
+use super::*;
+
+const MOMENT: Duration = Duration::from_millis(100);
+/// A POST to `/` over HTTP.
+const POST: &[u8] = b"\x83\x86\x84";
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write(&mut bytes, kind, flags, stream, payload);
+    bytes
+}
+
+fn field(name: &str, value: impl ToString) -> Vec<u8> {
+    let value = value.to_string();
+    [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
+}
+
+fn on_paused_clock<T>(test: impl Future<Output = T>) -> T {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_time().start_paused(true).build().unwrap().block_on(test)
+}
+
+/// The client's end of a connection that is served by `handle`.
+fn served<F, B>(
+    socket_bytes: usize,
+    is_busy: bool,
+    handle: impl FnMut(Request<Inbound>) -> F + Send + 'static,
+) -> DuplexStream
+where
+    F: Future<Output = Response<B>> + Send + 'static,
+    B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
+{
+    let (near, far) = duplex(socket_bytes);
+    let shared = Shared::new(Places::new().into(), Duration::from_secs(30));
+    let mut protocol = Protocol::new(near, shared, handle);
+    protocol.busy_at = is_busy.then(|| Instant::now() + Duration::from_secs(3600));
+    tokio::spawn(poll_fn(move |cx| protocol.poll(cx)));
+    far
+}
+
+async fn echo(request: Request<Inbound>) -> Response<Full<Bytes>> {
+    let (head, body) = request.into_parts();
+    let mut response = Response::new(Full::new(body.collect().await.unwrap().to_bytes()));
+    *response.headers_mut() = head.headers;
+    response.extensions_mut().insert(Claimed);
+    response
+}
+
+async fn client(socket: DuplexStream, windows: [u32; 2]) -> h2::client::SendRequest<Bytes> {
+    let mut builder = h2::client::Builder::new();
+    builder.initial_window_size(windows[0]).initial_connection_window_size(windows[1]);
+    let (sender, connection) = builder.handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+fn post(length: Option<usize>) -> hyper::http::request::Builder {
+    let request = Request::post("http://router/");
+    length.into_iter().fold(request, |it, length| it.header("content-length", length))
+}
+
+async fn read_all(body: &mut h2::RecvStream) -> Result<Vec<u8>, h2::Error> {
+    let mut bytes = Vec::new();
+    while let Some(piece) = body.data().await.transpose()? {
+        body.flow_control().release_capacity(piece.len())?;
+        bytes.extend(piece);
+    }
+    Ok(bytes)
+}
+
+/// The frames of one request, which may break a rule or two.
+fn request_frames() -> impl Strategy<Value = Vec<(u8, u8, Vec<u8>)>> {
+    let odd_field = prop::sample::select(vec![
+        field("connection", "close"),
+        field("content-length", "x"),
+        field("content-length", 7),
+        field("te", "gzip"),
+        field(":status", 200),
+        field(":authority", "a b"),
+        b"\x84".to_vec(),
+        b"\x40\x01a\x01b".to_vec(),
+        b"\xbe".to_vec(),
+    ]);
+    let piece = (prop::collection::vec(any::<u8>(), 0..400), prop::option::weighted(0.3, 0..40_u8));
+    let pieces = prop::collection::vec(piece, 0..4);
+    let split = prop::option::weighted(0.2, 0..3_usize);
+    (pieces, prop::option::weighted(0.15, odd_field), any::<bool>(), split, 0..8).prop_map(
+        |(pieces, odd_field, is_declared, split, ending)| {
+            let length: usize = pieces.iter().map(|it| it.0.len()).sum();
+            let declared = is_declared.then(|| field("content-length", length));
+            let block =
+                [POST.to_vec(), odd_field.unwrap_or_default(), declared.unwrap_or_default()]
+                    .concat();
+            let mut frames = match split {
+                None => vec![(HEADERS, END_HEADERS, block)],
+                Some(at) => {
+                    vec![
+                        (HEADERS, 0, block[..at].into()),
+                        (CONTINUATION, END_HEADERS, block[at..].into()),
+                    ]
+                }
+            };
+            let head_frames = frames.len();
+            frames.extend(pieces.into_iter().map(|(data, padding)| match padding {
+                None => (DATA, 0, data),
+                Some(pad) => (DATA, PADDED, [vec![pad], data, vec![0; pad.into()]].concat()),
+            }));
+            let last = if frames.len() == head_frames { 0 } else { frames.len() - 1 };
+            match ending {
+                0 => frames.push((RST_STREAM, 0, vec![0, 0, 0, 8])),
+                1 => frames.push((HEADERS, END_HEADERS | END_STREAM, field("trailer", 1))),
+                2 => {}
+                _ => frames[last].1 |= END_STREAM,
+            }
+            frames
+        },
+    )
+}
+
+/// What a client sends after its preface: interleaved requests, other frames, and perhaps a wrong byte.
+fn script() -> impl Strategy<Value = Vec<u8>> {
+    let other = prop::sample::select(vec![
+        frame(PING, 0, 0, &[1; 8]),
+        frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 1, 0]),
+        frame(WINDOW_UPDATE, 0, 0, &[0, 0, 1, 0]),
+        frame(PRIORITY, 0, 99, &[0, 0, 0, 1, 5]),
+        frame(0xfa, 0xff, 3, b"unknown"),
+    ]);
+    let requests = prop::collection::vec(request_frames(), 1..6);
+    let turns = prop::collection::vec((any::<usize>(), prop::option::weighted(0.1, other)), 40);
+    let flaw = prop::option::weighted(0.4, any::<(prop::sample::Index, usize, u8)>());
+    (requests, turns, flaw).prop_map(|(mut requests, turns, flaw)| {
+        let (mut frames, mut opened) = (vec![frame(SETTINGS, 0, 0, &[])], 0);
+        for (turn, other) in turns {
+            let at = (turn % requests.len()).min(opened);
+            opened = opened.max(at + 1);
+            let (own, mut count) = (&mut requests[at], 1);
+            count += usize::from(own.get(1).is_some_and(|it| it.0 == CONTINUATION));
+            let next = own.drain(..count.min(own.len()));
+            frames.extend(next.map(|(kind, flags, it)| frame(kind, flags, 2 * at as u32 + 1, &it)));
+            frames.extend(other);
+        }
+        if let Some((which, place, bit)) = flaw.filter(|_| frames.len() > 1) {
+            let frame = which.get_mut(&mut frames[1..]);
+            let place = place % frame.len().min(HEADER_BYTES + 2);
+            frame[place] ^= 1 << (bit % 8);
+        }
+        frames.concat()
+    })
+}
+
+#[derive(Debug, PartialEq)]
+enum Read {
+    /// Its stream, its bytes, what it takes of the windows, and whether it is the last.
+    Data(u32, Vec<u8>, usize, bool),
+    Other(Box<Frame>),
+    Malformed(u32),
+    Broken,
+}
+
+/// Adds data to that of the same stream just before it, since only the library sees whole frames.
+fn push(all: &mut Vec<Read>, read: Read) {
+    match (all.last_mut(), read) {
+        (
+            Some(Read::Data(stream, bytes, counted, is_last @ false)),
+            Read::Data(next, more, count, ends),
+        ) if *stream == next => {
+            bytes.extend(more);
+            (*counted, *is_last) = (*counted + count, ends);
+        }
+        (_, read) => all.push(read),
+    }
+}
+
+fn read_by_us(script: &[u8], cut: usize) -> Vec<Read> {
+    let (mut reader, mut all) = (Reader::new(), Vec::new());
+    for mut bytes in [PREFACE, script].concat().chunks(cut) {
+        while !bytes.is_empty() {
+            let read = match reader.next(&mut bytes) {
+                Ok(None) => continue,
+                Ok(Some(Event::Data(Piece { stream, bytes, padding, ends_stream }))) => {
+                    Read::Data(stream, bytes.into(), bytes.len() + padding, ends_stream)
+                }
+                Ok(Some(Event::Other(frame))) => Read::Other(frame),
+                Ok(Some(Event::Malformed(stream))) => Read::Malformed(stream),
+                Err(_) => return all.into_iter().chain([Read::Broken]).collect(),
+            };
+            push(&mut all, read);
+        }
+    }
+    all
+}
+
+/// The same, for as many whole frames as there are. Also gives their length.
+fn read_by_the_library(script: &[u8]) -> (Vec<Read>, usize) {
+    let mut codec =
+        h2::Codec::<_, Bytes>::with_max_recv_frame_size(Feed::default(), LONGEST_READ_BYTES);
+    let (mut all, mut rest) = (Vec::new(), script);
+    while let Some(&[a, b, c, kind, flags, ..]) = rest.first_chunk::<HEADER_BYTES>()
+        && let length = u32::from_be_bytes([0, a, b, c]) as usize
+        && let Some(frame) = rest.split_off(..HEADER_BYTES + length)
+    {
+        codec.get_mut().0.extend_from_slice(frame);
+        let Poll::Ready(read) = codec.poll_next_unpin(&mut Context::from_waker(Waker::noop()))
+        else {
+            continue;
+        };
+        let read = match read.unwrap() {
+            Ok(Frame::Data(it)) => {
+                Read::Data(it.stream_id().into(), it.payload().to_vec(), length, it.is_end_stream())
+            }
+            Ok(frame) => Read::Other(frame.into()),
+            Err(h2::proto::Error::Reset(..)) if kind == PRIORITY => continue,
+            Err(h2::proto::Error::Reset(stream, ..)) => Read::Malformed(stream.into()),
+            Err(_) => Read::Broken,
+        };
+        push(&mut all, read);
+        match all.last() {
+            Some(Read::Broken) => break,
+            // The library forgets that such a head has not ended, and lets other frames follow.
+            Some(Read::Malformed(_)) if flags & END_HEADERS == 0 => break,
+            _ => {}
+        }
+    }
+    (all, script.len() - rest.len())
+}
+
+/// The heads and bodies of the requests that came whole, and how many there were of each.
+type Requests = Arc<Mutex<BTreeMap<(String, Vec<u8>), usize>>>;
+
+fn note<B>(requests: &Requests, request: &Request<B>, body: Vec<u8>) {
+    let head = format!("{} {} {:?}", request.method(), request.uri(), request.headers());
+    *requests.lock().entry((head, body)).or_default() += 1;
+}
+
+/// Sends a script a few bytes at a time, and says whether the server then still replies to a ping.
+async fn survives(mut socket: DuplexStream, script: &[u8]) -> bool {
+    let ping = frame(PING, 0, 0, b"survived");
+    for bytes in [PREFACE, script, &ping].concat().chunks(HEADER_BYTES) {
+        _ = socket.write_all(bytes).await;
+        sleep(MOMENT).await;
+    }
+    let mut replies = Vec::new();
+    let is_open = timeout(MOMENT, socket.read_to_end(&mut replies)).await.is_err();
+    is_open && replies.ends_with(b"survived")
+}
+
+async fn served_by_us(script: &[u8]) -> (bool, Requests) {
+    let requests = Requests::default();
+    let seen = requests.clone();
+    let socket = served(1 << 20, false, move |mut request| {
+        let seen = seen.clone();
+        // As a notice of a turn is read, whatever becomes of its stream.
+        tokio::spawn(async move {
+            if let Ok(body) = request.body_mut().collect().await {
+                note(&seen, &request, body.to_bytes().into());
+            }
+        });
+        pending::<Response<Full<Bytes>>>()
+    });
+    (survives(socket, script).await, requests)
+}
+
+async fn served_by_the_library(script: &[u8]) -> (bool, Requests) {
+    let ((near, far), requests) = (duplex(1 << 20), Requests::default());
+    let seen = requests.clone();
+    tokio::spawn(async move {
+        let mut builder = h2::server::Builder::new();
+        builder.max_frame_size(LONGEST_READ_BYTES as u32);
+        let mut connection = builder.handshake::<_, Bytes>(near).await.unwrap();
+        while let Some(Ok((mut request, responder))) = connection.accept().await {
+            let seen = seen.clone();
+            tokio::spawn(async move {
+                // Only the library lets a request without a path pass.
+                if !request.uri().to_string().is_empty()
+                    && let Ok(body) = read_all(request.body_mut()).await
+                    && request.body_mut().trailers().await.is_ok()
+                {
+                    note(&seen, &request, body);
+                }
+                pending::<()>().await;
+                drop(responder);
+            });
+        }
+    });
+    (survives(far, script).await, requests)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(82), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn frames_are_read_as_the_library_reads_them_however_they_are_cut(
+        script in script(),
+        cut in prop_oneof![1..12_usize, 1..2000_usize],
+    ) {
+        let (expected, length) = read_by_the_library(&script);
+        prop_assert_eq!(read_by_us(&script[..length], cut), expected);
+    }
+
+    #[test]
+    fn whatever_the_librarys_server_survives_brings_the_same_requests(script in script()) {
+        let (read, length) = read_by_the_library(&script);
+        let is_cut_short = length < script.len() || matches!(read.last(), Some(Read::Malformed(_)));
+        let (ours, theirs) =
+            on_paused_clock(async { (served_by_us(&script).await, served_by_the_library(&script).await) });
+        // The library overlooks a stream that only a server may open, if its head is malformed too.
+        let is_overlooked = read.iter().any(|it| matches!(it, Read::Malformed(stream) if stream % 2 == 0));
+        if theirs.0 && !is_cut_short && !is_overlooked {
+            prop_assert!(ours.0, "{read:?}");
+            prop_assert_eq!(&*ours.1.lock(), &*theirs.1.lock(), "{:?}", read);
+        }
+    }
+
+    #[test]
+    fn the_librarys_client_gets_back_what_it_sent_through_any_windows(
+        requests in prop::collection::vec(
+            (prop_oneof![0..3_usize, 0..40_000_usize, 0..400_000_usize], any::<bool>(), 0..25_000_usize),
+            1..8,
+        ),
+        window in prop_oneof![2000..70_000_u32, Just(1 << 22)],
+        socket_bytes in 1000..100_000_usize,
+        is_busy: bool,
+    ) {
+        on_paused_clock(async {
+            let socket = served(socket_bytes, is_busy, echo);
+            let sender = client(socket, [window, window.max(65_535)]).await;
+            let exchange = async |(number, &(length, is_declared, field)): (usize, &(_, bool, _))| {
+                let (mut sent, field) = (vec![0; length], "f".repeat(field));
+                fastrand::Rng::with_seed(number as u64).fill(&mut sent);
+                let request = post(is_declared.then_some(length)).header("field", &field);
+                let mut sender = sender.clone().ready().await.unwrap();
+                let (response, mut body) = sender.send_request(request.body(()).unwrap(), false).unwrap();
+                body.send_data(sent.clone().into(), true).unwrap();
+                let mut response = response.await.unwrap();
+                assert_eq!(response.headers()["field"], field);
+                assert!(read_all(response.body_mut()).await.unwrap() == sent);
+            };
+            timeout(MOMENT, join_all(requests.iter().enumerate().map(exchange))).await.unwrap();
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_nobody_has_asked_for_hold_up_no_other_at_a_busy_router() {
+    for is_busy in [false, true] {
+        let socket = served(1 << 16, is_busy, async |request| {
+            if request.headers().contains_key("in-line") {
+                pending::<()>().await;
+            }
+            echo(request).await
+        });
+        let mut sender = client(socket, [1 << 20; 2]).await;
+        let mut send = async |request: hyper::http::request::Builder| {
+            let (response, mut body) =
+                sender.send_request(request.body(()).unwrap(), false).unwrap();
+            body.send_data(vec![7; 131_000].into(), true).unwrap();
+            sleep(MOMENT).await;
+            (response, body)
+        };
+        let mut waiting = Vec::new();
+        for _ in 1..STREAMS {
+            waiting.push(send(post(Some(131_000)).header("in-line", "yes")).await);
+        }
+        let (response, _body) = send(post(Some(131_000))).await;
+        assert_eq!(timeout(MOMENT, response).await.is_ok(), is_busy);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_passes_the_connections_window_is_sent_away() {
+    for (bytes, is_within) in [(WINDOW_BYTES, true), (WINDOW_BYTES + 1, false)] {
+        let mut socket = served(4 << 20, false, async |request| {
+            sleep(2 * MOMENT).await;
+            echo(request).await
+        });
+        let head = [PREFACE, &frame(HEADERS, END_HEADERS, 1, POST)].concat();
+        let data = vec![0; bytes].chunks(1 << 14).flat_map(|it| frame(DATA, 0, 1, it)).collect();
+        socket.write_all(&[head, data].concat()).await.unwrap();
+        let is_open = timeout(MOMENT, socket.read_to_end(&mut Vec::new())).await.is_err();
+        assert_eq!(is_open, is_within);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_responses_take_turns_at_the_connections_window() {
+    let socket = served(1 << 20, false, async |_| Response::new(Full::from(vec![0; 1 << 20])));
+    let mut sender = client(socket, [1 << 22, 65_535]).await;
+    let ask = |_| sender.send_request(post(None).body(()).unwrap(), true).unwrap().0;
+    let responses = join_all(Vec::from_iter((0..4).map(ask))).await;
+    let bodies = responses.into_iter().enumerate().map(|(number, response)| {
+        futures_util::stream::unfold(response.unwrap().into_body(), move |mut body| {
+            Box::pin(async move {
+                let length = body.data().await?.unwrap().len();
+                body.flow_control().release_capacity(length).unwrap();
+                Some(((number, length), body))
+            })
+        })
+    });
+    let (mut pieces, mut got) = (futures_util::stream::select_all(bodies), [0; 4]);
+    while got.iter().all(|&it| it < 1 << 20) {
+        let (number, length) = pieces.next().await.unwrap();
+        got[number] += length;
+    }
+    assert!(got.iter().all(|&it| it > 1 << 19), "{got:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outlet_sends_only_after_what_the_body_gave_and_within_the_window() {
+    let (outlets, mut outlet) = tokio::sync::mpsc::unbounded_channel();
+    let (pieces, given) = tokio::sync::mpsc::unbounded_channel::<&'static str>();
+    let mut given = Some(given);
+    let socket = served(1 << 20, false, move |request| {
+        outlets.send(request.extensions().get::<Outlet>().cloned().unwrap()).unwrap();
+        let mut given = given.take().unwrap();
+        let frames = futures_util::stream::poll_fn(move |cx| given.poll_recv(cx))
+            .map(|it| Ok(hyper::body::Frame::data(it.into())));
+        sleep(MOMENT).map(|()| Response::new(StreamBody::new(frames)))
+    });
+    let mut sender = client(socket, [8, 65_535]).await;
+    sleep(MOMENT).await;
+    let (response, _) = sender.send_request(post(None).body(()).unwrap(), true).unwrap();
+    let outlet = outlet.recv().await.unwrap();
+    assert!(!outlet.try_send(b"early"));
+    pieces.send("one ").unwrap();
+    let mut body = response.await.unwrap().into_body();
+    assert!(!outlet.try_send(b"too long") && outlet.try_send(b"two "));
+    pieces.send("three").unwrap();
+    drop(pieces);
+    sleep(MOMENT).await;
+    assert!(!outlet.try_send(b"!"));
+    assert_eq!(read_all(&mut body).await.unwrap(), b"one two three");
+    assert!(!outlet.try_send(b"late"));
+}
