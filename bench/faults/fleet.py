@@ -109,6 +109,8 @@ class Design:
     """Each process's wall clock is ahead by a time of its own, of up to an hour."""
     workers_per_host: int = 1
     """Those of one host share its link, and cannot be cut off or tapped one by one."""
+    is_large: bool = False
+    """Routers behave as in a large fleet: workers report through relays."""
 
     @property
     def has_taps(self) -> bool:
@@ -302,6 +304,8 @@ class Fleet:
                 flags["tokenizer"] = VOCABULARY
             else:
                 flags["expect-model"] = f"stand-in={self.design.profile}"
+            if self.design.is_large:
+                flags["partition-from-workers"] = 1
             return flags | {"memo-mib": 32} | ({"join": ",".join(routers)} if node.is_spare else {})
         if node.role == "store":
             flags |= {"data": self.data(node), "store-blocks": self.store_blocks}

@@ -9,6 +9,7 @@ import changes
 import congestion
 import keeping
 import pressure
+import relays
 import returns
 import room
 from faults import TAP_MODES, Faults
@@ -21,7 +22,7 @@ ROLES = ["worker", "store", "router"]
 def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
     """This fleet's faults by name, under the role that each is done to.
 
-    Those of `fleet` run alone. So do those of `light`, most of which set a lighter load.
+    Those of `fleet`, `relay` and `light` run alone. Most of the last set a lighter load.
     """
     design = faults.fleet.design
     roles = [role for role in ROLES if design.counts[role]]
@@ -63,6 +64,8 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "lossy-fleet": partial(pressure.lose_packets, faults),
         **{f"hog-{kind}": partial(pressure.beside_hog, faults, kind) for kind in pressure.HOGS},
     }
+    if design.is_large:
+        steps["relay"] = relays.steps(faults)
     steps["light"] = {
         "step-from-idle": partial(room.step_from_idle, faults),
         **{f"pause-{r}-briefly": partial(room.pause_briefly, faults, r) for r in roles},
@@ -165,6 +168,7 @@ async def short(faults: Faults) -> None:
 
     await one_by_one(faults, ["overload"])
     await asyncio.gather(*map(those_that_apply, lanes, [0, 0, 6]))
+    await those_that_apply("kill-relay pause-relay cut-trunk-both cut-relay-from-workers", 1)
     await those_that_apply("blackout pause-all-engines disconnect lose-last-event")
     await those_that_apply(
         """step-from-idle pause-router-briefly delay freeze-only-busy-worker freeze-in-turn

@@ -30,7 +30,7 @@ def tags(enum: str, *variants: str) -> Iterator[int]:
     return map(re.findall(r"^    (\w+)", body, re.MULTILINE).index, variants)
 
 
-REPORT, LOAD, JOB = tags("ToRouter", "Report", "Load", "Job")
+REPORT, LOAD, JOB, BUNDLE = tags("ToRouter", "Report", "Load", "Job", "Bundle")
 [ECHO] = tags("ReportBody", "Echo")
 
 
@@ -43,7 +43,7 @@ def size_of(header: bytes) -> int:
 def is_events(frame: bytes) -> bool:
     """Whether this is a report of events, rather than the heartbeat that proves there were none."""
     if frame[4] != REPORT:
-        return False
+        return frame[4] == BUNDLE
     # The body's tag follows two lengths and two numbers, each of which ends at a byte below 128.
     ends = (index for index in range(5, len(frame)) if frame[index] < 128)
     return frame[next(islice(ends, 3, None)) + 1] != ECHO
@@ -61,17 +61,17 @@ class Tap:
                 frames = []
             case "lose-some-events" if is_events(frame) and random.random() < 0.2:
                 frames = []
-            case "repeat-events" if frame[4] == REPORT and past:
+            case "repeat-events" if frame[4] in (REPORT, BUNDLE) and past:
                 frames = [frame, frame, random.choice(past)]
-            case "delay-events" if frame[4] == REPORT:
+            case "delay-events" if frame[4] in (REPORT, BUNDLE):
                 held.append(frame)
                 frames = []
-            case "lose-loads" if frame[4] == LOAD:
+            case "lose-loads" if frame[4] in (LOAD, BUNDLE):
                 frames = []
             case "lose-answers" if frame[4] == JOB:
                 frames = []
         self.touched += frames != [frame]
-        if frame[4] == REPORT:
+        if frame[4] in (REPORT, BUNDLE):
             past.append(frame)
         if self.mode != "delay-events":
             frames = [*held, *frames]

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 use quillpath_core::Time;
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{FromRouter, Incarnation, Report, Role};
+use quillpath_core::wire::{FromRouter, Incarnation, Report, ReportBody, Role};
 use quillpath_index::stream::{Intake, Progress};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -60,12 +60,15 @@ impl Queue {
         self.pushed.notify_one();
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes.load(Ordering::Relaxed)
+    /// For a batch or an echo.
+    pub fn offer(&self, slot: Slot, report: Report) {
+        if self.bytes() <= MAX_QUEUED_BYTES || matches!(report.body, ReportBody::Echo(_)) {
+            self.push(slot, Input::Report(report, None));
+        }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes() > MAX_QUEUED_BYTES
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Ordering::Relaxed)
     }
 
     /// Moves the next inputs into `round`, waiting a short while if there are none.
@@ -95,10 +98,17 @@ pub struct Summary {
 
 impl Directory {
     /// The queue for a node that joins.
-    pub(super) fn choose_queue(&self, role: &Role) -> &Queue {
-        let kind = usize::from(*role == Role::Store);
-        let turn = self.joined[kind].fetch_add(1, Ordering::Relaxed);
-        &self.queues[2 * turn % QUEUES + kind]
+    pub(super) fn choose_queue(&self, slot: Slot, role: &Role) -> &Queue {
+        match role {
+            Role::Worker(_) => self.workers_queue(slot),
+            Role::Store => {
+                &self.queues[2 * self.stores_joined.fetch_add(1, Ordering::Relaxed) % QUEUES + 1]
+            }
+        }
+    }
+
+    pub(super) fn workers_queue(&self, slot: Slot) -> &Queue {
+        &self.queues[2 * slot.0 as usize % QUEUES]
     }
 
     /// The threads end once the directory is dropped.

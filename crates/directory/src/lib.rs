@@ -25,6 +25,7 @@ mod reception;
 mod session;
 mod stock;
 mod trading;
+mod trunks;
 
 pub mod quota;
 #[cfg(test)]
@@ -63,6 +64,7 @@ use self::peers::Peers;
 use self::purging::Purging;
 use self::reception::Reception;
 pub use self::trading::trade_ledgers;
+use self::trunks::Trunks;
 use crate::quota::Quotas;
 use quillpath_node::admin::on_scrape;
 use quillpath_node::args::Profile;
@@ -85,7 +87,7 @@ pub struct DirectoryArgs {
     /// Memory for the prefix index, in MiB. Past it, the router gives less credit
     #[arg(long, value_name = "MIB", default_value_t = Self::default().index_memory_mib)]
     pub index_memory_mib: usize,
-    /// With this many workers, routers divide the index between them and ask each other
+    /// With this many workers, routers divide the index between them, and relay workers' reports
     #[arg(long, value_name = "N", default_value_t = Self::default().partition_from_workers)]
     pub partition_from_workers: usize,
     /// Running routers' --listen addresses. The nodes of either router then find both
@@ -230,8 +232,8 @@ pub struct Directory {
     /// What other routers have sent for operators, and has yet to be read.
     summaries: Mutex<Vec<Bytes>>,
     queues: [Queue; QUEUES],
-    /// How many workers and stores have ever joined.
-    joined: [AtomicUsize; 2],
+    stores_joined: AtomicUsize,
+    trunks: Trunks,
     pace: Arc<Pace>,
     /// A large fleet is still dialling this router. Snapshots would slow that fivefold, and it needs
     /// the links before it can serve, but not the index. So it asks for none yet.
@@ -265,7 +267,8 @@ impl Directory {
             cells: OnceLock::new(),
             summaries: Mutex::default(),
             queues: Default::default(),
-            joined: Default::default(),
+            stores_joined: Default::default(),
+            trunks: Trunks::default(),
             pace: Arc::default(),
             is_linking: AtomicBool::new(false),
             ready: AtomicBool::new(false),
@@ -330,6 +333,7 @@ impl Directory {
                 self.peers.link(&network, members.routers());
             }
             drop(members);
+            self.trunks.paths.lock().is_large = is_large;
             self.review_partitions(has_indexed, now);
         }
     }

@@ -6,6 +6,7 @@ use quillpath_index::stream::Progress;
 
 use super::{Directory, Queue};
 use quillpath_node::admin::Scrape;
+use quillpath_node::clock;
 
 pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
     let queues = directory.queues.each_ref().map(Queue::summary);
@@ -31,9 +32,13 @@ pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
     let lag = queues.iter().map(|queue| queue.lag).max().unwrap_or_default();
     let partitions = directory.followed.coverage().partitions.count();
     let queued: usize = directory.queues.iter().map(Queue::bytes).sum();
+    let relayed = directory.trunks.paths.lock().relayed(clock::now());
+    let relaying = directory.trunks.relayed_for_others();
     for (name, help, value) in [
         ("streams", "Linked workers and stores", nodes.len() as f64),
         ("streams_credited", "Linked nodes whose blocks are credited", credited as f64),
+        ("streams_relayed", "Workers that are heard through a relay", relayed as f64),
+        ("streams_relaying", "Workers whose relay this router is", relaying as f64),
         ("stream_lag_seconds", "Longest recent wait to be applied", lag.as_secs_f64()),
         ("stream_queued_bytes", "Reports waiting to be applied", queued as f64),
         ("index_memory_bytes", "Memory that the index uses", index.memory_bytes() as f64),

@@ -66,6 +66,11 @@ impl Followed {
         }
     }
 
+    pub fn sender(&self, node: Incarnation) -> Option<Sender<FromRouter>> {
+        let nodes = self.nodes.read();
+        Some(nodes.by_slot.get(nodes.slots.get(&node)?)?.1.clone())
+    }
+
     pub fn workers(&self) -> usize {
         self.scopes.lock().0.workers()
     }

@@ -29,7 +29,7 @@ const QUEUED_STORE_PARTS: usize = 16;
 /// Once a node has closed its stream link, the time for its last updates to be read.
 const LAST_WORDS: Duration = Duration::from_millis(250);
 
-type Link = (Sender<FromRouter>, Receiver<ToRouter>);
+pub type Link = (Sender<FromRouter>, Receiver<ToRouter>);
 
 /// Pairs the links that arrive, and runs a session for each pair.
 pub struct Reception {
@@ -51,8 +51,11 @@ impl Reception {
         network: Network,
         stream_runtime: Handle,
     ) -> std::io::Result<Arc<Self>> {
+        let courier = Courier::spawn(watcher.clone(), directory.pace.clone())?;
+        let peers = network.clone().for_routers();
+        stream_runtime.spawn(directory.clone().keep_trunks(peers, courier.clone()));
         Ok(Arc::new(Self {
-            courier: Courier::spawn(watcher.clone(), directory.pace.clone())?,
+            courier,
             directory,
             watcher,
             network,
@@ -65,7 +68,9 @@ impl Reception {
 
     pub fn receive(self: &Arc<Self>, link: Link) {
         match link.1.urgency() {
-            Urgency::Patient if link.1.peer().foreign.is_some() => return,
+            Urgency::Patient | Urgency::Trunk if link.1.peer().foreign.is_some() => return,
+            Urgency::Trunk if link.1.peer().is_store => return,
+            Urgency::Trunk => self.stream_runtime.spawn(self.directory.clone().relay_for(link)),
             Urgency::Prompt | Urgency::Bulk => self.job_runtime.spawn(self.clone().pair(link)),
             Urgency::Patient => self.stream_runtime.spawn(self.clone().run(link)),
         };
@@ -217,7 +222,7 @@ impl Reception {
         };
 
         directory.leases.answered(slot, welcomed);
-        let queue = directory.choose_queue(&role);
+        let queue = directory.choose_queue(slot, &role);
         let watcher = match role.clone() {
             Role::Worker(model) => (self.watcher)
                 .joined(slot, member, model, WorkerLink(orders.clone(), incarnation))
@@ -243,8 +248,15 @@ impl Reception {
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));
                 let courier = watcher.map(|_| &*self.courier);
-                let session =
-                    Session { directory, network: &self.network, queue, courier, slot, parts };
+                let session = Session {
+                    directory,
+                    network: &self.network,
+                    queue,
+                    courier,
+                    slot,
+                    incarnation,
+                    parts,
+                };
                 let is_proxied = receiver.peer().is_proxied;
                 session.serve(&sender, receiver, last_probe(&name)).await;
 

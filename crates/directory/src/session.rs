@@ -2,18 +2,18 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
-use std::time::Duration;
 
-use quillpath_core::wire::{FromRouter, Report, ReportBody, Slot, ToRouter};
-use quillpath_index::stream::{PROBE_INTERVAL, Prober, Turn};
+use quillpath_core::Time;
+use quillpath_core::wire::{FromRouter, Incarnation, Report, ReportBody, Slot, ToRouter};
+use quillpath_index::stream::{OwnLink, PROBE_INTERVAL, PULSE, Prober, Step, Turn};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::courier::Courier;
 use super::indexer::{Input, Queue};
+use super::trunks::last_beat;
 use super::{Directory, pace};
 use quillpath_node::clock;
-use quillpath_node::ledger::unix_time;
 use quillpath_node::link::{Network, Receiver, Sender, at_once};
 
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
@@ -24,8 +24,7 @@ const PROBE_PHASES: u32 = 375;
 /// that it wakes once for all.
 pub fn last_probe(name: &str) -> Instant {
     let group = BuildHasherDefault::<DefaultHasher>::new().hash_one(name) as u32 % PROBE_PHASES;
-    let shifted = unix_time() + PROBE_INTERVAL * group / PROBE_PHASES;
-    Instant::now() - Duration::from_nanos_u128(shifted.as_nanos() % PROBE_INTERVAL.as_nanos())
+    last_beat(PROBE_INTERVAL, PROBE_INTERVAL * group / PROBE_PHASES)
 }
 
 pub struct Session<'a> {
@@ -35,11 +34,29 @@ pub struct Session<'a> {
     /// A store has none.
     pub courier: Option<&'a Courier>,
     pub slot: Slot,
+    pub incarnation: Incarnation,
     pub parts: Arc<Semaphore>,
 }
 
 impl Session<'_> {
+    /// Stores get no relay. They are few, and their large batches would hold up workers' echoes.
     pub async fn serve(
+        &self,
+        sender: &Sender<FromRouter>,
+        receiver: Receiver<ToRouter>,
+        first_probe: Instant,
+    ) {
+        let paths = &self.directory.trunks.paths;
+        if self.courier.is_some() {
+            paths.lock().join(self.incarnation, self.slot);
+        }
+        self.converse(sender, receiver, first_probe).await;
+        if self.courier.is_some() {
+            paths.lock().leave(self.incarnation);
+        }
+    }
+
+    async fn converse(
         &self,
         sender: &Sender<FromRouter>,
         mut receiver: Receiver<ToRouter>,
@@ -48,17 +65,36 @@ impl Session<'_> {
         let (members, slot) = (&self.directory.members, self.slot);
         let mut probes = interval_at(first_probe, PROBE_INTERVAL);
         probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut prober = Prober::default();
+        let (mut prober, mut passed) = (Prober::default(), Time::ZERO);
+        let (mut losses, mut is_resting) = (self.directory.trunks.losses.subscribe(), false);
         loop {
             let message = tokio::select! {
                 biased;
+                _ = losses.changed(), if is_resting => {
+                    probes.reset_immediately();
+                    continue;
+                }
                 _ = probes.tick() => {
+                    let now = clock::now();
+                    if is_resting && now - passed >= PULSE {
+                        passed = passed.max(now - receiver.silence(PULSE));
+                    }
+                    let step = self.step(OwnLink { passed, has_missed: prober.has_missed() }, now);
+                    is_resting = matches!(step, Step::Rest(_));
+                    let probe = match step {
+                        Step::Probe => FromRouter::Probe(now),
+                        Step::Hush => FromRouter::Hush(now),
+                        Step::Rest(until) => {
+                            probes.reset_after(until - now);
+                            continue;
+                        }
+                    };
                     match prober.tick() {
                         Turn::Close => return,
                         Turn::Unlist => members.lock().set_answering(slot, false),
                         Turn::Probe => {}
                     }
-                    let _ = at_once(|| sender.send(&FromRouter::Probe(clock::now())));
+                    let _ = at_once(|| sender.send(&probe));
                     continue;
                 }
                 message = receiver.recv() => message,
@@ -69,7 +105,15 @@ impl Session<'_> {
             match (message, self.courier) {
                 (Some(ToRouter::Load(load)), Some(courier)) => courier.load(slot, load),
                 (Some(ToRouter::Load(_)), None) => {}
-                (Some(ToRouter::Report(report)), _) => self.queue(report).await,
+                (Some(ToRouter::Report(report)), _) => {
+                    if let ReportBody::Echo(sent) = report.body {
+                        passed = passed.max(sent.min(clock::now()));
+                    }
+                    self.queue(report).await
+                }
+                (Some(ToRouter::Bundle(bundle)), Some(_)) => {
+                    self.directory.trunks.pass_on(self.incarnation, bundle)
+                }
                 (Some(ToRouter::Routers(routers)), _) => {
                     members.lock().vouch(routers, clock::now())
                 }
@@ -84,13 +128,20 @@ impl Session<'_> {
         }
     }
 
+    fn step(&self, link: OwnLink, now: Time) -> Step {
+        let Directory { trunks, leases, .. } = self.directory;
+        match self.courier {
+            Some(_) => trunks.paths.lock().step(self.incarnation, link, leases, now),
+            None => Step::Probe,
+        }
+    }
+
     async fn queue(&self, report: Report) {
         match report.body {
-            ReportBody::Batch(_) if self.queue.is_full() => {}
-            ReportBody::Batch(_) => self.queue.push(self.slot, Input::Report(report, None)),
+            ReportBody::Batch(_) => self.queue.offer(self.slot, report),
             ReportBody::Echo(sent) => {
                 self.directory.leases.echoed(self.slot, sent, clock::now());
-                self.queue.push(self.slot, Input::Report(report, None));
+                self.queue.offer(self.slot, report);
             }
             ReportBody::Snapshot { .. } => {
                 self.directory.members.lock().note_snapshot(self.slot);

@@ -60,6 +60,8 @@ pub enum Urgency {
     Patient,
     /// It is a bulk link, which has a thread to itself while it is busy.
     Bulk,
+    /// It is a patient link between routers.
+    Trunk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

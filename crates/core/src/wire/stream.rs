@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::codec::known_items;
-use super::{JobId, Load, Mate, Order, Update, packed};
+use super::{Bundle, JobId, Load, Mate, Order, Parcel, Reading, Update, packed};
 use crate::TenantTag;
 use crate::ledger::{Disk, Fingerprint, Keeper, Ledger, Membership, Outline, Witness};
 use crate::model::ModelSpec;
@@ -311,6 +311,11 @@ pub enum ToRouter {
     Leftovers,
     /// On a job link: whether the disk of this store's engine blocks is away.
     LacksDisk(bool),
+    /// From a worker, for the routers that this one has named in [`FromRouter::Probes`].
+    Bundle(Bundle),
+    /// From another router, on a trunk. It then sends only readings.
+    Subscribe(Incarnation),
+    Reading(Reading),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -387,4 +392,12 @@ pub enum FromRouter {
         cell: Arc<str>,
         part: Leftovers,
     },
+    /// The routers that want to hear this worker through this one, each with its newest reading.
+    Probes(Vec<(Incarnation, Time)>),
+    /// A last probe. After its echo the worker reports through its relay, until this router probes it
+    /// or asks for anything.
+    Hush(Time),
+    /// The first message on a trunk. All others are parcels.
+    Relay(Incarnation),
+    Parcels(Vec<Parcel>),
 }

@@ -7,18 +7,23 @@
 //! node publishes its pending events, then echoes the reading with its sequence number. Once that
 //! number is applied, the index shows the node as it was no earlier than the reading, and may be
 //! trusted until [`LEASE`] after it. No message's delay and no other clock enters that argument.
+//! So in a large fleet readings and reports may pass through a [`Relay`], as [`Paths`] decides.
 
 mod cadence;
 mod intake;
 mod labels;
 mod leases;
+mod paths;
 mod prober;
 mod publisher;
+mod relay;
 mod reporter;
 mod roster;
 mod scopes;
 mod subscriber;
 
+#[cfg(test)]
+mod relay_simulation;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]
@@ -29,8 +34,10 @@ use std::time::Duration;
 pub use cadence::{Cadence, FleetSize};
 pub use intake::Intake;
 pub use leases::{Leases, MAX_SLOTS};
+pub use paths::{Delivery, OwnLink, PULSE, Paths, Step, TrunkId};
 pub use prober::{Prober, Turn};
 pub use publisher::Publisher;
+pub use relay::{BEATS, Relay};
 pub use reporter::{Link, Reporter, SNAPSHOT_WINDOW_BYTES};
 pub use roster::Roster;
 pub use scopes::Scopes;

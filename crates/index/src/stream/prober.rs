@@ -32,6 +32,11 @@ impl Prober {
         }
     }
 
+    /// Whether the node has sent nothing since its last probe.
+    pub fn has_missed(&self) -> bool {
+        self.unanswered > 0
+    }
+
     /// The node has sent something. Returns whether it was unlisted until now.
     pub fn heard(&mut self) -> bool {
         std::mem::take(&mut self.unanswered) > UNLISTING_PROBES

@@ -6,7 +6,9 @@ use super::labels::{Labelled, Labels};
 use super::{Cadence, Publisher};
 use quillpath_core::Time;
 use quillpath_core::wire::Partitions;
-use quillpath_core::wire::{Event, Incarnation, Load, Repair, Report, ToRouter};
+use quillpath_core::wire::{
+    Bundle, Event, Incarnation, Load, Part, Repair, Report, ToRouter, frame,
+};
 
 /// A router that is this far behind is sent no more batches or loads. It will find the gap.
 const MAX_BEHIND_BYTES: usize = 8 << 20;
@@ -19,6 +21,9 @@ pub trait Link {
 
     /// The bytes that were sent and have not yet left.
     fn backlog(&self) -> usize;
+
+    /// Whether a relay shows that its router is alive and content, so that silence means nothing.
+    fn set_vouched_for(&mut self, _is_vouched_for: bool) {}
 }
 
 struct Snapshot {
@@ -32,6 +37,8 @@ struct Snapshot {
 struct Outlet<L> {
     link: L,
     snapshot: Option<Snapshot>,
+    /// While they go through a relay: the frames for the next bundle.
+    parcel: Option<Vec<u8>>,
 }
 
 impl<L: Link> Outlet<L> {
@@ -41,27 +48,87 @@ impl<L: Link> Outlet<L> {
     }
 
     fn send_in_order(&mut self, report: Report) {
-        match &mut self.snapshot {
-            Some(snapshot) => {
+        match (&mut self.snapshot, &mut self.parcel) {
+            (Some(snapshot), _) => {
                 snapshot.held_bytes += report.weight();
                 snapshot.held.push(report);
             }
-            None => self.link.send(ToRouter::Report(report)),
+            (None, Some(parcel)) => frame::encode(&report, parcel).expect("reports are cut small"),
+            (None, None) => self.link.send(ToRouter::Report(report)),
         }
     }
 }
 
-struct Feed<L> {
+struct Feed<R, L> {
+    name: Incarnation,
     outlet: Outlet<L>,
     publisher: Publisher,
     partitions: Partitions,
     /// The newest probe that waits for its echo.
     probe: Option<Time>,
+    /// That probe was the last, and later reports go through the relay.
+    is_last_probe: bool,
+    /// The router that passes this one's readings on, the newest of those, and whether it waits to
+    /// be returned.
+    relay: Option<R>,
+    reading: Time,
+    is_reading_owed: bool,
+    /// The sequence numbers of the last two echoes.
+    echoed: [u64; 2],
     /// Until it has asked for a snapshot a router has no use for batches, and little time for them.
     following: bool,
 }
 
-impl<L: Link> Feed<L> {
+impl<R, L: Link> Feed<R, L> {
+    fn echo(&mut self, sent: Time) {
+        self.echoed = [self.echoed[1], self.publisher.sequence()];
+        self.outlet.send_in_order(self.publisher.echo(sent));
+    }
+
+    /// Goes back to the router's own link, and returns whether that is a change.
+    ///
+    /// A router notices one missing echo, so it has had the one before. The batches since then may be
+    /// lost, or still with the relay. They are sent again, which spares a gap.
+    fn go_direct(&mut self) -> bool {
+        self.is_last_probe = false;
+        let was_relayed = self.outlet.parcel.take().is_some();
+        if was_relayed && let Some(batches) = self.publisher.replay(self.echoed[0] + 1) {
+            batches.for_each(|batch| self.outlet.send_in_order(batch.clone()));
+        }
+        was_relayed
+    }
+
+    fn set_relay(&mut self, relay: Option<R>) {
+        (self.relay, self.is_reading_owed) = (relay, false);
+        self.outlet.link.set_vouched_for(false);
+        self.go_direct();
+    }
+
+    /// Sends the load and any echo that are due on its own link. Returns what is due through a relay.
+    fn report(&mut self, load: Option<&Load>, is_new_load: bool) -> Option<Part> {
+        let passed = std::mem::take(&mut self.is_reading_owed).then_some(self.reading);
+        let is_relayed = self.outlet.parcel.is_some();
+        let probe = if is_relayed { passed } else { self.probe.take() };
+        let load = load.filter(|_| is_new_load || probe.is_some());
+        if let Some(load) = load.filter(|_| !is_relayed && self.outlet.keeps_up()) {
+            self.outlet.link.send(ToRouter::Load(load.clone()));
+        }
+        probe.inspect(|&sent| self.echo(sent));
+        let Outlet { link, snapshot, parcel } = &mut self.outlet;
+        let reports = parcel.as_mut().map(std::mem::take).unwrap_or_default();
+        let may_hush = std::mem::take(&mut self.is_last_probe) && self.relay.is_some();
+        if may_hush && snapshot.is_none() && link.backlog() < SNAPSHOT_WINDOW_BYTES {
+            *parcel = Some(Vec::new());
+        }
+        let has_load = is_relayed && load.is_some();
+        (has_load || passed.is_some() || !reports.is_empty()).then(|| Part {
+            router: self.name,
+            has_load,
+            passed,
+            reports: reports.into(),
+        })
+    }
+
     fn publish(&mut self, events: Vec<Event>) {
         self.publisher.publish(events, |batch| {
             if self.outlet.keeps_up() {
@@ -80,7 +147,7 @@ impl<L: Link> Feed<L> {
 pub struct Reporter<R, L> {
     pub cadence: Cadence,
     incarnation: Incarnation,
-    feeds: BTreeMap<R, Feed<L>>,
+    feeds: BTreeMap<R, Feed<R, L>>,
     /// The highest sequence number of any link that has ended.
     ended_at: Option<u64>,
     labels: Labels,
@@ -93,16 +160,22 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         Self { cadence, incarnation, feeds, ended_at, labels, last_load }
     }
 
-    pub fn add(&mut self, router: R, link: L) {
+    pub fn add(&mut self, router: R, name: Incarnation, link: L) {
         self.remove(router);
         let feed = Feed {
-            outlet: Outlet { link, snapshot: None },
+            name,
+            outlet: Outlet { link, snapshot: None, parcel: None },
             publisher: match self.ended_at {
                 Some(sequence) => Publisher::after(self.incarnation, sequence),
                 None => Publisher::new(self.incarnation),
             },
             partitions: Partitions::ALL,
             probe: None,
+            is_last_probe: false,
+            relay: None,
+            reading: Time::ZERO,
+            is_reading_owed: false,
+            echoed: [0; 2],
             following: false,
         };
         self.feeds.insert(router, feed);
@@ -111,6 +184,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn remove(&mut self, router: R) {
         let ended = self.feeds.remove(&router).map(|feed| feed.publisher.sequence());
         self.ended_at = self.ended_at.max(ended);
+        self.probed_through(router, &[]);
     }
 
     pub fn links(&mut self) -> impl Iterator<Item = (R, &mut L)> {
@@ -123,8 +197,39 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     }
 
     /// The echo leaves with the next report, so that many routers' probes do not add reports.
-    pub fn probed(&mut self, router: R, sent: Time) {
-        self.feeds.entry(router).and_modify(|feed| feed.probe = Some(sent));
+    /// Returns whether to report at once, because the router has found its relay late.
+    pub fn probed(&mut self, router: R, sent: Time, is_last: bool) -> bool {
+        let Some(feed) = self.feeds.get_mut(&router) else { return false };
+        let was_relayed = feed.go_direct();
+        (feed.probe, feed.is_last_probe) = (Some(sent), is_last);
+        was_relayed
+    }
+
+    /// Takes the readings of all the routers that want to hear this node through `relay`. Returns
+    /// those whose reading is new, since a relay repeats a frozen router's last. Report at once.
+    pub fn probed_through(
+        &mut self,
+        relay: R,
+        readings: &[(Incarnation, Time)],
+    ) -> Vec<Incarnation> {
+        let mut alive = Vec::new();
+        for feed in self.feeds.values_mut() {
+            let is_its_relay = feed.relay == Some(relay);
+            match readings.iter().find(|it| it.0 == feed.name) {
+                Some(&(name, reading)) if reading > feed.reading => {
+                    if !is_its_relay {
+                        feed.set_relay(Some(relay));
+                    }
+                    (feed.reading, feed.is_reading_owed) = (reading, true);
+                    feed.outlet.link.set_vouched_for(true);
+                    alive.push(name);
+                }
+                Some(_) if is_its_relay => feed.outlet.link.set_vouched_for(false),
+                None if is_its_relay => feed.set_relay(None),
+                _ => {}
+            }
+        }
+        alive
     }
 
     /// Sends every event since the last call, the load, and then the echoes that are owed.
@@ -136,15 +241,19 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
             self.cadence.reported(now, load.as_ref().is_some_and(Load::has_slack));
         }
         self.publish(events);
-        for Feed { outlet, publisher, probe, .. } in self.feeds.values_mut() {
-            if let Some(load) = &load
-                && (is_new_load || probe.is_some())
-                && outlet.keeps_up()
-            {
-                outlet.link.send(ToRouter::Load(load.clone()));
+        let mut bundles = BTreeMap::<R, Vec<Part>>::new();
+        for feed in self.feeds.values_mut() {
+            if let Some((part, relay)) = feed.report(load.as_ref(), is_new_load).zip(feed.relay) {
+                bundles.entry(relay).or_default().push(part);
             }
-            if let Some(sent) = probe.take() {
-                outlet.send_in_order(publisher.echo(sent));
+        }
+        for (relay, parts) in bundles {
+            let mut frame = Vec::new();
+            if let Some(load) = load.as_ref().filter(|_| parts.iter().any(|it| it.has_load)) {
+                frame::encode(load, &mut frame).expect("a load is small");
+            }
+            if let Some(feed) = self.feeds.get_mut(&relay).filter(|it| it.outlet.keeps_up()) {
+                feed.outlet.link.send(ToRouter::Bundle(Bundle { load: frame.into(), parts }));
             }
         }
         // After a load that went with an echo only, routers differ, so the next change goes to all.
@@ -178,6 +287,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         new: Partitions,
         cut: impl FnOnce() -> (Vec<Event>, Vec<Event>),
     ) {
+        self.feeds.get_mut(&router).map(Feed::go_direct);
         let is_following = self.feeds.get(&router).is_some_and(|feed| feed.following);
         let contents = if is_following { self.cut(cut()) } else { Vec::new() };
         let Some(feed) = self.feeds.get_mut(&router) else { return };
@@ -207,6 +317,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         else {
             return false;
         };
+        feed.go_direct();
         if let Repair::Replay(from) = repair
             && let Some(batches) = feed.publisher.replay(from)
         {

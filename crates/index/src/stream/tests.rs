@@ -348,7 +348,7 @@ mod partitions {
             let mut intake = Intake::new(index.clone(), leases.clone());
             let (mut reporter, mut scopes) = (Reporter::new(Incarnation(1)), Scopes::default());
             let (mut wanted, loses_batches) = (Partitions::ALL, seed % 2 == 1);
-            reporter.add((), Vec::new());
+            reporter.add((), Incarnation(2), Vec::new());
             scopes.join(SLOT, wanted);
             intake.join(SLOT, Incarnation(1));
             for _ in 0..100 {
@@ -366,7 +366,7 @@ mod partitions {
                     reporter.follow((), wanted, || (cache.take_events(), cache.padded(0)));
                 }
                 while reporter.continue_snapshot(()) {}
-                reporter.probed((), now);
+                reporter.probed((), now, false);
                 reporter.report(now, cache.take_events(), None, true);
                 leases.answered(SLOT, now);
                 for message in std::mem::take(reporter.links().next().unwrap().1) {

@@ -49,7 +49,7 @@ fn limit(socket: &Socket) -> bool {
 }
 
 #[expect(unsafe_code, reason = "these options have no safe interface")]
-fn set_option(socket: RawFd, option: libc::c_int, value: u128) -> bool {
+pub(super) fn set_option(socket: RawFd, option: libc::c_int, value: u128) -> bool {
     let value = value as libc::c_int;
     let (value, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the kernel reads `length` bytes of a live integer.
@@ -57,7 +57,7 @@ fn set_option(socket: RawFd, option: libc::c_int, value: u128) -> bool {
 }
 
 #[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
-fn info(socket: RawFd) -> libc::tcp_info {
+pub(super) fn info(socket: RawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes to it.
     unsafe {
@@ -70,7 +70,7 @@ fn info(socket: RawFd) -> libc::tcp_info {
 
 /// Keeps a link's timers suited to its state.
 pub(super) struct Limit {
-    socket: RawFd,
+    pub socket: RawFd,
     pause: Duration,
     timeout: Duration,
     renewed: Time,

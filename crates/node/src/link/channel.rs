@@ -31,6 +31,7 @@ use tracing::{debug, warn};
 use super::backoff::Limit;
 use super::handshake::{Peer, Proved};
 use super::line::{Encode, Leaving, Line, Place, Progress, Waiting};
+use super::pulse::Pulse;
 use super::{Urgency, direct};
 use crate::clock;
 
@@ -149,6 +150,7 @@ pub fn open<Out, In>(
     Proved { stream, urgency, runtime, peer }: Proved,
 ) -> (Sender<Out>, Receiver<In>) {
     let limit = Limit::of(&stream);
+    let pulse = Pulse::of(limit.socket);
     let (read, write) = match stream {
         Either::Left(tcp) => {
             let (read, write) = tcp.into_split();
@@ -181,7 +183,21 @@ pub fn open<Out, In>(
     });
     let sender = Sender { handle: Arc::new(Handle(shared.clone(), peer)), messages: PhantomData };
     let (frames, buffer, consumed, messages) = Default::default();
-    (sender, Receiver { shared, runtime, urgency, peer, read, frames, buffer, consumed, messages })
+    (
+        sender,
+        Receiver {
+            shared,
+            runtime,
+            urgency,
+            peer,
+            read,
+            pulse,
+            frames,
+            buffer,
+            consumed,
+            messages,
+        },
+    )
 }
 
 async fn write_until_finished(shared: &Shared, outlet: &mut Option<Outlet>) -> io::Result<()> {
@@ -462,6 +478,7 @@ pub struct Receiver<T> {
     urgency: Urgency,
     peer: Peer,
     read: Either<OwnedReadHalf, ReadHalf<Secure>>,
+    pulse: Pulse,
     frames: frame::Reader,
     buffer: Vec<u8>,
     consumed: usize,
@@ -481,6 +498,12 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     pub fn peer(&self) -> Peer {
         self.peer
+    }
+
+    /// How long ago the other host was last heard. From now on the kernel asks it, whenever that is a
+    /// `period`. A proxy would answer in its place, so then nothing is known.
+    pub fn silence(&mut self, period: Duration) -> Duration {
+        if self.peer.is_proxied { Duration::MAX } else { self.pulse.silence(period) }
     }
 
     /// The next message, or `None` once the link has closed. Cancel-safe.

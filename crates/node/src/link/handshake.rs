@@ -142,7 +142,7 @@ impl Credentials {
         });
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
         let other = match (side, asked) {
-            (Side::Listener { patient, .. }, Urgency::Patient) => Some(patient),
+            (Side::Listener { patient, .. }, Urgency::Patient | Urgency::Trunk) => Some(patient),
             (Side::Listener { .. }, Urgency::Prompt) => crate::cores::next(),
             _ => None,
         };

@@ -261,7 +261,7 @@ impl Dialler {
         let _ = jobs.send(&ToRouter::Jobs(ticket));
         shared.farewells.lock().iter().for_each(|farewell| _ = jobs.send(farewell));
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
-        self.reporter.add(id, sender.clone());
+        let is_vouched_for = self.reporter.add(id, incarnation, sender.clone());
         let log_recovery = async {
             let is_back = |link: &LinkedRouter| is_this(link) && link.caught_up;
             if had_failed {
@@ -273,7 +273,7 @@ impl Dialler {
         let outcome = tokio::select! {
             never = log_recovery => never,
             outcome = self.take_orders((id, incarnation), at, &jobs, orders) => outcome,
-            outcome = self.serve(dialled, (id, incarnation), [&sender, &jobs], receiver) => outcome,
+            outcome = self.serve(dialled, (id, incarnation), [&sender, &jobs], receiver, is_vouched_for) => outcome,
         };
         sender.close();
         jobs.close();
@@ -330,7 +330,7 @@ impl Dialler {
         }
     }
 
-    fn is_bridge(&self) -> bool {
+    pub(super) fn is_bridge(&self) -> bool {
         matches!(&self.shared.role, Role::Worker(model) if model.is_engine())
     }
 

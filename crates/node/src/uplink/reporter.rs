@@ -7,21 +7,31 @@ use parking_lot::Mutex;
 use quillpath_core::Time;
 use quillpath_core::wire::FleetSize;
 use quillpath_core::wire::Partitions;
-use quillpath_core::wire::{Repair, ToRouter};
+use quillpath_core::wire::{Incarnation, Repair, ToRouter};
 use quillpath_index::stream::{self, SNAPSHOT_WINDOW_BYTES};
+use tokio::sync::watch;
 
 use super::{Holder, RouterId, Shared};
 use crate::clock::{self, Alarm};
 use crate::link::{self, Sender};
 
-impl stream::Link for Sender<ToRouter> {
+struct Link {
+    sender: Sender<ToRouter>,
+    is_vouched_for: watch::Sender<bool>,
+}
+
+impl stream::Link for Link {
     /// The task that reads a closed link removes it.
     fn send(&mut self, message: ToRouter) {
-        let _ = Sender::send(self, &message);
+        let _ = self.sender.send(&message);
     }
 
     fn backlog(&self) -> usize {
-        Sender::backlog(self)
+        self.sender.backlog()
+    }
+
+    fn set_vouched_for(&mut self, new: bool) {
+        self.is_vouched_for.send_if_modified(|old| std::mem::replace(old, new) != new);
     }
 }
 
@@ -29,7 +39,7 @@ pub struct Reporter {
     shared: Arc<Shared>,
     holder: Arc<dyn Holder>,
     /// Held from taking the holder's events until they are numbered, which keeps them in order.
-    state: Mutex<stream::Reporter<RouterId, Sender<ToRouter>>>,
+    state: Mutex<stream::Reporter<RouterId, Link>>,
 }
 
 impl Reporter {
@@ -52,12 +62,16 @@ impl Reporter {
                 () = self.hurried() => {}
                 () = alarm.at(tick.filter(|&tick| tick <= due + slack).unwrap_or(due)) => {}
             }
-            let state = &mut *self.state.lock();
-            let has_changed = shared.changed.swap(false, Ordering::AcqRel);
-            let (events, load) = (self.holder.take_events(), self.holder.load());
-            state.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
-            link::at_once(|| state.report(clock::now(), events, load, has_changed));
+            self.report();
         }
+    }
+
+    fn report(&self) {
+        let (shared, state) = (&self.shared, &mut *self.state.lock());
+        let has_changed = shared.changed.swap(false, Ordering::AcqRel);
+        let (events, load) = (self.holder.take_events(), self.holder.load());
+        state.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
+        link::at_once(|| state.report(clock::now(), events, load, has_changed));
     }
 
     async fn hurried(&self) {
@@ -69,8 +83,16 @@ impl Reporter {
         }
     }
 
-    pub fn add(&self, router: RouterId, sender: Sender<ToRouter>) {
-        self.state.lock().add(router, sender);
+    /// The result says whether a relay vouches for the router.
+    pub fn add(
+        &self,
+        router: RouterId,
+        name: Incarnation,
+        sender: Sender<ToRouter>,
+    ) -> watch::Receiver<bool> {
+        let (is_vouched_for, watching) = watch::channel(false);
+        self.state.lock().add(router, name, Link { sender, is_vouched_for });
+        watching
     }
 
     pub fn remove(&self, router: RouterId) {
@@ -82,9 +104,20 @@ impl Reporter {
         *self.shared.fleet_size.lock() = size;
     }
 
-    pub fn probed(&self, router: RouterId, sent: Time) {
-        self.state.lock().probed(router, sent);
-        self.shared.report_due.notify_one();
+    pub fn probed(&self, router: RouterId, sent: Time, is_last: bool) {
+        let is_urgent = self.state.lock().probed(router, sent, is_last);
+        if is_urgent { self.report() } else { self.shared.report_due.notify_one() }
+    }
+
+    /// Returns the routers that have shown life.
+    pub fn probed_through(
+        &self,
+        relay: RouterId,
+        readings: &[(Incarnation, Time)],
+    ) -> Vec<Incarnation> {
+        let alive = self.state.lock().probed_through(relay, readings);
+        self.report();
+        alive
     }
 
     pub fn follow(&self, router: RouterId, partitions: Partitions) {

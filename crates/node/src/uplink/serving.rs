@@ -10,6 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
 use quillpath_core::ledger::Ledger;
 use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -22,6 +23,8 @@ use crate::link::{Receiver, Sender, Urgency, resending_time};
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The first counts for two. The next probe comes before it, so a sound link wakes nobody.
 const FIRST_CHECK: Duration = Duration::from_millis(850);
+/// A relay that is silent for so long is sent no more reports, until it probes again.
+const RELAY_SILENCE: Duration = Duration::from_secs(1);
 /// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
 /// still end, and after it a stream has just the time to go on over another link.
 const DEAD_AFTER: Duration = Duration::from_millis(7500);
@@ -41,23 +44,47 @@ impl Dialler {
         (router, incarnation): (RouterId, Incarnation),
         [sender, jobs]: [&Sender<ToRouter>; 2],
         mut receiver: Receiver<FromRouter>,
+        mut is_vouched_for: watch::Receiver<bool>,
     ) -> Result<Infallible> {
         let (mut alarm, mut next_check) = (Alarm::new()?, clock::now() + FIRST_CHECK);
         let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
         // Since both links were last known to pass. With jobs at stake, the job link must show that.
         let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
+        let mut is_relay = false;
         loop {
+            // A relay's own silence speaks for the routers behind it. A bridge may get jobs to lose.
+            let is_hushed = *is_vouched_for.borrow_and_update() && !is_relay;
+            let is_watched = !is_hushed || self.is_bridge();
             let message = tokio::select! {
                 biased;
                 message = receiver.recv() => message.context("it closed the link")?,
-                () = alarm.at(next_check) => {
+                Ok(()) = is_vouched_for.changed() => {
+                    let has_jobs = self.shared.ties.has_jobs(incarnation);
+                    if *is_vouched_for.borrow() && !has_jobs {
+                        (silence, doubt) = (Duration::ZERO, Duration::ZERO);
+                        new_path.set(Fuse::terminated());
+                    }
+                    continue;
+                }
+                () = alarm.at(next_check), if is_watched => {
                     next_check = clock::now() + CHECK_INTERVAL;
+                    let has_jobs = self.shared.ties.has_jobs(incarnation);
+                    if is_hushed && !has_jobs && receipt.is_terminated() {
+                        (silence, doubt) = (Duration::ZERO, Duration::ZERO);
+                        continue;
+                    }
                     if doubt.is_zero() {
                         (silence, doubt) = (CHECK_INTERVAL, CHECK_INTERVAL);
                     }
+                    if is_hushed {
+                        silence = Duration::ZERO;
+                    }
                     anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
-                    let has_jobs = self.shared.ties.has_jobs(incarnation);
-                    if has_jobs && silence == DOUBT_AFTER && receipt.is_terminated() {
+                    if silence >= RELAY_SILENCE && std::mem::take(&mut is_relay) {
+                        self.reporter.probed_through(router, &[]);
+                    }
+                    let is_in_doubt = silence == DOUBT_AFTER || is_hushed && doubt >= DOUBT_AFTER;
+                    if has_jobs && is_in_doubt && receipt.is_terminated() {
                         receipt.set(jobs.delivered().fuse());
                     }
                     let grace = resending_time() + WAKING;
@@ -82,10 +109,19 @@ impl Dialler {
                 new_path.set(Fuse::terminated());
             }
             match message {
-                FromRouter::Probe(sent) => {
-                    self.reporter.probed(router, sent);
+                FromRouter::Probe(_) | FromRouter::Hush(_) | FromRouter::Probes(_) => {
+                    let mut alive = vec![incarnation];
+                    match message {
+                        FromRouter::Probe(sent) => self.reporter.probed(router, sent, false),
+                        FromRouter::Hush(sent) => self.reporter.probed(router, sent, true),
+                        FromRouter::Probes(readings) => {
+                            is_relay = !readings.is_empty();
+                            alive.extend(self.reporter.probed_through(router, &readings));
+                        }
+                        _ => {}
+                    }
                     let now = clock::now();
-                    self.update_roster(|roster| roster.heard(incarnation, now));
+                    self.update_roster(|roster| alive.iter().for_each(|&it| roster.heard(it, now)));
                 }
                 FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
                 FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),

@@ -112,7 +112,7 @@ impl Uplink {
                 self.unlink(from, body, now);
                 self.links.insert(from, Link { router: incarnation, pools, follows });
                 if follows {
-                    self.reporter.add(from, Outbox::default());
+                    self.reporter.add(from, Incarnation(0), Outbox::default());
                 }
             }
             (Message::Gone, _) | (Message::Close, Some(_)) => {
@@ -125,7 +125,7 @@ impl Uplink {
                 self.reporter.cadence.size = self.roster.fleet_size();
             }
             (Message::Probe(sent), Some(link)) => {
-                self.reporter.probed(from, sent);
+                self.reporter.probed(from, sent, false);
                 self.roster.heard(link.router, now);
                 self.report_soon(post);
             }

@@ -1,0 +1,33 @@
+//! Shows that a silent link still passes, by TCP's keep-alives. They wake neither process.
+
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+use super::backoff::{info, set_option};
+
+/// The kernel asks again after so long if a keep-alive is lost.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// It must not outlive its socket.
+pub(super) struct Pulse {
+    socket: RawFd,
+    period: Option<Duration>,
+}
+
+impl Pulse {
+    pub fn of(socket: RawFd) -> Self {
+        Self { socket, period: None }
+    }
+
+    pub fn silence(&mut self, period: Duration) -> Duration {
+        if self.period.replace(period) != Some(period) {
+            set_option(self.socket, libc::TCP_KEEPIDLE, period.as_secs().into());
+            set_option(self.socket, libc::TCP_KEEPINTVL, RETRY.as_secs().into());
+        }
+        let info = info(self.socket);
+        // A kernel that tells nothing leaves the state at zero.
+        let millis =
+            (info.tcpi_state != 0).then(|| info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
+        millis.map_or(Duration::MAX, |it| Duration::from_millis(it.into()))
+    }
+}
