@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use hyper::{Method, Request, Response, Version};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, ToSocketAddrs};
-use tokio::time::{Instant, sleep};
+use tokio::net::{TcpSocket, TcpStream, ToSocketAddrs};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Reply;
 use crate::framing::Framing;
@@ -20,6 +21,8 @@ use crate::framing::Framing;
 /// vLLM closes a connection that is idle for 5 s, and a request could cross with that.
 const IDLE_TIME: Duration = Duration::from_secs(3);
 const RETRY_TIME: Duration = Duration::from_millis(20);
+/// After this, another router is the better bet.
+const ROUTER_DIAL_TIME: Duration = Duration::from_secs(3);
 const MAX_HEAD_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 100;
 /// A connection is probed after so much silence, and then so often until a probe is answered.
@@ -53,9 +56,12 @@ pub enum Unanswered {
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
+#[derive(Default)]
 struct Shared {
     address: String,
     is_patient: bool,
+    is_routers: bool,
+    source: Option<IpAddr>,
     /// Oldest first.
     idle: Mutex<VecDeque<(Instant, TcpStream)>>,
 }
@@ -63,12 +69,18 @@ struct Shared {
 impl Client {
     /// The address is a host and a port.
     pub fn new(address: String) -> Self {
-        Self(Shared { address, is_patient: false, idle: Mutex::default() }.into())
+        Self(Shared { address, ..Shared::default() }.into())
     }
 
     /// One whose requests wait for a connection while the process can open no file.
     pub fn patient(address: String) -> Self {
-        Self(Shared { address, is_patient: true, idle: Mutex::default() }.into())
+        Self(Shared { address, is_patient: true, ..Shared::default() }.into())
+    }
+
+    /// A router says when it leaves a body unread, so its connections are kept after a refusal too.
+    /// With a `source` to call from, its address must be an IPv4 one.
+    pub fn of_router(address: String, source: Option<IpAddr>) -> Self {
+        Self(Shared { address, is_routers: true, source, ..Shared::default() }.into())
     }
 
     pub(crate) fn keep(&self, socket: TcpStream) {
@@ -83,6 +95,21 @@ impl Client {
         std::iter::from_fn(|| Some(idle.pop_back()?.1)).find(is_open)
     }
 
+    async fn dial(&self) -> io::Result<TcpStream> {
+        match self.0.is_routers {
+            true => timeout(ROUTER_DIAL_TIME, self.dial_router()).await?,
+            false => dial(&self.0.address).await,
+        }
+    }
+
+    async fn dial_router(&self) -> io::Result<TcpStream> {
+        let Some(source) = self.0.source else { return dial(&self.0.address).await };
+        let socket = TcpSocket::new_v4()?;
+        socket.set_nodelay(true)?;
+        socket.bind(SocketAddr::new(source, 0))?;
+        socket.connect(self.0.address.parse().map_err(io::Error::other)?).await
+    }
+
     async fn connect(&self) -> io::Result<TcpStream> {
         let lacks_files =
             |it: &io::Error| matches!(it.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
@@ -90,7 +117,7 @@ impl Client {
             if let Some(socket) = self.take_idle() {
                 return Ok(socket);
             }
-            match dial(&self.0.address).await {
+            match self.dial().await {
                 Ok(socket) => return Ok(socket),
                 Err(error) if self.0.is_patient && lacks_files(&error) => sleep(RETRY_TIME).await,
                 Err(error) => return Err(error),
@@ -98,7 +125,7 @@ impl Client {
         }
     }
 
-    fn head(&self, request: &Request<Bytes>) -> Vec<u8> {
+    fn head(&self, request: &Request<impl Buf>) -> Vec<u8> {
         let (method, address) = (request.method(), &self.0.address);
         let (path, host) = (request.uri(), address.strip_suffix(":80").unwrap_or(address));
         let mut head = format!("{method} {path} HTTP/1.1\r\nhost: {host}\r\n").into_bytes();
@@ -106,16 +133,16 @@ impl Client {
             head.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
         }
         if method != Method::GET {
-            head.extend(format!("content-length: {}\r\n", request.body().len()).bytes());
+            head.extend(format!("content-length: {}\r\n", request.body().remaining()).bytes());
         }
         head.extend(b"\r\n");
         head
     }
 
     /// The request's URI is a path. Dropping the future closes the connection.
-    pub async fn send(&self, request: Request<Bytes>) -> Result<Response<Reply>, Unanswered> {
+    pub async fn send(&self, request: Request<impl Buf>) -> Result<Response<Reply>, Unanswered> {
         let mut socket = self.connect().await.map_err(Unanswered::Unreached)?;
-        let has_body = !request.body().is_empty();
+        let has_body = request.body().has_remaining();
         let mut bytes = Bytes::from(self.head(&request)).chain(request.into_body());
         let ((reader, mut writer), mut is_sent) = (socket.split(), false);
         // A server may refuse a request without reading all of it.
@@ -131,7 +158,7 @@ impl Client {
         };
         let stays_open = head.version() == Version::HTTP_11 && !says(&head, CONNECTION, "close");
         // A server that has not read a body may take it for a request, and quote it to the next.
-        let is_read = is_sent && (head.status().is_success() || !has_body);
+        let is_read = is_sent && (head.status().is_success() || !has_body || self.0.is_routers);
         let home = (is_read && stays_open).then(|| self.clone());
         let reply = Reply::new(socket, framing(&head).ok_or(Unanswered::Garbled)?, early, home)?;
         Ok(head.map(|()| reply))
@@ -199,7 +226,7 @@ mod tests {
             socket.write_all(response.as_bytes()).await?;
             socket.shutdown().await.map(|()| socket)
         };
-        let request = Request::post("/").body(vec![0; request_bytes].into())?;
+        let request = Request::post("/").body(Bytes::from(vec![0; request_bytes]))?;
         let ((response, _socket), mut body) = (tokio::join!(client.send(request), serving), vec![]);
         let mut reply = response?.into_body();
         while reply.read(&mut body).await? {}

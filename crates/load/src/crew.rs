@@ -50,6 +50,11 @@ impl Crew {
         Ok(())
     }
 
+    /// Drops all that was spawned.
+    pub fn dismiss(&mut self) {
+        self.members.clear();
+    }
+
     pub fn spawn<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         task: impl FnOnce(Arc<Pool>) -> F,

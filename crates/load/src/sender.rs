@@ -1,8 +1,9 @@
 //! Sends many requests, open-loop or closed-loop, and keeps their answers for the check.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
@@ -10,7 +11,6 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::TokenSources;
 use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
 
 use crate::Request;
 use crate::check::{Checker, Claim};
@@ -69,7 +69,7 @@ impl Sender<'_> {
         let (noticed, notices) = mpsc::channel();
         let progress = progress_bar(format!("step {}", number + 1), count);
         let (finished, results) = mpsc::channel();
-        let (mut sent, mut duration, abandon) = (0, duration, CancellationToken::new());
+        let (mut sent, mut duration) = (0, duration);
         self.sleep_until(start)?;
         for Turn { request, demand, conversation } in turns {
             let due = start + request.at;
@@ -84,19 +84,13 @@ impl Sender<'_> {
                 });
                 continue;
             }
-            let (client, finished, abandon) =
-                (self.client.clone(), finished.clone(), abandon.child_token());
+            let (client, finished) = (self.client.clone(), finished.clone());
             self.crew.spawn(async move |pool| {
                 let lateness = due.elapsed();
-                let exchange = async {
-                    match conversation {
-                        Some(it) => it.take_turn(&client, &pool, &request).await,
-                        None => {
-                            Some((client.exchange(&pool, &request, || ()).await, Duration::ZERO))
-                        }
-                    }
+                let exchange = match conversation {
+                    Some(it) => Box::pin(it.take_turn(&client, &pool, &request)).await,
+                    None => Some((client.exchange(&pool, &request, || ()).await, Duration::ZERO)),
                 };
-                let exchange = abandon.run_until_cancelled(exchange).await;
                 finished.send((request, demand, lateness, exchange)).ok();
             });
             sent += 1;
@@ -107,23 +101,23 @@ impl Sender<'_> {
         }
         let mut step = Step { duration, ..Step::default() };
         let (mut unanswered, mut quiet_until) = (Vec::new(), Instant::now() + SILENCE);
-        for index in 0..sent {
-            let (request, demand, lateness, exchange) = loop {
-                if self.carry_on().is_err() {
-                    abandon.cancel();
-                } else if Instant::now() > quiet_until {
-                    quiet_until += 3 * SILENCE;
-                    let left = sent - index;
-                    progress.suspend(|| eprintln!("answers to come: {left}; Ctrl-C reports now"));
-                }
-                if let Ok(result) = results.recv_timeout(TICK) {
-                    break result;
+        drop(finished);
+        while sent > 0 {
+            if self.carry_on().is_err() {
+                self.crew.dismiss();
+            } else if Instant::now() > quiet_until {
+                quiet_until += 3 * SILENCE;
+                progress.suspend(|| eprintln!("answers to come: {sent}; Ctrl-C reports now"));
+            }
+            let (request, demand, lateness, exchange) = match results.recv_timeout(TICK) {
+                Ok(result) => result,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => {
+                    *self.failures.entry(ABANDONED.into()).or_default() += sent;
+                    break;
                 }
             };
-            let Some(exchange) = exchange else {
-                *self.failures.entry(ABANDONED.into()).or_default() += 1;
-                continue;
-            };
+            sent -= 1;
             let Some((Exchange { ending, resends, refusals }, held)) = exchange else {
                 step.not_sent += 1;
                 unanswered.push(request);

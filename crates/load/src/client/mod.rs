@@ -4,16 +4,12 @@ mod accounts;
 mod pool;
 mod reply;
 mod routers;
+mod slices;
 
-use std::collections::VecDeque;
-use std::convert::Infallible;
-use std::pin::{Pin, pin};
-use std::task::{Context, Poll};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Limited};
-use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{Response, StatusCode, Uri};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -24,9 +20,11 @@ use tokio::time::{sleep_until, timeout};
 
 pub use self::accounts::{Accounts, bearer};
 pub use self::pool::Pool;
+use self::pool::{Body, Group};
 use self::reply::Reply;
 pub use self::reply::error_message;
 use self::routers::{Router, Routers};
+use self::slices::Slices;
 use crate::args::{Affinity, Args};
 use crate::check::Answer;
 use crate::measure::{Ages, StreamAges};
@@ -39,6 +37,7 @@ use crate::{Request, mix, tenant_number};
 const PATIENCE: Duration = Duration::from_secs(20);
 const SILENCE: &str = "no response or next token in time";
 const ATTEMPTS: u32 = 4;
+const LARGEST_REJECTION: usize = 1 << 16;
 /// The length of each token of a stand-in's answer.
 const TOKEN_BYTES: usize = 9;
 
@@ -127,9 +126,6 @@ impl Client {
     ) -> Exchange {
         let began = Instant::now();
         let account = self.accounts.of(&request.tenant);
-        let mut body = vec![format!("{}{},", self.opening, request.output_tokens).into()];
-        self.spelling.prompt(&request.segments, &mut body);
-        body.push(Bytes::from_static(b"}"));
         let patience = PATIENCE
             + Duration::from_secs_f64(f64::from(request.prompt_tokens()) / self.compute_pace);
         let mut progress = Progress::default();
@@ -143,7 +139,7 @@ impl Client {
             if let Some(id) = &progress.reply.last_event_id {
                 head = head.header("last-event-id", &id[..]);
             }
-            let Ok(message) = head.body(Slices(body.clone().into())) else {
+            let Ok(message) = head.body(self.body(request)) else {
                 break Ending::Failed("an event's id cannot be sent back".into());
             };
             let http = pool.place(router);
@@ -177,14 +173,11 @@ impl Client {
 
     /// Says that a turn is coming. A refusal is no failure, since the turn is sent regardless.
     pub async fn give_notice(&self, pool: &Pool, request: &Request) -> Result<(), String> {
-        let mut body = vec![format!("{}1,", self.opening).into()];
-        self.spelling.prompt(&request.segments, &mut body);
-        body.push(Bytes::from_static(b"}"));
         let router = self.routers.pick(request.zone, self.key(request));
         let (http, uri) = (pool.place(router), format!("{}/prefetch", router.uri).parse());
         let head = post(uri.expect("a path may go on"), &self.accounts.of(&request.tenant));
-        let message = head.body(Slices(body.into())).map_err(|error| error.to_string())?;
-        let Ok(Ok(response)) = timeout(PATIENCE, http.request(message)).await else {
+        let message = head.body(self.body(request)).map_err(|error| error.to_string())?;
+        let Ok(Ok(response)) = timeout(PATIENCE, http.send(message)).await else {
             return Ok(());
         };
         let is_taken = response.status().is_success();
@@ -192,6 +185,13 @@ impl Client {
             Ending::Failed(cause) if !is_taken => Err(format!("a notice got {cause}")),
             _ => Ok(()),
         }
+    }
+
+    fn body(&self, request: &Request) -> Slices {
+        let mut body = vec![format!("{}{},", self.opening, request.output_tokens.max(1)).into()];
+        self.spelling.prompt(&request.segments, &mut body);
+        body.push(Bytes::from_static(b"}"));
+        body.into()
     }
 
     /// What the requests that keep to one router have in common, if any do.
@@ -206,7 +206,7 @@ impl Client {
 
     async fn attempt(
         &self,
-        http: &Http<Slices>,
+        http: &Group,
         message: hyper::Request<Slices>,
         patience: Duration,
         progress: &mut Progress,
@@ -214,7 +214,7 @@ impl Client {
     ) -> Result<(), Fault> {
         let failed = |cause: String| Fault::Final(Ending::Failed(cause));
         let silent = |_| failed(SILENCE.into());
-        let response = timeout(patience, http.request(message)).await;
+        let response = timeout(patience, Box::pin(http.send(message))).await;
         let response = response.map_err(|_| self.after_silence())?.map_err(broken)?;
         if response.status() != StatusCode::OK {
             let ending = timeout(patience, rejection(response)).await.map_err(silent)?;
@@ -233,9 +233,14 @@ impl Client {
         let mut deadline = Instant::now() + patience;
         let mut alarm = pin!(sleep_until(deadline.into()));
         loop {
-            let frame = tokio::select! {
+            let before = self.tokens_in(reply);
+            let take = |bytes: &[u8]| match self.stream {
+                true => reply.read_events(bytes),
+                false => reply.keep(bytes),
+            };
+            let read = tokio::select! {
                 biased;
-                frame = body.frame() => frame,
+                read = body.next(take) => read,
                 () = &mut alarm => {
                     if Instant::now() >= deadline {
                         return Err(self.after_silence());
@@ -244,26 +249,22 @@ impl Client {
                     continue;
                 }
             };
-            let frame = match frame {
-                None => break,
-                Some(Err(_)) if reply.saw_done => break,
-                Some(frame) => frame.map_err(broken)?,
-            };
-            reply.push(frame.data_ref().map_or(&[], |data| data)).map_err(failed)?;
-            if self.stream {
-                let before = self.tokens_in(reply);
-                reply.read_events().map_err(failed)?;
-                if self.tokens_in(reply) > before {
-                    let now = Instant::now();
-                    let first = *progress.first_token.get_or_insert_with(|| {
-                        on_first_token();
-                        now
-                    });
-                    if let Some(pace) = self.decode_pace {
-                        progress.ages.reach(self.tokens_in(reply), now - first, pace);
-                    }
-                    deadline = now + patience;
+            match read {
+                Ok(None) => break,
+                Ok(Some(taken)) => taken.map_err(failed)?,
+                Err(_) if reply.saw_done => break,
+                Err(error) => return Err(broken(error)),
+            }
+            if self.tokens_in(reply) > before {
+                let now = Instant::now();
+                let first = *progress.first_token.get_or_insert_with(|| {
+                    on_first_token();
+                    now
+                });
+                if let Some(pace) = self.decode_pace {
+                    progress.ages.reach(self.tokens_in(reply), now - first, pace);
                 }
+                deadline = now + patience;
             }
         }
         match self.stream {
@@ -295,44 +296,23 @@ fn post(uri: Uri, account: &accounts::Account) -> hyper::http::request::Builder 
     }
 }
 
-fn broken(error: impl Into<anyhow::Error>) -> Fault {
-    Fault::Broken(error.into().root_cause().to_string())
+fn broken(error: anyhow::Error) -> Fault {
+    Fault::Broken(error.root_cause().to_string())
 }
 
-fn header<'a>(response: &'a Response<Incoming>, name: &str) -> Option<&'a str> {
+fn header<'a>(response: &'a Response<Body>, name: &str) -> Option<&'a str> {
     response.headers().get(name)?.to_str().ok()
 }
 
-async fn rejection(response: Response<Incoming>) -> Ending {
+async fn rejection(response: Response<Body>) -> Ending {
     let status = response.status();
     let retry_after = header(&response, "retry-after-ms").and_then(|ms| ms.parse().ok());
-    let body = Limited::new(response.into_body(), 1 << 16).collect().await;
+    let (mut rest, mut body) = (response.into_body(), Vec::new());
+    while body.len() < LARGEST_REJECTION
+        && let Ok(Some(())) = rest.next(|bytes| body.extend_from_slice(bytes)).await
+    {}
     if let StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE = status {
         return Ending::Refused { retry_after: Duration::from_millis(retry_after.unwrap_or(500)) };
     }
-    let body = body.map(|body| body.to_bytes()).unwrap_or_default();
     Ending::Failed(format!("{status}: {}", error_message(&body)))
-}
-
-/// A body of known length that is written from its slices, with no copy.
-struct Slices(VecDeque<Bytes>);
-
-impl Body for Slices {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        Poll::Ready(self.0.pop_front().map(|slice| Ok(Frame::data(slice))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.0.iter().map(|slice| slice.len() as u64).sum())
-    }
 }

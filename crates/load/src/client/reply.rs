@@ -78,10 +78,24 @@ impl Mould {
         is_sure.then(|| Self { before: before.into(), after: after.into() })
     }
 
-    fn text_of<'a>(&self, json: &'a [u8]) -> Option<&'a str> {
-        let text = json.strip_prefix(&self.before[..])?.strip_suffix(&self.after[..])?;
-        let is_plain = text.iter().all(|&byte| byte >= b' ' && byte != b'"' && byte != b'\\');
-        str::from_utf8(text).ok().filter(|_| is_plain)
+    /// The text of the JSON that `bytes` begin with, and what follows that.
+    fn split<'a>(&self, bytes: &'a [u8]) -> Option<(&'a str, &'a [u8])> {
+        let rest = bytes.strip_prefix(&self.before[..])?;
+        let length = rest.iter().position(|&byte| byte < b' ' || byte == b'"' || byte == b'\\')?;
+        Some((str::from_utf8(&rest[..length]).ok()?, rest[length..].strip_prefix(&self.after[..])?))
+    }
+
+    /// The id and text of the event that `bytes` begin with, and what follows that.
+    fn event<'a>(&self, bytes: &'a [u8]) -> Option<(Option<&'a [u8]>, &'a str, &'a [u8])> {
+        let (id, rest) = match bytes.strip_prefix(b"id:") {
+            Some(line) => {
+                let end = memchr::memchr(b'\n', line)?;
+                (Some(line[..end].trim_ascii()).filter(|id| !id.is_empty()), &line[end + 1..])
+            }
+            None => (None, bytes),
+        };
+        let (text, rest) = self.split(rest.strip_prefix(b"data: ")?)?;
+        Some((id, text, rest.strip_prefix(b"\n\n")?))
     }
 }
 
@@ -110,7 +124,8 @@ impl Reply {
         self.text.len()
     }
 
-    pub fn push(&mut self, bytes: &[u8]) -> Result<(), String> {
+    /// Adds to what is yet to be read.
+    pub fn keep(&mut self, bytes: &[u8]) -> Result<(), String> {
         self.unread.extend_from_slice(bytes);
         if self.unread.len() + self.event_data.len() + self.text.len() > LARGEST_REPLY {
             return Err("the response is over 16 MiB".into());
@@ -118,19 +133,21 @@ impl Reply {
         Ok(())
     }
 
-    /// Reads all that was pushed as one JSON body.
+    /// Reads all that was kept as one JSON body.
     pub fn read_body(&mut self) -> Result<(), String> {
         let body = std::mem::take(&mut self.unread);
         self.read_chunk(&body)
     }
 
-    /// Reads the whole lines that were pushed as server-sent events.
-    pub fn read_events(&mut self) -> Result<(), String> {
-        let mut unread = std::mem::take(&mut self.unread);
-        let mut start = 0;
-        for end in memchr::memchr_iter(b'\n', &unread) {
-            let line = unread[start..end].trim_ascii_end();
-            start = end + 1;
+    /// Reads the next bytes of a stream of server-sent events.
+    pub fn read_events(&mut self, mut bytes: &[u8]) -> Result<(), String> {
+        loop {
+            bytes = self.skim(bytes);
+            let Some(end) = memchr::memchr(b'\n', bytes) else { return self.keep(bytes) };
+            self.keep(&bytes[..end])?;
+            bytes = &bytes[end + 1..];
+            let mut unread = std::mem::take(&mut self.unread);
+            let line = unread.trim_ascii_end();
             if let Some(data) = line.strip_prefix(b"data:") {
                 self.event_data.extend_from_slice(data.trim_ascii_start());
             } else if let Some(id) = line.strip_prefix(b"id:") {
@@ -138,10 +155,25 @@ impl Reply {
             } else if line.is_empty() {
                 self.end_event()?;
             }
+            unread.clear();
+            self.unread = unread;
         }
-        unread.drain(..start);
-        self.unread = unread;
-        Ok(())
+    }
+
+    /// Reads the whole events that fit the mould where they lie, and gives what follows them.
+    fn skim<'a>(&mut self, mut bytes: &'a [u8]) -> &'a [u8] {
+        let begun = [&self.unread, &self.event_id, &self.event_data];
+        let can_skim = !self.saw_done && begun.iter().all(|it| it.is_empty());
+        let Some(mould) = self.mould.as_ref().filter(|_| can_skim) else { return bytes };
+        let mut last_id = None;
+        while let Some((id, text, rest)) = mould.event(bytes) {
+            self.text += text;
+            (self.pieces, last_id, bytes) = (self.pieces + 1, id.or(last_id), rest);
+        }
+        if let Some(id) = last_id {
+            id.clone_into(self.last_event_id.get_or_insert_default());
+        }
+        bytes
     }
 
     /// Drops what the next connection will send again: half an event, or all without an id.
@@ -191,7 +223,7 @@ impl Reply {
     }
 
     fn read_chunk(&mut self, json: &[u8]) -> Result<(), String> {
-        if let Some(text) = self.mould.as_ref().and_then(|mould| mould.text_of(json)) {
+        if let Some((text, [])) = self.mould.as_ref().and_then(|mould| mould.split(json)) {
             self.text += text;
             self.pieces += 1;
             return Ok(());
@@ -261,12 +293,11 @@ mod tests {
         let whole = EVENTS.concat();
         for cut in 0..whole.len() {
             let mut reply = Reply::default();
-            reply.push(&whole.as_bytes()[..cut]).and_then(|()| reply.read_events()).unwrap();
+            reply.read_events(&whole.as_bytes()[..cut]).unwrap();
             assert!(!reply.saw_done);
             reply.connection_broke();
             let sent = reply.last_event_id.as_ref().map_or(0, |id| usize::from(id[2] - b'0'));
-            reply.push(EVENTS[sent..].concat().as_bytes()).unwrap();
-            reply.read_events().unwrap();
+            reply.read_events(EVENTS[sent..].concat().as_bytes()).unwrap();
             assert!(reply.saw_done);
             assert_eq!(reply.answer(true), Answer::new("a b ", true, Some((7, 2))), "cut at {cut}");
         }
@@ -280,8 +311,8 @@ mod tests {
             [[first, done, last], [first, stop, last], [last, first, done], [last, stop, done]]
         {
             let mut reply = Reply::default();
-            reply.push(events.concat().as_bytes()).unwrap();
-            assert!(reply.read_events().unwrap_err().contains("went on after"), "{events:?}");
+            let error = reply.read_events(events.concat().as_bytes()).unwrap_err();
+            assert!(error.contains("went on after"), "{events:?}");
         }
     }
 
@@ -290,8 +321,9 @@ mod tests {
         let read = |middle: &str| {
             let event = |text| format!("data: {{\"choices\":[{{\"text\":\"{text}\"}}]}}\n\n");
             let mut reply = Reply::default();
-            reply.push(["a", middle, "c"].map(event).concat().as_bytes())?;
-            reply.read_events().map(|()| reply.text)
+            reply
+                .read_events(["a", middle, "c"].map(event).concat().as_bytes())
+                .map(|()| reply.text)
         };
         assert_eq!(read("b").unwrap(), "abc");
         assert_eq!(read(r"\u0062").unwrap(), "abc");
@@ -301,8 +333,27 @@ mod tests {
 
     #[test]
     fn an_error_event_is_a_failure_that_names_its_cause() {
-        let mut reply = Reply::default();
-        reply.push(b"event: error\ndata: {\"error\":{\"message\":\"no worker\"}}\n\n").unwrap();
-        assert!(reply.read_events().unwrap_err().contains("no worker"));
+        let event = b"event: error\ndata: {\"error\":{\"message\":\"no worker\"}}\n\n";
+        assert!(Reply::default().read_events(event).unwrap_err().contains("no worker"));
+    }
+
+    /// A byte at a time, no event is ever whole enough to be skimmed.
+    #[test]
+    fn skimming_finds_what_reading_line_by_line_does() {
+        let event = |i| format!("id: d:{i}\ndata: {{\"choices\":[{{\"text\":\"w{i}\"}}]}}\n\n");
+        for mut random in (0..5000).map(fastrand::Rng::with_seed) {
+            let mut stream = (String::from_iter((0..6).map(event)) + EVENTS[2]).into_bytes();
+            for _ in 0..random.u8(..3) {
+                let (at, byte) =
+                    (random.usize(..stream.len()), b"\n\r \"\\:x\xff"[random.usize(..8)]);
+                stream.splice(at..at + random.usize(..2), random.bool().then_some(byte));
+            }
+            let read = |piece| {
+                let mut reply = Reply::default();
+                let ending = stream.chunks(piece).try_for_each(|it| reply.read_events(it));
+                (ending, reply.text, reply.pieces, reply.last_event_id, reply.saw_done)
+            };
+            assert_eq!(read(1), read(random.usize(2..400)), "{}", stream.escape_ascii());
+        }
     }
 }
