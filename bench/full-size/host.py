@@ -99,7 +99,9 @@ class Host(contextlib.ExitStack):
         while not (manifest := self.dir / "up/cluster.json").exists():
             if up.poll() is not None:
                 raise Failed((self.args.out / "up.log").read_text()[-1000:])
-            time.sleep(0.1)
+            # This raises an error if another host has failed, for which `up` may be waiting.
+            self.board.read("nodes", 0)
+            time.sleep(0.25)
         self.nodes = json.loads(manifest.read_text())["nodes"]
         self.watch.pids += [(it["role"], it["pid"]) for it in self.nodes]
         self.ended = time.time()
