@@ -85,14 +85,14 @@ impl Mould {
         Some((str::from_utf8(&rest[..length]).ok()?, rest[length..].strip_prefix(&self.after[..])?))
     }
 
-    /// The id and text of the event that `bytes` begin with, and what follows that.
-    fn event<'a>(&self, bytes: &'a [u8]) -> Option<(Option<&'a [u8]>, &'a str, &'a [u8])> {
+    /// The id, which may be empty, and the text of the event that `bytes` begin with, and what follows that.
+    fn event<'a>(&self, bytes: &'a [u8]) -> Option<(&'a [u8], &'a str, &'a [u8])> {
         let (id, rest) = match bytes.strip_prefix(b"id:") {
             Some(line) => {
                 let end = memchr::memchr(b'\n', line)?;
-                (Some(line[..end].trim_ascii()).filter(|id| !id.is_empty()), &line[end + 1..])
+                (line[..end].trim_ascii(), &line[end + 1..])
             }
-            None => (None, bytes),
+            None => (&[][..], bytes),
         };
         let (text, rest) = self.split(rest.strip_prefix(b"data: ")?)?;
         Some((id, text, rest.strip_prefix(b"\n\n")?))
@@ -168,7 +168,8 @@ impl Reply {
         let mut last_id = None;
         while let Some((id, text, rest)) = mould.event(bytes) {
             self.text += text;
-            (self.pieces, last_id, bytes) = (self.pieces + 1, id.or(last_id), rest);
+            last_id = if id.is_empty() { last_id } else { Some(id) };
+            (self.pieces, bytes) = (self.pieces + 1, rest);
         }
         if let Some(id) = last_id {
             id.clone_into(self.last_event_id.get_or_insert_default());
