@@ -130,10 +130,11 @@ impl Running<'_> {
             at += verified.blocks();
         }
         if let (blocks @ 1.., 0) = (at - wanted.start, group) {
-            tracing::debug!(blocks, is_peer, took = ?began.elapsed(), "read blocks for the engine");
-            let took = began.elapsed().max(plugin.time_to_copy(blocks));
+            let (reading, copying) = (began.elapsed(), plugin.time_to_copy(blocks));
+            let computing = *block_time * (sharers * blocks) as u32;
+            tracing::debug!(blocks, is_peer, ?reading, ?copying, ?computing, "read blocks");
             let record = if is_peer { &mover.peers_record } else { &mover.stores_record };
-            record.note(Instant::now(), took, *block_time * (sharers * blocks) as u32);
+            record.note(Instant::now(), reading.max(copying), computing);
         }
         at - wanted.start
     }

@@ -116,9 +116,11 @@ impl Queue {
         }
     }
 
-    /// What the engine computes in the time of a step that has little else to do.
+    /// What the engine computes in the time of a step that has little else to do. Its usual latency
+    /// would not serve, since that includes the steps of others' prompts.
     pub fn tokens_per_step(&self) -> u32 {
-        (self.speed.rate() * self.speed.latency().min(MOST_LATENCY_S)) as u32
+        let step_s = self.speed.quickest.unwrap_or_default().as_secs_f32();
+        (self.speed.rate() * step_s.min(MOST_LATENCY_S)) as u32
     }
 
     pub fn load(&self, now: Time) -> Load {

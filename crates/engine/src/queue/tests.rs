@@ -918,3 +918,13 @@ fn slow_grammars_beside_answers_are_not_taken_for_a_lack_of_seats() {
     }
     assert!(queue.next_turn(at(2000), |_| false).is_some());
 }
+
+#[test]
+fn waits_behind_other_prompts_do_not_make_a_load_seem_dearer() {
+    let mut queue = Queue::default();
+    queue.speed.timed(at(0), 1, Duration::from_millis(5));
+    let idle = queue.tokens_per_step();
+    (1..10).for_each(|it| queue.speed.learn_latency(at(it), 1, Duration::from_millis(200)));
+    assert!(queue.speed.latency() > 0.1);
+    assert_eq!(queue.tokens_per_step(), idle);
+}
