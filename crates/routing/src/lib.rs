@@ -64,6 +64,8 @@ use quillpath_index::stream::Leases;
 const SOURCES: usize = 8;
 /// How long a worker is avoided after a job fell silent on it, unless another job speaks.
 const SUSPICION: Duration = Duration::from_secs(6);
+/// A request waits for lost credit to come back until it has only so long left to wait at a worker.
+const LAST_RESORT: Duration = Duration::from_secs(3);
 
 /// One prompt, and the router's knowledge at one moment.
 pub struct Query<'a> {

@@ -20,6 +20,7 @@ mod relay;
 mod reporter;
 mod roster;
 mod scopes;
+mod sight;
 mod subscriber;
 
 #[cfg(test)]
@@ -41,6 +42,7 @@ pub use relay::{BEATS, Relay};
 pub use reporter::{Link, Reporter, SNAPSHOT_WINDOW_BYTES};
 pub use roster::Roster;
 pub use scopes::Scopes;
+pub use sight::Sight;
 pub use subscriber::Progress;
 
 /// How long credit lasts from the clock reading that a node has echoed.
