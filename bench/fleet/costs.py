@@ -9,8 +9,6 @@ import subprocess
 import tempfile
 import time
 from collections import Counter
-from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
 import cluster
@@ -22,25 +20,17 @@ CLIENTS = 2
 Roles = dict[str, list[int]]
 
 
-def spent(pids: list[int]) -> tuple[float, int]:
-    """The CPU-seconds of these processes, and how often their threads were given a core."""
-    turns = 0
-    for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()):
-        with suppress(OSError):
-            turns += int((task / "schedstat").read_text().split()[2])
-    # This is the clock that clock_getcpuclockid(3) gives.
-    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids), turns
-
-
 class Meter:
     def __init__(self, roles: Roles) -> None:
-        self.starts = [(role, pids, time.monotonic(), spent(pids)) for role, pids in roles.items()]
+        self.starts = [
+            (role, pids, time.monotonic(), cluster.spent(pids)) for role, pids in roles.items()
+        ]
 
     def read(self) -> dict[str, Any]:
         """Each role's cores, and its wake-ups a second, since the meter was made."""
         cores, wake_ups = {}, {}
         for role, pids, began, (first_cpu, first_turns) in self.starts:
-            seconds, (cpu, turns) = time.monotonic() - began, spent(pids)
+            seconds, (cpu, turns) = time.monotonic() - began, cluster.spent(pids)
             cores[role] = round((cpu - first_cpu) / seconds, 2)
             wake_ups[role] = round((turns - first_turns) / seconds)
         return {"seconds": round(seconds, 1), "cores": cores, "wake_ups": wake_ups}

@@ -24,6 +24,7 @@ class Case:
     workers: int = 24
     http2: bool = True
     tls: bool = False
+    format: str = "chat"
     prompt_bytes: int = 130_000
     tokens: int = 200
     # The client sends as many chats as the router takes.
@@ -47,9 +48,13 @@ CASES = {
     # Real ones, for a release that the benchmark's own cannot link to.
     "stand-ins-http2": Case("stand-ins"),
     "stand-ins-http1": Case("stand-ins", http2=False),
+    "stand-ins-tls": Case("stand-ins", http2=False, tls=True),
+    "stand-ins-messages": Case("stand-ins", http2=False, format="messages"),
+    "stand-ins-responses": Case("stand-ins", http2=False, format="responses"),
     "bridges-http2": Case("bridges"),
     "bridges-http1": Case("bridges", http2=False),
     "bridges-tls": Case("bridges", tls=True),
+    "bridges-messages": Case("bridges", http2=False, format="messages"),
     "smg": Case("smg", http2=False),
     "full": Case(workers=240, is_full=True),
 }
@@ -107,7 +112,7 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
         if case.behind == "workers":
             stage.start_workers(case.workers)
         client = ["--http2=250"] * case.http2 + [f"--certificate={stage.certificate}"] * case.tls
-        client.append(f"--bytes={case.prompt_bytes}")
+        client += [f"--bytes={case.prompt_bytes}", f"--format={case.format}"]
         if case.behind == "stand-ins":
             stage.start_stand_ins(program, case.workers)
             client.append("--count-only")

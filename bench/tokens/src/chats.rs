@@ -22,6 +22,26 @@ pub struct Args {
     repositories: u32,
     #[arg(long, default_value_t = 200)]
     pub tokens: u32,
+    #[arg(long, default_value = "chat")]
+    pub format: Format,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Format {
+    Chat,
+    Messages,
+    Responses,
+}
+
+impl Format {
+    pub fn path(self) -> &'static str {
+        ["/v1/chat/completions", "/v1/messages", "/v1/responses"][self as usize]
+    }
+
+    /// How the data of a whole stream's last event begins.
+    pub fn ending(self) -> &'static str {
+        ["[DONE]", r#"{"type":"message_stop""#, r#"{"type":"response.incomplete""#][self as usize]
+    }
 }
 
 pub struct Chats<'a> {
@@ -49,16 +69,25 @@ impl<'a> Chats<'a> {
     }
 
     pub fn next(&self) -> Vec<Bytes> {
-        let Args { bytes, question_bytes, repositories, tokens, .. } = *self.args;
+        let Args { bytes, question_bytes, repositories, tokens, format, .. } = *self.args;
         let repository = f64::from(repositories + 1).powf(fastrand::f64()) as u64;
-        let opening = format!(
-            r#"{{"model":"{MODEL}","max_tokens":{tokens},"stream":true,"messages":[{{"role":"system","content":""#
-        );
         let turn = &br#""},{"role":"user","content":""#[..];
+        let (limit, system, first_turn) = match format {
+            Format::Chat => ("max_tokens", r#"messages":[{"role":"system","content"#, turn),
+            Format::Messages => {
+                ("max_tokens", "system", &br#"","messages":[{"role":"user","content":""#[..])
+            }
+            Format::Responses => {
+                let input = br#"","input":[{"role":"user","content":""#;
+                ("max_output_tokens", "instructions", &input[..])
+            }
+        };
+        let opening =
+            format!(r#"{{"model":"{MODEL}","{limit}":{tokens},"stream":true,"{system}":""#);
         let [_, system] = self.passage(0, bytes / 6);
         let [heading, files] = self.passage(repository, bytes - bytes / 6);
         let question = self.passage(fastrand::u64(..), question_bytes).concat();
         let ending = [turn, &question, br#""}]}"#].concat();
-        vec![opening.into(), system, [turn, &heading].concat().into(), files, ending.into()]
+        vec![opening.into(), system, [first_turn, &heading].concat().into(), files, ending.into()]
     }
 }

@@ -21,8 +21,6 @@ use crate::http2::Http2;
 use crate::polling::Poller;
 use crate::stream::{Seen, Stream};
 
-pub const PATH: &str = "/v1/chat/completions";
-
 #[derive(clap::Args)]
 pub struct Args {
     #[arg(long)]
@@ -185,7 +183,7 @@ impl Client<'_> {
                         Some(open) => open,
                         closed => closed.insert(self.connect(&poller, key)?),
                     };
-                    let stream = Stream::new(due, self.args.chats.tokens, !self.args.count_only);
+                    let stream = Stream::new(due, &self.args.chats, !self.args.count_only);
                     it.protocol.begin(stream, self.chats.next(), &mut it.out);
                     it.flush();
                     tally.waiting += 1;

@@ -5,7 +5,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use memchr::memmem;
 
-use crate::client::{Outbox, PATH, Protocol, Tally};
+use crate::client::{Outbox, Protocol, Tally};
 use crate::stream::Stream;
 
 #[derive(Default)]
@@ -56,8 +56,9 @@ impl Http1 {
 impl Protocol for Http1 {
     fn begin(&mut self, stream: Stream, body: Vec<Bytes>, out: &mut Outbox) {
         let length: usize = body.iter().map(Bytes::len).sum();
+        let path = stream.format.path();
         let head = format!(
-            "POST {PATH} HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
+            "POST {path} HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
              content-length: {length}\r\n\r\n"
         );
         out.extend([head.into()].into_iter().chain(body));

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 
-use crate::client::{Outbox, PATH, Protocol, Tally};
+use crate::client::{Outbox, Protocol, Tally};
 use crate::stream::Stream;
 
 const DATA: u8 = 0;
@@ -61,10 +61,11 @@ impl Protocol for Http2 {
     fn begin(&mut self, stream: Stream, body: Vec<Bytes>, out: &mut Outbox) {
         let (id, mut left) = (self.next_id, body.iter().map(Bytes::len).sum::<usize>());
         self.next_id += 2;
+        let path = stream.format.path();
         self.streams.insert(id, stream);
         let mut block = POST_OVER_HTTP.to_vec();
         for field in [
-            [":path", PATH],
+            [":path", path],
             [":authority", "localhost"],
             ["content-type", "application/json"],
             ["content-length", &left.to_string()],

@@ -9,10 +9,14 @@ use quillpath_core::model::{OutputToken, Seed};
 use serde_json::{Value, json};
 
 use crate::GAP;
+use crate::chats::{self, Format};
 
 static TOKENS: LazyLock<[OutputToken; 4096]> =
     LazyLock::new(|| std::array::from_fn(|at| Seed([0; 32]).token(at as u32)));
-static CONTENT: LazyLock<Finder> = LazyLock::new(|| Finder::new(r#""content":""#));
+/// What comes before a token, in each [`Format`].
+static MARKS: LazyLock<[Finder; 3]> = LazyLock::new(|| {
+    [r#""content":""#, r#""text_delta","text":""#, r#""delta":""#].map(Finder::new)
+});
 
 /// An answer's later tokens follow from its first, so one that is lost, repeated or another's shows.
 pub struct Sequence(usize);
@@ -84,6 +88,7 @@ impl Seen {
 }
 
 pub struct Stream {
+    pub format: Format,
     pub is_accepted: bool,
     /// When the request was to be sent, and then when its next token is made.
     due: Instant,
@@ -97,13 +102,14 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(due: Instant, tokens: u32, is_checked: bool) -> Self {
+    pub fn new(due: Instant, chats: &chats::Args, is_checked: bool) -> Self {
         let (is_accepted, expected, unread, is_wrong, is_done) = Default::default();
         Self {
             is_accepted,
             due,
             expected,
-            lacking: tokens.into(),
+            format: chats.format,
+            lacking: chats.tokens.into(),
             unread,
             is_checked,
             is_wrong,
@@ -124,8 +130,9 @@ impl Stream {
 
     fn take_line(&mut self, line: &[u8], now: Instant, seen: &mut Seen) {
         let Some(data) = line.strip_prefix(b"data: ") else { return };
-        self.is_done = data == b"[DONE]";
-        let text = CONTENT.find(data).map(|at| &data[at + CONTENT.needle().len()..]);
+        self.is_done = data.starts_with(self.format.ending().as_bytes());
+        let mark = &MARKS[self.format as usize];
+        let text = mark.find(data).map(|at| &data[at + mark.needle().len()..]);
         let Some(token) = text.and_then(<[u8]>::first_chunk) else { return };
         match &mut self.expected {
             Some(expected) => {

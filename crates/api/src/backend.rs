@@ -132,15 +132,8 @@ pub trait Answer: Send + 'static {
         None
     }
 
-    /// An engine's own counts, up to the piece that was last taken.
-    fn engine_usage(&self) -> Option<EngineUsage> {
-        None
-    }
-
-    /// Whether an engine's last piece has come.
-    fn is_finished(&self) -> bool {
-        false
-    }
+    /// While [`Self::next`] waits, pieces may go to this in its place.
+    fn pour_into(&mut self, _tap: Arc<dyn Tap>) {}
 
     /// A stream's client has been sent tokens. Those held back for a stop string do not count.
     fn delivered(&mut self) {}
@@ -167,6 +160,26 @@ pub struct Credit {
 #[derive(Debug)]
 pub enum Piece {
     Tokens(Vec<OutputToken>),
-    /// Part of an engine's response body.
-    Relayed(Bytes),
+    Relayed(Relayed),
+    /// One has gone to the [`Tap`], and has left the stream's task something to do.
+    Poured,
+}
+
+/// Part of an engine's response body.
+#[derive(Debug, Default)]
+pub struct Relayed {
+    pub bytes: Bytes,
+    /// The engine's own counts, as far as it has given them.
+    pub usage: Option<EngineUsage>,
+    pub is_last: bool,
+}
+
+/// Takes a stream's pieces to its client, on any thread and with no wait.
+pub trait Tap: Send + Sync {
+    /// Writes a piece's events, or gives `None` if it cannot take one now. Unless it gives `true`, the
+    /// stream's task must be given [`Piece::Poured`] next.
+    fn write(&self, piece: &Piece) -> Option<bool>;
+
+    /// Sends what has been written. `false` means the same as above.
+    fn send(&self) -> bool;
 }

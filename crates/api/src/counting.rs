@@ -21,9 +21,9 @@ use serde_json::json;
 
 use super::admission::intake::Upload;
 use super::admission::offload::Line;
+use super::answer::flow::broken_off;
 use super::answer::refusals::engine_error;
 use super::answer::relay;
-use super::answer::reply::broken_off;
 use super::body::Reply;
 use super::error::ApiError;
 use super::head::Head;
@@ -33,7 +33,7 @@ use super::naming::{check_tenant, conversation, needs, session_by};
 use super::prepare::{Received, suit_engines, window};
 use super::service::Service;
 use super::wording::{Misfits, Wordings};
-use super::{Answer, Backend, Outcome, Piece, Request, Unread, Visit};
+use super::{Answer, Backend, Outcome, Piece, Relayed, Request, Unread, Visit};
 use quillpath_tenants::Grant;
 
 /// The kinds of body that can be counted.
@@ -226,7 +226,9 @@ impl<B: Backend> Service<B> {
 
     async fn ask_engine(&self, request: Request) -> Result<Bytes, ApiError> {
         let mut answer = self.backend.start(request).await?;
-        let Some(Piece::Relayed(reply)) = answer.next().await? else { return Err(broken_off()) };
+        let Some(Piece::Relayed(Relayed { bytes: reply, .. })) = answer.next().await? else {
+            return Err(broken_off());
+        };
         match relay::head(&answer)?.0 {
             status if status.is_success() => Ok(reply),
             status => Err(engine_error(status, &reply, false)),

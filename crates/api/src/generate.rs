@@ -20,13 +20,14 @@ use serde_json::json;
 use super::admission::account::Account;
 use super::admission::intake::Upload;
 use super::admission::offload::{Line, Patience};
+use super::answer::flow::Flow;
 use super::answer::output::Output;
 use super::answer::refusals::engine_error;
 use super::answer::relay;
-use super::answer::reply::{self, Writer};
 use super::answer::resume::Digest;
 use super::answer::stand_in::{EarlierText, StandIn};
 use super::answer::translate::{Asking, Translated};
+use super::answer::writer::Writer;
 use super::body::{self, Reply};
 use super::error::{ApiError, BAD_IMAGE};
 use super::format::{Shape, Sink, Usage};
@@ -145,21 +146,18 @@ impl<B: Backend> Service<B> {
             true => Writer::stream(shape.format(envelope), sink, usage),
             false => Writer::whole(shape.format(envelope)),
         };
+        let outlet = head.outlet.clone();
         let mut response = match plan {
-            Plan::Relay => relay::respond(answer, tally).await,
+            Plan::Relay => relay::respond(answer, tally, outlet).await,
             Plan::StandIn { output, sink, .. } => {
-                let mut writer = writer(sink);
-                let mut source = StandIn::new(answer, *output, earlier, usage, &mut writer);
-                match source.begin(&mut writer, &mut tally).await {
-                    Ok(()) => reply::respond(source, writer, tally).await,
-                    Err(error) => tally.refuse(error).await,
-                }
+                let source = StandIn::new(*output, earlier, usage, writer(sink));
+                Flow::new(source, tally, outlet).respond(answer, is_streamed).await
             }
             Plan::Translate => match engine_failure(&mut answer, images > 0, &mut tally).await {
                 Ok(()) => {
                     let asking = Asking { max_tokens, stop };
-                    let source = Translated::new(answer, usage, asking);
-                    reply::respond(source, writer(Sink::default()), tally).await
+                    let source = Translated::new(&answer, usage, asking, writer(Sink::default()));
+                    Flow::new(source, tally, outlet).respond(answer, is_streamed).await
                 }
                 Err(error) => {
                     if let Some(sent) = mendable.filter(|_| error.cause() == BAD_IMAGE) {

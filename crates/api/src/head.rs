@@ -11,6 +11,7 @@ use quillpath_core::{KeyHash, Tenant};
 use super::Api;
 use super::error::{ApiError, Dialect};
 use crate::Visit;
+use quillpath_node::http::Outlet;
 use quillpath_tenants::file::hash;
 use quillpath_tenants::{Grant, Tenants, Unserved, Watch};
 
@@ -45,6 +46,8 @@ pub struct Head {
     pub is_codex: bool,
     /// The only version of the weights that may answer.
     pub version: Option<String>,
+    /// A request that comes from another router, or through a journey, has none.
+    pub outlet: Option<Outlet>,
 }
 
 /// A request may wait for a worker, and the router may only then hear what it has missed.
@@ -100,6 +103,7 @@ impl Head {
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
             answer_id,
+            outlet: request.extensions.get().cloned(),
             version: given(VERSION).map(|name| String::from_utf8_lossy(name).into()),
             is_codex: (given(ORIGINATOR).and_then(|name| name.get(.."codex".len())))
                 .is_some_and(|start| start.eq_ignore_ascii_case(b"codex")),
@@ -118,6 +122,7 @@ impl Head {
             visit: _,
             dialect: _,
             answer_id: _,
+            outlet: _,
             last_event_id,
             trace,
             session,

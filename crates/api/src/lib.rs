@@ -46,7 +46,7 @@ use tokio_rustls::TlsAcceptor;
 pub use admission::refusal::{Refusal, RefusalKind};
 pub use alias::Alias;
 pub use answer::stop::StopScanner;
-pub use backend::{Answer, Backend, Credit, Exchange, Piece, Request};
+pub use backend::{Answer, Backend, Credit, Exchange, Piece, Relayed, Request, Tap};
 pub use browsers::Origin;
 pub use cells::Visit;
 pub use format::Finish;

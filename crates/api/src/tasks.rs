@@ -111,7 +111,7 @@ impl<B: Backend> Service<B> {
         let mut response = match begun {
             Ok(answer) => {
                 headers.extend(source_headers(&answer));
-                relay::respond(answer, tally).await
+                relay::respond(answer, tally, None).await
             }
             Err(error) => return tally.refuse(error).await,
         };

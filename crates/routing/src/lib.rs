@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 pub use choice::{Obstacle, Search};
 pub use errands::Errand;
 pub use request::{
-    AttemptError, AttemptId, Command, DEADLINE, Demands, Head, Input, MAX_FAULTS, Output,
+    AttemptError, AttemptId, Bypass, Command, DEADLINE, Demands, Head, Input, MAX_FAULTS, Output,
     PROMISED_WAIT, Refusal, Request, Surroundings,
 };
 pub use score::Candidate;

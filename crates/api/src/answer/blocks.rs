@@ -13,7 +13,7 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 use serde_json::value::RawValue;
 
-use super::reply::Writer;
+use super::writer::Writer;
 use super::written::{self, Calls};
 use crate::error::ApiError;
 use crate::format::{Block, Finish, is_cut};

@@ -1,12 +1,13 @@
 //! Turns what a worker sends into what its client gets.
 
 mod blocks;
+pub mod flow;
 pub mod output;
 pub mod refusals;
 pub mod relay;
-pub mod reply;
 pub mod resume;
 pub mod stand_in;
+pub mod writer;
 pub use quillpath_core::stop;
 pub mod translate;
 mod written;

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use async_stream::stream;
-use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
+use quillpath_node::http::Outlet;
 
+use super::flow::{Flow, Source, Step, broken_off, next_piece};
 use super::refusals::engine_error;
-use super::reply::{broken_off, next_piece};
-use crate::body::{EVENT_STREAM, Reply, event_stream};
+use crate::body::{EVENT_STREAM, Reply};
 use crate::error::{ApiError, Dialect, hint_retry};
+use crate::format::Sink;
 use crate::metering::tally::Tally;
-use crate::{Answer, Outcome, Piece};
+use crate::{Answer, Outcome, Piece, Relayed};
 
 /// The longest unstreamed response that is taken from an engine.
 const MAX_RELAYED_BYTES: usize = 64 << 20;
@@ -25,22 +25,15 @@ pub fn head(answer: &impl Answer) -> Result<(StatusCode, HeaderValue), ApiError>
     head.ok_or_else(broken_off)
 }
 
-pub async fn next_relayed(
-    answer: &mut impl Answer,
-    tally: &mut Tally,
-) -> Result<Option<Bytes>, ApiError> {
-    match next_piece(answer, tally).await? {
-        Some(Piece::Relayed(bytes)) => {
-            match answer.engine_usage() {
-                Some(usage) if usage.after_events.is_none() => tally.correct(usage),
-                Some(usage) if tally.take_running_counts(usage) => {}
-                _ => events(&bytes).for_each(|json| tally.count_event(json)),
-            }
-            Ok(Some(bytes))
-        }
-        Some(Piece::Tokens(_)) => Err(broken_off()),
-        None => Ok(None),
+/// Counts an engine's piece, and gives it.
+pub fn count<'a>(piece: &'a Piece, tally: &mut Tally) -> Result<&'a Relayed, ApiError> {
+    let Piece::Relayed(relayed) = piece else { return Err(broken_off()) };
+    match relayed.usage {
+        Some(usage) if usage.after_events.is_none() => tally.correct(usage),
+        Some(usage) if tally.take_running_counts(usage) => {}
+        _ => events(&relayed.bytes).for_each(|json| tally.count_event(json)),
     }
+    Ok(relayed)
 }
 
 /// The data of those that come before any error.
@@ -51,28 +44,45 @@ fn events(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     lines.filter_map(|line| line.strip_prefix(b"data: ")).filter(|data| data.starts_with(b"{"))
 }
 
+/// Adds the next piece to a whole response, and says whether that is complete.
+pub fn gather(
+    body: &mut Vec<u8>,
+    piece: Option<&Piece>,
+    tally: &mut Tally,
+) -> Result<bool, ApiError> {
+    let Some(piece) = piece else {
+        tally.batch.iter().try_for_each(|batch| batch.check(body))?;
+        return Ok(true);
+    };
+    let bytes = &count(piece, tally)?.bytes;
+    if body.len() + bytes.len() > MAX_RELAYED_BYTES {
+        let message = "the engine's response is over the limit of 64 MiB; ask for a stream";
+        return Err(ApiError::bad_request(message));
+    }
+    tally.hold_more(bytes.len())?;
+    body.extend_from_slice(bytes);
+    Ok(false)
+}
+
 pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<u8>, ApiError> {
     let mut body = Vec::new();
-    while let Some(bytes) = next_relayed(answer, tally).await? {
-        if body.len() + bytes.len() > MAX_RELAYED_BYTES {
-            let message = "the engine's response is over the limit of 64 MiB; ask for a stream";
-            return Err(ApiError::bad_request(message));
-        }
-        tally.hold_more(bytes.len())?;
-        body.extend_from_slice(&bytes);
-    }
-    tally.batch.iter().try_for_each(|batch| batch.check(&body))?;
+    while !gather(&mut body, next_piece(answer, tally.watch.as_deref()).await?.as_ref(), tally)? {}
     Ok(body)
 }
 
-pub async fn respond(mut answer: impl Answer, mut tally: Tally) -> Response<Reply> {
+pub async fn respond(
+    mut answer: impl Answer,
+    mut tally: Tally,
+    outlet: Option<Outlet>,
+) -> Response<Reply> {
     let (status, content_type) = match head(&answer) {
         Ok(head) => head,
         Err(error) => return tally.refuse(error).await,
     };
     let is_stream = content_type.as_bytes().starts_with(EVENT_STREAM.as_bytes());
     let mut response = if status.is_success() && is_stream {
-        streamed(answer, tally)
+        let source = Verbatim { out: Sink::default(), is_between_events: true };
+        Flow::new(source, tally, outlet).respond(answer, true).await
     } else {
         match collect(&mut answer, &mut tally).await {
             Ok(body) if Outcome::of(status) == Outcome::Answered => {
@@ -96,45 +106,33 @@ pub async fn respond(mut answer: impl Answer, mut tally: Tally) -> Response<Repl
     response
 }
 
-fn streamed(answer: impl Answer, mut tally: Tally) -> Response<Reply> {
-    let (mut answer, mut is_between_events) = (Some(answer), true);
-    event_stream(stream! {
-        while let Some(open) = &mut answer {
-            match next_relayed(open, &mut tally).await {
-                Ok(Some(bytes)) if !open.is_finished() && !bytes.starts_with(ERROR_EVENT) => {
-                    is_between_events = bytes.ends_with(b"\n\n");
-                    yield bytes;
-                }
-                // Nothing may follow the last piece, not even news that its tenant has been removed.
-                last => {
-                    answer = None;
-                    yield Box::pin(end(last, is_between_events, &mut tally)).await;
-                }
-            }
-        }
-    })
+/// An engine's events, as they are.
+struct Verbatim {
+    out: Sink,
+    is_between_events: bool,
 }
 
-/// Records how a stream has ended, and gives its last bytes.
-async fn end(
-    last: Result<Option<Bytes>, ApiError>,
-    is_between_events: bool,
-    tally: &mut Tally,
-) -> Bytes {
-    match last.map(Option::unwrap_or_default) {
-        Ok(bytes) if bytes.starts_with(ERROR_EVENT) => {
-            tally.record_failure("engine_error").await;
-            bytes
+impl Source for Verbatim {
+    fn out(&mut self) -> &mut Sink {
+        &mut self.out
+    }
+
+    fn take(&mut self, piece: Option<&Piece>, tally: &mut Tally) -> Result<Step, ApiError> {
+        let Some(piece) = piece else { return Ok(Step::End(Outcome::Answered)) };
+        let Relayed { bytes, is_last, .. } = count(piece, tally)?;
+        self.out.put_bytes(bytes);
+        self.is_between_events = bytes.ends_with(b"\n\n");
+        if bytes.starts_with(ERROR_EVENT) {
+            tally.note_cause("engine_error");
+            return Ok(Step::End(Outcome::Failed));
         }
-        Ok(bytes) => {
-            tally.record(Outcome::Answered).await;
-            bytes
-        }
-        Err(error) => {
-            tally.record_failure(error.cause()).await;
-            // The error must not be read as the rest of a half-sent event.
-            let separator = if is_between_events { "" } else { "\n\n" };
-            (separator.to_owned() + &error.event(Dialect::OpenAi)).into()
-        }
+        // Nothing may follow the last piece, not even news that its tenant has been removed.
+        Ok(if *is_last { Step::End(Outcome::Answered) } else { Step::Piece })
+    }
+
+    fn fail(&mut self, error: &ApiError) {
+        // The error must not be read as the rest of a half-sent event.
+        self.out.put(if self.is_between_events { "" } else { "\n\n" });
+        self.out.put(&error.event(Dialect::OpenAi));
     }
 }

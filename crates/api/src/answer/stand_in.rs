@@ -5,11 +5,12 @@ use std::sync::Arc;
 use quillpath_core::model::OutputToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::flow::{Source, Step, broken_off};
 use super::output::Output;
-use super::reply::{Source, Writer, broken_off, next_piece};
+use super::writer::Writer;
 use crate::admission::account::Account;
 use crate::error::ApiError;
-use crate::format::{Block, Ending, Usage};
+use crate::format::{Block, Ending, Sink, Usage};
 use crate::metering::tally::Tally;
 use crate::{Answer, Piece};
 
@@ -20,17 +21,15 @@ const EVENT_BYTES: usize = 288;
 /// Other tenants get a turn after this many tokens, which take up to 0.2 ms to scan and send.
 const TURN_TOKENS: usize = 1024;
 
-pub struct StandIn<A> {
-    answer: A,
-    output: Output,
-    usage: Usage,
-    earlier: Option<EarlierText>,
-    /// The latest piece, of which the first `taken` tokens are dealt with.
-    tokens: Vec<OutputToken>,
-    taken: usize,
+#[repr(C)]
+pub struct StandIn {
+    writer: Writer,
     in_turn: usize,
-    /// What [`Self::begin`] wrote has not been taken.
-    is_ahead: bool,
+    /// What is left of a long piece.
+    unwritten: std::vec::IntoIter<OutputToken>,
+    output: Output,
+    earlier: Option<EarlierText>,
+    usage: Usage,
 }
 
 /// The text that a client had before it resumed, for a format whose last events repeat it. It is
@@ -68,86 +67,83 @@ fn ascii(token: &[u8]) -> &str {
     str::from_utf8(token).expect("a stand-in's text is ASCII")
 }
 
-impl<A> StandIn<A> {
+impl StandIn {
     pub fn new(
-        answer: A,
         output: Output,
         earlier: Option<EarlierText>,
         usage: Usage,
-        writer: &mut Writer,
+        mut writer: Writer,
     ) -> Self {
         writer.block(Block::Text);
         if output.resumed_at() > 0 {
             writer.out.clear();
             writer.format.skip(output.resumed_at());
         }
-        let (tokens, taken, in_turn, is_ahead) = Default::default();
-        Self { answer, output, usage, earlier, tokens, taken, in_turn, is_ahead }
+        let (unwritten, in_turn) = Default::default();
+        Self { writer, output, usage, earlier, unwritten, in_turn }
     }
 
-    fn ending(&self) -> Option<Ending> {
-        let usage = Usage { output_tokens: self.output.settled(), ..self.usage };
-        Some(Ending { finish: self.output.finish().filter(|_| self.earlier.is_none())?, usage })
+    fn write(&mut self, tokens: &[OutputToken], tally: &mut Tally) -> Step {
+        let Self { writer, output, .. } = self;
+        if writer.is_streamed() {
+            let closing_events = if tokens.len() >= output.wanted().len() { 3 } else { 0 };
+            writer.out.reserve((tokens.len() + closing_events) * EVENT_BYTES);
+        }
+        output.push(tokens, |count, text| {
+            writer.out.tokens = count;
+            writer.delta(ascii(text));
+        });
+        writer.out.tokens = output.settled();
+        tally.count_output(output.settled().saturating_sub(output.resumed_at()));
+        self.in_turn += tokens.len();
+        self.next_step()
+    }
+
+    fn next_step(&mut self) -> Step {
+        match self.output.finish() {
+            Some(finish) if self.earlier.is_none() => {
+                let usage = Usage { output_tokens: self.output.settled(), ..self.usage };
+                self.writer.end(&Ending { finish, usage })
+            }
+            None if self.unwritten.len() == 0 && self.in_turn < TURN_TOKENS => Step::Piece,
+            _ => Step::Turn,
+        }
     }
 }
 
-impl<A: Answer> StandIn<A> {
-    /// Waits for the first token that no stop string could remove. Until then the request can still
-    /// be refused, which its client can retry.
-    pub async fn begin(&mut self, writer: &mut Writer, tally: &mut Tally) -> Result<(), ApiError> {
-        while self.output.settled() <= self.output.resumed_at() && self.output.finish().is_none() {
-            self.step(writer, tally).await?;
-        }
-        self.is_ahead = true;
-        Ok(())
+impl Source for StandIn {
+    fn out(&mut self) -> &mut Sink {
+        &mut self.writer.out
     }
-}
 
-impl<A: Answer> Source for StandIn<A> {
-    async fn step(
-        &mut self,
-        writer: &mut Writer,
-        tally: &mut Tally,
-    ) -> Result<Option<Ending>, ApiError> {
-        if std::mem::take(&mut self.is_ahead) {
-            return Ok(self.ending());
-        }
+    fn take(&mut self, piece: Option<&Piece>, tally: &mut Tally) -> Result<Step, ApiError> {
+        let Some(Piece::Tokens(tokens)) = piece else { return Err(broken_off()) };
+        let (first, rest) = tokens.split_at(tokens.len().min(STEP_TOKENS));
+        self.unwritten = Vec::from(rest).into_iter();
+        Ok(self.write(first, tally))
+    }
+
+    async fn go_on(&mut self, tally: &mut Tally) -> Result<Step, ApiError> {
         if let Some(EarlierText(text)) = self.earlier.take_if(|_| self.output.finish().is_some()) {
             let text = tally.unless_removed(text).await?.map_err(|_| broken_off())??;
-            writer.format.prepend(&text);
+            self.writer.format.prepend(&text);
             tally.count_whole_output(self.output.settled());
-            return Ok(self.ending());
+            return Ok(self.next_step());
         }
-        if self.taken == self.tokens.len() {
-            let piece = next_piece(&mut self.answer, tally).await?;
-            let Some(Piece::Tokens(tokens)) = piece else { return Err(broken_off()) };
-            (self.tokens, self.taken) = (tokens, 0);
-        }
-        let batch = &self.tokens[self.taken..self.tokens.len().min(self.taken + STEP_TOKENS)];
-        self.taken += batch.len();
-        self.in_turn += batch.len();
         if self.in_turn >= TURN_TOKENS {
             self.in_turn = 0;
             tally.give_way().await?;
         }
-        if writer.is_streamed() {
-            let closing_events = if batch.len() >= self.output.wanted().len() { 3 } else { 0 };
-            writer.out.reserve((batch.len() + closing_events) * EVENT_BYTES);
-        }
-        let settled = self.output.settled();
-        self.output.push(batch, |count, text| {
-            writer.out.tokens = count;
-            writer.delta(ascii(text));
-        });
-        if self.taken == self.tokens.len() {
-            // It is cheaper to free now than once it has left the processor's caches.
-            (self.tokens, self.taken) = Default::default();
-        }
-        if writer.is_streamed() && self.output.settled() > settled.max(self.output.resumed_at()) {
-            self.answer.delivered();
-        }
-        writer.out.tokens = self.output.settled();
-        tally.count_output(self.output.settled().saturating_sub(self.output.resumed_at()));
-        Ok(self.ending())
+        let tokens = Vec::from_iter(self.unwritten.by_ref().take(STEP_TOKENS));
+        Ok(self.write(&tokens, tally))
+    }
+
+    /// It waits for the first token that no stop string could remove.
+    fn has_begun(&self) -> bool {
+        self.output.settled() > self.output.resumed_at() || self.output.finish().is_some()
+    }
+
+    fn fail(&mut self, error: &ApiError) {
+        self.writer.fail(error);
     }
 }

@@ -11,15 +11,16 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::blocks::{Blocks, CallDelta};
+use super::flow::{Source, Step, broken_off};
 use super::refusals::engine_error;
-use super::relay::{collect, next_relayed};
-use super::reply::{Source, Writer, broken_off};
+use super::relay::{count, gather};
+use super::writer::Writer;
 use super::written::Calls;
 use crate::body::EVENT_STREAM;
 use crate::error::ApiError;
-use crate::format::{Block, Ending, Finish, Usage};
+use crate::format::{Block, Ending, Finish, Sink, Usage};
 use crate::metering::tally::Tally;
-use crate::{Answer, Exchange, Wording};
+use crate::{Answer, Exchange, Piece, Wording};
 use quillpath_core::stop::StopScanner;
 
 #[derive(Deserialize)]
@@ -75,9 +76,12 @@ pub struct Asking {
     pub stop: Vec<String>,
 }
 
-pub struct Translated<A> {
-    /// None once the router has cut it, so that its engine stops.
-    answer: Option<A>,
+pub struct Translated {
+    writer: Writer,
+    reader: Reader,
+}
+
+struct Reader {
     asking: Asking,
     /// The opening that the client gave the answer, if the engine repeats it.
     repeated: String,
@@ -87,7 +91,7 @@ pub struct Translated<A> {
     doubted: String,
     /// The most tokens of the prompt and the answer together, if the engine says.
     window: Option<u32>,
-    /// The opening of an event that has not all arrived.
+    /// The opening of an event, or of a whole response, that has not all arrived.
     buffer: Vec<u8>,
     blocks: Blocks,
     /// Only if the engine was asked for a stream with no stop strings.
@@ -102,16 +106,15 @@ pub struct Translated<A> {
     usage: Usage,
 }
 
-impl<A: Answer> Translated<A> {
+impl Translated {
     /// `usage` is the router's, which stands until the engine gives its own.
-    pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
+    pub fn new(answer: &impl Answer, usage: Usage, asking: Asking, writer: Writer) -> Self {
         let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
         let Wording { repeated, continues_text, cut_at, final_answer, opening_tag, .. } = wording;
         let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
         let is_stream = answer.relay_head().is_some_and(|(_, it)| it.starts_with(EVENT_STREAM));
         let (doubted, buffer, finish) = Default::default();
-        Self {
-            answer: Some(answer),
+        let reader = Reader {
             asking,
             repeated,
             continues_text,
@@ -125,9 +128,12 @@ impl<A: Answer> Translated<A> {
             is_past_calls: false,
             names_stop: false,
             usage,
-        }
+        };
+        Self { writer, reader }
     }
+}
 
+impl Reader {
     fn reads_chunks(&self, writer: &Writer) -> bool {
         writer.is_streamed() || self.is_stream
     }
@@ -245,31 +251,31 @@ impl<A: Answer> Translated<A> {
         self.buffer = buffer;
         Ok(())
     }
-}
 
-impl<A: Answer> Source for Translated<A> {
-    async fn step(
+    fn take(
         &mut self,
+        piece: Option<&Piece>,
         writer: &mut Writer,
         tally: &mut Tally,
-    ) -> Result<Option<Ending>, ApiError> {
-        let reads_chunks = self.reads_chunks(writer);
-        let answer = self.answer.as_mut().ok_or_else(broken_off)?;
-        if !reads_chunks {
-            let body = collect(answer, tally).await?;
+    ) -> Result<Step, ApiError> {
+        if !self.reads_chunks(writer) {
+            if !gather(&mut self.buffer, piece, tally)? {
+                return Ok(Step::Piece);
+            }
+            let body = take(&mut self.buffer);
             self.read(&body, writer)?;
-        } else if let Some(bytes) = next_relayed(answer, tally).await? {
+        } else if let Some(piece) = piece {
+            let (bytes, written) = (&count(piece, tally)?.bytes, writer.out.len());
             if !writer.is_streamed() {
                 tally.hold_more(bytes.len())?;
             }
-            self.read_events(&bytes, writer)?;
+            self.read_events(bytes, writer)?;
             if self.cut_at().is_none() {
-                if writer.out.is_empty() && self.finish.is_none() {
+                if writer.out.len() == written && self.finish.is_none() {
                     writer.ping();
                 }
-                return Ok(None);
+                return Ok(Step::Piece);
             }
-            self.answer = None;
             let Usage { prompt_tokens: prompt, output_tokens: completion, .. } = self.usage;
             let cached = Some(self.usage.cached_tokens);
             tally.correct(EngineUsage { prompt, cached, completion, after_events: None });
@@ -292,6 +298,20 @@ impl<A: Answer> Source for Translated<A> {
             finish => finish,
         };
         self.blocks.end(writer, &finish)?;
-        Ok(Some(Ending { finish, usage: self.usage }))
+        Ok(writer.end(&Ending { finish, usage: self.usage }))
+    }
+}
+
+impl Source for Translated {
+    fn out(&mut self) -> &mut Sink {
+        &mut self.writer.out
+    }
+
+    fn take(&mut self, piece: Option<&Piece>, tally: &mut Tally) -> Result<Step, ApiError> {
+        self.reader.take(piece, &mut self.writer, tally)
+    }
+
+    fn fail(&mut self, error: &ApiError) {
+        self.writer.fail(error);
     }
 }

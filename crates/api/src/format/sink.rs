@@ -1,6 +1,6 @@
 //! A buffer for JSON and server-sent events.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -63,6 +63,23 @@ impl Sink {
         }
         self.bytes.extend_from_slice(self.id.as_bytes());
         self.number(self.tokens).put("\n")
+    }
+
+    pub fn put_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Goes on with another buffer, and gives this one.
+    pub fn swap(&mut self, bytes: Vec<u8>) -> Vec<u8> {
+        replace(&mut self.bytes, bytes)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -126,7 +126,8 @@ impl Answer for Scripted {
         let batch = match self.script {
             Script::Relay(..) => {
                 let piece = self.relayed.pop_front().transpose()?;
-                return Ok(piece.map(|text| Piece::Relayed(text.into())));
+                return Ok(piece
+                    .map(|it| Piece::Relayed(Relayed { bytes: it.into(), ..Relayed::default() })));
             }
             Script::FailAt(at) if at == self.wanted.start => return Err(NO_WORKER),
             Script::EndAt(at) if at == self.wanted.start => return Ok(None),

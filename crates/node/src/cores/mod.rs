@@ -25,6 +25,8 @@ use crate::lateness::BUSY;
 
 /// A thread that is later than another by this much passes new work on.
 const IMBALANCE: Duration = Duration::from_millis(3);
+/// A thread that has only links measures its lateness after so many batches.
+const BATCHES_IN_A_MEASURE: usize = 64;
 
 static CORES: OnceLock<Vec<&'static Core>> = OnceLock::new();
 
@@ -91,9 +93,19 @@ pub(crate) fn mean_lateness() -> Duration {
     sum.checked_div(all().len() as u32).unwrap_or_default()
 }
 
-/// How many batches of tokens have been handed to streams since the last call.
+/// Counts a batch of tokens that this thread passes on. Gives its seat if it is busy, and so should
+/// let two batches share a write.
+pub fn note_batch() -> Option<Seat<'static>> {
+    let rounds = rounds()?;
+    if rounds.batches.fetch_add(1, Relaxed) % BATCHES_IN_A_MEASURE == BATCHES_IN_A_MEASURE - 1 {
+        rounds.keep_measuring();
+    }
+    (rounds.lateness() > BUSY).then_some(Seat { rounds, connection: 0 })
+}
+
+/// How many have been counted since the last call.
 pub fn take_batches() -> usize {
-    all().iter().map(|it| it.rounds.woken.swap(0, Relaxed)).sum()
+    all().iter().map(|it| it.rounds.batches.swap(0, Relaxed)).sum()
 }
 
 /// Each one's runtime in turn.

@@ -32,8 +32,8 @@ pub struct Rounds {
     waiting: Mutex<Waiting>,
     wanted: Notify,
     lateness_us: AtomicU32,
-    /// Since this was last taken.
-    pub(super) woken: AtomicUsize,
+    /// Those of tokens, since this was last taken.
+    pub(super) batches: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Seat<'_> {
     /// Wakes the task in the next round. A thread that is busy first lets another `batch` come.
     pub fn wake_in_turn(self, waker: Waker, batch: Duration) {
         let woken = Woken { connection: self.connection, waker };
-        if self.rounds.lateness() > BUSY {
+        if !batch.is_zero() && self.rounds.lateness() > BUSY {
             let due = Instant::now() + batch + PAUSE;
             self.rounds.change(|it| it.later.push_back((due, woken)));
         } else {
@@ -108,7 +108,6 @@ impl Rounds {
                     waiting.is_running = is_running;
                 }
                 due = now + PAUSE;
-                self.woken.fetch_add(round.len(), Relaxed);
                 wake_in_slices(&mut round, due).await;
             }
         }

@@ -1,227 +1,201 @@
-//! Writes the chunks of an HTTP/1.1 stream without running hyper.
+//! The [`Outlet`] of an HTTP/1.1 connection, which writes a stream's chunks without running hyper.
 //!
-//! Running a connection looks at its input, its buffers, its timers and the server's state, which
-//! costs more than the chunk does. So all those have a waker of their own. While that is quiet, and
-//! hyper waits for the body with nothing unwritten, the body goes straight to the socket.
+//! That is safe while hyper waits for the body, with nothing unwritten. So both the body and the
+//! socket that hyper is given keep track of whether it does.
 
-use std::convert::Infallible;
-use std::future::poll_fn;
-use std::io::{self, IoSlice, Write};
-use std::mem::take;
+use std::cell::RefCell;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll, Wake, Waker, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
-use http_body_util::Either;
 use hyper::Response;
-use hyper::body::{Body, Frame};
+use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::CONTENT_LENGTH;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-pub(super) trait Chunks:
-    Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static
-{
-}
-impl<B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static> Chunks for B {}
+use super::{BUFFER_BYTES, Direct, Outlet};
 
-/// As a waker, it has the whole connection run.
-pub(super) struct Express<B> {
-    is_roused: AtomicBool,
-    /// The task's own waker, which only the body gets.
-    task: Mutex<Waker>,
-    state: Mutex<State<B>>,
+thread_local! {
+    static CHUNK: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
-struct State<B> {
-    /// Absent once it has ended.
-    body: Option<B>,
-    /// What it gave last, until it is known whether more follows. hyper writes a last chunk together with
-    /// the body's end, so a client that stops reading at that chunk can still keep its connection.
-    latest: Bytes,
+/// A connection's socket, which hyper and the outlet both write to.
+pub(super) struct Express<S>(Arc<Mutex<Line<S>>>);
+
+#[repr(C)]
+struct Line<S> {
     stage: Stage,
     is_barred: bool,
+    /// The number of the latest request.
+    exchange: u32,
+    /// Absent once the protocol has ended.
+    socket: Option<S>,
+    /// The rest of a chunk. It leaves before anything of hyper's.
+    unwritten: Bytes,
+    task: Waker,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// hyper has something to write, or has not asked for more.
+    /// The body has given something, or has not been asked for more.
     Closed,
+    /// It waits, but not all may have left.
     Flushing,
     Open,
 }
 
-/// A connection's socket, which hyper and the express both write to.
-pub(super) struct Line<S> {
-    socket: S,
-    /// The rest of a chunk. It leaves before anything of hyper's.
-    unwritten: Bytes,
+impl<S> Clone for Express<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
 }
 
-impl<S> Line<S> {
-    pub fn new(socket: S) -> Mutex<Self> {
-        Mutex::new(Self { socket, unwritten: Bytes::new() })
+impl<S: AsyncWrite + Unpin + Send + 'static> Express<S> {
+    pub fn new(socket: S) -> Self {
+        let (is_barred, exchange, unwritten) = Default::default();
+        let (socket, task) = (Some(socket), Waker::noop().clone());
+        let line = Line { stage: Stage::Closed, is_barred, exchange, socket, unwritten, task };
+        Self(Arc::new(line.into()))
+    }
+
+    /// For the request that has just come.
+    pub fn next_outlet(&self) -> Outlet {
+        let line = &mut *self.0.lock();
+        line.exchange = line.exchange.wrapping_add(1);
+        Outlet::new(self.0.clone(), line.exchange)
+    }
+
+    /// From now on, all is written through hyper.
+    pub fn bar(&self) {
+        self.0.lock().is_barred = true;
+    }
+
+    /// The outlet opens only for a body that goes in chunks.
+    pub fn watch<B: Body>(self, response: Response<B>, has_chunks: bool) -> Response<Noted<B, S>> {
+        let has_length = response.body().size_hint().exact().is_some()
+            || response.headers().contains_key(CONTENT_LENGTH);
+        response.map(|body| Noted { body, express: (has_chunks && !has_length).then_some(self) })
+    }
+
+    pub fn into_socket(self) -> S {
+        self.0.lock().socket.take().expect("it is taken once")
+    }
+}
+
+impl<S: Unpin> Line<S> {
+    fn socket(&mut self) -> io::Result<Pin<&mut S>> {
+        self.socket.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
     }
 }
 
 impl<S: AsyncWrite + Unpin> Line<S> {
     fn poll_unwritten(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Pin<&mut S>>> {
         while !self.unwritten.is_empty() {
-            match ready!(Pin::new(&mut self.socket).poll_write(cx, &self.unwritten))? {
+            let unwritten = self.unwritten.clone();
+            match ready!(self.socket()?.poll_write(cx, &unwritten))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => self.unwritten.advance(written),
             }
         }
         self.unwritten = Bytes::new();
-        Poll::Ready(Ok(Pin::new(&mut self.socket)))
+        Poll::Ready(self.socket())
     }
 
     /// Says whether all has left. If not, hyper meets the same wait or error when it flushes.
-    fn send(&mut self, data: &[u8], cx: &mut Context<'_>) -> bool {
-        let mut chunk = Vec::with_capacity(data.len() + 20);
-        _ = write!(chunk, "{:X}\r\n", data.len());
-        chunk.extend_from_slice(data);
-        chunk.extend_from_slice(b"\r\n");
-        let written = match Pin::new(&mut self.socket).poll_write(cx, &chunk) {
+    fn send(&mut self, chunk: &[u8]) -> bool {
+        let cx = &mut Context::from_waker(Waker::noop());
+        let Ok(mut socket) = self.socket() else { return false };
+        let written = match socket.as_mut().poll_write(cx, chunk) {
             Poll::Ready(Ok(written)) => written,
             _ => 0,
         };
         if written < chunk.len() {
-            self.unwritten = Bytes::from(chunk).split_off(written);
+            self.unwritten = Bytes::copy_from_slice(&chunk[written..]);
             return false;
         }
-        matches!(Pin::new(&mut self.socket).poll_flush(cx), Poll::Ready(Ok(())))
+        matches!(socket.poll_flush(cx), Poll::Ready(Ok(())))
     }
 }
 
-impl<B: Chunks> Express<B> {
-    pub fn new() -> Arc<Self> {
-        let task = Waker::noop().clone().into();
-        let (body, latest, is_barred) = Default::default();
-        let state = State { body, latest, stage: Stage::Closed, is_barred }.into();
-        Arc::new(Self { is_roused: true.into(), task, state })
-    }
-
-    /// From now on, all is written through hyper.
-    pub fn bar(&self) {
-        self.state.lock().is_barred = true;
-    }
-
-    /// Keeps a response's body, if that goes in chunks.
-    pub fn take(
-        self: Arc<Self>,
-        response: Response<B>,
-        has_chunks: bool,
-    ) -> Response<Either<B, Lent<B>>> {
-        let has_length = response.body().size_hint().exact().is_some()
-            || response.headers().contains_key(CONTENT_LENGTH);
-        if has_length || !has_chunks {
-            return response.map(Either::Left);
-        }
-        response.map(|body| {
-            self.state.lock().body = Some(body);
-            Either::Right(Lent(self))
-        })
-    }
-
-    /// Runs a `connection` that writes to `line` only through a [`Shared`]. It must stay in one task.
-    pub fn run<S: AsyncWrite + Unpin, F: Future>(
-        self: &Arc<Self>,
-        line: &Mutex<Line<S>>,
-        connection: F,
-    ) -> impl Future<Output = F::Output> {
-        let (rouse, mut connection) = (Waker::from(self.clone()), Box::pin(connection));
-        poll_fn(move |cx| {
-            let whole = &mut Context::from_waker(&rouse);
-            if self.pass_on(line, cx, whole) {
-                return Poll::Pending;
-            }
-            self.task.lock().clone_from(cx.waker());
-            self.is_roused.swap(false, Ordering::AcqRel);
-            connection.as_mut().poll(whole)
-        })
-    }
-
-    /// Says whether it has done all that the task was woken for.
-    fn pass_on(
-        &self,
-        line: &Mutex<Line<impl AsyncWrite + Unpin>>,
-        cx: &mut Context<'_>,
-        whole: &mut Context<'_>,
-    ) -> bool {
-        let State { body, latest, stage, is_barred } = &mut *self.state.lock();
-        if *is_barred || self.is_roused.load(Ordering::Acquire) {
+impl<S: AsyncWrite + Unpin + Send> Direct for Mutex<Line<S>> {
+    fn try_send(&self, exchange: u32, bytes: &[u8]) -> bool {
+        let line = &mut *self.lock();
+        let is_open = line.stage == Stage::Open && !line.is_barred && line.exchange == exchange;
+        if !is_open || bytes.len() > BUFFER_BYTES {
             return false;
         }
-        while let (Stage::Open, Some(open)) = (*stage, body.as_mut()) {
-            let next = Pin::new(open).poll_frame(cx);
-            if matches!(next, Poll::Ready(None)) {
-                *body = None;
-                break;
-            }
-            if !latest.is_empty() && !line.lock().send(&take(latest), whole) {
-                *stage = Stage::Closed;
-            }
-            let Poll::Ready(Some(Ok(frame))) = next else { return *stage == Stage::Open };
-            *latest = frame.into_data().unwrap_or_default();
+        let has_left = CHUNK.with_borrow_mut(|chunk| {
+            chunk.clear();
+            let places = (0..=bytes.len().max(1).ilog(16)).rev();
+            chunk.extend(places.map(|at| b"0123456789ABCDEF"[bytes.len() >> (4 * at) & 15]));
+            [b"\r\n", bytes, b"\r\n"].iter().for_each(|it| chunk.extend_from_slice(it));
+            line.send(chunk)
+        });
+        if !has_left {
+            line.stage = Stage::Flushing;
+            line.task.wake_by_ref();
         }
-        false
+        true
     }
 }
 
-impl<B> Wake for Express<B> {
-    fn wake(self: Arc<Self>) {
-        self.is_roused.store(true, Ordering::Release);
-        self.task.lock().wake_by_ref();
-    }
+/// A body that opens its outlet while it waits.
+pub(super) struct Noted<B, S> {
+    body: B,
+    express: Option<Express<S>>,
 }
 
-/// hyper's hold on a body.
-pub(super) struct Lent<B>(Arc<Express<B>>);
-
-impl<B: Chunks> Body for Lent<B> {
-    type Data = Bytes;
-    type Error = Infallible;
+impl<B: Body + Unpin, S> Body for Noted<B, S> {
+    type Data = B::Data;
+    type Error = B::Error;
 
     fn poll_frame(
         self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let waker = &self.0.task.lock().clone();
-        let State { body, latest, stage, .. } = &mut *self.0.state.lock();
-        let poll = |body: &mut B| Pin::new(body).poll_frame(&mut Context::from_waker(waker));
-        let polled = match latest.is_empty() {
-            true => body.as_mut().map_or(Poll::Ready(None), poll),
-            false => Poll::Ready(Some(Ok(Frame::data(take(latest))))),
-        };
-        *stage = if polled.is_pending() { Stage::Flushing.max(*stage) } else { Stage::Closed };
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+        let Self { body, express } = self.get_mut();
+        let Some(Express(line)) = express else { return Pin::new(body).poll_frame(cx) };
+        // The lock is not kept, since a thread that sends holds the body's own.
+        let before = std::mem::replace(&mut line.lock().stage, Stage::Closed);
+        let polled = Pin::new(body).poll_frame(cx);
+        if polled.is_pending() {
+            let line = &mut *line.lock();
+            // hyper may ask once more after it has flushed.
+            line.stage = if before == Stage::Open { before } else { Stage::Flushing };
+            line.task.clone_from(cx.waker());
+        }
         polled
     }
-}
 
-impl<B> Drop for Lent<B> {
-    fn drop(&mut self) {
-        let state = &mut *self.0.state.lock();
-        (state.body, state.latest, state.stage) = (None, Bytes::new(), Stage::Closed);
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }
 
-/// hyper's hold on the socket.
-pub(super) struct Shared<'a, S, B>(pub &'a Mutex<Line<S>>, pub &'a Express<B>);
+impl<B, S> Drop for Noted<B, S> {
+    fn drop(&mut self) {
+        self.express.iter().for_each(|it| it.0.lock().stage = Stage::Closed);
+    }
+}
 
-impl<S: AsyncRead + Unpin, B> AsyncRead for Shared<'_, S, B> {
+impl<S: AsyncRead + Unpin> AsyncRead for Express<S> {
     fn poll_read(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().socket).poll_read(cx, buffer)
+        self.0.lock().socket()?.poll_read(cx, buffer)
     }
 }
 
-impl<S: AsyncWrite + Unpin, B> AsyncWrite for Shared<'_, S, B> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Express<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -244,10 +218,10 @@ impl<S: AsyncWrite + Unpin, B> AsyncWrite for Shared<'_, S, B> {
 
     /// hyper calls this only once it has written all that it has.
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(ready!(self.0.lock().poll_unwritten(cx))?.poll_flush(cx))?;
-        let stage = &mut self.1.state.lock().stage;
-        if *stage == Stage::Flushing {
-            *stage = Stage::Open;
+        let line = &mut *self.0.lock();
+        ready!(ready!(line.poll_unwritten(cx))?.poll_flush(cx))?;
+        if line.stage == Stage::Flushing {
+            line.stage = Stage::Open;
         }
         Poll::Ready(Ok(()))
     }
@@ -259,61 +233,74 @@ impl<S: AsyncWrite + Unpin, B> AsyncWrite for Shared<'_, S, B> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
+    use std::convert::Infallible;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::Duration;
 
-    use futures_util::{FutureExt, StreamExt, stream};
+    use futures_util::{StreamExt, stream};
     use http_body_util::{BodyExt, StreamBody};
     use hyper::service::service_fn;
     use hyper::{Request, client, server};
     use hyper_util::rt::TokioIo;
+    use tokio::sync::mpsc::channel;
     use tokio::time::sleep;
 
     use super::*;
 
-    /// Checks two answers of 100 chunks on one connection, and says how often hyper ran.
-    async fn runs_of_hyper(socket_bytes: usize) -> usize {
-        let chunks = || (0..100).map(|it| Bytes::from(vec![it; 7 * usize::from(it)]));
-        let ((near, far), runs) = (tokio::io::duplex(socket_bytes), AtomicUsize::new(0));
+    /// Has hyper read two answers of 100 chunks on one connection, and says how many of those the
+    /// outlets took. The others go through the body.
+    async fn chunks_sent_directly(socket_bytes: usize, client_pause: Duration) -> usize {
+        let chunks = || (1..=100).map(|it| Bytes::from(vec![it; usize::from(it).pow(2)]));
+        let (near, far) = tokio::io::duplex(socket_bytes);
         let client = tokio::spawn(async move {
             let (mut sender, link) =
                 client::conn::http1::handshake(TokioIo::new(far)).await.unwrap();
             tokio::spawn(link);
             for _ in 0..2 {
-                let response = sender.send_request(Request::new(String::new())).await.unwrap();
-                let body = response.collect().await.unwrap().to_bytes();
+                let mut response = sender.send_request(Request::new(String::new())).await.unwrap();
+                let mut body = Vec::new();
+                while let Some(frame) = response.frame().await {
+                    body.extend(frame.unwrap().into_data().unwrap());
+                    sleep(client_pause).await;
+                }
                 assert_eq!(body, Vec::from_iter(chunks().flatten()));
                 sender.ready().await.unwrap();
             }
         });
-        let (express, line) = (Express::new(), Line::new(near));
-        let hypers_last = Arc::new(Mutex::new(None));
+        let (express, taken) = (Express::new(near), Arc::new(AtomicUsize::new(0)));
+        let earlier = Mutex::new(None::<Outlet>);
         let service = service_fn(async |_| {
-            let paced = |it| sleep(Duration::from_millis(20)).map(|()| Ok(Frame::data(it)));
-            let body = StreamBody::new(stream::iter(chunks()).then(paced)).boxed_unsync();
-            let last = hypers_last.clone();
-            let note = move |frame: Frame<Bytes>| {
-                *last.lock() = frame.data_ref().cloned();
-                frame
-            };
-            let response = express.clone().take(Response::new(body), true);
-            Ok::<_, Infallible>(response.map(|body| body.map_frame(note)))
+            let (outlet, taken) = (express.next_outlet(), taken.clone());
+            let (stale, (sender, mut receiver)) =
+                (earlier.lock().replace(outlet.clone()), channel(1));
+            assert!(!outlet.try_send(b"before the head"));
+            tokio::spawn(async move {
+                for chunk in chunks() {
+                    sleep(Duration::from_millis(20)).await;
+                    assert!(!stale.as_ref().is_some_and(|it| it.try_send(b"of the last answer")));
+                    match outlet.try_send(&chunk) {
+                        true => _ = taken.fetch_add(1, Relaxed),
+                        false => sender.send(chunk).await.unwrap(),
+                    }
+                }
+            });
+            let frames = stream::poll_fn(move |cx| receiver.poll_recv(cx));
+            let body = StreamBody::new(frames.map(|it| Ok::<_, Infallible>(Frame::data(it))));
+            Ok::<_, Infallible>(express.clone().watch(Response::new(body), true))
         });
-        let socket = TokioIo::new(Shared(&line, &express));
-        let mut connection = server::conn::http1::Builder::new().serve_connection(socket, service);
-        let counted = poll_fn(|cx| {
-            runs.fetch_add(1, Ordering::Relaxed);
-            connection.poll_unpin(cx)
-        });
-        express.run(&line, counted).await.unwrap();
+        let socket = TokioIo::new(express.clone());
+        server::conn::http1::Builder::new().serve_connection(socket, service).await.unwrap();
         client.await.unwrap();
-        assert!(*hypers_last.lock() == chunks().next_back(), "the end had a write of its own");
-        runs.into_inner()
+        taken.load(Relaxed)
     }
 
     #[tokio::test(start_paused = true)]
-    async fn chunks_pass_hyper_by_unless_the_socket_is_full() {
-        assert!(runs_of_hyper(4096).await < 20);
-        assert!(runs_of_hyper(300).await > 100);
+    async fn chunks_pass_hyper_by_and_keep_their_order_when_the_socket_fills() {
+        assert_eq!(chunks_sent_directly(1 << 20, Duration::ZERO).await, 200);
+        assert_eq!(chunks_sent_directly(300, Duration::ZERO).await, 200);
+        for (socket_bytes, pause_ms) in [(1, 1), (300, 3), (4096, 15), (20_000, 100)] {
+            let taken = chunks_sent_directly(socket_bytes, Duration::from_millis(pause_ms)).await;
+            assert!((1..200).contains(&taken), "{taken} with {socket_bytes} bytes");
+        }
     }
 }

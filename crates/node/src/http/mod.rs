@@ -24,11 +24,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures_util::{FutureExt, TryFutureExt};
+use futures_util::FutureExt;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode, Version};
 use hyper_util::rt::TokioIo;
 use socket2::SockRef;
@@ -53,7 +53,7 @@ use crate::renewal::{Loaded, Renewed};
 use self::connections::Connections;
 use self::departure::{Probes, Probing};
 use self::drain::{Peer, until};
-use self::express::{Express, Line, Shared};
+use self::express::Express;
 use self::socket::{Ending, Socket};
 use self::two::Places;
 use crate::cores;
@@ -250,7 +250,7 @@ impl<H: Handler> Server<H> {
 
     async fn converse(
         self: &Arc<Self>,
-        mut socket: impl AsyncRead + AsyncWrite + Unpin + Send,
+        mut socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         ending: Ending,
         is_http2: bool,
         connection: &Arc<Connection>,
@@ -262,15 +262,16 @@ impl<H: Handler> Server<H> {
             // Boxed, or every HTTP/1 connection would carry room for it.
             Box::pin(self.multiplex(&mut socket, &ending, &draining, connection)).await
         } else {
-            let probes = Probes::default();
+            let (probes, express) = (Probes::default(), Express::new(socket));
             let service = service_fn(|request: Request<Incoming>| {
                 connection.touch();
                 let (exchange, has_chunks) =
                     (probes.begin(), request.version() == Version::HTTP_11);
                 let unframed = (request.version() == Version::HTTP_10).then(|| ending.clone());
-                let request = request.map(Inbound::from);
+                let mut request = request.map(Inbound::from);
+                request.extensions_mut().insert(express.next_outlet());
                 let response = self.handler.clone().handle(request, connection.clone());
-                let connections = self.connections.clone();
+                let (connections, express) = (self.connections.clone(), express.clone());
                 response.map(move |mut response| {
                     // A flood's connections are never idle, so they would keep all newcomers waiting.
                     if response.status() == StatusCode::TOO_MANY_REQUESTS && connections.are_full()
@@ -285,57 +286,50 @@ impl<H: Handler> Server<H> {
                     {
                         ending.reset_on_close(true);
                     }
-                    Ok::<_, Infallible>(exchange.respond(response, has_chunks))
+                    Ok::<_, Infallible>(
+                        express.watch(exchange.respond(response, has_chunks), has_chunks),
+                    )
                 })
             });
-            let (express, line) = (Express::new(), Line::new(&mut socket));
-            express
-                .run(&line, async {
-                    // Probes must see every write.
-                    let barred = express.clone();
-                    let half_closed = ending.half_closed().map(move |()| barred.bar()).boxed();
-                    let socket = Probing::new(Shared(&line, &express), probes.clone(), half_closed);
-                    let service = service_fn(|request: Request<Incoming>| {
-                        let (express, has_chunks) =
-                            (express.clone(), request.version() == Version::HTTP_11);
-                        service
-                            .call(request)
-                            .map_ok(move |response| express.take(response, has_chunks))
-                    });
-                    let mut protocol = pin!(
-                        http1::Builder::new()
-                            .half_close(true)
-                            .header_read_timeout(None)
-                            .max_buf_size(BUFFER_BYTES)
-                            .serve_connection(TokioIo::new(socket), service)
-                    );
-                    let step = |cx: &mut task::Context, is_closing| {
-                        if is_closing {
-                            protocol.as_mut().graceful_shutdown();
-                        }
-                        // hyper would queue behind every other task for each piece of a body.
-                        for _ in 0..READS_IN_A_ROW.0 {
-                            let polled = protocol.as_mut().poll(cx);
-                            if polled.is_ready() || connection.take_bytes_read() < READS_IN_A_ROW.1
-                            {
-                                return polled.map(|it| it.err().is_none_or(|it| it.is_parse()));
-                            }
-                        }
-                        Poll::Pending
-                    };
-                    let departed = async {
-                        ending.reset().await;
-                        if connection.outlives_client() {
-                            sleep(LAST_INPUT_TIME).await;
-                        }
-                    };
-                    tokio::select! {
-                        biased;
-                        may = self.drive(step, draining.cancelled(), pending(), connection) => may,
-                        () = departed => false,
+            let may_linger = {
+                // Probes must see every write.
+                let barred = express.clone();
+                let half_closed = ending.half_closed().map(move |()| barred.bar()).boxed();
+                let socket = Probing::new(express.clone(), probes.clone(), half_closed);
+                let mut protocol = pin!(
+                    http1::Builder::new()
+                        .half_close(true)
+                        .header_read_timeout(None)
+                        .max_buf_size(BUFFER_BYTES)
+                        .serve_connection(TokioIo::new(socket), service)
+                );
+                let step = |cx: &mut task::Context, is_closing| {
+                    if is_closing {
+                        protocol.as_mut().graceful_shutdown();
                     }
-                })
-                .await
+                    // hyper would queue behind every other task for each piece of a body.
+                    for _ in 0..READS_IN_A_ROW.0 {
+                        let polled = protocol.as_mut().poll(cx);
+                        if polled.is_ready() || connection.take_bytes_read() < READS_IN_A_ROW.1 {
+                            return polled.map(|it| it.err().is_none_or(|it| it.is_parse()));
+                        }
+                    }
+                    Poll::Pending
+                };
+                let departed = async {
+                    ending.reset().await;
+                    if connection.outlives_client() {
+                        sleep(LAST_INPUT_TIME).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    may = self.drive(step, draining.cancelled(), pending(), connection) => may,
+                    () = departed => false,
+                }
+            };
+            socket = express.into_socket();
+            may_linger
         };
         // The end of an answer may still be with the kernel. An HTTP/2 client goes on writing as it
         // reads, which would reset a closed connection and lose that end.

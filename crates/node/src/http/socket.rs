@@ -23,6 +23,8 @@ use super::unread::{age, unread_for};
 const BRIEF: Duration = Duration::from_millis(100);
 /// How often the kernel asks after a client that has stopped sending, once the probes have run out.
 const KEEPALIVE: Duration = Duration::from_secs(5);
+/// A write of no more than this is tried at once.
+const SHORT_BYTES: usize = 8192;
 
 /// How a client ends its connection. hyper sees neither while it waits for a response.
 #[derive(Clone)]
@@ -153,6 +155,15 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        // A stream's chunk nearly always fits. Asking the runtime first would cost a miss in the
+        // processor's caches, and a part of the turn of whichever task sends it.
+        if bytes.len() <= SHORT_BYTES
+            && self.stall.is_none()
+            && let Ok(written) =
+                SockRef::from(&*self.tcp).send_with_flags(bytes, libc::MSG_NOSIGNAL)
+        {
+            return Poll::Ready(Ok(written));
+        }
         self.get_mut().write(cx, |tcp| tcp.try_write(bytes))
     }
 

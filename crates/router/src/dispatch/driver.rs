@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 use quillpath_core::PROMISED_WAIT;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::{
-    EarlierTries, EngineUsage, Job, Leg, MAX_ORDER_WEIGHT, MAX_SENT_WEIGHT, Order, Progress, Rank,
-    Relay, Slot, TokenSources,
+    EarlierTries, Job, Leg, MAX_ORDER_WEIGHT, MAX_SENT_WEIGHT, Order, Progress, Rank, Relay, Slot,
+    TokenSources,
 };
 use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Time};
 use quillpath_prompt::{Folded, Prompt};
@@ -25,12 +25,12 @@ use tokio::task::coop::cooperative;
 
 use super::Shared;
 use super::alarm::Alarm;
-use super::inbox::News;
+use super::inbox::{News, Tapping};
 use super::models::{InUse, Model};
 use super::newcomers;
 use super::workers::{OpenJob, Worker};
 use quillpath_api::{
-    Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Shelved, Wording,
+    Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Relayed, Request, Shelved, Tap, Wording,
 };
 use quillpath_directory::Directory;
 use quillpath_node::{clock, link};
@@ -45,6 +45,7 @@ pub struct Driver {
     credit: Credit,
     earlier: EarlierTries,
     first: Option<Piece>,
+    tap: Option<Arc<dyn Tap>>,
     /// The client has been sent tokens since the last piece was asked for.
     was_delivered: bool,
     /// How much longer it may wait for other routers' lookups before its next token.
@@ -176,6 +177,7 @@ impl Driver {
             credit,
             earlier: EarlierTries::default(),
             first,
+            tap: None,
             was_delivered,
             lookup_time: Directory::PATIENCE,
         };
@@ -190,7 +192,10 @@ impl Driver {
             let input = match unsent.take() {
                 Some(id) => Input::LinkLost(id),
                 // A long backlog must not keep other tasks waiting.
-                None => cooperative(poll_fn(|task| self.poll_input(task))).await,
+                None => match cooperative(poll_fn(|task| self.poll_input(task))).await {
+                    Some(input) => input,
+                    None => return Ok(Some(Piece::Poured)),
+                },
             };
             let mut looked_at = None;
             if self.state.may_route(&input) {
@@ -217,7 +222,8 @@ impl Driver {
                     if self.context.has_tokens && !bytes.starts_with(b":") {
                         self.context.lighten(self.state.is_movable());
                     }
-                    Some(Piece::Relayed(bytes))
+                    let (usage, is_last) = (self.state.usage(), self.state.is_finished());
+                    Some(Piece::Relayed(Relayed { bytes, usage, is_last }))
                 }
             };
             self.lookup_time = Directory::PATIENCE;
@@ -226,7 +232,35 @@ impl Driver {
         Ok(None)
     }
 
-    fn poll_input(&mut self, task: &mut task::Context<'_>) -> Poll<Input> {
+    /// Gives none if the tap has left something to do. The tap is open only while this is pending.
+    fn poll_input(&mut self, task: &mut task::Context<'_>) -> Poll<Option<Input>> {
+        if let [(_, job)] = &mut self.context.jobs[..]
+            && let Some(Tapping { bypass, unsent, sends, .. }) = job.updates.close_tap()
+        {
+            self.context.shared.direct_writes.inc_by(sends.into());
+            if bypass.delivered_at().is_some() {
+                self.lookup_time = Directory::PATIENCE;
+            }
+            self.state.catch_up(bypass, &mut self.context);
+            self.context.stalled = self.context.shared.stalls.total();
+            if unsent > 0 {
+                return Poll::Ready(None);
+            }
+        }
+        let input = self.poll_news(task);
+        let Context { jobs, model, has_tokens, .. } = &mut self.context;
+        // An engine's first event lightens the request.
+        if input.is_pending()
+            && !(model.spec.is_engine() && *has_tokens)
+            && let (Some(tap), [(_, job)]) = (&self.tap, &mut jobs[..])
+            && let Some(bypass) = self.state.bypass()
+        {
+            job.updates.open_tap(tap.clone(), bypass);
+        }
+        input.map(Some)
+    }
+
+    fn poll_news(&mut self, task: &mut task::Context<'_>) -> Poll<Input> {
         for (id, job) in &mut self.context.jobs {
             if !self.state.is_parked(*id)
                 && let Poll::Ready(news) = job.updates.poll_next(task)
@@ -620,12 +654,8 @@ impl Answer for Driver {
         self.exchange.as_deref()
     }
 
-    fn engine_usage(&self) -> Option<EngineUsage> {
-        self.state.usage()
-    }
-
-    fn is_finished(&self) -> bool {
-        self.state.is_finished()
+    fn pour_into(&mut self, tap: Arc<dyn Tap>) {
+        self.tap = Some(tap);
     }
 
     fn delivered(&mut self) {

@@ -1,23 +1,24 @@
-//! Where a job's updates wait for its client, and how soon each wakes the request.
+//! Where a job's updates go: through its stream's tap to the client, or else to wait for its request.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{Order, Slot, UNREPORTED_TOKENS, Update};
-use smallvec::SmallVec;
+use quillpath_routing::Bypass;
 
-use quillpath_api::{Backlog, Meter, Request, UNREAD_UPDATES};
+use quillpath_api::{Backlog, Meter, Piece, Relayed, Request, Tap, UNREAD_UPDATES};
+use quillpath_node::clock;
 use quillpath_node::cores::{self, Seat};
 
 /// An engine's first token may follow a piece that gives only the role.
 const FIRST_PIECES: usize = 2;
 /// No more room than this is kept once a slow client has caught up.
 const FEW_UPDATES: usize = 8;
-const FEW_TOKENS: usize = 12;
+/// No more batches than this share a write.
+const MOST_UNSENT: u32 = 16;
 
 pub enum News {
     Update(Update),
@@ -29,7 +30,7 @@ pub enum News {
 
 /// The link's end.
 pub struct Inbox {
-    queue: Arc<Mutex<Queue>>,
+    queue: Arc<Shared>,
     /// The [numbered](Update::is_numbered) updates that it has been given.
     pub taken: u64,
     /// How long the worker may hold tokens back. With none, the router holds none back either.
@@ -41,19 +42,29 @@ pub struct Inbox {
 }
 
 /// The request's end. It ends when its inbox is dropped.
-pub struct Updates(Arc<Mutex<Queue>>);
+pub struct Updates(Arc<Shared>);
+
+/// As a waker, it sends the batches that have waited for more.
+struct Shared(Mutex<Queue>);
 
 #[derive(Default)]
 struct Queue {
-    /// Tokens that come before all of `news`. Usually nothing else waits, and so no allocation passes
-    /// from the link's thread to the client's.
-    tokens: SmallVec<[OutputToken; FEW_TOKENS]>,
+    tapping: Option<Tapping>,
     news: VecDeque<News>,
     reader: Option<Reader>,
     /// An engine's stream cannot begin again, so only its tenant's memory bounds what it leaves unread.
     memory: Option<Backlog>,
     computed: Option<u32>,
     is_closed: bool,
+}
+
+/// A tap that is open, and what has passed through it.
+pub struct Tapping {
+    tap: Arc<dyn Tap>,
+    /// The pieces that it has taken and not sent. The stream's task must look at those.
+    pub unsent: u32,
+    pub sends: u32,
+    pub bypass: Bypass,
 }
 
 /// A request that waits for news.
@@ -64,7 +75,7 @@ struct Reader {
 
 pub fn open(request: &Request, order: &Order) -> (Inbox, Updates) {
     let memory = request.model.is_engine().then(|| request.unread.backlog());
-    let queue = Arc::new(Mutex::new(Queue { memory, ..Queue::default() }));
+    let queue = Arc::new(Shared(Queue { memory, ..Queue::default() }.into()));
     let owed = if let Order::Run(job) = order { job.output.len() } else { 0 };
     let updates = Updates(queue.clone());
     let meter = request.meter.clone();
@@ -81,15 +92,92 @@ fn bytes_of(news: &News) -> usize {
     }
 }
 
+fn has_answer(update: &Update) -> bool {
+    matches!(update, Update::Tokens(_) | Update::RelayBody(_) | Update::RelayTraced { .. })
+}
+
+impl Tapping {
+    fn write(&self, update: &mut Update) -> Option<bool> {
+        match update {
+            Update::Tokens(tokens) => {
+                let mut piece = Piece::Tokens(std::mem::take(tokens));
+                let written = self.tap.write(&piece);
+                if let Piece::Tokens(lent) = &mut piece {
+                    std::mem::swap(tokens, lent);
+                }
+                written
+            }
+            Update::RelayBody(bytes) | Update::RelayTraced { events: bytes, .. } => {
+                let (bytes, usage) = (bytes.clone(), self.bypass.usage());
+                self.tap.write(&Piece::Relayed(Relayed { bytes, usage, is_last: false }))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Queue {
+    /// Nothing may pass news that the request has yet to read, so only one that waits has a tap.
+    fn open_tap(&mut self) -> Option<&mut Tapping> {
+        self.tapping.as_mut().filter(|_| self.reader.is_some())
+    }
+
+    fn send(&mut self) {
+        let Some(open) = self.open_tap().filter(|it| it.unsent > 0) else { return };
+        match open.tap.send() {
+            true => (open.unsent, open.sends) = (0, open.sends + 1),
+            false => self.call_task(),
+        }
+    }
+
+    fn call_task(&mut self) {
+        self.reader.take().into_iter().for_each(|it| it.waker.wake());
+    }
+}
+
+impl Wake for Shared {
+    fn wake(self: Arc<Self>) {
+        self.0.lock().send();
+    }
+}
+
 impl Inbox {
     /// Returns false if the client has left too much unread.
-    pub fn put(&mut self, update: Update) -> bool {
+    pub fn put(&mut self, mut update: Update) -> bool {
         self.taken += u64::from(update.is_numbered());
         if matches!(update, Update::Refused(_)) && self.pieces > 0 && self.owed > 0 {
             self.meter.iter().for_each(Meter::note_displacement);
         }
         let may_wait = self.is_midstream(&update) && !self.batch.is_zero();
-        self.add(News::Update(update), may_wait)
+        let busy_seat = (may_wait && has_answer(&update)).then(cores::note_batch).flatten();
+        self.pour(&mut update, busy_seat) || self.add(News::Update(update), may_wait)
+    }
+
+    /// Says whether the tap has taken the update. A thread that is busy sends every second batch, and
+    /// batches that have piled up, as in a pause, share a write too.
+    fn pour(&self, update: &mut Update, busy_seat: Option<Seat<'static>>) -> bool {
+        let queue = &mut *self.queue.0.lock();
+        let Some(open) = queue.open_tap().filter(|it| it.bypass.admits(update)) else {
+            return false;
+        };
+        let now = clock::now();
+        if !has_answer(update) {
+            open.bypass.note(now, update, false);
+            return true;
+        }
+        let Some(is_well) = open.write(update) else { return false };
+        let is_close = open.bypass.delivered_at().is_some_and(|last| now - last < self.batch / 8);
+        open.bypass.note(now, update, is_well);
+        open.unsent += 1;
+        match busy_seat.or_else(|| is_close.then(cores::seat)?) {
+            _ if !is_well => queue.call_task(),
+            Some(seat) if open.unsent == 1 => {
+                seat.wake_in_turn(self.queue.clone().into(), self.batch)
+            }
+            _ if is_close && (2..MOST_UNSENT).contains(&open.unsent) => {}
+            _ => queue.send(),
+        }
+        true
     }
 
     /// Whether an update is in the usual course of an answer, and is neither its start nor its end.
@@ -112,7 +200,7 @@ impl Inbox {
     /// Takes an [`Update::Computed`], which need not wake the request.
     pub fn set_computed(&mut self, tokens: u32) {
         self.taken += 1;
-        let queue = &mut *self.queue.lock();
+        let queue = &mut *self.queue.0.lock();
         // A stand-in goes on to its next report, and that may be on its way.
         let unreported = if queue.memory.is_some() { 0 } else { 2 * UNREPORTED_TOKENS };
         // An engine that turns a request down is paid nothing, but may have cached its prompt.
@@ -124,7 +212,7 @@ impl Inbox {
     }
 
     fn add(&self, news: News, may_wait: bool) -> bool {
-        let mut queue = self.queue.lock();
+        let mut queue = self.queue.0.lock();
         let has_room = match &mut queue.memory {
             Some(memory) => memory.add(bytes_of(&news)),
             None => queue.news.len() < UNREAD_UPDATES,
@@ -132,16 +220,7 @@ impl Inbox {
         if !has_room {
             return false;
         }
-        match news {
-            News::Update(Update::Tokens(tokens))
-                if may_wait
-                    && queue.news.is_empty()
-                    && (1..=FEW_TOKENS - queue.tokens.len()).contains(&tokens.len()) =>
-            {
-                queue.tokens.extend_from_slice(&tokens)
-            }
-            news => queue.news.push_back(news),
-        }
+        queue.news.push_back(news);
         let reader = queue.reader.take();
         drop(queue);
         match reader {
@@ -158,7 +237,7 @@ impl Inbox {
 impl Drop for Inbox {
     fn drop(&mut self) {
         let reader = {
-            let mut queue = self.queue.lock();
+            let mut queue = self.queue.0.lock();
             queue.is_closed = true;
             queue.reader.take()
         };
@@ -169,20 +248,26 @@ impl Drop for Inbox {
 impl Updates {
     /// The prompt tokens that may have been computed for the job so far.
     pub fn computed(&self) -> u32 {
-        self.0.lock().computed.unwrap_or(0)
+        self.0.0.lock().computed.unwrap_or(0)
     }
 
     /// A bridge gives that count before its engine gets any of the request.
     pub fn has_count(&self) -> bool {
-        self.0.lock().computed.is_some()
+        self.0.0.lock().computed.is_some()
+    }
+
+    /// Until it is closed, what `bypass` admits goes to `tap`, unless other news has come first. To be
+    /// called after a poll that is pending.
+    pub fn open_tap(&mut self, tap: Arc<dyn Tap>, bypass: Bypass) {
+        self.0.0.lock().tapping = Some(Tapping { tap, unsent: 0, sends: 0, bypass });
+    }
+
+    pub fn close_tap(&mut self) -> Option<Tapping> {
+        self.0.0.lock().tapping.take()
     }
 
     pub fn poll_next(&mut self, task: &mut Context<'_>) -> Poll<Option<News>> {
-        let queue = &mut *self.0.lock();
-        if !queue.tokens.is_empty() {
-            let tokens = std::mem::take(&mut queue.tokens).into_vec();
-            return Poll::Ready(Some(News::Update(Update::Tokens(tokens))));
-        }
+        let queue = &mut *self.0.0.lock();
         let news = queue.news.pop_front();
         if news.is_none() && !queue.is_closed {
             queue.news.shrink_to(FEW_UPDATES);
@@ -195,5 +280,12 @@ impl Updates {
             memory.remove(bytes_of(news));
         }
         Poll::Ready(news)
+    }
+}
+
+impl Drop for Updates {
+    /// The tap holds the request's accounts, which are settled where the request ends.
+    fn drop(&mut self) {
+        self.close_tap();
     }
 }

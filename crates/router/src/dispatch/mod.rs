@@ -53,6 +53,7 @@ struct Shared {
     stalls: Stalls,
     attempt_errors: Family<[(&'static str, &'static str); 1], Counter>,
     prompts_resent: Counter,
+    direct_writes: Counter,
 }
 
 impl Shared {
@@ -98,7 +99,7 @@ impl Dispatcher {
         metrics: Arc<Metrics>,
         registry: &mut Registry,
     ) -> Self {
-        let (attempt_errors, prompts_resent) = Default::default();
+        let (attempt_errors, prompts_resent, direct_writes) = Default::default();
         let workers = Arc::new(Workers::new(directory.ledger(), windows, metrics));
         let shared = Shared {
             directory,
@@ -107,6 +108,7 @@ impl Dispatcher {
             stalls: Stalls::new(clock::now()),
             attempt_errors,
             prompts_resent,
+            direct_writes,
         };
         // A series that first appears at 1 shows no increase.
         AttemptError::ALL
@@ -116,6 +118,8 @@ impl Dispatcher {
         registry.register("setbacks", help, shared.attempt_errors.clone());
         let help = "Whole prompts sent to workers that lacked a part that was left out";
         registry.register("prompts_resent", help, shared.prompts_resent.clone());
+        let help = "Batches of tokens that went from a worker's link straight to a client";
+        registry.register("direct_writes", help, shared.direct_writes.clone());
         let shared = Arc::new(shared);
         let held = Gauge::default();
         registry.register("requests_held", "Requests that are waiting at the door", held.clone());

@@ -11,6 +11,7 @@
 //! [`Request::is_finished`]. Its commands have then closed every attempt.
 
 mod attempts;
+mod bypass;
 mod engine;
 mod hedging;
 mod moving;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 
 use self::attempts::{Attempt, Attempts, Fate};
 pub use self::attempts::{AttemptError, AttemptId, Command};
+pub use self::bypass::Bypass;
 use self::moving::Journey;
 use self::splitting::Split;
 use super::{Obstacle, Pool, Query};
@@ -663,15 +665,19 @@ impl Request {
         let own = each.saturating_mul(tokens.len() as u32).saturating_sub(std::mem::take(decoded));
         let earned = self.attempts.earn_once(id, own);
         self.allow(now, earned);
-        self.demands.output.start += tokens.len() as u32;
+        self.give_tokens(tokens.len() as u32);
         if self.attempts.is_lead(id) {
             self.attempts.cancel_spares();
         } else {
             self.attempts.cancel_silent_spares();
         }
+        Ok(Some(Output::Tokens(tokens)))
+    }
+
+    fn give_tokens(&mut self, count: u32) {
+        self.demands.output.start += count;
         self.set_stranded(false);
         self.refusals = 0;
         self.failed.clear();
-        Ok(Some(Output::Tokens(tokens)))
     }
 }

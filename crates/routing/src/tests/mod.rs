@@ -1,6 +1,7 @@
 //! The pool under threads. The simulator tests its decisions.
 
 mod attempts;
+mod bypass;
 mod credit;
 mod driver;
 mod engine;
