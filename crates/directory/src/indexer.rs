@@ -30,6 +30,8 @@ pub enum Input {
     Joined(Incarnation, Sender<FromRouter>),
     /// A snapshot's part holds one of its link's places in the queue.
     Report(Report, Option<OwnedSemaphorePermit>),
+    /// Its stream is kept for its next link.
+    Unlinked,
     Left,
 }
 
@@ -96,19 +98,21 @@ pub struct Summary {
     pub lag: Duration,
 }
 
+fn queue_of_worker(slot: Slot) -> usize {
+    2 * slot.0 as usize % QUEUES
+}
+
 impl Directory {
     /// The queue for a node that joins.
-    pub(super) fn choose_queue(&self, slot: Slot, role: &Role) -> &Queue {
+    pub(super) fn choose_queue(&self, slot: Slot, role: &Role) -> usize {
         match role {
-            Role::Worker(_) => self.workers_queue(slot),
-            Role::Store => {
-                &self.queues[2 * self.stores_joined.fetch_add(1, Ordering::Relaxed) % QUEUES + 1]
-            }
+            Role::Worker(_) => queue_of_worker(slot),
+            Role::Store => 2 * self.stores_joined.fetch_add(1, Ordering::Relaxed) % QUEUES + 1,
         }
     }
 
     pub(super) fn workers_queue(&self, slot: Slot) -> &Queue {
-        &self.queues[2 * slot.0 as usize % QUEUES]
+        &self.queues[queue_of_worker(slot)]
     }
 
     /// The threads end once the directory is dropped.
@@ -170,6 +174,7 @@ impl Indexer {
                 self.senders.insert(slot, sender);
             }
             Input::Report(report, _place) => self.intake.receive(slot, &report, now - arrived, now),
+            Input::Unlinked => self.intake.unlink(slot),
             Input::Left => {
                 self.intake.leave(slot);
                 self.senders.remove(&slot);

@@ -4,6 +4,7 @@
 //! own, which passes reports to the threads that write the index, and loads to a courier. So no
 //! report, snapshot or departure holds up a request, and no request holds up a lease.
 
+mod berths;
 mod catching_up;
 mod cells;
 mod courier;

@@ -168,12 +168,13 @@ impl Members {
     }
 
     /// Gives a slot to a node whose name is free, or the reason why it gets none. A worker of a
-    /// former definition gets one while it `is_needed` to finish answers.
+    /// former definition gets one while it `is_needed` to finish answers. It may have `kept` its last.
     pub fn insert(
         &mut self,
         mut node: Node,
         its: &Outline,
         is_needed: bool,
+        kept: Option<Slot>,
         now: Time,
     ) -> Result<Slot, String> {
         // Even one that is turned away, which then tells a router that has forgotten. And even if it
@@ -189,7 +190,7 @@ impl Members {
         {
             return Err(reason);
         }
-        let slot = self.free.pop_first().or_else(|| {
+        let slot = kept.or_else(|| self.free.pop_first()).or_else(|| {
             (self.slots_made < MAX_SLOTS).then(|| {
                 self.slots_made += 1;
                 Slot(self.slots_made - 1)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use quillpath_core::ledger::{Ledger, Outline};
 use quillpath_core::wire::Slot;
@@ -14,6 +15,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 use tracing::{debug, info};
 
+use super::berths::{Berth, Berths};
 use super::courier::Courier;
 use super::groups::Groups;
 use super::indexer::Input;
@@ -39,6 +41,7 @@ pub struct Reception {
     network: Network,
     /// Stream links that wait for their job link, and whether each has only a store's secret.
     tickets: Mutex<HashMap<(Ticket, bool), oneshot::Sender<Link>>>,
+    berths: Berths,
     groups: Groups,
     job_runtime: Handle,
     stream_runtime: Handle,
@@ -60,6 +63,7 @@ impl Reception {
             watcher,
             network,
             tickets: Mutex::default(),
+            berths: Berths::default(),
             groups: Groups::default(),
             job_runtime: Handle::current(),
             stream_runtime,
@@ -196,7 +200,7 @@ impl Reception {
         let round_trip = (clock::now() - welcomed) / 3;
         let (member, role, incarnation) =
             (node.member.clone(), node.role.clone(), node.incarnation);
-        let (name, (sender, receiver)) = (member.name.clone(), link);
+        let (name, (sender, mut receiver)) = (member.name.clone(), link);
         let turn_away = |reason: String| {
             debug!("turned {name} away: {reason}");
             let _ = sender.send(&FromRouter::TurnedAway(reason));
@@ -216,87 +220,115 @@ impl Reception {
         directory.enrol_newcomer(&mut node, theirs.nonce().is_some());
         drop(theirs);
         let is_needed = matches!(&role, Role::Worker(spec) if self.watcher.is_in_use(spec));
-        let slot = match admit(directory, node, &outline, is_needed).await {
-            Ok(slot) => slot,
+        let berth = match self.admit(node, &outline, is_needed).await {
+            Ok(berth) => berth,
             Err(reason) => return turn_away(reason),
         };
 
+        let (slot, queue) = (berth.slot, berth.queue());
         directory.leases.answered(slot, welcomed);
-        let queue = directory.choose_queue(slot, &role);
         let watcher = match role.clone() {
             Role::Worker(model) => (self.watcher)
                 .joined(slot, member, model, WorkerLink(orders.clone(), incarnation))
                 .map(|()| Some(&self.watcher)),
             Role::Store => Ok(None),
         };
-        match watcher {
-            Ok(watcher) => {
-                directory.followed.join(slot, &role, incarnation, sender.clone());
-                queue.push(slot, Input::Joined(incarnation, sender.clone()));
-                let runtime = updates.runtime().clone();
-                let passing = pass_updates(
-                    self.directory.clone(),
-                    updates,
-                    slot,
-                    watcher.cloned(),
-                    sender.clone(),
-                    round_trip,
-                );
-                let (task, mut passing) = passing.remote_handle();
-                runtime.spawn(task);
-                let parts =
-                    if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
-                let parts = Arc::new(Semaphore::new(parts));
-                let courier = watcher.map(|_| &*self.courier);
-                let session = Session {
-                    directory,
-                    network: &self.network,
-                    queue,
-                    courier,
-                    slot,
-                    incarnation,
-                    parts,
-                };
-                let is_proxied = receiver.peer().is_proxied;
-                session.serve(&sender, receiver, last_probe(&name)).await;
-
-                directory.leases.link_closed(slot);
-                directory.followed.leave(slot);
-                sender.close();
-                let patience = if sender.was_hung_up() { LAST_WORDS } else { Duration::ZERO };
-                let ended = timeout(patience, &mut passing).await;
-                orders.close();
-                let round_trip = match ended {
-                    Ok(round_trip) => round_trip,
-                    Err(_) => passing.await,
-                };
-                if let Some(courier) = courier {
-                    let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
-                    self.watcher.link_ended(slot, LinkEnd { was_hung_up, is_proxied, round_trip });
-                    courier.left(slot).await;
-                }
-                info!("{name} has left");
-            }
+        let watcher = match watcher {
+            Ok(watcher) => watcher,
             Err(reason) => {
                 directory.leases.link_closed(slot);
                 turn_away(reason);
+                return directory.members.lock().remove(slot, clock::now());
             }
+        };
+        directory.followed.join(slot, &role, incarnation, sender.clone());
+        queue.push(slot, Input::Joined(incarnation, sender.clone()));
+        let runtime = updates.runtime().clone();
+        let passing = pass_updates(
+            self.directory.clone(),
+            (orders.clone(), updates),
+            slot,
+            watcher.cloned(),
+            sender.clone(),
+            round_trip,
+        );
+        let (task, mut passing) = passing.remote_handle();
+        runtime.spawn(task);
+        let parts = if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
+        let (parts, network) = (Arc::new(Semaphore::new(parts)), &self.network);
+        let courier = watcher.map(|_| &*self.courier);
+        let session = Session { directory, network, queue, courier, slot, incarnation, parts };
+        session.serve(&sender, &mut receiver, last_probe(&name)).await;
+
+        directory.leases.link_closed(slot);
+        directory.followed.leave(slot);
+        sender.end_like(&orders);
+        let patience = if sender.was_hung_up() { LAST_WORDS } else { Duration::ZERO };
+        let ended = timeout(patience, &mut passing).await;
+        orders.end_like(&sender);
+        let (round_trip, updates) = match ended {
+            Ok(ended) => ended,
+            Err(_) => passing.await,
+        };
+        let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
+        if let Some(courier) = courier {
+            let is_proxied = receiver.peer().is_proxied;
+            self.watcher.link_ended(slot, LinkEnd { was_hung_up, is_proxied, round_trip });
+            courier.left(slot).await;
         }
-        directory.members.lock().remove(slot, clock::now());
-        queue.push(slot, Input::Left);
+        info!("{name} has left");
+        let keeping = {
+            let mut members = directory.members.lock();
+            let may_return = members.get(slot).is_some_and(|it| !it.is_leaving);
+            members.remove(slot, clock::now());
+            may_return.then(|| self.berths.keep(name, berth, was_hung_up))
+        };
+        drop((sender, orders));
+        let reopen = async |it: Receiver<_>| it.reopen().await.map(|link| self.receive(link));
+        tokio::join!(reopen(receiver), reopen(updates));
+        OptionFuture::from(keeping).await;
+    }
+
+    /// Gives the node a slot, once any older link of that name is gone.
+    async fn admit(&self, node: Node, outline: &Outline, is_needed: bool) -> Result<Berth, String> {
+        let directory = &self.directory;
+        loop {
+            let gone = {
+                let mut members = directory.members.lock();
+                let Some((slot, old)) = members.named(&node.member.name) else {
+                    directory.spread(&mut members, clock::now());
+                    let (kept, owner) =
+                        (self.berths.take(&node), (node.incarnation, node.role.clone()));
+                    let slot = kept.as_ref().map(|it| it.slot);
+                    let slot = members.insert(node, outline, is_needed, slot, clock::now())?;
+                    directory.enrol(&members);
+                    return Ok(kept.unwrap_or_else(|| Berth::new(directory.clone(), slot, owner)));
+                };
+                // Two live nodes of one name would otherwise replace each other without end. One that
+                // has restarted dials again once its old link has closed, or has lost its lease.
+                if old.incarnation != node.incarnation
+                    && directory.leases.is_responsive(slot, clock::now())
+                {
+                    return Err(format!("the node at {} has the same --name", old.member.address));
+                }
+                old.sender.close();
+                old.gone.clone()
+            };
+            gone.cancelled().await;
+        }
     }
 }
 
-/// Reads a job link to its end, and then closes the stream link. Returns the lesser of its last two
+/// Reads a job link to its end, and then ends the stream link. Returns the lesser of its last two
 /// round trips, since one may only have been read late.
 async fn pass_updates(
     directory: Arc<Directory>,
-    mut updates: Receiver<ToRouter>,
+    (orders, mut updates): Link,
     slot: Slot,
     watcher: Option<Arc<dyn Watcher>>,
     stream: Sender<FromRouter>,
     round_trip: Duration,
-) -> Duration {
+) -> (Duration, Receiver<ToRouter>) {
     let mut round_trips = [round_trip; 2];
     while let Some(message) = updates.recv().await {
         match (message, &watcher) {
@@ -317,36 +349,6 @@ async fn pass_updates(
             _ => break,
         }
     }
-    stream.close();
-    round_trips[0].min(round_trips[1])
-}
-
-/// Gives the node a slot, once any older link of that name is gone.
-async fn admit(
-    directory: &Directory,
-    node: Node,
-    outline: &Outline,
-    is_needed: bool,
-) -> Result<Slot, String> {
-    loop {
-        let gone = {
-            let mut members = directory.members.lock();
-            let Some((slot, old)) = members.named(&node.member.name) else {
-                directory.spread(&mut members, clock::now());
-                let slot = members.insert(node, outline, is_needed, clock::now())?;
-                directory.enrol(&members);
-                return Ok(slot);
-            };
-            // Two live nodes of one name would otherwise replace each other without end. One that
-            // has restarted dials again once its old link has closed, or has lost its lease.
-            if old.incarnation != node.incarnation
-                && directory.leases.is_responsive(slot, clock::now())
-            {
-                return Err(format!("the node at {} has the same --name", old.member.address));
-            }
-            old.sender.close();
-            old.gone.clone()
-        };
-        gone.cancelled().await;
-    }
+    stream.end_like(&orders);
+    (round_trips[0].min(round_trips[1]), updates)
 }

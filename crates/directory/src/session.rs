@@ -43,7 +43,7 @@ impl Session<'_> {
     pub async fn serve(
         &self,
         sender: &Sender<FromRouter>,
-        receiver: Receiver<ToRouter>,
+        receiver: &mut Receiver<ToRouter>,
         first_probe: Instant,
     ) {
         let paths = &self.directory.trunks.paths;
@@ -59,7 +59,7 @@ impl Session<'_> {
     async fn converse(
         &self,
         sender: &Sender<FromRouter>,
-        mut receiver: Receiver<ToRouter>,
+        receiver: &mut Receiver<ToRouter>,
         first_probe: Instant,
     ) {
         let (members, slot) = (&self.directory.members, self.slot);
@@ -90,6 +90,7 @@ impl Session<'_> {
                         }
                     };
                     match prober.tick() {
+                        Turn::Close if receiver.is_host_answering() => return sender.part(),
                         Turn::Close => return,
                         Turn::Unlist => members.lock().set_answering(slot, false),
                         Turn::Probe => {}

@@ -1,6 +1,8 @@
 //! Uplinks and directories on real sockets. Each node has its own runtime, which a test can
 //! freeze or kill as a signal would a process.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -454,6 +456,47 @@ fn links_to_silent_peers_end_on_both_sides_and_are_made_again() {
     within(STALL_LIMIT, || worker.memory.routers_lost.load(Ordering::Relaxed) == 1);
     drop(frozen);
     soon(|| router.credits(0) && frozen_router.credits(1));
+}
+
+/// The diallers' ends of all the connections to this address.
+fn connections_to(address: &str) -> BTreeSet<String> {
+    let port = format!(":{:04X}", address.parse::<SocketAddr>().unwrap().port());
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    rows.filter(|row| row[2].ends_with(&port)).map(|row| row[1].to_owned()).collect()
+}
+
+#[test]
+fn a_peer_that_is_only_slow_is_given_up_but_needs_no_new_connection_and_no_snapshot() {
+    let routers = [Router::start(), Router::start()];
+    let workers = [0, 1].map(|at| Node::ready("worker", &[&routers[at]]));
+    workers.iter().for_each(|it| it.change(stored(0)));
+    soon(|| routers.iter().all(|it| it.credits(0)));
+    let frozen = (routers[0].freeze(), workers[1].process.freeze());
+    let connections = || routers.each_ref().map(|it| connections_to(&it.address));
+    let before = connections();
+    soon(|| routers[1].lines() == ["joined worker", "left"]);
+    soon(|| workers[0].memory.routers_lost.load(Ordering::Relaxed) == 1);
+    assert!(routers[1].directory.nodes().is_empty() && !workers[0].uplink.is_ready());
+    for worker in &workers {
+        worker.change(Event::Evicted { extent: ExtentId(0), from: 0 });
+        worker.change(stored(1));
+    }
+    sleep(Duration::from_secs(4));
+    drop(frozen);
+    for ((router, worker), before) in routers.iter().zip(&workers).zip(before) {
+        soon(|| {
+            assert!(!router.credits(0));
+            router.credits(1) && worker.uplink.is_ready()
+        });
+        assert!(connections_to(&router.address).is_subset(&before));
+        let progress = || {
+            let mut nodes = router.directory.nodes().into_iter();
+            nodes.find(|it| &*it.member.name == "worker").unwrap().progress
+        };
+        soon(|| progress().applied == 2);
+        assert_eq!(progress().snapshots, 1);
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! A frame is a message's length, as four little-endian bytes, and then the message.
 //!
 //! A long frame may travel in *pieces*, between which other frames pass. A piece has a header too,
-//! with the top bit set. An empty piece withdraws the frame that was begun. Two headers that no
-//! piece could have stand alone, and ask for a receipt and give one.
+//! with the top bit set. An empty piece withdraws the frame that was begun. Three headers that no
+//! piece could have stand alone. They ask for a receipt, give one, and end a link.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,6 +16,8 @@ const PIECE: u32 = 1 << 31;
 /// The other end answers this with [`RECEIPT`] once it has taken every message before it.
 pub const RECEIPT_WANTED: [u8; HEADER_BYTES] = u32::MAX.to_le_bytes();
 pub const RECEIPT: [u8; HEADER_BYTES] = (u32::MAX - 1).to_le_bytes();
+/// What follows this on the connection belongs to another link.
+pub const PARTING: [u8; HEADER_BYTES] = (u32::MAX - 2).to_le_bytes();
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -86,6 +88,7 @@ pub enum Item<T> {
     Piece,
     ReceiptWanted,
     Receipt,
+    Parting,
 }
 
 impl<T: DeserializeOwned> Item<T> {
@@ -113,6 +116,7 @@ impl Reader {
         match *header {
             RECEIPT_WANTED => return Ok(Some((Item::ReceiptWanted, HEADER_BYTES))),
             RECEIPT => return Ok(Some((Item::Receipt, HEADER_BYTES))),
+            PARTING => return Ok(Some((Item::Parting, HEADER_BYTES))),
             _ => {}
         }
         let Some(length) = u32::from_le_bytes(*header).checked_sub(PIECE) else {

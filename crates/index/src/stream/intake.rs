@@ -60,26 +60,39 @@ impl Intake {
         }
     }
 
-    /// Follows a new stream in a free slot, beginning with a snapshot.
+    /// Goes on with the node's stream if the slot still has that. A new one begins with a snapshot.
     pub fn join(&mut self, slot: Slot, incarnation: Incarnation) {
         let position = slot.0 as usize;
         self.streams.resize_with(self.streams.len().max(position + 1), || None);
-        let subscriber = Subscriber::new(slot, incarnation);
+        let old = self.streams[position].take_if(|it| it.subscriber.incarnation() == incarnation);
+        let subscriber = old.map(|it| it.subscriber).unwrap_or_else(|| {
+            self.leave(slot);
+            self.count += 1;
+            Subscriber::new(slot, incarnation)
+        });
         self.streams[position] = Some(Stream { subscriber, queued: true });
         self.needy.push_back(slot);
-        self.count += 1;
+    }
+
+    /// The node's link has ended. What it has reported stays, with no credit.
+    pub fn unlink(&mut self, slot: Slot) {
+        let Some(Some(stream)) = self.streams.get_mut(slot.0 as usize) else { return };
+        stream.subscriber.unlink();
+        self.leases.credit_until(slot, Time::ZERO);
+        self.turns.retain(|&(turn, _)| turn != slot);
+        if std::mem::take(&mut stream.queued) {
+            self.needy.retain(|&needy| needy != slot);
+        }
     }
 
     /// Frees the slot, and all that its node reported.
     pub fn leave(&mut self, slot: Slot) {
+        self.unlink(slot);
         let Some(stream) = self.streams.get_mut(slot.0 as usize).and_then(Option::take) else {
             return;
         };
-        self.leases.credit_until(slot, Time::ZERO);
         self.index.forget(slot);
         self.count -= 1;
-        self.needy.retain(|&needy| needy != slot);
-        self.turns.retain(|&(turn, _)| turn != slot);
         let progress = stream.subscriber.progress();
         // Batches that a departed node never delivered are no longer owed.
         self.departed = self.departed + Progress { applied: progress.published, ..progress };

@@ -1,6 +1,7 @@
 //! Decides what a node sends to each of its routers: events, load, echoes and repairs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::labels::{Labelled, Labels};
 use super::{Cadence, Publisher};
@@ -14,6 +15,9 @@ use quillpath_core::wire::{
 const MAX_BEHIND_BYTES: usize = 8 << 20;
 /// A snapshot's next part waits for the link to drain to this, so that loads can pass it.
 pub const SNAPSHOT_WINDOW_BYTES: usize = 256 << 10;
+
+/// A stream outlasts its link by so long. That router has a patient dial's time to take it up.
+const KEPT_FOR: Duration = Duration::from_secs(70);
 
 /// The stream link to one router.
 pub trait Link {
@@ -138,6 +142,14 @@ impl<R, L: Link> Feed<R, L> {
     }
 }
 
+/// The stream of a router that has no link. It goes on, so that a replay may serve the next link.
+struct Kept {
+    publisher: Publisher,
+    partitions: Partitions,
+    /// It is set by the next report.
+    until: Option<Time>,
+}
+
 /// One node's streams to all of its routers, which `R` names.
 ///
 /// When the node has changed or was probed, call [`report`](Self::report) as its [`Cadence`] says.
@@ -148,7 +160,8 @@ pub struct Reporter<R, L> {
     pub cadence: Cadence,
     incarnation: Incarnation,
     feeds: BTreeMap<R, Feed<R, L>>,
-    /// The highest sequence number of any link that has ended.
+    kept: BTreeMap<Incarnation, Kept>,
+    /// The highest sequence number of any stream that has ended.
     ended_at: Option<u64>,
     labels: Labels,
     last_load: Option<Load>,
@@ -156,35 +169,54 @@ pub struct Reporter<R, L> {
 
 impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn new(incarnation: Incarnation) -> Self {
-        let (cadence, feeds, ended_at, labels, last_load) = Default::default();
-        Self { cadence, incarnation, feeds, ended_at, labels, last_load }
+        let (cadence, feeds, kept, ended_at, labels, last_load) = Default::default();
+        Self { cadence, incarnation, feeds, kept, ended_at, labels, last_load }
     }
 
     pub fn add(&mut self, router: R, name: Incarnation, link: L) {
         self.remove(router);
+        let (publisher, partitions) = match (self.kept.remove(&name), self.ended_at) {
+            (Some(kept), _) => (kept.publisher, Some(kept.partitions)),
+            (None, Some(sequence)) => (Publisher::after(self.incarnation, sequence), None),
+            (None, None) => (Publisher::new(self.incarnation), None),
+        };
         let feed = Feed {
             name,
             outlet: Outlet { link, snapshot: None, parcel: None },
-            publisher: match self.ended_at {
-                Some(sequence) => Publisher::after(self.incarnation, sequence),
-                None => Publisher::new(self.incarnation),
-            },
-            partitions: Partitions::ALL,
+            echoed: [publisher.sequence(); 2],
+            publisher,
+            partitions: partitions.unwrap_or(Partitions::ALL),
             probe: None,
             is_last_probe: false,
             relay: None,
             reading: Time::ZERO,
             is_reading_owed: false,
-            echoed: [0; 2],
-            following: false,
+            following: partitions.is_some(),
         };
         self.feeds.insert(router, feed);
     }
 
     pub fn remove(&mut self, router: R) {
-        let ended = self.feeds.remove(&router).map(|feed| feed.publisher.sequence());
-        self.ended_at = self.ended_at.max(ended);
+        match self.feeds.remove(&router) {
+            Some(Feed { name, publisher, partitions, following: true, .. }) => {
+                self.kept.insert(name, Kept { publisher, partitions, until: None });
+            }
+            ended => self.ended_at = self.ended_at.max(ended.map(|it| it.publisher.sequence())),
+        }
         self.probed_through(router, &[]);
+    }
+
+    /// That run of a router will not link again.
+    pub fn forget(&mut self, name: Incarnation) {
+        self.ended_at =
+            self.ended_at.max(self.kept.remove(&name).map(|it| it.publisher.sequence()));
+    }
+
+    fn forget_overdue(&mut self, now: Time) {
+        let overdue = self.kept.iter_mut().filter_map(|(&name, it)| {
+            (now > *it.until.get_or_insert(now + KEPT_FOR)).then_some(name)
+        });
+        Vec::from_iter(overdue).into_iter().for_each(|name| self.forget(name));
     }
 
     pub fn links(&mut self) -> impl Iterator<Item = (R, &mut L)> {
@@ -240,6 +272,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         if is_new_load || !events.is_empty() {
             self.cadence.reported(now, load.as_ref().is_some_and(Load::has_slack));
         }
+        self.forget_overdue(now);
         self.publish(events);
         let mut bundles = BTreeMap::<R, Vec<Part>>::new();
         for feed in self.feeds.values_mut() {
@@ -262,14 +295,14 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
 
     fn publish(&mut self, events: Vec<Event>) {
         let events = self.labels.label(events);
+        let of = |partitions| {
+            events.iter().filter(|it| it.concerns(partitions)).map(|it| it.event.clone()).collect()
+        };
         for feed in self.feeds.values_mut().filter(|feed| feed.following) {
-            feed.publish(
-                events
-                    .iter()
-                    .filter(|it| it.concerns(feed.partitions))
-                    .map(|it| it.event.clone())
-                    .collect(),
-            );
+            feed.publish(of(feed.partitions));
+        }
+        for Kept { publisher, partitions, .. } in self.kept.values_mut() {
+            publisher.publish(of(*partitions), |_| {});
         }
     }
 

@@ -81,6 +81,15 @@ impl Subscriber {
         }
     }
 
+    /// Its link has ended, and with it any repair. Credit needs an echo on the next.
+    pub fn unlink(&mut self) {
+        (self.echoed, self.asked) = (None, None);
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
     pub fn progress(&self) -> Progress {
         self.progress
     }

@@ -390,6 +390,64 @@ mod partitions {
     }
 
     #[test]
+    fn a_stream_goes_on_over_new_links_and_needs_a_snapshot_only_if_an_end_has_forgotten_it() {
+        const SLOT: Slot = Slot(0);
+        const ROUTER: Incarnation = Incarnation(2);
+        for seed in 0..200 {
+            let (rng, mut cache, mut now) =
+                (&mut Rng::with_seed(seed), Cache::default(), Time::ZERO);
+            let (index, leases) = (Arc::new(Index::new(usize::MAX)), Arc::<Leases>::default());
+            let mut intake = Intake::new(index.clone(), leases.clone());
+            let (mut reporter, forgets) = (Reporter::new(Incarnation(1)), seed % 2 == 1);
+            for link in 0..20 {
+                let wanted = (0..PROMPTS).filter(|_| rng.bool()).map(partition).collect();
+                reporter.add((), ROUTER, Vec::new());
+                reporter.follow((), wanted, || (cache.take_events(), cache.padded(0)));
+                intake.join(SLOT, Incarnation(1));
+                assert!(!leases.is_credited(SLOT, now), "seed {seed}");
+                // The link breaks after so many messages. The first and the last are sound.
+                let mut left = if link % 19 == 0 { usize::MAX } else { rng.usize(..12) };
+                for _ in 0..if link % 19 == 0 { 30 } else { 4 } {
+                    now += PROBE_INTERVAL;
+                    cache.set(rng.usize(..PROMPTS), rng.usize(..=PROMPT_BLOCKS));
+                    for (_, repair) in intake.repairs(NO_LAG, now) {
+                        reporter.repair((), repair, || (cache.take_events(), cache.padded(2)));
+                    }
+                    while reporter.continue_snapshot(()) {}
+                    reporter.probed((), now, false);
+                    reporter.report(now, cache.take_events(), None, true);
+                    leases.answered(SLOT, now);
+                    for message in std::mem::take(reporter.links().next().unwrap().1) {
+                        let ToRouter::Report(report) = message else { unreachable!() };
+                        if let Some(fewer) = left.checked_sub(1) {
+                            left = fewer;
+                            intake.receive(SLOT, &report, NO_LAG, now);
+                        }
+                    }
+                    let is_confirmed = leases.confirmed_at(SLOT) == Some(now);
+                    for prompt in (0..PROMPTS).filter(|_| is_confirmed) {
+                        let held = cache.held[prompt] as u32;
+                        let expected = if wanted.contains(partition(prompt)) { held } else { 0 };
+                        let found = index.lookup(&keys(prompt)).overlap(SLOT);
+                        assert_eq!(found, expected, "seed {seed}");
+                    }
+                }
+                assert!(link % 19 != 0 || leases.is_credited(SLOT, now), "seed {seed}");
+                reporter.remove(());
+                intake.unlink(SLOT);
+                cache.set(rng.usize(..PROMPTS), rng.usize(..=PROMPT_BLOCKS));
+                reporter.report(now, cache.take_events(), None, true);
+                match rng.u8(..6) {
+                    0 if forgets => reporter.forget(ROUTER),
+                    1 if forgets => intake.leave(SLOT),
+                    _ => {}
+                }
+            }
+            assert!(forgets || intake.totals().snapshots == 1, "seed {seed}");
+        }
+    }
+
+    #[test]
     fn few_workers_change_at_once_and_a_silent_one_gives_up_its_turn() {
         let (mut scopes, leases, now) = (Scopes::default(), Leases::default(), Time::ZERO + LEASE);
         let echo = |slot, sent| {

@@ -27,8 +27,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const UNLIMITED_PAUSE: Duration = Duration::from_secs(120);
 
 /// Keep-alives begin after so long, and have the rest of [`PATIENCE`] for one to be answered.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(40);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
+pub(super) const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(40);
+pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
 
 pub(super) fn set_timers(socket: &Socket) -> io::Result<()> {
     let keepalive = TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER);

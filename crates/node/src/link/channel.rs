@@ -32,7 +32,7 @@ use super::backoff::Limit;
 use super::handshake::{Peer, Proved};
 use super::line::{Encode, Leaving, Line, Place, Progress, Waiting};
 use super::pulse::Pulse;
-use super::{Urgency, direct};
+use super::{PATIENCE, Urgency, direct};
 use crate::clock;
 
 /// A message that is sent in turn waits in the line if it would take the backlog past this.
@@ -51,7 +51,7 @@ const LONG_BYTES: usize = 8 << 10;
 pub struct Closed;
 
 type Secure = Box<TlsStream<TcpStream>>;
-type Outlet = (Either<OwnedWriteHalf, WriteHalf<Secure>>, Limit);
+pub(super) type Outlet = (Either<OwnedWriteHalf, WriteHalf<Secure>>, Limit);
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -72,15 +72,22 @@ pub(super) struct Outbox {
     closed: bool,
     /// The receiver still hands over what has arrived, though the link is closed.
     readable: bool,
+    /// It is closed, and its connection is [kept](super::parting) once these have been written.
+    is_parted: bool,
+    last_bytes: Option<Vec<u8>>,
 }
 
 impl Outbox {
+    pub fn parted(idle: Option<Outlet>, last_bytes: Option<Vec<u8>>) -> Self {
+        Self { idle, closed: true, is_parted: true, last_bytes, ..Self::default() }
+    }
+
     fn backlog(&self) -> usize {
         self.deferred_bytes + self.queued.len() + self.writing
     }
 
     /// The next bytes to write, and the deferred message that follows them.
-    fn take_next(&mut self) -> (Vec<u8>, Option<Encode>) {
+    pub fn take_next(&mut self) -> (Vec<u8>, Option<Encode>) {
         let Some((bytes, encode)) = self.deferred.pop_front() else {
             return (take(&mut self.queued), None);
         };
@@ -101,10 +108,37 @@ pub(super) struct Shared {
 
 impl Shared {
     fn close(&self, readable: bool) {
-        *self.outbox.lock() = Outbox { closed: true, readable, ..Outbox::default() };
+        let mut outbox = self.outbox.lock();
+        if !outbox.is_parted {
+            *outbox = Outbox { closed: true, readable, ..Outbox::default() };
+        }
+        drop(outbox);
+        self.wake_all();
+    }
+
+    /// Closes it by `end`, unless it is closed.
+    pub fn end(&self, end: impl FnOnce(&mut Outbox)) {
+        Some(&mut *self.outbox.lock()).filter(|it| !it.closed).map(end);
+        self.wake_all();
+    }
+
+    fn wake_all(&self) {
         self.writer.wake();
         self.reader.wake();
         self.drained.notify_waiters();
+    }
+
+    pub fn is_parted(&self) -> bool {
+        self.outbox.lock().is_parted
+    }
+
+    /// Waits for a write. A link that has parted is known to be slow, and nothing waits for it.
+    async fn in_time(&self, write: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let mut write = pin!(write);
+        match timeout(STALL_LIMIT, &mut write).await {
+            Err(_) if self.is_parted() => timeout(PATIENCE, write).await?,
+            outcome => outcome?,
+        }
     }
 
     async fn until(&self, is_over: impl Fn(&Outbox) -> bool) {
@@ -161,19 +195,45 @@ pub fn open<Out, In>(
             (Either::Right(read), Either::Right(write))
         }
     };
-    let mut outlet = Some((write, limit));
+    let (sender, shared, outlet) = start_writer((write, limit), &runtime, peer);
+    let receiver = Receiver {
+        shared,
+        runtime,
+        urgency,
+        peer,
+        read,
+        pulse,
+        outlet,
+        has_read_parting: false,
+        frames: frame::Reader::default(),
+        buffer: Vec::new(),
+        consumed: 0,
+        messages: PhantomData,
+    };
+    (sender, receiver)
+}
+
+/// The last result gives the `outlet` back if the link parts.
+pub(super) fn start_writer<Out>(
+    outlet: Outlet,
+    runtime: &runtime::Handle,
+    peer: Peer,
+) -> (Sender<Out>, Arc<Shared>, oneshot::Receiver<Outlet>) {
+    let (mut outlet, (give_back, given_back)) = (Some(outlet), oneshot::channel());
     let shared = Arc::new(Shared::default());
     let writing = Writing(shared.clone());
     runtime.spawn(async move {
         let writer = &writing.0;
         tokio::select! {
             biased;
-            () = writer.wait(|outbox| outbox.closed.then_some(())) => {}
-            // After a reset the other end's last words may still wait to be read.
-            Err(error) = write_until_finished(writer, &mut outlet) => {
-                if outlet.is_some() {
-                    writer.close(error.kind() != io::ErrorKind::TimedOut);
+            () = writer.wait(|outbox| (outbox.closed && !outbox.is_parted).then_some(())) => {}
+            outcome = write_until_finished(writer, &mut outlet) => match outcome {
+                Ok(()) => outlet = outlet.and_then(|it| give_back.send(it).err()),
+                // After a reset the other end's last words may still wait to be read.
+                Err(error) if outlet.is_some() => {
+                    writer.close(error.kind() != io::ErrorKind::TimedOut)
                 }
+                Err(_) => {}
             }
         }
         // The other end must learn of the close even while someone here still holds the receiver.
@@ -182,30 +242,21 @@ pub fn open<Out, In>(
         }
     });
     let sender = Sender { handle: Arc::new(Handle(shared.clone(), peer)), messages: PhantomData };
-    let (frames, buffer, consumed, messages) = Default::default();
-    (
-        sender,
-        Receiver {
-            shared,
-            runtime,
-            urgency,
-            peer,
-            read,
-            pulse,
-            frames,
-            buffer,
-            consumed,
-            messages,
-        },
-    )
+    (sender, shared, given_back)
 }
 
+/// Succeeds if the link parts.
 async fn write_until_finished(shared: &Shared, outlet: &mut Option<Outlet>) -> io::Result<()> {
     let mut leaving: Option<Leaving> = None;
     let write = loop {
+        let mut is_last = false;
         let next = shared.wait(|outbox| {
             if outbox.idle.is_some() {
                 *outlet = outbox.idle.take();
+            }
+            if let Some(bytes) = outbox.last_bytes.take() {
+                is_last = true;
+                return Some((bytes, None, false, Default::default()));
             }
             let (bytes, deferred) = outbox.take_next();
             outbox.writing = bytes.len();
@@ -236,15 +287,18 @@ async fn write_until_finished(shared: &Shared, outlet: &mut Option<Outlet>) -> i
             encode(&mut bytes).map_err(unfit)?;
         }
         let begun = heavy.map(Leaving::new).transpose().map_err(unfit)?;
-        leaving = leaving.or(begun).and_then(|it| it.write_piece(&mut bytes));
+        leaving = leaving.or(begun).filter(|_| !is_last).and_then(|it| it.write_piece(&mut bytes));
         for piece in bytes.chunks(256 << 10) {
             limit.renew();
-            timeout(STALL_LIMIT, write.write_all(piece)).await??;
+            shared.in_time(write.write_all(piece)).await?;
             if has_line {
                 shared.outbox.lock().line_moved = clock::now();
             }
         }
-        timeout(STALL_LIMIT, write.flush()).await??;
+        shared.in_time(write.flush()).await?;
+        if is_last {
+            return Ok(());
+        }
         shared.outbox.lock().writing = 0;
         shared.drained.notify_waiters();
     };
@@ -396,6 +450,10 @@ impl Drop for InLine {
 }
 
 impl<T> Sender<T> {
+    pub(super) fn shared(&self) -> &Shared {
+        &self.handle.0
+    }
+
     /// Whether the other end understands `feature`.
     pub fn knows(&self, feature: Feature) -> bool {
         self.handle.1.revision.knows(feature)
@@ -473,13 +531,15 @@ impl<T> Sender<T> {
 }
 
 pub struct Receiver<T> {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     runtime: runtime::Handle,
     urgency: Urgency,
     peer: Peer,
     read: Either<OwnedReadHalf, ReadHalf<Secure>>,
-    pulse: Pulse,
-    frames: frame::Reader,
+    pub(super) pulse: Pulse,
+    pub(super) outlet: oneshot::Receiver<Outlet>,
+    pub(super) has_read_parting: bool,
+    pub(super) frames: frame::Reader,
     buffer: Vec<u8>,
     consumed: usize,
     messages: PhantomData<fn() -> T>,
@@ -520,6 +580,10 @@ impl<T: DeserializeOwned> Receiver<T> {
         if matches!(*self.shared.outbox.lock(), Outbox { closed: true, readable: false, .. }) {
             return Poll::Ready(None);
         }
+        self.poll_message(cx)
+    }
+
+    pub(super) fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<Option<T>> {
         loop {
             match self.frames.read(&self.buffer[self.consumed..]) {
                 Ok(Some((item, length))) => {
@@ -530,6 +594,12 @@ impl<T: DeserializeOwned> Receiver<T> {
                     match item {
                         Item::Message(message) => return Poll::Ready(Some(message)),
                         Item::Piece => {}
+                        Item::Parting => {
+                            self.has_read_parting = true;
+                            self.shared.was_hung_up.store(true, Ordering::Release);
+                            self.shared.part();
+                            return Poll::Ready(None);
+                        }
                         Item::Unknown => {
                             debug!(release = %self.peer.release, "passed over an unknown message")
                         }

@@ -16,7 +16,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use aws_lc_rs::{hmac, rand};
+use aws_lc_rs::hmac;
 use quillpath_core::stamp::ClusterId;
 use quillpath_core::wire::{Feature, Greeting, Release, Revision, VERSION, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -194,7 +194,8 @@ impl Credentials {
         other_end: SocketAddr,
     ) -> Result<Greeting> {
         let mut challenge = [0; _];
-        rand::fill(&mut challenge).ok().context("the system gave no random bytes")?;
+        // The library's own generator takes 50 ms to seed, in every process of a fleet that starts.
+        getrandom::fill(&mut challenge).ok().context("the system gave no random bytes")?;
         Ok(Greeting {
             release: release::current(),
             knows: Revision::of(Feature::NEWEST),

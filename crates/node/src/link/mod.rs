@@ -8,6 +8,7 @@ mod direct;
 mod handshake;
 mod keys;
 mod line;
+mod parting;
 mod pulse;
 mod tls;
 

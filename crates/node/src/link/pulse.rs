@@ -3,7 +3,7 @@
 use std::os::fd::RawFd;
 use std::time::Duration;
 
-use super::backoff::{info, set_option};
+use super::backoff::{KEEP_ALIVE_AFTER, KEEP_ALIVE_INTERVAL, info, set_option};
 
 /// The kernel asks again after so long if a keep-alive is lost.
 const RETRY: Duration = Duration::from_secs(1);
@@ -19,10 +19,20 @@ impl Pulse {
         Self { socket, period: None }
     }
 
+    fn ask(&self, after: Duration, retry: Duration) {
+        set_option(self.socket, libc::TCP_KEEPIDLE, after.as_secs().into());
+        set_option(self.socket, libc::TCP_KEEPINTVL, retry.as_secs().into());
+    }
+
+    pub fn stop(&mut self) {
+        if self.period.take().is_some() {
+            self.ask(KEEP_ALIVE_AFTER, KEEP_ALIVE_INTERVAL);
+        }
+    }
+
     pub fn silence(&mut self, period: Duration) -> Duration {
         if self.period.replace(period) != Some(period) {
-            set_option(self.socket, libc::TCP_KEEPIDLE, period.as_secs().into());
-            set_option(self.socket, libc::TCP_KEEPINTVL, RETRY.as_secs().into());
+            self.ask(period, RETRY);
         }
         let info = info(self.socket);
         // A kernel that tells nothing leaves the state at zero.

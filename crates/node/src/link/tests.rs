@@ -101,6 +101,48 @@ async fn closing_wakes_both_ends() {
 }
 
 #[tokio::test]
+async fn a_link_that_parts_in_the_middle_of_a_frame_leaves_nothing_on_the_next() {
+    for certificate in [None, Some(certificate())] {
+        let (mut near, mut far) = pair(network(Some(SECRET), certificate.as_ref())).await;
+        for round in 0..6 {
+            let (old, large) = (near.0.clone(), Bytes::from(vec![1; 30 << 20]));
+            let waiting = match round % 3 {
+                0 => old.send_in_turn(TENANT, large, 30 << 20),
+                1 => old.send(&large).ok().and(None),
+                _ => {
+                    while old.backlog() == 0 {
+                        at_once(|| old.send(&large.slice(..50_001))).unwrap();
+                        tokio::task::yield_now().await;
+                    }
+                    None
+                }
+            };
+            far.0.send(&Bytes::from("unread")).unwrap();
+            sleep(Duration::from_millis(20)).await;
+            old.part();
+            if round < 3 {
+                far.0.part();
+            }
+            let theirs = async {
+                while far.1.recv().await.is_some() {}
+                far.1.reopen().await.unwrap()
+            };
+            (near, far) = tokio::join!(async { near.1.reopen().await.unwrap() }, theirs);
+            assert_eq!(old.send(&Bytes::from("stale")), Err(Closed));
+            old.close();
+            drop((old, waiting));
+            let heavy = Bytes::from(vec![2; 2 << 20]);
+            let _waiting = near.0.send_in_turn(TENANT, heavy.clone(), heavy.len());
+            far.0.send(&Bytes::from("new")).unwrap();
+            assert!(far.1.recv().await.unwrap() == heavy && near.1.recv().await.unwrap() == "new");
+        }
+        near.0.part();
+        drop(far);
+        assert!(near.1.reopen::<Bytes>().await.is_none());
+    }
+}
+
+#[tokio::test]
 async fn a_link_closes_rather_than_queue_without_bound() {
     let ((sender, _receiver), _unread) = pair(network(None, None)).await;
     let message = Bytes::from(vec![0; 1 << 20]);

@@ -39,6 +39,17 @@ pub(super) const TRIAL: Duration = Duration::from_secs(1);
 const LAST_WORDS: Duration = Duration::from_millis(100);
 const RETIRING_POLL: Duration = Duration::from_millis(20);
 
+/// What one address's task carries from a link to the next.
+struct Approach {
+    had_failed: bool,
+    /// See [`Dialler::wait_for`].
+    patience: Duration,
+    /// The run of a router that last had this address as its own.
+    owner: Option<Incarnation>,
+    /// The stream link and the job link, if they have parted.
+    parted: Option<[Receiver<FromRouter>; 2]>,
+}
+
 pub struct Dialler {
     pub(super) shared: Arc<Shared>,
     pub(super) holder: Arc<dyn Holder>,
@@ -111,9 +122,11 @@ impl Dialler {
 
     async fn keep_linked(self: Arc<Self>, address: Arc<str>) {
         let (mut pause, mut last_error) = (SHORTEST_REDIAL, String::new());
-        let mut patience = HANDSHAKE_LIMIT;
+        let (had_failed, owner, parted) = Default::default();
+        let mut approach = Approach { had_failed, patience: HANDSHAKE_LIMIT, owner, parted };
         while self.is_wanted(&address) {
-            match self.link(&address, !last_error.is_empty(), &mut patience).await {
+            approach.had_failed = !last_error.is_empty();
+            match self.link(&address, &mut approach).await {
                 Ok(()) => {
                     self.targets.lock().insert(address.clone(), clock::now());
                     (pause, last_error) = (SHORTEST_REDIAL, String::new());
@@ -130,14 +143,26 @@ impl Dialler {
                     if error != last_error {
                         warn!("no link to a router, and trying again: {error}");
                     }
-                    (pause, last_error) = (LONGEST_REDIAL.min(2 * pause), error);
+                    // All routers may be down, and the more they are the sooner a node slows down.
+                    let growth = 1 + self.targets.lock().len() as u32;
+                    (pause, last_error) = (LONGEST_REDIAL.min(growth * pause), error);
                 }
             }
             self.shared.untried.lock().remove(&address);
             // Its router waits only briefly before it gives those jobs up.
             let has_jobs = self.shared.ties.wait_for(&address);
-            sleep(jittered(if has_jobs { SHORTEST_REDIAL } else { pause })).await;
+            sleep(match if has_jobs { SHORTEST_REDIAL } else { pause } {
+                LONGEST_REDIAL => self.until_redial(),
+                pause => jittered(pause),
+            })
+            .await;
         }
+    }
+
+    /// A node wakes once for all the routers that are down, and each node at another time.
+    fn until_redial(&self) -> Duration {
+        let (phase, period) = (self.shared.incarnation.0, LONGEST_REDIAL.as_nanos() as u64);
+        Duration::from_nanos(period - (clock::now().as_nanos() + phase % period) % period)
     }
 
     /// A proxy takes connections and closes them, whether its router is dead or only out of its
@@ -193,18 +218,24 @@ impl Dialler {
     }
 
     /// Runs one link to its end. It is an error if the router never caught up with this node.
-    async fn link(
-        self: &Arc<Self>,
-        dialled: &Arc<str>,
-        had_failed: bool,
-        patience: &mut Duration,
-    ) -> Result<()> {
-        let shared = &self.shared;
+    async fn link(self: &Arc<Self>, dialled: &Arc<str>, approach: &mut Approach) -> Result<()> {
+        let (shared, Approach { had_failed, patience, owner, parted }) = (&self.shared, approach);
         let opening = async {
-            let mut link = shared.network.dial_patiently(dialled, Urgency::Patient).await?;
-            Ok((link.1.recv().await, link))
+            let reopened = match parted.take() {
+                Some([stream, jobs]) => {
+                    let reopen = async |it: Receiver<_>| it.reopen().await.ok_or(());
+                    tokio::try_join!(reopen(stream), reopen(jobs)).ok()
+                }
+                None => None,
+            };
+            let (mut link, job_link) = match reopened {
+                Some((link, job_link)) => (link, Some(job_link)),
+                None => (shared.network.dial_patiently(dialled, Urgency::Patient).await?, None),
+            };
+            Ok((link.1.recv().await, link, job_link))
         };
-        let (welcome, (sender, receiver)) = self.wait_for((dialled, patience), opening).await?;
+        let (welcome, (sender, mut receiver), job_link) =
+            self.wait_for((dialled, patience), opening).await?;
         let Some(FromRouter::Welcome { incarnation, address, ticket, outline }) = welcome else {
             bail!("{dialled} gave no welcome: is it a router's --listen address?");
         };
@@ -223,9 +254,17 @@ impl Dialler {
                 async move { is_hidden.store(refuses(&advertised).await, Ordering::Relaxed) },
             );
         }
-        *patience = if is_proxied { 2 * HANDSHAKE_LIMIT } else { PATIENCE };
+        let is_its_own = address == *dialled;
+        *patience = if is_its_own { PATIENCE } else { 2 * HANDSHAKE_LIMIT };
+        if is_its_own && let Some(gone) = owner.replace(incarnation).filter(|it| *it != incarnation)
+        {
+            self.reporter.forget(gone);
+        }
         let opening = shared.network.dial_patiently(dialled, Urgency::Prompt);
-        let (jobs, orders) = self.wait_for((dialled, patience), opening).await?;
+        let (jobs, mut orders) = match job_link {
+            Some(link) => link,
+            None => self.wait_for((dialled, patience), opening).await?,
+        };
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
         let first = shared.links.send_if_modified(|links| {
             let first = !links.iter().any(is_this);
@@ -264,7 +303,7 @@ impl Dialler {
         let is_vouched_for = self.reporter.add(id, incarnation, sender.clone());
         let log_recovery = async {
             let is_back = |link: &LinkedRouter| is_this(link) && link.caught_up;
-            if had_failed {
+            if *had_failed {
                 let _ = shared.links.subscribe().wait_for(|links| links.iter().any(is_back)).await;
                 info!("linked to the router at {dialled}");
             }
@@ -272,11 +311,12 @@ impl Dialler {
         };
         let outcome = tokio::select! {
             never = log_recovery => never,
-            outcome = self.take_orders((id, incarnation), at, &jobs, orders) => outcome,
-            outcome = self.serve(dialled, (id, incarnation), [&sender, &jobs], receiver, is_vouched_for) => outcome,
+            outcome = self.take_orders((id, incarnation), at, &jobs, &mut orders) => outcome,
+            outcome = self.serve(dialled, (id, incarnation), [&sender, &jobs], &mut receiver, is_vouched_for) => outcome,
         };
-        sender.close();
-        jobs.close();
+        sender.end_like(&jobs);
+        jobs.end_like(&sender);
+        *parted = sender.is_parted().then_some([receiver, orders]);
         self.reporter.remove(id);
         self.gossip.remove(incarnation);
         self.let_go((id, incarnation));
@@ -349,7 +389,7 @@ impl Dialler {
         (link, incarnation): (RouterId, Incarnation),
         at: Whereabouts,
         jobs: &Sender<ToRouter>,
-        mut orders: Receiver<FromRouter>,
+        orders: &mut Receiver<FromRouter>,
     ) -> Result<Infallible> {
         if !self.is_bridge() {
             self.obey(&RouterLink { id: link, way: Way::Link(jobs.clone()) }, jobs, orders).await;
@@ -372,7 +412,7 @@ impl Dialler {
         &self,
         router: &RouterLink,
         jobs: &Sender<ToRouter>,
-        mut orders: Receiver<FromRouter>,
+        orders: &mut Receiver<FromRouter>,
     ) {
         loop {
             match orders.recv().await {

@@ -99,6 +99,10 @@ impl Reporter {
         self.state.lock().remove(router);
     }
 
+    pub fn forget(&self, name: Incarnation) {
+        self.state.lock().forget(name);
+    }
+
     pub fn set_fleet_size(&self, size: FleetSize) {
         self.state.lock().cadence.size = size;
         *self.shared.fleet_size.lock() = size;

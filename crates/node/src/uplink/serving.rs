@@ -28,8 +28,8 @@ const RELAY_SILENCE: Duration = Duration::from_secs(1);
 /// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
 /// still end, and after it a stream has just the time to go on over another link.
 const DEAD_AFTER: Duration = Duration::from_millis(7500);
-/// Otherwise it is given up after so long. Its router may only be paused, and a new link costs a
-/// snapshot, and a stand-in its jobs.
+/// Otherwise it is given up after so long, which costs a stand-in its jobs. Its router may only be
+/// paused, so the connection is kept if that host answers.
 const LONGEST_SILENCE: Duration = Duration::from_secs(12);
 /// After so long a silence, one link may come back long before the other.
 const DOUBT_AFTER: Duration = Duration::from_millis(1500);
@@ -43,7 +43,7 @@ impl Dialler {
         dialled: &str,
         (router, incarnation): (RouterId, Incarnation),
         [sender, jobs]: [&Sender<ToRouter>; 2],
-        mut receiver: Receiver<FromRouter>,
+        receiver: &mut Receiver<FromRouter>,
         mut is_vouched_for: watch::Receiver<bool>,
     ) -> Result<Infallible> {
         let (mut alarm, mut next_check) = (Alarm::new()?, clock::now() + FIRST_CHECK);
@@ -62,6 +62,7 @@ impl Dialler {
                     let has_jobs = self.shared.ties.has_jobs(incarnation);
                     if *is_vouched_for.borrow() && !has_jobs {
                         (silence, doubt) = (Duration::ZERO, Duration::ZERO);
+                        receiver.stop_asking();
                         new_path.set(Fuse::terminated());
                     }
                     continue;
@@ -79,7 +80,11 @@ impl Dialler {
                     if is_hushed {
                         silence = Duration::ZERO;
                     }
-                    anyhow::ensure!(silence < LONGEST_SILENCE, "it went silent");
+                    let is_only_slow = silence >= DOUBT_AFTER && receiver.is_host_answering();
+                    if silence >= LONGEST_SILENCE {
+                        is_only_slow.then(|| sender.part());
+                        bail!("it went silent");
+                    }
                     if silence >= RELAY_SILENCE && std::mem::take(&mut is_relay) {
                         self.reporter.probed_through(router, &[]);
                     }
@@ -88,7 +93,8 @@ impl Dialler {
                         receipt.set(jobs.delivered().fuse());
                     }
                     let grace = resending_time() + WAKING;
-                    if doubt + grace >= DEAD_AFTER && new_path.is_terminated() {
+                    let may_be_dead = doubt + grace >= DEAD_AFTER && (has_jobs || !is_only_slow);
+                    if may_be_dead && new_path.is_terminated() {
                         // Those jobs lose nothing by a new link, and have little time left.
                         let grace = if has_jobs { WAKING } else { grace };
                         new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
@@ -104,6 +110,7 @@ impl Dialler {
                 () = &mut new_path => bail!("it went silent, though new connections pass"),
             };
             silence = Duration::ZERO;
+            receiver.stop_asking();
             if receipt.is_terminated() {
                 (doubt, next_check) = (Duration::ZERO, clock::now() + FIRST_CHECK);
                 new_path.set(Fuse::terminated());
