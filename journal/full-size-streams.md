@@ -47,3 +47,5 @@ The first run refused 11% at 35,000 a second, with 21 routers. It said little of
 **Does a2ddcd25 hold 40,000 a second if it has routers enough, and what gives way first above that?** One machine cannot say. It has 32 cores, and the nodes alone need about 170. What a router costs before its first request grows with the fleet, and a worker's cost grows with the routers, so more routers may not help. We also want each role's time, measured, before choosing what to make faster. [The table](where-the-time-goes.md) has the answer.
 
 **The smallest fleet that answers it.** In the first run a router took 1.35 cores and 1.3 ms for each chat. Routers held at 830 chats a second each, and refused at 1,670. So we take 36, at 1,110 each. Workers took 61 cores, so 30 machines of 8 will do in place of 40. Generators stay beside the routers, since a chat's 90 packets and 176 KB would cost more in the network's tunnels than the generator does. A fifth more machines are started, and those that lose the most time to their hosts are given back.
+
+**A smaller question, before the third run.** In the second, routers' threads queued for a core while a third of their machine was idle. Our own machine does not do that, so only those machines can say whether fewer threads, tied threads, cores that never halt or HTTP/2 would cure it. One router and 150 workers are enough, on 20 cores. We run four such fleets, since machines differ.

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import math
+import multiprocessing
 import os
 import re
 import shutil
@@ -20,7 +21,7 @@ from cluster import binary, request
 from generator import Generator
 from plan import FROZEN_SHARE, Cast, Step
 from stages import receiving
-from watch import Watch
+from watch import Watch, keep_awake
 
 STORES_A_HOST = 2
 STORED_BLOCK_BYTES = 132
@@ -53,6 +54,10 @@ class Host(contextlib.ExitStack):
         self.ended: float | None = None
         self.counted = Counter[str]()
         self.callback(self.stop_nodes)
+        for core in os.sched_getaffinity(0) if args.keep_awake and self.me in cast.playing else []:
+            spinner = multiprocessing.get_context("spawn").Process(target=keep_awake, args=[core])
+            spinner.start()
+            self.callback(spinner.kill)
         for name in ("cluster", "block", "admin"):
             (self.dir / name).write_text(derive(args.secret, name))
         names = (f"tenant-{number}" for number in range(args.workers))
@@ -160,6 +165,9 @@ class Host(contextlib.ExitStack):
     def start_generator(self) -> None:
         args, cast = self.args, self.cast
         urls = {it: f"http://{it}:8000" for it in cast.routers}
+        if self.me in urls:
+            # On loopback it calls from many addresses, and so finds free ports quickly.
+            urls[self.me] = "http://127.0.0.1:8000"
         own = [urls.pop(it) for it in ([self.me] if self.me in urls else cast.routers)]
         flags = {
             "cluster": self.dir / "cluster.json",
@@ -241,7 +249,7 @@ class Host(contextlib.ExitStack):
                 pids = ",".join(str(pid) for it, pid in self.watch.pids if it == role)
                 data = self.dir / f"{role}-{number}.perf"
                 # It spins once a thread that it follows has ended.
-                perf = ["nice", "-n19", self.args.perf]
+                perf = ["chrt", "--idle", "0", self.args.perf]
                 record = ["record", "-N", "-m32", "-F499", f"-o{data}", f"-p{pids}"]
                 with (self.args.out / "perf.log").open("a") as log:
                     self.spawn([*perf, *record, "sleep", str(PROFILE_S)], log)

@@ -17,7 +17,8 @@ def host_totals() -> dict[str, float]:
     user, nice, system, idle, disk, irq, softirq, steal = (
         int(it) / TICKS for it in Path("/proc/stat").read_text().split()[1:9]
     )
-    cores = {"user": user + nice, "kernel": system, "interrupts": irq + softirq}
+    # Only what keeps the cores awake is nice.
+    cores, idle = {"user": user, "kernel": system, "interrupts": irq + softirq}, idle + nice
     totals = cores | {"host": sum(cores.values()), "disk": disk, "idle": idle, "stolen": steal}
     for resource in ("cpu", "io", "memory"):
         with suppress(OSError):
@@ -56,6 +57,17 @@ def spin(seconds: float) -> float:
     while time.monotonic() < end:
         turns += 1
     return turns / seconds
+
+
+def keep_awake(core: int) -> None:
+    """Spins whenever nothing else wants the core, for as long as its parent lives. A virtual core
+    that halts must wait for its host to run it again."""
+    os.sched_setaffinity(0, [core])
+    os.nice(19)
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    parent = os.getppid()
+    while os.getppid() == parent:
+        spin(0.1)
 
 
 def survey(seconds: float) -> dict[str, float]:
