@@ -30,8 +30,6 @@ pub struct EngineFacts {
     pub seats: Option<u32>,
     /// They have been counted, or have shown that they cannot be.
     pub has_counted_seats: bool,
-    /// The tokens that its memory holds, if it says.
-    pub capacity: Option<u64>,
     /// It has not shown that it lacks a KV connector.
     pub may_have_connector: bool,
     /// The shortest of the trials' prompts that it has refused for its length.
@@ -62,7 +60,6 @@ impl EngineFacts {
             is_listed: false,
             isolation,
             has_counted_seats: false,
-            capacity: None,
             may_have_connector: true,
             refused_tokens: None,
             unserved: Tasks::default(),
@@ -75,8 +72,8 @@ impl EngineFacts {
 
     /// For a run that is probably this one. All that decides whom it serves is tried again.
     pub fn doubted(&self) -> Self {
-        let Self { is_listed, seats, capacity, may_have_connector, .. } = *self;
-        Self { is_listed, seats, capacity, may_have_connector, ..self.of_next_run() }
+        let Self { is_listed, seats, may_have_connector, .. } = *self;
+        Self { is_listed, seats, may_have_connector, ..self.of_next_run() }
     }
 
     /// The model, as the engine must be asked for it.

@@ -6,6 +6,11 @@ use std::collections::BTreeMap;
 use quillpath_engine::Gauges;
 use serde::Deserialize;
 
+const SETTINGS: &str = "vllm:cache_config_info";
+/// The first is that of the model's smallest group of layers, and a hit needs the largest.
+const BLOCK_SIZES: [&str; 3] =
+    ["block_size", "effective_attention_block_size", "cache_hit_alignment_tokens"];
+
 /// Reads SGLang's `/v1/loads`.
 pub fn from_loads(json: &[u8], only_scores: bool) -> BTreeMap<u16, Gauges> {
     #[derive(Default, Deserialize)]
@@ -39,9 +44,10 @@ pub fn from_loads(json: &[u8], only_scores: bool) -> BTreeMap<u16, Gauges> {
         max_running: rank.max_running_requests,
         memory_tokens: rank.max_total_num_tokens,
         memory_share: rank.token_usage,
-        block_tokens: None,
+        looked_up: rank.total_prefill_uncached_tokens,
         progress: rank.total_prefill_uncached_tokens.filter(|_| only_scores),
         only_scores,
+        ..Gauges::default()
     };
     ranks.iter().map(|rank| (rank.dp_rank.unwrap_or(0), gauges(rank))).collect()
 }
@@ -52,7 +58,11 @@ pub fn from_metrics(text: &[u8], only_scores: bool) -> BTreeMap<u16, Gauges> {
     let steps =
         if only_scores { "vllm:prompt_tokens_total" } else { "vllm:generation_tokens_total" };
     let blank = Gauges { only_scores, ..Gauges::default() };
-    for line in str::from_utf8(text).unwrap_or_default().lines() {
+    let lines = str::from_utf8(text).unwrap_or_default().lines();
+    // The settings come first, since other series count in their blocks.
+    let settings = lines.clone().filter(|it| it.starts_with(SETTINGS));
+    let count = settings.clone().count() as u64;
+    for line in settings.chain(lines) {
         let Some((series, value)) = line.rsplit_once(' ') else { continue };
         let Ok(value) = value.parse::<f64>() else { continue };
         let (name, labels) = series.split_once('{').unwrap_or((series, ""));
@@ -76,11 +86,25 @@ pub fn from_metrics(text: &[u8], only_scores: bool) -> BTreeMap<u16, Gauges> {
             _ if name == steps || name == "llamacpp:n_decode_total" => {
                 &|it| it.progress = Some(value as u64)
             }
-            "vllm:cache_config_info" => &|it| {
-                it.block_tokens = label("block_size").and_then(|it| it.try_into().ok());
-                let sizes = label("num_gpu_blocks").zip(label("block_size"));
-                it.memory_tokens = sizes.map(|(blocks, tokens)| blocks.saturating_mul(tokens));
+            SETTINGS => &|it| {
+                let block = BLOCK_SIZES.into_iter().filter_map(label).max();
+                it.block_tokens = block.and_then(|it| it.try_into().ok());
+                let of_each_rank = label("num_gpu_blocks").map(|blocks| blocks / count);
+                it.memory_tokens = label("kv_cache_size_tokens").or(it.in_tokens(of_each_rank));
             },
+            "vllm:kv_offload_config_info" => {
+                &|it| it.host_tokens = it.host_tokens.max(label("cpu_kv_cache_size_tokens"))
+            }
+            "vllm:simple_kv_offload_info" => {
+                &|it| it.host_tokens = it.host_tokens.max(it.in_tokens(label("capacity_blocks")))
+            }
+            "vllm:external_prefix_cache_queries_total" if value > 0.0 => {
+                &|it| it.host_tokens = it.host_tokens.max(Some(0))
+            }
+            "vllm:prefix_cache_queries_total" => &|it| it.looked_up = Some(value as u64),
+            "vllm:prefix_cache_hits_total" | "vllm:external_prefix_cache_hits_total" => {
+                &|it| it.hit = it.hit.saturating_add(value as u64)
+            }
             _ => continue,
         };
         set(ranks.entry(label("engine").unwrap_or(0) as u16).or_insert(blank));
@@ -107,16 +131,34 @@ vllm:cache_config_info{hash_block_size="None",block_size="128",engine="1",num_gp
             running: 8,
             waiting: 3,
             deferred: 2,
-            max_running: None,
             memory_tokens: Some(46_592),
             memory_share: 0.5,
             block_tokens: Some(128),
             progress: Some(1_200_000),
-            only_scores: false,
+            ..Gauges::default()
         };
         let first = Gauges { running: 1, ..Gauges::default() };
         assert_eq!(from_metrics(text.as_bytes(), false), [(0, first), (1, second)].into());
         assert!(from_metrics(b"{}", false).is_empty());
+    }
+
+    #[test]
+    fn a_vllm_tells_the_size_of_each_tier() {
+        let tiers = |page: &[&str]| {
+            let it = from_metrics(page.join(" 1\n").as_bytes(), false)[&0];
+            (it.memory_tokens, it.host_tokens)
+        };
+        let old =
+            |rank| format!(r#"{SETTINGS}{{block_size="4",num_gpu_blocks="50",engine="{rank}"}}"#);
+        let new = old(0)
+            .replace('{', r#"{effective_attention_block_size="256",kv_cache_size_tokens="900","#);
+        let host = r#"vllm:kv_offload_config_info{cpu_kv_cache_size_tokens="7000"}"#;
+        let simple = r#"vllm:simple_kv_offload_info{capacity_blocks="10"}"#;
+        let connector = "vllm:external_prefix_cache_queries_total";
+        assert_eq!(tiers(&[&old(0), &old(1), ""]), (Some(100), None));
+        assert_eq!(tiers(&[&new, connector, ""]), (Some(900), Some(0)));
+        assert_eq!(tiers(&[host, &new, connector, ""]), (Some(900), Some(7000)));
+        assert_eq!(tiers(&[simple, &new, connector, ""]), (Some(900), Some(2560)));
     }
 
     #[test]

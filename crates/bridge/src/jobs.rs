@@ -48,7 +48,7 @@ impl Jobs {
             relay.short_hashes.clear();
         }
         let reusable = if relay.can_hit { &relay.short_hashes[..] } else { &[] };
-        let (held, relied_on) = state.mirror.expect(reusable);
+        let held = state.mirror.expect(reusable);
         // The queue has jobs wait for the blocks that another is computing.
         let shareable = if state.mirror.shares_blocks() { reusable } else { &[] };
         let Plan { peer, peer_to, store_to, .. } = &relay.plan;
@@ -105,12 +105,12 @@ impl Jobs {
         };
         state.jobs.insert((router.id(), id), job);
         let stamp = state.mirror.admit(&relay.short_hashes);
-        if relied_on.is_some() && !state.mirror.shares_blocks() {
+        if held > 0 && !state.mirror.shares_blocks() {
             self.uplink.changed_urgently();
         }
         drop(state);
         let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
-        let admitted = Admitted { ticket, stamp, held, relied_on, is_cold, permit };
+        let admitted = Admitted { ticket, stamp, held, is_cold, permit };
         let handle = Handle::new(self.bridge.clone(), (router, id), relay, admitted);
         let job = RelayJob::new(handle, self.counts.clone());
         tokio::spawn(async move {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::claim::PRICE_S;
 use super::endpoints::{Endpoint, Unacknowledged};
 use super::score::{JOINING_S, decoding_s, level_engines, reading_s};
+use super::sessions::Part;
 use super::sides::Scope;
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
@@ -155,6 +156,7 @@ struct Choice<'a> {
     awaited_blocks: u64,
     /// The part of the time that the median worker's answers lose.
     usual_slip: f32,
+    part: Option<Part>,
 }
 
 impl Pool {
@@ -170,8 +172,8 @@ impl Pool {
                 search.failed.contains(&slot) && search.lender != Some(slot)
             });
         }
-        let (pool, awaited_blocks) = (self, 0);
-        Choice { pool, query, survey, search, slots, rng, claim, awaited_blocks, usual_slip }
+        let (pool, awaited_blocks, part) = (self, 0, None);
+        Choice { pool, query, survey, search, slots, rng, claim, awaited_blocks, usual_slip, part }
     }
 
     /// The workers that a search would begin with.
@@ -298,10 +300,9 @@ impl Choice<'_> {
             return Err(Obstacle::Stranded);
         }
         if pool.catalog().is_some() {
-            level_engines(&mut candidates, &mut self.rng);
+            level_engines(&mut candidates);
             if !search.is_prefilled() {
-                let popularity = &mut pool.popularity.lock();
-                popularity.reprice(query, &self.survey, &mut candidates, search.is_first);
+                self.price_prefixes(&mut candidates);
             }
         } else if !search.is_placed
             && !candidates.iter().any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))
@@ -356,6 +357,19 @@ impl Choice<'_> {
             && search.standing.priority != Priority::Accepted
             && search.left_s(&best.estimate) > super::LAST_RESORT.as_secs_f32()
             && query.leases.may_overlook(query.lookup, query.now)
+    }
+
+    /// Adds to engines' scores what the choice means for the requests that will follow this one.
+    fn price_prefixes(&mut self, engines: &mut [Candidate]) {
+        let Self { pool, query, survey, search, rng, part, .. } = self;
+        let sharing = {
+            let sessions = &mut pool.sessions.lock();
+            *part = sessions.part(query, survey);
+            part.inspect(|&part| sessions.reprice(query.now, part, engines, rng));
+            part.map(|part| sessions.sharing(part, engines))
+        };
+        let by_sessions = |it: &Candidate| sharing.as_ref().map_or(0.0, |tokens| tokens(it));
+        pool.popularity.lock().reprice(query, survey, engines, search.is_first, by_sessions);
     }
 
     /// In a full fleet, a cold prompt waits until the compute that short jobs leave would soon finish
@@ -552,6 +566,7 @@ impl Choice<'_> {
         if pool.catalog().is_some() {
             pool.history.lock().add(query.now, query.keys);
         }
+        self.part.inspect(|&part| pool.sessions.lock().placed(query.now, slot, part));
         let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
         Some(Route {
             slot,
@@ -569,9 +584,14 @@ impl Choice<'_> {
     }
 }
 
-/// The best few of a sample, which are worth a look at the index.
+/// Those of a sample that are worth a look at the index: the best few, and the emptiest engine.
 fn shortlist<I: Iterator<Item = Candidate>>(sample: I) -> std::vec::IntoIter<(Slot, u32)> {
-    let mut sample: Vec<_> = sample.map(|it| (it.is_suspect, it.score, it.slot)).collect();
+    let fill = |it: &Candidate| it.cache.filter(|_| !it.is_suspect).map(|_| it.fill_with(0.0));
+    let mut sample: Vec<_> =
+        sample.map(|it| (it.is_suspect, it.score, it.slot, fill(&it))).collect();
     sample.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-    Vec::from_iter(sample.into_iter().take(SAMPLES[0]).map(|(.., slot)| (slot, 0))).into_iter()
+    let (best, rest) = sample.split_at(SAMPLES[0].min(sample.len()));
+    let emptiest =
+        rest.iter().filter_map(|it| Some((it.3?, it))).min_by(|a, b| a.0.total_cmp(&b.0));
+    Vec::from_iter(best.iter().chain(emptiest.map(|it| it.1)).map(|it| (it.2, 0))).into_iter()
 }

@@ -14,6 +14,7 @@ mod request;
 mod restore;
 mod retries;
 mod score;
+mod sessions;
 mod sides;
 mod stalls;
 mod starvation;
@@ -48,6 +49,7 @@ use self::memory::MemoryShortage;
 use self::offers::Offers;
 use self::popularity::Popularity;
 use self::retries::Retries;
+use self::sessions::Sessions;
 use self::starvation::Starvation;
 use self::survey::Survey;
 use crate::admission::{Door, MOST_DISTANCE};
@@ -145,6 +147,7 @@ pub struct Pool {
     in_flight: InFlight,
     offers: Offers,
     popularity: Mutex<Popularity>,
+    sessions: Mutex<Sessions>,
     history: Mutex<History>,
     pub door: Door,
     /// Every decision takes this lock, so no endpoint or index is searched under it.
@@ -180,6 +183,7 @@ impl Pool {
             in_flight,
             offers: Offers::default(),
             popularity: Mutex::default(),
+            sessions: Mutex::default(),
             history: Mutex::default(),
             door: Door::default(),
             common,

@@ -29,13 +29,15 @@ fn decayed(now: Time, (then, rate): (Time, f32)) -> f32 {
 }
 
 impl Popularity {
-    /// Corrects the scores of a request for engines, and counts it if it `is_new`.
+    /// Corrects the scores of a request for engines, and counts it if it `is_new`. `by_sessions` gives
+    /// the tokens that later sessions would pay for, however slowly they come.
     pub fn reprice(
         &mut self,
         query: &Query<'_>,
         survey: &Survey,
         candidates: &mut [Candidate],
         is_new: bool,
+        by_sessions: impl Fn(&Candidate) -> f32,
     ) {
         let mut sources: Vec<_> = survey.sources().collect();
         sources.sort_unstable_by_key(|&(slot, to)| (slot, u32::MAX - to));
@@ -45,8 +47,8 @@ impl Popularity {
             self.count(query.now, &query.keys[..survey.peer_to as usize], &depths, is_new);
         for it in candidates.iter_mut().filter(|it| it.tokens.peer == 0) {
             let lacking = discounts.iter().skip(it.tokens.fast.div_ceil(CHUNK_TOKENS) as usize);
-            it.score -=
-                COMPUTE_WEIGHT * lacking.sum::<f32>() * CHUNK_TOKENS as f32 / it.priced_pace;
+            let by_crowd = lacking.sum::<f32>() * CHUNK_TOKENS as f32;
+            it.score -= COMPUTE_WEIGHT * by_crowd.max(by_sessions(it)) / it.priced_pace;
             // An engine answers only once it has all of the prefix that it is computing.
             it.score += (it.tokens.fast - it.held * BLOCK_TOKENS as u32) as f32 / it.priced_pace;
         }

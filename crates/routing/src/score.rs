@@ -8,7 +8,7 @@ use crate::admission::Network;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::scheduler::{Demand, Estimate};
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Load, Shortage, TokenSources};
+use quillpath_core::wire::{Bridged, Load, Shortage, TokenSources};
 
 /// Short jobs answer for no more than this much of the long work that they hold up. Without the
 /// cap, a fleet full of long work would drive them all onto too few workers.
@@ -34,8 +34,6 @@ const USUAL_ANSWER_TOKENS: f32 = 500.0;
 /// second. A request may lose so many seconds to find that out.
 const ALIKE: [f32; 2] = [2.0, 4.0];
 const TRYING_S: f32 = 1.0;
-/// Their latencies differ by up to this.
-const LOT_S: f32 = 0.1;
 
 /// The price of a copy between engines, beyond its time. It holds up the lender's batch, and idle
 /// engines' latencies differ by less than the fixed part, so chance moves nothing. It also evicts as
@@ -62,7 +60,7 @@ pub(super) fn decoding_s(load: &Load, usual: f32) -> f32 {
 
 /// Keeps errors of measurement from choosing between equal engines. One that seemed slower would
 /// get no work, and so would never be measured again.
-pub(super) fn level_engines(candidates: &mut [Candidate], rng: &mut fastrand::Rng) {
+pub(super) fn level_engines(candidates: &mut [Candidate]) {
     let sound = candidates.iter().filter(|it| !it.is_suspect);
     let fastest = sound.map(|it| it.priced_pace).fold(0.0, f32::max);
     let may_be_equal = |it: &Candidate| {
@@ -73,9 +71,7 @@ pub(super) fn level_engines(candidates: &mut [Candidate], rng: &mut fastrand::Rn
     };
     for it in candidates.iter_mut().filter(|it| may_be_equal(it)) {
         let price = |pace| COMPUTE_WEIGHT * it.tokens.computed as f32 / pace;
-        // Idle ones draw lots, for too little to take a session from its blocks.
-        let lot = if it.is_idle { rng.f32() * LOT_S.min(price(fastest) / 2.0) } else { 0.0 };
-        it.score += price(fastest) - price(it.priced_pace) - lot;
+        it.score += price(fastest) - price(it.priced_pace);
         it.priced_pace = fastest;
     }
 }
@@ -102,6 +98,8 @@ pub struct Candidate {
     pub is_claimed: bool,
     /// The part of its full pace that `pace` is.
     pub share: f32,
+    /// The tokens that an engine's cache has lately used or is about to, and those that it holds.
+    pub cache: Option<(f32, f32)>,
     /// Lowest wins.
     pub score: f32,
 }
@@ -136,6 +134,11 @@ impl Candidate {
             + load.crowding
             + FULL_S * load.memory.share().max(seats).min(1.0).powi(2);
         let (tokens, pace) = (demand.tokens, load.paces.compute);
+        let cache = load.engine.map(|Bridged { cache, .. }| {
+            let [recent, limit] =
+                [cache.recent, cache.limit].map(|it| it as f32 * BLOCK_TOKENS as f32);
+            (recent + load.compute.seconds() * pace, limit.max(1.0))
+        });
         Self {
             slot,
             held,
@@ -148,8 +151,14 @@ impl Candidate {
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             is_claimed: false,
             share: load.share(),
+            cache,
             score,
         }
+    }
+
+    /// The share of an engine's cache that would be in use with so many more tokens.
+    pub(super) fn fill_with(&self, tokens: f32) -> f32 {
+        self.cache.map_or(0.0, |(recent, limit)| (recent + tokens) / limit)
     }
 
     pub fn order(&self, other: &Self) -> std::cmp::Ordering {

@@ -50,6 +50,8 @@ pub struct Listing {
     pub withholds_adapters: bool,
     /// How many requests llama.cpp runs at once.
     pub slots: Option<u32>,
+    /// The tokens that SGLang's tiers behind its GPU hold, or 0 if it does not say.
+    pub host_tokens: Option<u64>,
     pub cannot_force_calls: bool,
     /// SGLang says that its answers leave their hits out.
     pub hides_hits: bool,
@@ -111,6 +113,17 @@ impl Card {
 
 pub(super) fn role_in(settings: &Value) -> Option<EngineRole> {
     settings["disaggregation_mode"].as_str()?.parse().ok()
+}
+
+fn sglangs_host_tokens(settings: &Value) -> Option<u64> {
+    let is_on = |flag: &str| settings[flag] == true;
+    let by_ratio = settings["hicache_ratio"].as_f64().filter(|_| settings["hicache_size"] == 0);
+    let by_ratio = by_ratio.zip(settings["max_total_num_tokens"].as_f64()).map(|it| it.0 * it.1);
+    let told = settings["hicache_host_total_tokens"].as_f64().or(by_ratio);
+    let told =
+        told.filter(|_| !is_on("enable_lmcache") && settings["hicache_storage_backend"].is_null());
+    (is_on("enable_hierarchical_cache") || is_on("enable_lmcache"))
+        .then(|| told.unwrap_or(0.0) as u64)
 }
 
 impl Listing {
@@ -209,6 +222,7 @@ impl Listing {
         self.role = role_in(settings);
         self.bootstrap_port = number("/disaggregation_bootstrap_port").map(|it: u32| it as u16);
         self.hides_hits = settings["enable_cache_report"] == false;
+        self.host_tokens = sglangs_host_tokens(settings);
         self.slots = number("/total_slots");
         self.cannot_force_calls = settings["chat_template_caps"]["supports_tool_calls"] == false;
         if self.kind.is_sglang()

@@ -78,8 +78,7 @@ impl Handle {
     pub fn batch_hits(&self, prompts: &[Vec<ShortHash>]) -> BatchHits {
         let mirror = &self.bridge.state.lock().mirror;
         let size = mirror.block_tokens().unwrap_or(1).max(1);
-        let hits =
-            prompts.iter().map(|it| (mirror.expect(it).0 * BLOCK_TOKENS) as u32 / size * size);
+        let hits = prompts.iter().map(|it| (mirror.expect(it) * BLOCK_TOKENS) as u32 / size * size);
         BatchHits { total: hits.clone().sum(), least: hits.min().unwrap_or(0) }
     }
 
@@ -130,16 +129,15 @@ impl Handle {
         let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };
         self.bridge.change(|state| {
             state.pulse.stepped(now());
+            let engine =
+                usage.map(|it| Counts { cached: state.hits(it.counts.cached), ..it.counts });
             if !forecast.is_truncated {
+                engine.inspect(|&engine| state.mirror.compare(self.stamp, ours, engine));
                 let computed = usage.map_or(0..0, |it| it.counts.computed(ours));
                 state.mirror.answered(&relay.short_hashes, self.stamp, computed);
             }
-            let usage = usage?;
-            let engine = Counts { cached: state.hits(usage.counts.cached), ..usage.counts };
+            let (usage, engine) = usage.zip(engine)?;
             state.queue.finished(now(), self.ticket, engine, usage.completion_tokens);
-            if engine.misses_most_of(ours) && !forecast.is_truncated {
-                self.relied_on.inspect(|&stamp| state.mirror.missed(stamp));
-            }
             metrics.answered(ours, engine, usage.completion_tokens);
             if relay.is_rendered && !forecast.is_truncated {
                 let wasted_slices = forecast.sliced > 0 && engine.misses_most_of(ours);

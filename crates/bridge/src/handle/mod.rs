@@ -30,7 +30,6 @@ pub struct Admitted {
     pub ticket: Ticket,
     pub stamp: Stamp,
     pub held: u32,
-    pub relied_on: Option<Stamp>,
     pub is_cold: bool,
     pub permit: Option<Arc<Permit>>,
 }
@@ -40,8 +39,6 @@ pub struct Handle {
     bridge: Arc<Bridge>,
     ticket: Ticket,
     stamp: Stamp,
-    /// When its prefix was last served, if its credit rests on that.
-    relied_on: Option<Stamp>,
     pub engine: Arc<Engine>,
     pub metrics: Arc<Metrics>,
     pub router: RouterLink,
@@ -76,7 +73,7 @@ impl Handle {
         bridge: Arc<Bridge>,
         (router, id): (RouterLink, JobId),
         relay: Box<Relay>,
-        Admitted { ticket, stamp, held, relied_on, is_cold, permit }: Admitted,
+        Admitted { ticket, stamp, held, is_cold, permit }: Admitted,
     ) -> Self {
         Self {
             engine: bridge.engine.clone(),
@@ -84,7 +81,6 @@ impl Handle {
             bridge,
             ticket,
             stamp,
-            relied_on,
             router,
             id,
             came: now(),

@@ -437,6 +437,7 @@ impl Bridge {
                 is_healthy: self.is_healthy(&state),
                 shared_id: self.shared_id,
                 may_wake: state.may_wake(),
+                cache: state.mirror.cache_use(),
             }),
             ..load
         }

@@ -105,7 +105,7 @@ impl Watch {
     }
 
     pub(super) async fn read_gauges(&self) {
-        let mut asked = now();
+        let (mut asked, mut ended) = (now(), 0);
         loop {
             let asked_before = std::mem::replace(&mut asked, now());
             let kind = self.facts().listing.kind;
@@ -135,8 +135,17 @@ impl Watch {
                     }
                     state.pulse.responded(asked, now());
                     state.queue.observe(now(), gauges);
-                    state.facts.capacity = gauges.and_then(|it| it.memory_tokens);
-                    state.mirror.set_capacity(state.facts.capacity);
+                    // Our plug-in's blocks are credited to stores, and a split's connector keeps none.
+                    let may_offload = self.mover.is_none() && state.facts.role().is_none();
+                    let gauges = gauges.unwrap_or_default();
+                    let host = gauges.host_tokens.filter(|&told| told > 0 || may_offload);
+                    let was_busy = ended < state.admitted;
+                    ended = state.admitted.saturating_sub(state.jobs.len() as u64);
+                    state.mirror.observe(
+                        gauges,
+                        host.or(state.facts.listing.host_tokens),
+                        was_busy,
+                    );
                 });
             } else if !*self.is_up.borrow() {
                 // The last reading counts requests that have gone with the engine.
@@ -204,10 +213,10 @@ impl Watch {
         self.change(|state| {
             let (asked, tokens) = std::mem::replace(&mut state.keepsake_age, (stamp, 0));
             // Its memory holds at least one window.
-            let memory =
-                state.facts.capacity.or(state.facts.listing.window.map(u64::from)).unwrap_or(0);
+            let memory = state.queue.gauges().and_then(|it| it.memory_tokens);
+            let memory = memory.or(state.facts.listing.window.map(u64::from)).unwrap_or(0);
             if !is_hit(hit.unwrap_or(0)) {
-                state.mirror.missed(if tokens < memory / 2 { stamp } else { asked });
+                state.mirror.evicted(if tokens < memory / 2 { stamp } else { asked });
             }
         });
         Ok(())

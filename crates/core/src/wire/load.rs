@@ -109,6 +109,15 @@ pub struct Bridged {
     pub shared_id: Option<u32>,
     /// Its engine is down, but only silent. It holds requests that have nowhere else to go.
     pub may_wake: bool,
+    pub cache: CacheUse,
+}
+
+/// An engine's cache with all its tiers, in routers' blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CacheUse {
+    /// Its blocks, of which each counts for less the longer it has gone unused.
+    pub recent: u64,
+    pub limit: u64,
 }
 
 impl Load {

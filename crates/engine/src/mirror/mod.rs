@@ -7,6 +7,7 @@
 
 mod cache;
 mod event;
+mod room;
 mod runs;
 mod salt;
 mod served;
@@ -22,15 +23,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use sha2::{Digest, Sha256};
 
 use self::cache::Cache;
 pub use self::event::BadBatch;
+use self::room::Room;
 use self::salt::Salts;
 pub use self::salt::trial_salt;
 pub use self::served::Stamp;
+use crate::{Counts, Gauges};
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::Event;
+use quillpath_core::wire::{CacheUse, Event};
 use quillpath_core::{BLOCK_TOKENS, Namespace, ShortHash, Time};
 
 /// New salts cost the engine its cache, so a run of losses earns them only at its start, and after
@@ -40,8 +44,13 @@ const CALM: Duration = Duration::from_secs(10);
 /// The most batches that are applied from the live stream between two probes.
 const MAX_UNPROVEN: usize = 4096;
 
-/// The blocks that are credited as served, at most, unless the engine says how many it has.
-const USUAL_CAPACITY: usize = 1 << 18;
+/// An engine that does not give the size of its blocks is taken to have none larger than this.
+const LARGE_BLOCK_TOKENS: u32 = 128;
+/// It can miss two blocks of a prompt that it holds: one that is not full, and one for speculation.
+const FEWEST_TELLING_BLOCKS: u32 = 3;
+
+/// How often the cache's blocks are weighed by their age, which takes a pass over its extents.
+const WEIGHING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One of an engine's messages.
 #[derive(Clone, Debug, PartialEq)]
@@ -93,8 +102,11 @@ pub enum Evidence {
 /// an engine without events, it credits only what was [served](Mirror::served).
 pub struct Mirror {
     evidence: Evidence,
-    capacity: usize,
+    room: Room,
     cache: Cache,
+    /// For each open request that goes on from the end of a served prompt, that prompt's date.
+    continuing: HashMap<Stamp, Stamp>,
+    weighed: Time,
     salts: Salts,
     /// Digests of the batches just before `next`, back to the last that a probe returned.
     recent: VecDeque<[u8; 32]>,
@@ -120,8 +132,10 @@ impl Mirror {
     pub fn new(model: ModelSpec, version: Option<&str>, evidence: Evidence, seed: u64) -> Self {
         Self {
             evidence,
-            capacity: USUAL_CAPACITY,
+            room: Room::default(),
             cache: Cache::default(),
+            continuing: HashMap::default(),
+            weighed: Time::ZERO,
             salts: Salts::new(model, version),
             recent: VecDeque::new(),
             next: 0,
@@ -189,20 +203,29 @@ impl Mirror {
         Some(self.cache.block_size as u32).filter(|&tokens| tokens > 0)
     }
 
-    pub fn set_capacity(&mut self, tokens: Option<u64>) {
-        let blocks = tokens.map(|tokens| tokens as usize / BLOCK_TOKENS);
-        self.capacity = blocks.filter(|&blocks| blocks > 0).unwrap_or(USUAL_CAPACITY);
+    /// `host` is the tokens of a tier behind the engine's GPU, or 0 if it has one of untold size.
+    /// It `was_busy` if it has had a client's request since the last reading.
+    pub fn observe(&mut self, gauges: Gauges, host: Option<u64>, was_busy: bool) {
+        self.room.observe(gauges, host, was_busy);
     }
 
-    /// The blocks of a prompt that should hit, and when they were last served if their credit
-    /// rests on that.
-    pub fn expect(&self, short_hashes: &[ShortHash]) -> (usize, Option<Stamp>) {
-        if !self.shares_blocks() {
-            let (blocks, stamp) = self.cache.slots.find(short_hashes).unzip();
-            return (blocks.unwrap_or(0), stamp);
+    pub fn cache_use(&self) -> CacheUse {
+        CacheUse { recent: self.cache.tree.recent() as u64, limit: self.room.blocks() as u64 }
+    }
+
+    /// The blocks of a prompt that should hit.
+    pub fn expect(&self, short_hashes: &[ShortHash]) -> usize {
+        match self.shares_blocks() {
+            true => short_hashes.partition_point(|&it| self.holds(it)),
+            false => self.cache.slots.find(short_hashes).map_or(0, |(blocks, _)| blocks),
         }
-        let held = &short_hashes[..short_hashes.partition_point(|&it| self.holds(it))];
-        (held.len(), held.last().and_then(|&last| self.cache.tree.served_at(last)))
+    }
+
+    /// The date of the served prompt that this one has all of, and nothing after.
+    fn continued(&self, short_hashes: &[ShortHash]) -> Option<Stamp> {
+        let Cache { tree, served, slots, .. } = &self.cache;
+        let last = *short_hashes[..self.expect(short_hashes)].last()?;
+        slots.ending_with(last).or(tree.served_at(last).filter(|_| served.ends_at(last)))
     }
 
     /// A date that is later than every request's so far.
@@ -213,6 +236,7 @@ impl Mirror {
     /// Dates a request as it is admitted. It must be [released](Self::release) in the end.
     pub fn admit(&mut self, short_hashes: &[ShortHash]) -> Stamp {
         let stamp = self.stamp();
+        self.continuing.extend(self.continued(short_hashes).map(|it| (stamp, it)));
         if !self.shares_blocks() {
             self.cache.slots.take(&mut self.cache.tree, short_hashes, stamp);
             self.collect();
@@ -222,7 +246,8 @@ impl Mirror {
 
     /// A request has left the engine. Returns whether that brings new credit.
     pub fn release(&mut self, stamp: Stamp) -> bool {
-        let is_news = self.cache.slots.release(&mut self.cache.tree, stamp, self.capacity);
+        self.continuing.remove(&stamp);
+        let is_news = self.cache.slots.release(&mut self.cache.tree, stamp, self.room.blocks());
         self.collect();
         is_news
     }
@@ -243,18 +268,37 @@ impl Mirror {
         if !self.shares_blocks() {
             return self.cache.slots.computed(short_hashes, stamp);
         }
+        let room = if self.has_events() { self.room.most_blocks() } else { self.room.blocks() };
         let Cache { tree, served, block_size, .. } = &mut self.cache;
         // An engine keeps only whole blocks of its own size.
         let kept = short_hashes.len().saturating_sub(block_size.saturating_sub(1) / BLOCK_TOKENS);
         if short_hashes[..kept].last().is_some_and(|&last| !tree.contains(last)) {
-            served.add(tree, &short_hashes[..kept], stamp, computed, self.capacity);
+            served.add(tree, &short_hashes[..kept], stamp, computed, room);
             self.collect();
+        } else {
+            tree.serve(&short_hashes[..kept], stamp);
         }
     }
 
-    /// A prompt that was last served at `stamp` has missed. Without events, only this shows how
-    /// far the engine has evicted.
-    pub fn missed(&mut self, stamp: Stamp) {
+    /// Takes routers' counts of an open request's prompt, and the engine's.
+    ///
+    /// Only a prompt that goes on from another's end can show an eviction. A hybrid model keeps its
+    /// state at ends alone, so one that leaves another halfway misses by design.
+    pub fn compare(&mut self, stamp: Stamp, ours: Counts, engine: Counts) {
+        self.room.compare(ours, engine);
+        let block = self.room.block_tokens.unwrap_or(LARGE_BLOCK_TOKENS);
+        let expected = Counts { cached: None, ..engine }.computed(ours).start;
+        if let Some(&served) = self.continuing.get(&stamp)
+            && expected / FEWEST_TELLING_BLOCKS >= block
+            && let Some(lost) =
+                self.cache.served.witness(served, stamp, engine.misses_most_of(ours))
+        {
+            self.evicted(lost);
+        }
+    }
+
+    /// The engine has lost what was last served at `stamp`, and so all that is older.
+    pub fn evicted(&mut self, stamp: Stamp) {
         if !self.has_events() {
             self.cache.served.evict_to(&mut self.cache.tree, stamp);
             self.cache.slots.evict_to(&mut self.cache.tree, stamp);
@@ -383,6 +427,11 @@ impl Mirror {
     /// Withdraws all credit if the proof is too old or the engine is not serving, and restores it
     /// once that has passed. Returns whether either happened.
     pub fn expire(&mut self, now: Time, is_serving: bool) -> bool {
+        self.cache.served.keep_time(now);
+        if now - self.weighed >= WEIGHING_INTERVAL {
+            self.weighed = now;
+            self.cache.tree.weigh(now);
+        }
         let proven = self.proven.filter(|&sent| Some(sent) > self.doubted);
         let is_proven = proven.is_some_and(|sent| now - sent < PROOF_LIFE);
         let shown = is_serving && (is_proven || !self.has_events());

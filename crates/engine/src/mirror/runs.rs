@@ -30,7 +30,6 @@ pub struct Runs {
     runs: BTreeMap<RunId, Run>,
     blocks: HashMap<EngineHash, Block>,
     count: u32,
-    tokens: usize,
 }
 
 struct Run {
@@ -68,10 +67,6 @@ impl Run {
 }
 
 impl Runs {
-    pub fn tokens(&self) -> usize {
-        self.tokens
-    }
-
     pub fn store(&mut self, chain: &Chain, now: Stamp) {
         let (mut parent, mut open) = (chain.parent, None);
         for &hash in chain.hashes {
@@ -85,7 +80,6 @@ impl Runs {
                 self.blocks.insert(hash, Block { run: id, index: run.stored, copies: [1, 0] });
                 run.hashes.push(hash);
                 run.stored += 1;
-                self.tokens += chain.block_size as usize;
             }
             parent = Some(hash);
         }
@@ -127,7 +121,6 @@ impl Runs {
             let run = self.runs.get_mut(&id).expect("it has just been visited");
             for hash in run.hashes.drain(kept as usize..) {
                 self.blocks.remove(&hash);
-                self.tokens -= run.block_size as usize;
             }
             match kept {
                 0 => self.close(id, losses),

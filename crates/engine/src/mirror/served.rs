@@ -10,22 +10,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use foldhash::HashMap;
 
 use super::event::{EngineHash, Medium};
 use super::runs::{Chain, Runs};
 use super::tree::Tree;
-use quillpath_core::{BLOCK_TOKENS, ShortHash};
+use quillpath_core::{ShortHash, Time};
 
 const MAX_PROMPTS: usize = 1 << 16;
 
-/// A router without the model's tokeniser can count several tokens for one of the engine's.
-const MAX_KEYED_A_TOKEN: usize = 4;
-
-/// Orders requests by their arrival.
+/// Orders requests by their arrival, and is about the time of that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Stamp(u64);
+pub struct Stamp(pub(super) Time);
 
 #[derive(Default)]
 pub struct Served {
@@ -34,6 +32,8 @@ pub struct Served {
     evicted: Stamp,
     /// What requests up to this one left is surely gone.
     cleared: Stamp,
+    /// The date of a prompt that has missed, and that of the request which found so.
+    suspicion: Option<(Stamp, Stamp)>,
     prompts: BTreeMap<Stamp, Prompt>,
     /// How many of them are credited up to each block.
     ends: HashMap<ShortHash, u32>,
@@ -57,12 +57,34 @@ struct Prompt {
 
 impl Served {
     pub fn stamp(&mut self) -> Stamp {
-        self.latest.0 += 1;
+        self.latest.0 += Duration::from_micros(1);
         self.latest
     }
 
-    /// Credits a prompt, and drops the oldest until they fit the engine's memory: `capacity` blocks,
-    /// or more if its events show that. `computed` is the prompt's end, in the engine's tokens.
+    pub fn keep_time(&mut self, now: Time) {
+        self.latest = self.latest.max(Stamp(now));
+    }
+
+    pub fn ends_at(&self, block: ShortHash) -> bool {
+        self.ends.contains_key(&block)
+    }
+
+    /// A `request` has hit or missed the prompt that was `served` then. Returns the date up to which
+    /// the engine has evicted, if that is now shown.
+    ///
+    /// One session can miss for reasons of its own, as when the engine's template writes its opening
+    /// anew. So it takes two, with no hit on an older prompt in between.
+    pub fn witness(&mut self, served: Stamp, request: Stamp, is_miss: bool) -> Option<Stamp> {
+        if !is_miss {
+            self.suspicion.take_if(|&mut (suspect, _)| served <= suspect);
+            return None;
+        }
+        let (suspect, found) = self.suspicion.replace((served, request))?;
+        (served != suspect && served < found).then_some(served.min(suspect))
+    }
+
+    /// Credits a prompt, and drops the oldest until they fit `capacity` blocks. `computed` is the
+    /// prompt's end, in the engine's tokens.
     pub fn add(
         &mut self,
         tree: &mut Tree,
@@ -81,7 +103,6 @@ impl Served {
             Some(computed) => self.awaited[1].push((stamp, computed)),
             None => self.put_in_order(tree, stamp),
         }
-        let capacity = capacity.max(MAX_KEYED_A_TOKEN * self.runs.tokens() / BLOCK_TOKENS);
         while let Some((&oldest, _)) = self.prompts.first_key_value()
             && (tree.served() > capacity || self.prompts.len() > MAX_PROMPTS)
         {

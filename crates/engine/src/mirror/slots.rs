@@ -34,6 +34,10 @@ impl Slots {
         shared.max()
     }
 
+    pub fn ending_with(&self, block: ShortHash) -> Option<Stamp> {
+        self.idle.iter().rfind(|(_, idle)| idle.last() == Some(&block)).map(|it| *it.0)
+    }
+
     pub fn take(&mut self, tree: &mut Tree, short_hashes: &[ShortHash], stamp: Stamp) {
         let taken = self.find(short_hashes).and_then(|(_, idle)| self.withdraw(tree, idle));
         self.busy.insert(stamp, taken.unwrap_or_default());
@@ -49,6 +53,7 @@ impl Slots {
         let Some(held) = self.busy.remove(&stamp).filter(|it| !it.is_empty()) else { return false };
         let mut parent = None;
         held.iter().for_each(|&short_hash| tree.hold(parent.replace(short_hash), short_hash));
+        tree.serve(&held, stamp);
         self.idle.insert(stamp, held);
         while let Some((&oldest, _)) = self.idle.first_key_value()
             && (self.idle.len() > MAX_IDLE

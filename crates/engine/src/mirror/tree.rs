@@ -4,8 +4,11 @@ use foldhash::HashMap;
 use slab::Slab;
 
 use super::Stamp;
-use quillpath_core::ShortHash;
 use quillpath_core::wire::{Event, ExtentId};
+use quillpath_core::{ShortHash, Time};
+
+/// A block that has not been used for so many seconds is taken to be of no more use.
+const ABANDONED_S: f32 = 3600.0;
 
 /// A tree of our own 16-token blocks. A block is in it only while all its ancestors are.
 ///
@@ -17,6 +20,7 @@ pub struct Tree {
     extents: Slab<Extent>,
     events: Vec<Event>,
     served: usize,
+    recent: f32,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +62,26 @@ impl Tree {
     /// The blocks that are served and not held.
     pub fn served(&self) -> usize {
         self.served
+    }
+
+    /// The blocks as they were last [weighed](Self::weigh), and those that have come since.
+    pub fn recent(&self) -> f32 {
+        self.recent
+    }
+
+    /// Counts each block for less the longer it has gone unused. The weight falls with the
+    /// logarithm of that time, so it tells live sessions from ended ones at any pace of turns.
+    pub fn weigh(&mut self, now: Time) {
+        self.recent = 0.0;
+        for (_, extent) in &mut self.extents {
+            extent.servings.sort_unstable_by_key(|it| std::cmp::Reverse(it.1));
+            let mut next = extent.start;
+            for &(last, Stamp(used)) in &extent.servings {
+                let weight = 1.0 - (now - used).as_secs_f32().ln_1p() / ABANDONED_S.ln_1p();
+                self.recent += (last + 1).saturating_sub(next) as f32 * weight.max(0.0);
+                next = next.max(last + 1);
+            }
+        }
     }
 
     /// Whether a block is held.
@@ -139,6 +163,7 @@ impl Tree {
         self.extents[id.0 as usize].short_hashes.push(short_hash);
         self.places.insert(short_hash, Place { extent: id, position, holders: 0, children: 0 });
         self.served += 1;
+        self.recent += 1.0;
         match self.events.last_mut() {
             Some(Event::Stored { extent, short_hashes, .. }) if *extent == id => {
                 short_hashes.push(short_hash)

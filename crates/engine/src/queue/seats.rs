@@ -24,10 +24,21 @@ pub struct Gauges {
     pub memory_share: f32,
     /// The tokens in each block of that memory.
     pub block_tokens: Option<u32>,
+    /// The tokens that its tier in the host's memory holds, or 0 if a connector may have one of any size.
+    pub host_tokens: Option<u64>,
+    /// Running counts of prompts' tokens, whose difference is what it has computed.
+    pub looked_up: Option<u64>,
+    pub hit: u64,
     /// A count that rises with every step that decodes or scores.
     pub progress: Option<u64>,
     /// It embeds or ranks. An input ends in the step that computes it, so it may never count as running.
     pub only_scores: bool,
+}
+
+impl Gauges {
+    pub fn in_tokens(&self, blocks: Option<u64>) -> Option<u64> {
+        Some(blocks?.saturating_mul(self.block_tokens?.into()))
+    }
 }
 
 /// The answers with which the engine is full, and when it was first and last found so.

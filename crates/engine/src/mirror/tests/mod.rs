@@ -1,4 +1,5 @@
 mod dates;
+mod room;
 mod served;
 
 use std::collections::HashSet;
@@ -468,20 +469,20 @@ fn a_slots_prompt_is_credited_only_while_no_request_has_it() {
     let stamp = run(&mut mirror, &first);
     assert_eq!(credit(&mirror, &first), 0);
     assert!(mirror.release(stamp) && !mirror.release(stamp));
-    assert_eq!((credit(&mirror, &next), mirror.expect(&next)), (2, (2, Some(stamp))));
+    assert_eq!((credit(&mirror, &next), mirror.expect(&next)), (2, 2));
 
     // A request that is cancelled before it runs gives the prompt back.
     let cancelled = mirror.admit(&next);
-    assert_eq!((credit(&mirror, &next), mirror.expect(&next).0), (0, 0));
+    assert_eq!((credit(&mirror, &next), mirror.expect(&next)), (0, 0));
     mirror.release(cancelled);
     assert_eq!(credit(&mirror, &first), 3);
 
     // Sharing only an opening takes nothing from a session.
-    assert_eq!(mirror.expect(&other), (0, None));
+    assert_eq!(mirror.expect(&other), 0);
     let stamp = run(&mut mirror, &other);
     mirror.release(stamp);
     assert_eq!([credit(&mirror, &first), credit(&mirror, &other)], [3, 2]);
-    mirror.missed(cancelled);
+    mirror.evicted(cancelled);
     assert_eq!([credit(&mirror, &first), credit(&mirror, &other)], [1, 2]);
 }
 

@@ -38,18 +38,19 @@ fn events_take_over_the_credit_of_a_prompt_that_was_served() {
 }
 
 #[test]
-fn without_events_a_miss_a_failed_check_or_a_lack_of_room_ends_credit() {
+fn without_events_an_eviction_a_failed_check_or_a_lack_of_room_ends_credit() {
     let mut mirror = Mirror::new(model(), None, Evidence::Served, 1);
-    mirror.set_capacity(Some(3 * 16));
+    mirror.observe(Gauges { memory_tokens: Some(3 * 16), ..Gauges::default() }, None, false);
     mirror.expire(at(0), true);
-    for short_hash in 1..=4 {
+    let stamps = [1, 2, 3, 4].map(|short_hash| {
         let stamp = mirror.admit(&[]);
         mirror.served(&[ShortHash(short_hash)], stamp);
-    }
+        stamp
+    });
     let credited =
         |mirror: &Mirror| [1, 2, 3, 4].map(|short_hash| mirror.credits(ShortHash(short_hash)));
     assert_eq!(credited(&mirror), [false, true, true, true]);
-    mirror.missed(mirror.expect(&[ShortHash(3)]).1.unwrap());
+    mirror.evicted(stamps[2]);
     assert_eq!(credited(&mirror), [false, false, false, true]);
     let before = mirror.admit(&[]);
     mirror.doubt(at(0));
