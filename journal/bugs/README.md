@@ -931,7 +931,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An engine gets more requests than seats during a takeover (open)](takeover_exceeds_seats.md)
 - [A tenant that kept to one router lost its share](tenant_at_one_router_loses_share.md)
 - [The third cell was not asked](third_cell_is_not_asked.md)
-- [A peer's answer credits a store with another kind of engine's blocks (open)](told_credit_has_no_kind.md)
+- [A peer's answer credits a store with another kind of engine's blocks](told_credit_has_no_kind.md)
 - [Tracing stopped a router that had no certificates](tracing_stops_router_in_image.md)
 - [A bridge's trial of adapters changed the answers that its predecessor still relayed](trial_taints_draining_bridges_answers.md)
 - [Two cut links refuse a request beside an idle engine](two_cut_links_refuse_beside_idle_engine.md)

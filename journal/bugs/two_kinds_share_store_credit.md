@@ -17,4 +17,4 @@ Bridges say in their offers which kinds they load, and a router derives the name
 
 - if the store, the bridge or the router is of 0.2.0;
 - while no engine of the model has a plug-in, when no engine loads from a store;
-- while a new router of a partitioned fleet covers no partition, and takes stores' ranges from a peer's answer. That is [an open bug](told_credit_has_no_kind.md).
+- while a new router of a partitioned fleet covers no partition, and takes stores' ranges from a peer's answer. That was [a bug of its own](told_credit_has_no_kind.md).

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::Tenant;
-use crate::chain::BlockKind;
+use crate::chain::{BlockKind, Namer};
 use crate::offer::{EngineKind, Offer, Sample};
 use crate::task::Tasks;
 
@@ -25,6 +25,10 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    pub fn namers(&self, tenant: &Tenant) -> Vec<Namer> {
+        self.block_kinds.iter().map(|it| it.namer(tenant)).collect()
+    }
+
     pub fn of(offer: &Offer) -> Self {
         let &Offer { kind, moves_blocks, unserved, .. } = offer;
         let block_kinds = offer.block_kinds.clone();

@@ -99,6 +99,15 @@ impl Namer {
         let name = ShortKey(xxh3_64_with_seed(&key.0, self.0).to_le_bytes());
         BlockName { last: key.short_hash(), name }
     }
+
+    /// The name by which routers index a whole chunk of a prompt.
+    pub fn of_chunk(self, keys: &[BlockKey], chunk: usize) -> ShortHash {
+        self.name(keys[(chunk + 1) * crate::CHUNK_BLOCKS - 1]).name.as_hash()
+    }
+
+    pub fn of_chunks(self, keys: &[BlockKey]) -> impl Iterator<Item = ShortHash> {
+        (0..keys.len() / crate::CHUNK_BLOCKS).map(move |chunk| self.of_chunk(keys, chunk))
+    }
 }
 
 /// The engine blocks of one prompt, from its start.

@@ -143,16 +143,13 @@ impl Directory {
         };
         // Taken first, so that no slot changes hands between the lookup and its name.
         let (nodes, now) = (self.followed.nodes.read(), clock::now());
-        let (lookup, wanted) = (self.index.lookup(&keys), question.wanted);
         let credited = |slot| {
             let until = if nodes.engines.contains(&slot) { now + ENGINE_LEASE_LEFT } else { now };
             self.leases.is_credited(slot, until)
         };
-        let holdings = Holdings {
-            workers: lookup.deepest(wanted.most_workers as usize, fastrand::u64(..), credited),
-            stores: wanted.stores.then(|| lookup.store_ranges(credited)),
-            is_partial: self.leases.sight(now).lacks_credit(),
-        };
+        let mut holdings =
+            self.index.lookup(&keys).holdings(&question.wanted, fastrand::u64(..), credited);
+        holdings.is_partial = self.leases.sight(now).lacks_credit();
         // Checked last, since no block of a partition goes before its coverage does.
         if !self.followed.covers(&keys) {
             return Answer::Declined;

@@ -10,6 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use quillpath_core::PROOF_LIFE;
+use quillpath_core::chain::Namer;
 use quillpath_core::wire::Holdings;
 use quillpath_core::wire::{Answer, FromRouter, Incarnation, Question, ToRouter, Wanted};
 use quillpath_core::wire::{Coverage, Partitions};
@@ -117,12 +118,12 @@ impl Peers {
         &self,
         peer: &str,
         keys: &[BlockKey],
-        wanted: Wanted,
+        wanted: &Wanted,
     ) -> Option<Holdings<Incarnation>> {
         let line = self.lines.lock().get(peer)?.clone()?;
         let mut known = usize::MAX;
         loop {
-            let question = ToRouter::Question(Question::new(keys, known, wanted));
+            let question = ToRouter::Question(Question::new(keys, known, wanted.clone()));
             let (asker, answer) = oneshot::channel();
             {
                 let (sender, askers) = &mut *line.lock();
@@ -144,7 +145,7 @@ impl Peers {
         &self,
         peers: &[Arc<str>],
         keys: &[BlockKey],
-        wanted: Wanted,
+        wanted: &Wanted,
     ) -> Option<Holdings<Incarnation>> {
         let mut asking = FuturesUnordered::new();
         for peer in peers {
@@ -170,11 +171,17 @@ impl Directory {
 
     /// Makes sure that [`lookup`](Self::lookup) knows who holds the prompt of a request that `arrived`
     /// then. Call it shortly before. It returns at once unless another router has to be asked.
-    pub async fn locate(&self, keys: &[BlockKey], arrived: Time) {
+    /// `kinds` gives those of the blocks that its engines can load.
+    pub async fn locate(
+        &self,
+        keys: &[BlockKey],
+        kinds: impl FnOnce() -> Vec<Namer>,
+        arrived: Time,
+    ) {
         let most_age = FRESH[1].min(clock::now() - arrived + FRESH[0]);
         let is_recent = || self.peers.answer(keys, FRESH[0]).is_some();
         if self.peers.answer(keys, most_age).is_none_or(|it| it.is_partial && !is_recent()) {
-            self.ask_peers(keys, ROUTING_HOLDERS).await;
+            self.ask_peers(keys, kinds, ROUTING_HOLDERS).await;
         }
     }
 
@@ -188,11 +195,16 @@ impl Directory {
     }
 
     /// A lookup that leaves out no holder.
-    pub async fn lookup_all<'a>(&'a self, keys: &'a [BlockKey]) -> Lookup<'a> {
-        self.index.lookup_as_told(keys, self.ask_peers(keys, u32::MAX).await)
+    pub async fn lookup_all<'a>(&'a self, keys: &'a [BlockKey], kinds: &[Namer]) -> Lookup<'a> {
+        self.index.lookup_as_told(keys, self.ask_peers(keys, || kinds.to_vec(), u32::MAX).await)
     }
 
-    async fn ask_peers(&self, keys: &[BlockKey], most_workers: u32) -> Option<Arc<Holdings>> {
+    async fn ask_peers(
+        &self,
+        keys: &[BlockKey],
+        kinds: impl FnOnce() -> Vec<Namer>,
+        most_workers: u32,
+    ) -> Option<Arc<Holdings>> {
         let (peers, last) = (&self.peers, *keys.last()?);
         let sources = peers.ownership.get()?.lock().sources(keys);
         if sources.is_empty() {
@@ -201,7 +213,9 @@ impl Directory {
         }
         peers.asked.inc();
         let stores = self.followed.coverage().partitions == Partitions::NONE;
-        let (wanted, asked) = (Wanted { most_workers, stores }, clock::now());
+        let names = stores.then(kinds).into_iter().flatten().flat_map(|it| it.of_chunks(keys));
+        let (wanted, asked) =
+            (&Wanted { most_workers, stores, names: names.collect() }, clock::now());
         let holders =
             timeout(Self::PATIENCE, peers.ask_any(&sources, keys, wanted)).await.ok().flatten();
         // A router that wakes from a pause may find an old answer waiting.

@@ -289,7 +289,7 @@ impl Router {
 
     fn credits(&self, prompt: u32) -> bool {
         let (directory, keys) = (&self.directory, keys(prompt));
-        self.process.runtime.block_on(directory.locate(&keys, clock::now()));
+        self.process.runtime.block_on(directory.locate(&keys, Vec::new, clock::now()));
         let lookup = directory.lookup(&keys);
         let usable = |slot| directory.leases().credits(&lookup, slot, clock::now());
         !lookup.deepest(1, 0, usable).is_empty()

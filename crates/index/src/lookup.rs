@@ -12,7 +12,8 @@ use super::holders::{Holders, WorkerId};
 use super::{Index, names_mark};
 use quillpath_core::chain::Namer;
 use quillpath_core::wire::Slot;
-use quillpath_core::{BlockKey, CHUNK_BLOCKS};
+use quillpath_core::wire::{HeldNames, Wanted};
+use quillpath_core::{BlockKey, CHUNK_BLOCKS, ShortHash};
 
 /// In chunks. It bounds what a new prompt's lookup costs. With a third of the stores lost, one hole
 /// in 6,000 is longer.
@@ -114,12 +115,30 @@ impl<'a> Lookup<'a> {
 
     /// Whether a store is known to hold a chunk only in kinds other than `kinds`, if there are any.
     fn is_foreign(&self, store: Slot, chunk: usize, kinds: &[Namer]) -> bool {
-        let has = |name| self.index.names.any(name, |it| it == store);
-        let last = || self.keys[(chunk + 1) * CHUNK_BLOCKS - 1];
-        !kinds.is_empty()
-            && self.told_stores().is_none()
-            && !kinds.iter().any(|it| has(it.name(last()).name.as_hash()))
-            && has(names_mark(store))
+        let mut names = kinds.iter().map(|it| it.of_chunk(self.keys, chunk));
+        match self.told.as_ref().filter(|it| it.stores.is_some()) {
+            _ if kinds.is_empty() => false,
+            Some(told) => told
+                .names
+                .iter()
+                .any(|it| it.0 == store && !names.any(|name| it.1.0.contains(&name))),
+            None => !names.any(|it| self.has(store, it)) && self.has(store, names_mark(store)),
+        }
+    }
+
+    fn has(&self, store: Slot, name: ShortHash) -> bool {
+        self.index.names.any(name, |it| it == store)
+    }
+
+    /// What to tell a router that has asked.
+    pub fn holdings(&self, wanted: &Wanted, spin: u64, usable: impl Fn(Slot) -> bool) -> Holdings {
+        let stores = wanted.stores.then(|| self.store_ranges(&usable));
+        let each = stores.as_deref().unwrap_or_default().chunk_by(|a, b| a.0 == b.0);
+        let naming = each.map(|runs| runs[0].0).filter(|&it| self.has(it, names_mark(it)));
+        let held = |store| wanted.names.iter().copied().filter(|&it| self.has(store, it)).collect();
+        let names = naming.map(|store| (store, HeldNames(held(store)))).collect();
+        let workers = self.deepest(wanted.most_workers as usize, spin, usable);
+        Holdings { workers, stores, names, is_partial: false }
     }
 
     #[cfg(test)]

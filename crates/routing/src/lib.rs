@@ -54,7 +54,7 @@ use self::starvation::Starvation;
 use self::survey::Survey;
 use crate::admission::{Door, MOST_DISTANCE};
 use quillpath_core::catalog::Catalog;
-use quillpath_core::chain::BlockKind;
+use quillpath_core::chain::{BlockKind, Namer};
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{Leg, Load, Member, Outline, Plan, Rank, Shortage, Terms};
@@ -197,6 +197,11 @@ impl Pool {
     /// What its workers offer, if they are engines.
     pub fn catalog(&self) -> Option<Arc<Catalog>> {
         self.offers.catalog()
+    }
+
+    /// Names a tenant's blocks in each kind that its engines can load.
+    pub fn namers(&self, tenant: &Tenant) -> Vec<Namer> {
+        self.catalog().map_or(Vec::new(), |it| it.namers(tenant))
     }
 
     /// The worker gets no requests until it has reported its load.

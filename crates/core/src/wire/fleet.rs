@@ -20,9 +20,14 @@ pub struct Holdings<Node = Slot> {
     pub workers: Vec<(Node, u32)>,
     /// Only a router that is still loading the stores' chunks asks for these.
     pub stores: Option<Vec<(Node, Range<u32>)>>,
+    /// Those stores that say of which kinds their chunks are, with the wanted names that each has.
+    pub names: Vec<(Node, HeldNames)>,
     /// The router that tells lacks the credit of many live nodes.
     pub is_partial: bool,
 }
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldNames(#[serde(with = "super::packed")] pub Vec<ShortHash>);
 
 impl<Node: Copy> Holdings<Node> {
     /// Leaves out the nodes that have no new name.
@@ -30,7 +35,13 @@ impl<Node: Copy> Holdings<Node> {
         let workers = self.workers.into_iter().filter_map(|(it, to)| Some((name(it)?, to)));
         let store = |(it, blocks)| Some((name(it)?, blocks));
         let stores = self.stores.map(|stores| stores.into_iter().filter_map(store).collect());
-        Holdings { workers: workers.collect(), stores, is_partial: self.is_partial }
+        let names = self.names.into_iter().filter_map(|(it, names)| Some((name(it)?, names)));
+        Holdings {
+            workers: workers.collect(),
+            stores,
+            names: names.collect(),
+            is_partial: self.is_partial,
+        }
     }
 }
 

@@ -167,10 +167,13 @@ pub struct Question {
     pub wanted: Wanted,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Wanted {
     pub most_workers: u32,
     pub stores: bool,
+    /// With `stores`, the names of the prompt's chunks in each kind that the asker's engines load.
+    #[serde(with = "packed")]
+    pub names: Vec<ShortHash>,
 }
 
 /// Questions are answered in order.

@@ -76,9 +76,7 @@ impl Parts {
             Some(model) => {
                 let keys = question.keys(model, &tokens);
                 let catalog = self.dispatcher.catalog(model).unwrap_or_default();
-                let kinds =
-                    catalog.block_kinds.iter().map(|it| it.namer(&question.namespace.tenant));
-                let holders = self.holders(&keys, &Vec::from_iter(kinds));
+                let holders = self.holders(&keys, &catalog.namers(&question.namespace.tenant));
                 (holders, self.dispatcher.explain(model, &question.namespace, &keys, tokens.len()))
             }
             // Until a worker names a model, no key can be derived, so nothing can be credited.
@@ -139,7 +137,7 @@ impl Parts {
 
     fn holders(&self, keys: &[BlockKey], kinds: &[Namer]) -> Vec<Holding> {
         let (fast, stored) = {
-            let lookup = Handle::current().block_on(self.directory.lookup_all(keys));
+            let lookup = Handle::current().block_on(self.directory.lookup_all(keys, kinds));
             let now = clock::now();
             let credited = |slot| self.directory.leases().credits(&lookup, slot, now);
             (lookup.deepest(usize::MAX, 0, credited), lookup.loadable_ranges(kinds, credited))

@@ -324,7 +324,8 @@ impl Driver {
             self.lookup_time = Directory::PATIENCE;
         }
         if !self.state.is_in_line() && !self.lookup_time.is_zero() {
-            let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
+            let kinds = || model.pool.namers(&request.namespace.tenant);
+            let locating = shared.directory.locate(request.prompt.keys(), kinds, request.arrived);
             let asked = clock::now();
             let patience = self.lookup_time.min(self.state.deadline() - asked);
             _ = tokio::time::timeout(patience, locating).await;

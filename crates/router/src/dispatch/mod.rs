@@ -205,8 +205,9 @@ impl Backend for Dispatcher {
         prompt: &Prompt,
         arrived: Time,
     ) -> u32 {
-        self.0.directory.locate(prompt.keys(), arrived).await;
         let Some(model) = self.0.workers.models.served(model) else { return 0 };
+        let kinds = || model.pool.namers(&namespace.tenant);
+        self.0.directory.locate(prompt.keys(), kinds, arrived).await;
         let ask = |query: &Query<'_>| model.pool.uncached_tokens(query);
         self.0.query(namespace, prompt.reusable_keys(), prompt.token_count(), ask)
     }
