@@ -268,7 +268,7 @@ impl Mirror {
         if !self.shares_blocks() {
             return self.cache.slots.computed(short_hashes, stamp);
         }
-        let room = if self.has_events() { self.room.most_blocks() } else { self.room.blocks() };
+        let room = self.room.most_blocks(self.has_events());
         let Cache { tree, served, block_size, .. } = &mut self.cache;
         // An engine keeps only whole blocks of its own size.
         let kept = short_hashes.len().saturating_sub(block_size.saturating_sub(1) / BLOCK_TOKENS);

@@ -62,17 +62,19 @@ impl Room {
         self.tokens.unwrap_or(UNTOLD_TOKENS)
     }
 
+    /// By answers alone, so that equal engines agree on it. Counters are read late.
     pub fn blocks(&self) -> usize {
-        self.in_blocks(self.tokens())
+        self.in_blocks(self.tokens(), self.answered)
     }
 
-    /// The same, if the engine has a tier that only its events show.
-    pub fn most_blocks(&self) -> usize {
-        self.in_blocks(untold(self.tokens.unwrap_or(0)))
+    /// The blocks that may be credited. Credit that ends too soon costs more than what lasts too
+    /// long, and an engine that `has_events` may have a tier that only those show.
+    pub fn most_blocks(&self, has_events: bool) -> usize {
+        let tokens = if has_events { untold(self.tokens.unwrap_or(0)) } else { self.tokens() };
+        self.in_blocks(tokens, self.answered.min(self.counter.map_or(f32::MAX, |_| self.counted)))
     }
 
-    fn in_blocks(&self, tokens: u64) -> usize {
-        let new = self.answered.min(self.counter.map_or(f32::MAX, |_| self.counted));
+    fn in_blocks(&self, tokens: u64, new: f32) -> usize {
         let scale = if self.keyed > 0.0 { (new / self.keyed).max(LEAST_SCALE) } else { 1.0 };
         (tokens as f32 / scale).round() as usize / BLOCK_TOKENS
     }

@@ -35,7 +35,7 @@ fn the_engines_hits_or_its_counter_show_the_scale_of_what_follows_an_opening() {
             let ours = Counts { prompt: 4000, cached: Some(1000) };
             mirror.compare(Stamp::default(), ours, Counts { prompt: 2000, cached });
         }
-        let limit = mirror.cache_use().limit;
+        let limit = mirror.room.most_blocks(false) as u64;
         assert!(limit.abs_diff(blocks) < blocks / 4, "{cached:?}, {has_counter}: {limit}");
     }
 }
