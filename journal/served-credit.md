@@ -86,4 +86,4 @@ spellings of a data-parallel rank. A list of allowed fields would be safer, but 
 | Engine | That credit ends |
 |---|---|
 | With events | In step with the prompt's blocks, in GPU or CPU memory, which the engine's count of its tokens identifies. With no count, when the engine loses a block that it stored after the request came |
-| Without events | When a prompt that was served later misses, when newer ones fill the engine's memory (4 million tokens if it does not say), when it fails a health check, or when an idle engine misses a trial's prompt that it had kept, unless load explains that |
+| Without events | When [two newer sessions miss, or newer prompts fill the engine's cache](engine-capacity.md), when it fails a health check, or when an idle engine misses a trial's prompt that it had kept, unless load explains that |

@@ -13,10 +13,13 @@ CONNECTOR = 'vllm:external_prefix_cache_queries_total{engine="0"} 1'
 HOST = 'vllm:kv_offload_config_info{engine="0",cpu_kv_cache_size_tokens="32000"} 1'
 
 
-def fleet(nodes, *series, **settings):
+def fleet(nodes, *series, is_first_silent=False, **settings):
     """Engines as they come: with no events. These `series` take the place of their own."""
     settings = {"has_events": False, "capacity": CAPACITY // 16, "token_time": 0} | settings
     router, engines = nodes.router(), [nodes.engine(**settings) for _ in range(ENGINES)]
+    if is_first_silent:
+        told = engines[0].metrics
+        engines[0].metrics = lambda: told().replace(b"cache_config_info", b"other")
     for engine in engines:
         added = "".join(f"{it}\n" for it in series).encode()
         engine.metrics = lambda own=engine.metrics, added=added: own() + added
@@ -68,6 +71,11 @@ def test_a_cache_is_filled_by_the_engines_own_count_of_tokens(nodes):
 def test_a_cache_is_as_large_as_its_engines_largest_tier(nodes, told):
     labels = LABELS if told == LABELS else LABELS.replace("32000", "8000")
     router, engines = fleet(nodes, f"vllm:cache_config_info{labels}", *[told] * (told != LABELS))
+    assert take_turns(router, engines, [ids(it, 3600) for it in range(18)], 3) >= 0.95
+
+
+def test_an_engine_that_gives_no_size_gets_its_share_of_the_sessions(nodes):
+    router, engines = fleet(nodes, is_first_silent=True)
     assert take_turns(router, engines, [ids(it, 3600) for it in range(18)], 3) >= 0.95
 
 

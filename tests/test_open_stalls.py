@@ -19,18 +19,19 @@ from test_stalls import (
 )
 
 
-def test_credit_on_an_engine_without_events_ends_when_a_later_prompt_misses(nodes):
+def test_credit_on_an_engine_without_events_ends_when_two_later_prompts_miss(nodes):
     """Nothing reports an eviction, and asking would cache the prompt again."""
-    (router, [engine]), prompts = bridged(nodes, 1, has_events=False), [ids(1, 2000), ids(2, 2000)]
-    rank = engine.ranks[0]
+    router, [engine] = bridged(nodes, 1, has_events=False)
+    rank, prompts = engine.ranks[0], [ids(seed, 2000) for seed in range(3)]
     for prompt in prompts:
         before = set(rank.cache)
         ask(router, prompt)
         eventually(lambda it=prompt: credit(router, it), "credit")
         for block in set(rank.cache) - before:
             del rank.cache[block]
-    answer = ask(router, prompts[1])
-    assert has_answered(answer, 4) and cached_tokens(answer) == 0
+    for prompt in prompts[1:]:
+        answer = ask(router, prompt)
+        assert has_answered(answer, 4) and cached_tokens(answer) == 0
     eventually(lambda: not credit(router, prompts[0]), "the credit to end", 5)
 
 

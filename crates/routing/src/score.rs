@@ -8,7 +8,7 @@ use crate::admission::Network;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::scheduler::{Demand, Estimate};
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Bridged, Load, Shortage, TokenSources};
+use quillpath_core::wire::{Bridged, CacheUse, Load, Shortage, TokenSources};
 
 /// Short jobs answer for no more than this much of the long work that they hold up. Without the
 /// cap, a fleet full of long work would drive them all onto too few workers.
@@ -59,8 +59,14 @@ pub(super) fn decoding_s(load: &Load, usual: f32) -> f32 {
 }
 
 /// Keeps errors of measurement from choosing between equal engines. One that seemed slower would
-/// get no work, and so would never be measured again.
+/// get no work, and so would never be measured again. A cache of untold size is likewise taken to
+/// be like the smallest of the others.
 pub(super) fn level_engines(candidates: &mut [Candidate]) {
+    let told = candidates.iter().filter_map(|it| it.cache.filter(|it| !it.is_untold));
+    if let Some(limit) = told.map(|it| it.limit).min() {
+        let caches = candidates.iter_mut().filter_map(|it| it.cache.as_mut());
+        caches.filter(|it| it.is_untold).for_each(|it| it.limit = limit);
+    }
     let sound = candidates.iter().filter(|it| !it.is_suspect);
     let fastest = sound.map(|it| it.priced_pace).fold(0.0, f32::max);
     let may_be_equal = |it: &Candidate| {
@@ -98,8 +104,8 @@ pub struct Candidate {
     pub is_claimed: bool,
     /// The part of its full pace that `pace` is.
     pub share: f32,
-    /// The tokens that an engine's cache has lately used or is about to, and those that it holds.
-    pub cache: Option<(f32, f32)>,
+    /// An engine's, with the blocks that it is about to compute.
+    pub cache: Option<CacheUse>,
     /// Lowest wins.
     pub score: f32,
 }
@@ -135,9 +141,8 @@ impl Candidate {
             + FULL_S * load.memory.share().max(seats).min(1.0).powi(2);
         let (tokens, pace) = (demand.tokens, load.paces.compute);
         let cache = load.engine.map(|Bridged { cache, .. }| {
-            let [recent, limit] =
-                [cache.recent, cache.limit].map(|it| it as f32 * BLOCK_TOKENS as f32);
-            (recent + load.compute.seconds() * pace, limit.max(1.0))
+            let coming = (load.compute.seconds() * pace) as u64 / BLOCK_TOKENS as u64;
+            CacheUse { recent: cache.recent.saturating_add(coming), ..cache }
         });
         Self {
             slot,
@@ -158,7 +163,8 @@ impl Candidate {
 
     /// The share of an engine's cache that would be in use with so many more tokens.
     pub(super) fn fill_with(&self, tokens: f32) -> f32 {
-        self.cache.map_or(0.0, |(recent, limit)| (recent + tokens) / limit)
+        let blocks = tokens / BLOCK_TOKENS as f32;
+        self.cache.map_or(0.0, |it| (it.recent as f32 + blocks) / it.limit.max(1) as f32)
     }
 
     pub fn order(&self, other: &Self) -> std::cmp::Ordering {

@@ -118,6 +118,8 @@ pub struct CacheUse {
     /// Its blocks, of which each counts for less the longer it has gone unused.
     pub recent: u64,
     pub limit: u64,
+    /// The engine gives no size at all, so that is a guess.
+    pub is_untold: bool,
 }
 
 impl Load {

@@ -210,7 +210,8 @@ impl Mirror {
     }
 
     pub fn cache_use(&self) -> CacheUse {
-        CacheUse { recent: self.cache.tree.recent() as u64, limit: self.room.blocks() as u64 }
+        let (recent, limit) = (self.cache.tree.recent() as u64, self.room.blocks() as u64);
+        CacheUse { recent, limit, is_untold: self.room.tokens.is_none() }
     }
 
     /// The blocks of a prompt that should hit.

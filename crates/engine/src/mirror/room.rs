@@ -19,7 +19,7 @@ fn untold(gpu: u64) -> u64 {
 
 #[derive(Default)]
 pub struct Room {
-    tokens: Option<u64>,
+    pub tokens: Option<u64>,
     pub block_tokens: Option<u32>,
     /// The new tokens of about the last cacheful of prompts, as routers count them.
     keyed: f32,
