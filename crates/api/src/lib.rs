@@ -75,6 +75,7 @@ const BODY_TIME: Duration = Duration::from_secs(60);
 const WRITE_TIME: Duration = Duration::from_secs(30);
 /// Long enough to catch up with 2,400 workers. One node that never does must not stop service.
 const WARM_UP_TIME: Duration = Duration::from_secs(10);
+const SHARING_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ApiArgs {
@@ -117,7 +118,7 @@ pub struct ApiArgs {
     pub request_log: Option<PathBuf>,
 
     /// Memory for remembering what prompts' openings tokenised to [default: an eighth of the
-    /// host's or cgroup's memory, up to 1600]
+    /// host's or cgroup's memory up to 1600, or a twentieth if that is more]
     #[arg(long, value_name = "MIB")]
     pub memo_mib: Option<u32>,
 
@@ -179,7 +180,7 @@ impl Sizes {
         let affordable = (memory / 8 / http::BUFFER_BYTES).min(100_000);
         let connections = args.max_connections.map_or(affordable, |count| count as usize);
         Self {
-            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1600 << 20)),
+            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1600 << 20).max(memory / 20)),
             // The most holds 50,000 streams with prompts of 140 KB.
             request_bytes: bytes(args.request_mib, (memory / 3).min(24 << 30)),
             // Fewer could not be divided between tenants.
@@ -208,6 +209,8 @@ pub struct Api {
     max_wait: Duration,
     /// How long a worker may hold a token back, to send it with others.
     token_batch: Duration,
+    /// For the histories and the tokenisers' memo together.
+    memo_bytes: usize,
     histories: Arc<Histories>,
     pub tokenizers: Tokenizers,
     aliases: Vec<Alias>,
@@ -230,8 +233,7 @@ impl Api {
         let tls = tls.map(|(certificate, key)| http::tls_acceptor(certificate, key)).transpose()?;
         let sizes = Sizes::new(args, host::memory_bytes(), OpenFiles::of_process().clients);
         tracing::info!(?sizes, "sized the client port");
-        let history_bytes = sizes.memo_bytes / 5;
-        let memo_bytes = sizes.memo_bytes - history_bytes;
+        let memo_bytes = sizes.memo_bytes;
         let tokenizers =
             Tokenizers::load(args.tokenizer.as_deref(), &args.model_tokenizer, memo_bytes)?;
         let listener = http::bind(args.http)
@@ -258,7 +260,8 @@ impl Api {
             origins: args.clients.allow_origin.clone(),
             max_wait: Duration::from_secs_f32(args.clients.max_wait_s),
             token_batch: Duration::from_millis(args.token_batch_ms.into()),
-            histories: Histories::new(history_bytes),
+            memo_bytes,
+            histories: Histories::new(memo_bytes / 5),
             tokenizers,
             aliases: args.model_alias.clone(),
         }))
@@ -296,6 +299,14 @@ impl Api {
         self.tokenizers.memo_bytes() + self.histories.bytes()
     }
 
+    /// Leaves to the tokenisers' memo whatever the histories do not use.
+    async fn share_memo(&self) -> ! {
+        loop {
+            self.tokenizers.resize_memo(self.memo_bytes.saturating_sub(self.histories.bytes()));
+            tokio::time::sleep(SHARING_INTERVAL).await;
+        }
+    }
+
     /// Drops these tenants from the memos. It may take a while.
     pub fn retire(&self, retired: &Retired) {
         self.histories.retire(retired);
@@ -322,6 +333,7 @@ impl Api {
             (left, _) = join(clients, visits) => left,
             never = self.tenants.follow() => never,
             never = self.tokenizers.search(&*backend) => never,
+            never = self.share_memo() => never,
             never = self.metering.watch_log() => never,
         };
         self.metering.close(|| drop(connections)).await;

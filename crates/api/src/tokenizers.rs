@@ -54,6 +54,10 @@ impl Tokenizers {
         })
     }
 
+    pub fn resize_memo(&self, bytes: usize) {
+        self.embedded.resize_memo(bytes);
+    }
+
     fn named(&self, model: &str) -> Option<&Encoder> {
         self.named.iter().find(|(name, _)| name == model).map(|(_, it)| it)
     }

@@ -97,6 +97,8 @@ pub(crate) struct Content {
     pub given: Option<Record>,
     pub spellings: Option<Spellings>,
     pub body_bytes: usize,
+    /// The part of those that its rendering will not copy.
+    pub shared_bytes: usize,
     pub structure_bytes: usize,
     /// Only for what may be an agent's turn.
     pub items: Option<Items>,
@@ -283,6 +285,7 @@ impl Reader<'_> {
                 given,
                 spellings: self.parser.spellings.take(),
                 body_bytes: bytes.len(),
+                shared_bytes: self.parser.shared_bytes,
                 structure_bytes: self.parser.used_bytes(),
                 items,
                 trail: None,

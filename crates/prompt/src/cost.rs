@@ -6,6 +6,8 @@
 
 use memchr::{memchr_iter, memmem};
 
+use crate::rope::Rope;
+
 /// A value's place in a list, or a key, with the room that its list keeps for growing.
 pub(crate) const VALUE_BYTES: usize = 48;
 /// What a list or object takes besides its values.
@@ -58,11 +60,12 @@ pub(crate) fn rendered_bytes(body_bytes: usize, structure_bytes: usize) -> usize
 }
 
 /// The start of the first window of `text` that is all white space, or has none.
-pub(crate) fn first_giant_word(text: &[u8]) -> Option<usize> {
-    let is_uniform = |window: &[u8]| {
-        window.iter().all(|byte| byte.is_ascii_whitespace() == window[0].is_ascii_whitespace())
-    };
-    Some(text.chunks_exact(WORD_WINDOW_BYTES).position(is_uniform)? * WORD_WINDOW_BYTES)
+pub(crate) fn first_giant_word(text: &Rope) -> Option<usize> {
+    (0..text.len() / WORD_WINDOW_BYTES).map(|it| it * WORD_WINDOW_BYTES).find(|&start| {
+        let is_space = text.get(start..start + 1)[0].is_ascii_whitespace();
+        let mut parts = text.parts(start..start + WORD_WINDOW_BYTES);
+        parts.all(|part| part.iter().all(|byte| byte.is_ascii_whitespace() == is_space))
+    })
 }
 
 /// An upper estimate of the memory that reading, rendering and tokenising `body` takes, besides the

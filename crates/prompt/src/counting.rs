@@ -76,7 +76,7 @@ impl Counting {
 
     pub fn finish(mut self) -> Result<Tokens, BadRequest> {
         if let Some(source) = &self.source {
-            source.check_size(0..source.bytes().len())?;
+            source.check_size(0..source.len())?;
             for piece in self.pieces {
                 source.read(piece, &mut self.tokens.ids)?;
             }
@@ -87,7 +87,7 @@ impl Counting {
 }
 
 fn pieces(source: &Source) -> Vec<Range<usize>> {
-    let (length, mut start) = (source.bytes().len(), 0);
+    let (length, mut start) = (source.len(), 0);
     let parts = (PART_BYTES..length).step_by(PART_BYTES).map(|end| end - PART_BYTES..end);
     let cuts = parts.filter_map(|part| source.last_cut(part)).filter(|&cut| cut > 0);
     cuts.chain([length]).map(|end| std::mem::replace(&mut start, end)..end).collect()

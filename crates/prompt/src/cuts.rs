@@ -75,13 +75,15 @@ impl Cuts {
         range.clone().rev().find(|&cut| {
             let around = |reach| text[..range.end].get(cut.checked_sub(reach)?..cut + reach);
             around(1).is_some_and(|pair| is_cut(pair) && !self.barred.contains(&pair[0]))
-                || self.cuts_clauses && around(CLAUSE_END_BYTES / 2).is_some_and(is_clause_end)
+                || self.cuts_clauses && around(REACH).is_some_and(is_clause_end)
         })
     }
 }
 
 /// A letter and a mark, of three bytes each.
 const CLAUSE_END_BYTES: usize = 6;
+/// A cut depends on no more bytes than these before it.
+pub(crate) const REACH: usize = CLAUSE_END_BYTES / 2;
 
 fn is_clause_end(bytes: &[u8]) -> bool {
     let (letter, mark) = bytes.split_at(CLAUSE_END_BYTES / 2);

@@ -54,6 +54,11 @@ impl Encoder {
         self.memo.bytes()
     }
 
+    /// Changes the most that it may use.
+    pub fn resize_memo(&self, bytes: usize) {
+        self.memo.resize(bytes);
+    }
+
     /// Forgets the prompts of tenants that were removed or purged. It looks at every page.
     pub fn retire(&self, retired: &Retired) {
         self.memo.retire(retired);
@@ -176,7 +181,7 @@ impl Pending {
             Work::Chain(_, tokens) => size_of_val(&**tokens),
             // New text comes to about its own size in tokens, and a quarter of that in keys.
             Work::Read(reading) => {
-                reading.source.bytes().len() + 2 * reading.new_bytes() + reading.prompt.held_bytes()
+                reading.source.len() + 2 * reading.new_bytes() + reading.prompt.held_bytes()
             }
         }
     }
@@ -258,7 +263,7 @@ impl Reading {
     fn new_bytes(&self) -> usize {
         let known: usize = self.known().map(|page| page.bytes).sum();
         // A page may have been found after some of the smaller ones inside it were taken.
-        (self.source.bytes().len() - self.at().offset).saturating_sub(known)
+        (self.source.len() - self.at().offset).saturating_sub(known)
     }
 
     /// No more bytes than this are tokenised at once, since each page is read up to its last cut.
@@ -268,7 +273,7 @@ impl Reading {
             let cut = self.source.last_cut(page.range.clone()).map_or(at, |cut| cut.max(at));
             longest = longest.max(cut - std::mem::replace(&mut at, cut));
         }
-        longest.max(self.source.bytes().len() - at)
+        longest.max(self.source.len() - at)
     }
 
     fn step(&mut self) -> Result<bool, BadRequest> {
@@ -318,7 +323,7 @@ impl Reading {
         while !self.pages.is_empty() {
             self.take_page()?;
         }
-        let rest = self.at().offset..self.source.bytes().len();
+        let rest = self.at().offset..self.source.len();
         let Self { root, source, reader, checkpoints, mut prompt, .. } = self;
         extend(&mut prompt, root, &source, reader, rest)?;
         prompt.head = (prompt.tail().0 > 0).then_some(Head { source, checkpoints });

@@ -95,34 +95,52 @@ impl Memo {
     pub fn recall(&self, root: BlockKey, source: &Source) -> Vec<Lookup> {
         let Some(reading) = source.reading() else { return Vec::new() };
         let start = PageName::start(root, reading.map(u64::to_le_bytes).as_flattened());
-        let mut pages = Vec::with_capacity(source.bytes().len() / PAGE_BYTES[0] + 16);
-        self.divide(&PAGE_BYTES, start, source.bytes(), 0, &mut pages);
+        let mut scratch = Vec::new();
+        let mut name = |before, range| self.namer.name(before, source.bytes(range, &mut scratch));
+        let large = PAGE_BYTES[0];
+        let opening = source.opening().map(|opening| {
+            opening.names.get_or_init(|| {
+                let starts = (0..opening.text.len() / large).map(|page| page * large);
+                let next = |before: &mut _, at| {
+                    *before = name(*before, at..at + large);
+                    Some(*before)
+                };
+                (start, starts.scan(start, next).collect())
+            })
+        });
+        let named = opening.filter(|it| it.0 == start).map_or(&[][..], |it| &it.1);
+        let mut name = |before, range: Range<usize>| {
+            let known = named.get(range.start / large).filter(|_| range.len() == large);
+            known.copied().unwrap_or_else(|| name(before, range))
+        };
+        let mut pages = Vec::with_capacity(source.len() / large + 16);
+        self.divide(&PAGE_BYTES, start, 0..source.len(), &mut name, &mut pages);
         pages
     }
 
-    /// Adds the pages from `start` on that end short of the end of `bytes`.
+    /// Adds the pages in `part` that end short of its end.
     fn divide(
         &self,
         sizes: &[usize],
         mut before: PageName,
-        bytes: &[u8],
-        mut start: usize,
+        mut part: Range<usize>,
+        name_of: &mut impl FnMut(PageName, Range<usize>) -> PageName,
         pages: &mut Vec<Lookup>,
     ) {
         let [size, smaller @ ..] = sizes else { return };
         let mut all_known = true;
-        while start + size < bytes.len() {
-            let range = start..start + size;
-            let name = self.namer.name(before, &bytes[range.clone()]);
+        while *size < part.len() {
+            let range = part.start..part.start + size;
+            let name = name_of(before, range.clone());
             let known = self.get(&name);
             if all_known && known.is_none() {
                 all_known = false;
-                self.divide(smaller, before, &bytes[..range.end], start, pages);
+                self.divide(smaller, before, range.clone(), name_of, pages);
             }
-            (before, start) = (name, range.end);
+            (before, part.start) = (name, range.end);
             pages.push(Lookup { name, range, known });
         }
-        self.divide(smaller, before, bytes, start, pages);
+        self.divide(smaller, before, part, name_of, pages);
     }
 
     pub fn get(&self, name: &PageName) -> Option<Arc<Page>> {
@@ -135,6 +153,10 @@ impl Memo {
 
     pub fn retire(&self, retired: &Retired) {
         self.pages.retain(|_, page| !retired.covers(page.owner));
+    }
+
+    pub fn resize(&self, bytes: usize) {
+        self.pages.set_capacity(bytes as u64);
     }
 
     pub fn bytes(&self) -> usize {

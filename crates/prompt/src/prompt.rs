@@ -101,10 +101,8 @@ impl Prompt {
 
     /// The memory that it keeps in use.
     pub fn held_bytes(&self) -> usize {
-        let head = self
-            .head
-            .as_ref()
-            .map(|head| head.source.bytes().len() + size_of_val(&*head.checkpoints));
+        let head =
+            self.head.as_ref().map(|head| head.source.len() + size_of_val(&*head.checkpoints));
         self.keys.capacity() * size_of::<BlockKey>()
             + self.tail.capacity() * size_of::<u32>()
             + head.unwrap_or(0)

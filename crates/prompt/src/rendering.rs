@@ -17,8 +17,8 @@ use crate::fit::Abilities;
 use crate::formats::openai;
 use crate::history::{Circumstances, Sight, Trail};
 use crate::ids::UnreadIds;
+use crate::rope::Rope;
 use crate::template::{Bounds, Template};
-use crate::text::utf8;
 use crate::tokenizer::Origin;
 use crate::{BadRequest, Body, Day, Dialect, Tokenizer, chat_format, json};
 
@@ -44,7 +44,7 @@ impl Reader {
 }
 
 pub(crate) enum Rendering {
-    Text(Bytes),
+    Text(Rope),
     Ids(Vec<u32>),
     UnreadIds(UnreadIds),
 }
@@ -79,7 +79,7 @@ impl Tokenizer {
                     "the model's folder has no tokenizer.json: send token ids",
                 ));
             }
-            Input::Text(text) => Bytes::from_owner(text.clone()),
+            Input::Text(text) => Bytes::from_owner(text.clone()).into(),
             Input::Chat(chat) => {
                 let locality = self.template(chat).ok().and_then(|it| it.locality.as_ref());
                 let (trail, manner) = (content.trail.as_ref(), (dialect, chat.reasoning));
@@ -107,7 +107,7 @@ impl Tokenizer {
                     (Some(Err(error)), _) if is_strict => return Err(error),
                     (Some(Err(_)), _) => {
                         is_rendered = false;
-                        chat.outline().into()
+                        Bytes::from(chat.outline()).into()
                     }
                 }
             }
@@ -119,8 +119,9 @@ impl Tokenizer {
             (Some(start), Reader::Engine) => (start + WORD_WINDOW_BYTES / 16).min(MAX_KEYED_BYTES),
         };
         is_rendered &= keyed == text.len() && self.origin != Origin::Substitute;
-        let end = if keyed < text.len() { utf8(&text).floor_char_boundary(keyed) } else { keyed };
-        Ok(Some((Rendering::Text(text.slice(..end)), is_rendered)))
+        let is_boundary = |&at: &usize| at == text.len() || text.get(at..at + 1)[0] & 0xc0 != 0x80;
+        let end = (0..=keyed).rfind(is_boundary).unwrap_or(0);
+        Ok(Some((Rendering::Text(text.truncated(end)), is_rendered)))
     }
 
     /// The inner error is the template's own, which an engine's may not share.
@@ -130,11 +131,11 @@ impl Tokenizer {
         chat: &Chat,
         (reader, dialect, effort, day): (Reader, Dialect, Effort, Day),
         sight: &mut Sight,
-    ) -> Result<Option<Result<Bytes, BadRequest>>, BadRequest> {
+    ) -> Result<Option<Result<Rope, BadRequest>>, BadRequest> {
         dialect.check_chat(chat)?;
         let chat = self.arranged(chat, reader, dialect);
         // A template adds about as much as JSON does, and some instructions of its own.
-        let expected_bytes = content.body_bytes + 2048;
+        let expected_bytes = content.body_bytes.saturating_sub(content.shared_bytes) + 2048;
         let bounds =
             Bounds { effort, day, expected_bytes, max_bytes: content.max_rendered_bytes() };
         let rendered = self.template(&chat).and_then(|it| it.render(&chat, dialect, bounds, sight));
@@ -144,7 +145,7 @@ impl Tokenizer {
         {
             return Ok(None);
         }
-        Ok(rendered.map(|it| it.map(Bytes::from)).transpose())
+        Ok(rendered.transpose())
     }
 
     /// The body to send an engine: a completion or a chat completion that renders as `body` does.

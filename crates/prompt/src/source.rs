@@ -3,17 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use crate::ids::UnreadIds;
 use crate::rendering::Reader;
+use crate::rope::{Opening, Rope};
 use crate::text::utf8;
-use crate::{BadRequest, Tokenizer};
+use crate::tokenizer::UNCHECKED_BYTES;
+use crate::{BadRequest, Tokenizer, cuts};
 
 pub(crate) enum Source {
     /// A completion's prompt, or a chat as its template rendered it.
     Text {
-        text: Bytes,
+        text: Rope,
         add_special_tokens: bool,
         tokenizer: Arc<Tokenizer>,
         reader: Reader,
@@ -22,10 +22,25 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    pub fn bytes(&self) -> &[u8] {
+    pub fn len(&self) -> usize {
         match self {
-            Self::Text { text, .. } => text,
-            Self::Ids(ids) => ids.bytes(),
+            Self::Text { text, .. } => text.len(),
+            Self::Ids(ids) => ids.bytes().len(),
+        }
+    }
+
+    /// They are put together in `scratch` if they have to be.
+    pub fn bytes<'a>(&'a self, range: Range<usize>, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        match self {
+            Self::Text { text, .. } => text.get_in(range, scratch),
+            Self::Ids(ids) => &ids.bytes()[range],
+        }
+    }
+
+    pub fn opening(&self) -> Option<&Opening> {
+        match self {
+            Self::Text { text, .. } => text.opening.as_deref(),
+            Self::Ids(_) => None,
         }
     }
 
@@ -51,7 +66,11 @@ impl Source {
     /// The last cut in `range`. Neither it nor the tokens before it depend on bytes past the range.
     pub fn last_cut(&self, range: Range<usize>) -> Option<usize> {
         match self {
-            Self::Text { text, tokenizer, .. } => tokenizer.cuts.as_ref()?.last(text, range),
+            Self::Text { text, tokenizer, .. } => {
+                let from = range.start.saturating_sub(cuts::REACH);
+                let near = text.get(from..range.end);
+                Some(from + tokenizer.cuts.as_ref()?.last(&near, range.start - from..near.len())?)
+            }
             Self::Ids(ids) => ids.last_cut(range),
         }
     }
@@ -59,10 +78,10 @@ impl Source {
     /// Refuses a piece that has far too many tokens to be read.
     pub fn check_size(&self, range: Range<usize>) -> Result<(), BadRequest> {
         match self {
-            Self::Text { text, tokenizer, reader, .. } => {
-                tokenizer.check_size(&text[range], *reader)
+            Self::Text { text, tokenizer, reader, .. } if range.len() > UNCHECKED_BYTES => {
+                tokenizer.check_size(&text.get(range), *reader)
             }
-            Self::Ids(_) => Ok(()),
+            _ => Ok(()),
         }
     }
 
@@ -76,7 +95,7 @@ impl Source {
                 if range.start == 0 {
                     tokens.extend(before);
                 }
-                tokens.extend(tokenizer.tokens(utf8(&text[range.clone()]), false)?);
+                tokens.extend(tokenizer.tokens(utf8(&text.get(range.clone())), false)?);
                 if range.end == text.len() {
                     tokens.extend(after);
                 }

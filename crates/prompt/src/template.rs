@@ -1,7 +1,5 @@
 //! A model's chat template, in the environment that Hugging Face gives it.
 
-use std::io;
-
 use anyhow::Context;
 use minijinja::machinery::parse;
 use minijinja::syntax::SyntaxConfig;
@@ -17,6 +15,8 @@ use crate::history::{Locality, Sight};
 use crate::json::{Record, list, read};
 use crate::needs::Needs;
 use crate::prefill::Prefill;
+use crate::printing::{Printed, print};
+use crate::rope::Rope;
 use crate::text::{Text, utf8};
 use crate::{BadRequest, Dialect, lists, python, sums};
 
@@ -36,7 +36,7 @@ pub(crate) struct Template {
 pub(crate) struct Bounds {
     pub effort: Effort,
     pub day: Day,
-    /// The text is copied only once if it fits in this.
+    /// What it will print besides the request's long strings.
     pub expected_bytes: usize,
     pub max_bytes: usize,
 }
@@ -56,9 +56,9 @@ impl Template {
         environment.add_filter(sums::FILTER, sums::terms);
         environment.add_filter("string", python::string);
         environment.set_formatter(|out, _, value| match value.as_str() {
-            Some(text) => Ok(out.write_str(text)?),
+            Some(_) => Ok(print(out, value)?),
             None if let Some(sums::Terms(terms)) = value.downcast_object_ref() => {
-                Ok(terms.iter().flat_map(Value::as_str).try_for_each(|it| out.write_str(it))?)
+                Ok(terms.iter().try_for_each(|it| print(out, it))?)
             }
             None => Ok(write!(out, "{}", python::str(value)?)?),
         });
@@ -92,17 +92,17 @@ impl Template {
         let (effort, day) = (Effort::Full, Day::default());
         let bounds = Bounds { effort, day, expected_bytes: 0, max_bytes: usize::MAX };
         template.abilities = Abilities::probe(&source, |chat| {
-            String::from_utf8(
-                template.render(chat, Dialect::Vllm, bounds, &mut Sight::default()).ok()??,
-            )
-            .ok()
+            let text =
+                template.render(chat, Dialect::Vllm, bounds, &mut Sight::default()).ok()??;
+            String::from_utf8(text.whole().into()).ok()
         });
         let question = Chat::new(vec![Message::new("user", Text::from("<probed>"))]);
         let text = template
             .render(&question, Dialect::Sglang, bounds, &mut Sight::default())
             .ok()
             .flatten();
-        template.abilities.needs_lists = text.is_none_or(|it| !utf8(&it).contains("<probed>"));
+        template.abilities.needs_lists =
+            text.is_none_or(|it| !utf8(&it.whole()).contains("<probed>"));
         Ok(template)
     }
 
@@ -113,7 +113,7 @@ impl Template {
         dialect: Dialect,
         bounds: Bounds,
         sight: &mut Sight,
-    ) -> Result<Option<Vec<u8>>, BadRequest> {
+    ) -> Result<Option<Rope>, BadRequest> {
         sight.variables = dialect.variables(chat, &self.needs);
         let mut variables = (sight.variables.clone())
             .with(python::MAX_BYTES, bounds.max_bytes)
@@ -154,9 +154,12 @@ impl Template {
             }
         };
         match (prefill, chat.messages.last()) {
-            (Some(prefill), _) => text.truncate(prefill.end_in(utf8(&text))?),
+            (Some(prefill), _) => {
+                let end = prefill.end_in(utf8(&text.whole()))?;
+                text = text.truncated(end);
+            }
             (None, Some(last)) if chat.continue_final_message => {
-                text.extend_from_slice(last.texts().last().unwrap_or_default().as_bytes())
+                text.push(bytes::Bytes::from_owner(last.texts().last().unwrap_or_default()))
             }
             _ => {}
         }
@@ -176,18 +179,15 @@ impl Template {
         let given = std::mem::take(&mut sight.variables);
         let marked = self.render(&check.marked(chat), dialect, bounds, sight)?;
         sight.variables = given;
-        marked.map(|marked| check.verify(chat, &marked)).transpose()
+        marked.map(|marked| check.verify(chat, &marked.whole())).transpose()
     }
 
-    fn run(&self, variables: Record, bounds: Bounds, sight: &mut Sight) -> Result<Vec<u8>, Error> {
+    fn run(&self, variables: Record, bounds: Bounds, sight: &mut Sight) -> Result<Rope, Error> {
         let environment = match bounds.effort {
             Effort::Light => &self.light,
             Effort::Full => &self.full,
         };
-        let mut text = Output {
-            bytes: Vec::with_capacity(bounds.expected_bytes),
-            max_bytes: bounds.max_bytes,
-        };
+        let mut text = Printed::new(bounds.expected_bytes, bounds.max_bytes);
         let messages = variables.get("messages").and_then(Value::len).unwrap_or(0);
         let ended = environment
             .get_template(NAME)?
@@ -195,25 +195,7 @@ impl Template {
         if let Some((leavings, locality)) = sight.leavings.as_mut().zip(self.locality.as_ref()) {
             *leavings += &locality.leavings(ended.state(), messages);
         }
-        Ok(text.bytes)
-    }
-}
-
-struct Output {
-    bytes: Vec<u8>,
-    max_bytes: usize,
-}
-
-impl io::Write for Output {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.bytes.len() + bytes.len() > self.max_bytes {
-            return Err(io::ErrorKind::QuotaExceeded.into());
-        }
-        self.bytes.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        Ok(text.finish())
     }
 }
 

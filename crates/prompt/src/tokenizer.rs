@@ -32,6 +32,8 @@ const OTHER_VOCABULARIES: [&str; 6] = [
     "config.json",
 ];
 
+/// A text of this length is tokenised at once, although it may have too many tokens.
+pub(crate) const UNCHECKED_BYTES: usize = 6 * MAX_PROMPT_TOKENS;
 const MAX_COUNTED_BYTES: usize = 64 << 10;
 /// The working memory for a longer text is not kept.
 const MAX_POOLED_BYTES: usize = 64 << 10;
@@ -153,6 +155,7 @@ impl Tokenizer {
         let (rendering, mut tokens) = self.render_whole(body, reader, day)?;
         match rendering {
             Rendering::Text(text) => {
+                let text = text.whole();
                 self.check_size(&text, reader)?;
                 tokens.ids = self.tokens(utf8(&text), body.content.add_special_tokens)?
             }
@@ -217,7 +220,7 @@ impl Tokenizer {
     /// Tokens take several times the memory of their text, so this counts in slices and stops early.
     /// A slice's end adds a few tokens at most, and the margin allows for over a hundred at each.
     pub(crate) fn check_size(&self, text: &[u8], reader: Reader) -> Result<(), BadRequest> {
-        if reader != Reader::StandIn || text.len() <= 6 * MAX_PROMPT_TOKENS {
+        if reader != Reader::StandIn || text.len() <= UNCHECKED_BYTES {
             return Ok(());
         }
         let mut count = 0;

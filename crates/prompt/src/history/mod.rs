@@ -9,7 +9,7 @@ mod items;
 mod locality;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use memchr::{memchr, memmem};
@@ -29,9 +29,12 @@ use crate::cost::{self, Effort, MAX_STRUCTURE_BYTES};
 use crate::json::{self, Record, read};
 use crate::naming::{Namer, PageName};
 use crate::rendering::Reader;
+use crate::rope::{Opening, Rope};
 use crate::{Body, Day, Dialect, Kind, Tokenizer};
 
 const PAGE_BYTES: usize = 4096;
+/// How far from a body's end its salt is looked for. The whole would take another pass.
+const SALT_REACH: usize = 4096;
 /// Naming and copying more than this would hold up an I/O thread.
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// Learning costs about as much as reading so many items once more at each of a few turns.
@@ -59,8 +62,8 @@ struct History {
     /// The items that were left, and the count and name of the messages that they became.
     items: usize,
     messages: (usize, PageName),
-    text: Opening,
-    wordings: Vec<(Manner, Opening)>,
+    text: Change,
+    wordings: Vec<(Manner, Change)>,
 }
 
 /// All that a rendering depends on besides its body.
@@ -77,9 +80,9 @@ pub(crate) struct Circumstances {
 type Manner = (Dialect, Reasoning);
 
 /// How a result for the short body differs from that for the whole one.
-struct Opening {
+struct Change {
     short: (usize, PageName),
-    whole: Bytes,
+    whole: Arc<Opening>,
 }
 
 /// What a template was given, and what it had left in its variables at the end.
@@ -107,11 +110,13 @@ fn list_start(kind: Kind, body: &[u8]) -> Option<usize> {
     value_start(body, list_name(kind)?, b'[')
 }
 
-/// What seems to be the salt. Histories are filed by it, so that not even the time that a search
-/// takes tells of another salt's. None is kept for a body that this misreads.
-fn salt(body: &[u8]) -> &[u8] {
-    let rest = &body[value_start(body, "cache_salt", b'"').unwrap_or(body.len())..];
-    &rest[..memchr(b'"', rest).unwrap_or(0)]
+/// What seems to be the salt, of a body whose list begins at `start`. Histories are filed by it, so that
+/// not even the time that a search takes tells of another salt's. None is kept for a body that this
+/// misreads, as it does if much follows a salt that comes after the list.
+fn salt(body: &[u8], start: usize) -> &[u8] {
+    let ends = [&body[..start], &body[body.len().saturating_sub(SALT_REACH)..]];
+    let rest = ends.iter().find_map(|it| Some(&it[value_start(it, "cache_salt", b'"')?..]));
+    rest.and_then(|rest| rest.get(..memchr(b'"', rest)?)).unwrap_or_default()
 }
 
 /// The place after `opener` in the first field of this name, at any depth, whose value has one.
@@ -147,7 +152,8 @@ impl Histories {
     pub fn recall(self: &Arc<Self>, kind: Kind, tenant: &Tenant, whole: &Bytes) -> Option<Body> {
         let fits = (PAGE_BYTES..MAX_BODY_BYTES).contains(&whole.len());
         let start = fits.then(|| list_start(kind, whole))??;
-        let history = self.find(self.origin(kind, whole), tenant.owner(), &whole[start..])?;
+        let history =
+            self.find(self.origin(kind, salt(whole, start)), tenant.owner(), &whole[start..])?;
         let middle = start + history.middle.start..start + history.middle.end;
         let mut body = Self::shortened(kind, whole, middle.clone())?;
         let items = body.content.items.as_ref()?;
@@ -196,8 +202,8 @@ impl Histories {
     }
 
     /// The name of the start of a body's list.
-    fn origin(&self, kind: Kind, body: &[u8]) -> PageName {
-        self.namer.name(PageName::start(BlockKey([0; 16]), &[kind as u8]), salt(body))
+    fn origin(&self, kind: Kind, salt: &[u8]) -> PageName {
+        self.namer.name(PageName::start(BlockKey([0; 16]), &[kind as u8]), salt)
     }
 
     /// The names of a list's start, and of each whole page.
@@ -240,15 +246,20 @@ impl Histories {
         })])
     }
 
-    fn opening(&self, short: &[u8], whole: &[u8]) -> Opening {
+    fn change(&self, short: &[u8], whole: &[u8]) -> Change {
         let shared = short.iter().rev().zip(whole.iter().rev()).take_while(|(a, b)| a == b).count();
         let [short, whole] = [short, whole].map(|it| &it[..it.len() - shared]);
-        Opening { short: (short.len(), self.name([short])), whole: Bytes::copy_from_slice(whole) }
+        let whole = Opening { text: Bytes::copy_from_slice(whole), names: OnceLock::new() };
+        Change { short: (short.len(), self.name([short])), whole: whole.into() }
     }
 
-    fn splice(&self, opening: &Opening, short: &[u8]) -> Option<Bytes> {
-        let (first, rest) = short.split_at_checked(opening.short.0)?;
-        (self.name([first]) == opening.short.1).then(|| [&opening.whole, rest].concat().into())
+    fn splice(&self, change: &Change, short: &Rope) -> Option<Rope> {
+        let (length, name) = change.short;
+        (length <= short.len() && self.name([&*short.get(0..length)]) == name).then(|| {
+            let mut whole = Rope::from(change.whole.clone());
+            whole.extend(short, length..short.len());
+            whole
+        })
     }
 }
 
@@ -281,8 +292,8 @@ impl Trail {
     /// What the whole body would have been written as.
     pub fn complete_json(&self, manner: Manner, json: Bytes) -> Bytes {
         let whole = self.recalled.as_ref().map_or(Some(json.clone()), |history| {
-            let (_, opening) = history.wordings.iter().find(|it| it.0 == manner)?;
-            self.histories.splice(opening, &json)
+            let (_, change) = history.wordings.iter().find(|it| it.0 == manner)?;
+            Some(self.histories.splice(change, &json.into())?.whole().into_owned().into())
         });
         let written = &mut *self.written.lock();
         match &whole {
@@ -298,8 +309,8 @@ impl Trail {
         content: &Content,
         circumstances: Circumstances,
         sight: &Sight,
-        text: Bytes,
-    ) -> Option<Bytes> {
+        text: Rope,
+    ) -> Option<Rope> {
         let Some(history) = &self.recalled else { return Some(text) };
         let (chat, (known, name)) = (content.plain_chat()?, history.messages);
         let (earlier, added) = sight.messages()?.split_at_checked(known)?;
@@ -339,7 +350,7 @@ impl Trail {
         locality: &Locality,
         circumstances: Circumstances,
         sight: &Sight,
-        text: &[u8],
+        text: &Rope,
     ) -> Option<()> {
         let Self { histories, owner, kind, whole, recalled, written } = self;
         let (items, starts) =
@@ -350,12 +361,12 @@ impl Trail {
         (earlier.is_empty() || earlier.start == middle.start).then_some(())?;
 
         let mut short = Histories::shortened(*kind, whole, list + middle.start..list + middle.end)?;
-        (salt(whole) == short.cache_salt.as_bytes()).then_some(())?;
+        let salt = Some(salt(whole, list)).filter(|it| *it == short.cache_salt.as_bytes())?;
         let Circumstances { reader, manner: (dialect, reasoning), day, .. } = circumstances;
         let wordings = Vec::from_iter(written.lock().take()?.into_iter().map(|(manner, json)| {
             short.dialect = manner.0;
             short.set_reasoning(manner.1);
-            (manner, histories.opening(&tokenizer.engine_json(&short, reader), &json))
+            (manner, histories.change(&tokenizer.engine_json(&short, reader), &json))
         }));
         short.set_reasoning(reasoning);
         let mut seen = Sight { leavings: Some(String::new()), ..Sight::default() };
@@ -377,7 +388,7 @@ impl Trail {
         is_alike.then_some(())?;
 
         let covered = &whole[list..list + middle.end];
-        let pages = Vec::from_iter(histories.pages(histories.origin(*kind, whole), covered));
+        let pages = Vec::from_iter(histories.pages(histories.origin(*kind, salt), covered));
         let (first, key) = (*pages.get(1)?, (*owner, *pages.last()?));
         let cut_structure = content.structure_bytes.saturating_sub(short.content.structure_bytes);
         let history = History {
@@ -389,7 +400,7 @@ impl Trail {
             circumstances,
             items: short.content.items.as_ref()?.len(),
             messages: (left.len(), histories.name_messages(left)),
-            text: histories.opening(&short_text, text),
+            text: histories.change(&short_text.whole(), &text.whole()),
             wordings,
         };
         recalled.iter().for_each(|it| _ = histories.known.remove(&it.key));
@@ -405,6 +416,6 @@ struct Footprint;
 impl Weighter<(Owner, PageName), Arc<History>> for Footprint {
     fn weight(&self, _: &(Owner, PageName), history: &Arc<History>) -> u64 {
         let openings = history.wordings.iter().map(|it| &it.1).chain([&history.text]);
-        (openings.map(|it| it.whole.len() * 9 / 8).sum::<usize>() + 1024) as u64
+        (openings.map(|it| it.whole.text.len() * 9 / 8).sum::<usize>() + 1024) as u64
     }
 }

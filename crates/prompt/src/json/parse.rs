@@ -13,12 +13,14 @@ use super::unescape::unescape;
 use super::{LongInteger, Record, Spellings};
 use crate::BadRequest;
 use crate::cost::{CONTAINER_BYTES, Effort, MAX_STRUCTURE_BYTES, VALUE_BYTES};
+use crate::rope::SHARED_BYTES;
 use crate::text::{Text, utf8};
 
 /// Parsing, printing and dropping a value all recurse.
 const MAX_DEPTH: usize = 128;
 const MAX_OUTLINED_FIELDS: usize = 64;
-const KEPT_SCRATCH_BYTES: usize = 256 << 10;
+/// It holds the longest string of any body that an I/O thread parses.
+const KEPT_SCRATCH_BYTES: usize = 2 << 20;
 
 #[derive(Debug)]
 pub(crate) enum ParseError {
@@ -62,6 +64,8 @@ impl ParseError {
 pub(crate) struct Parser {
     used: usize,
     limit: usize,
+    /// The part of the body that spells strings which a rendering will share.
+    pub shared_bytes: usize,
     simd: Level,
     /// Where a string is put together.
     scratch: Vec<u8>,
@@ -112,6 +116,7 @@ impl Parser {
         Self {
             used: 0,
             limit: effort.structure_bytes(),
+            shared_bytes: 0,
             simd: Level::new(),
             scratch: SCRATCH.take(),
             spellings: None,
@@ -128,9 +133,6 @@ impl Parser {
     }
 
     pub fn parse(&mut self, json: &[u8]) -> Result<Value, ParseError> {
-        // Growing it would copy a long string again. The reader of strings writes ahead.
-        self.scratch.clear();
-        self.scratch.reserve_exact(json.len() + 64);
         let mut cursor = Cursor { json, offset: 0, jiter: Jiter::new(json) };
         let mut parse = || {
             let first = cursor.jiter.peek()?;
@@ -150,15 +152,17 @@ impl Parser {
     /// Jiter keeps no state but its position, so a new one goes on from the string's end.
     fn string(&mut self, cursor: &mut Cursor) -> Result<Value, ParseError> {
         let start = cursor.position() + 1;
-        self.scratch.clear();
         let read =
             dispatch!(self.simd, simd => unescape(simd, &cursor.json[start..], &mut self.scratch));
-        let (Some(read), Ok(text)) = (read, simdutf8::basic::from_utf8(&self.scratch)) else {
+        let text =
+            read.and_then(|(_, length)| simdutf8::basic::from_utf8(&self.scratch[..length]).ok());
+        let (Some((read, _)), Some(text)) = (read, text) else {
             // It says what is wrong.
             return Ok(cursor.jiter.known_str()?.into());
         };
         cursor.offset = start + read;
         cursor.jiter = Jiter::new(&cursor.json[cursor.offset..]);
+        self.shared_bytes += if text.len() >= SHARED_BYTES { read } else { 0 };
         let string = Value::from(text);
         if let Some(spellings) = &mut self.spellings {
             spellings.note(&string, cursor.json, start - 1..cursor.offset);
