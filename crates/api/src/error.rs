@@ -149,10 +149,19 @@ impl ApiError {
 
     fn json(&self, dialect: Dialect) -> String {
         match dialect {
-            Dialect::OpenAi => json!({"error": self.for_openai()}),
-            Dialect::Anthropic => json!({"type": "error", "error": self.for_anthropic()}),
+            Dialect::OpenAi => format!(r#"{{"error":{}}}"#, self.for_openai()),
+            Dialect::Anthropic => format!(r#"{{"type":"error","error":{}}}"#, self.for_anthropic()),
         }
-        .to_string()
+    }
+
+    /// A whole HTTP/1.1 response that closes its connection.
+    pub fn last_words(self) -> Vec<u8> {
+        let (status, json) = (self.status, self.json(Dialect::OpenAi));
+        let mut words = format!("HTTP/1.1 {status}\r\nconnection: close\r\n");
+        for (name, value) in self.response(Dialect::OpenAi).headers() {
+            words += &format!("{name}: {}\r\n", value.to_str().unwrap_or_default());
+        }
+        format!("{words}content-length: {}\r\n\r\n{json}", json.len()).into()
     }
 
     /// Ends a stream. Some clients take an error object without the event's name for a success.

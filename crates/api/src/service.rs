@@ -20,7 +20,7 @@ use super::error::{ApiError, Dialect};
 use super::format::Shape;
 use super::head::{Head, header_value};
 use super::prepare::{hold, window};
-use super::{Alias, Api, Backend, Observer, RefusalKind};
+use super::{Alias, Api, Backend, Observer, Outcome, RefusalKind};
 use quillpath_node::http::{self, Connection, Inbound};
 
 /// A model's name follows it.
@@ -126,7 +126,7 @@ impl<B: Backend> http::Handler for Service<B> {
         let (is_notice, dialect) = (matches!(endpoint, Ok(Endpoint::Prefetch(_))), head.dialect);
         connection.set_outlives_client(is_notice);
         let closing = is_notice.then(|| self.api.metering.closing.child_token());
-        let responding = Box::pin(connection.clone().dating(async move {
+        let responding = connection.clone().dating(Box::pin(async move {
             if self.backend.is_behind() && !matches!(endpoint, Ok(Endpoint::Health)) {
                 _ = hold(Instant::now(), || !self.backend.is_behind()).await;
             }
@@ -153,6 +153,13 @@ impl<B: Backend> http::Handler for Service<B> {
                 response.ok().flatten().unwrap_or_else(|| stopping().response(dialect))
             })
             .right_future()
+    }
+
+    fn turn_away(&self) -> Option<Vec<u8>> {
+        self.observer.received();
+        self.observer.refused(RefusalKind::Connections);
+        self.observer.ended(None, None, Outcome::Busy, 0);
+        Some(ApiError::from(RefusalKind::Connections).last_words())
     }
 }
 

@@ -30,6 +30,10 @@ pub const FLOOD_INTAKE: Duration = Duration::from_secs(3);
 /// So many of a tenant's refusals may wait for their long bodies over HTTP/2.
 const DISCARDS: usize = 100;
 
+/// Work in steps goes on for this part of the time that it has stood aside, up to so long.
+const STINTS: u32 = 8;
+const LONGEST_STINT: Duration = Duration::from_millis(2);
+
 /// Work that waits for its turn. Each kind has a line of its own, so that new text never delays a hit.
 #[derive(Clone, Copy)]
 pub enum Line {
@@ -234,15 +238,21 @@ impl Turns {
     /// Repeats `step` in place until it returns false, and serves the sockets in between.
     ///
     /// Another thread would have to share a core with an I/O thread, and the kernel would then let
-    /// it run for milliseconds at a time.
+    /// it run for milliseconds at a time. With one step in each round of a busy thread, this line would
+    /// be the first to shed, although its requests have been read and parsed.
     pub async fn in_steps(
         &self,
         patience: Patience,
         mut step: impl FnMut() -> Result<bool, BadRequest>,
     ) -> Result<(), ApiError> {
         let _turn = self.take(Line::Steps, patience).await?;
+        let mut stint_ends = Instant::now();
         while step()? {
-            yield_now().await;
+            let stopped = Instant::now();
+            if stopped >= stint_ends {
+                yield_now().await;
+                stint_ends = Instant::now() + (stopped.elapsed() / STINTS).min(LONGEST_STINT);
+            }
         }
         Ok(())
     }
@@ -312,6 +322,23 @@ mod tests {
         let flood = futures_util::future::join_all((0..12_000).map(request));
         let (_, own, others) = tokio::join!(flood, upload(noisy, 8), upload(quiet, 8));
         assert_eq!((own, others), (Err(FLOOD_INTAKE), Ok(())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_in_steps_takes_more_than_one_in_each_round_of_a_busy_thread() {
+        let (turns, began) = (Lines::new(1).turns(TenantTag(1)), Instant::now());
+        let round = Duration::from_millis(20);
+        let others = async {
+            loop {
+                tokio::time::advance(round).await;
+            }
+        };
+        let mut steps = 0..13;
+        tokio::select! {
+            _ = turns.in_steps(Patience::usual(), || Ok(steps.next().is_some())) => {}
+            () = others => {}
+        }
+        assert!(began.elapsed() <= 2 * round);
     }
 
     #[tokio::test]

@@ -144,3 +144,20 @@ async fn the_file_decides_a_requests_share_whatever_its_body_says() {
     let share = router.fleet.last_relayed.lock().take().unwrap().share;
     assert_eq!(share, Share { weight: 3.0, priority: Priority::Batch });
 }
+
+#[tokio::test]
+async fn a_connection_that_is_turned_away_unread_gets_a_whole_refusal() {
+    let (near, mut far) = tokio::io::duplex(4096);
+    let (mut sender, link) =
+        hyper::client::conn::http1::handshake(TokioIo::new(near)).await.unwrap();
+    tokio::spawn(link);
+    let response = sender.send_request(hyper::Request::new(String::new()));
+    far.read_u8().await.unwrap();
+    far.write_all(&crate::error::ApiError::from(RefusalKind::Connections).last_words())
+        .await
+        .unwrap();
+    let (head, body) = response.await.unwrap().into_parts();
+    assert!(head.status == 429 && head.headers.contains_key("retry-after"));
+    let body: Value = serde_json::from_slice(&body.collect().await.unwrap().to_bytes()).unwrap();
+    assert_eq!(body["error"]["code"], "overloaded");
+}

@@ -13,6 +13,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
@@ -50,7 +51,7 @@ struct Core {
 /// calls `on_idle` when it runs out of work.
 pub fn start(on_idle: fn()) -> io::Result<()> {
     let start = |_| {
-        let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build()?;
+        let runtime = runtime().on_thread_park(on_idle).build()?;
         let (rounds, connections) = Default::default();
         let (turnstile, turning) = Turnstile::new();
         let core = Core { runtime: runtime.handle().clone(), rounds, turnstile, connections };
@@ -66,6 +67,14 @@ pub fn start(on_idle: fn()) -> io::Result<()> {
     let cores = (0..Handle::current().metrics().num_workers()).map(start);
     _ = CORES.set(cores.collect::<io::Result<_>>()?);
     Ok(())
+}
+
+/// Tasks that other threads start or wake wait in a queue of their own. By default that gets one turn in
+/// 31, so a backlog of new connections would gather there, where no line sees it.
+fn runtime() -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_all().global_queue_interval(2);
+    builder
 }
 
 fn all() -> &'static [&'static Core] {
@@ -115,22 +124,31 @@ pub fn next() -> Option<Handle> {
     turn.map(|turn| all()[turn].runtime.clone())
 }
 
+/// The thread for the next client.
+fn emptiest() -> Option<&'static Core> {
+    all().iter().copied().min_by_key(|it| it.connections.load(Relaxed))
+}
+
+/// Whether another client's request could not even be refused in time.
+pub(crate) fn is_jammed() -> bool {
+    emptiest().is_some_and(|it| it.turnstile.is_jammed())
+}
+
 /// Serves a client on the thread that has the fewest.
 pub(crate) fn serve<F: Future<Output = ()> + Send>(
-    socket: TcpStream,
+    socket: std::net::TcpStream,
     serve: impl FnOnce(TcpStream) -> F + Send + 'static,
 ) {
-    let Some(&core) = all().iter().min_by_key(|it| it.connections.load(Relaxed)) else {
-        return drop(tokio::spawn(async { serve(socket).await }));
-    };
-    core.connections.fetch_add(1, Relaxed);
-    let socket = socket.into_std();
-    core.runtime.spawn(async move {
-        if let Ok(socket) = socket.and_then(TcpStream::from_std) {
+    let serving = async {
+        if let Ok(socket) = TcpStream::from_std(socket) {
             serve(socket).await;
         }
-        core.connections.fetch_sub(1, Relaxed);
-    });
+    };
+    let Some(core) = emptiest() else {
+        return drop(tokio::spawn(serving));
+    };
+    core.connections.fetch_add(1, Relaxed);
+    core.runtime.spawn(serving.map(|()| core.connections.fetch_sub(1, Relaxed)));
 }
 
 /// Runs a connection's stream on this thread, unless another has more time for it. A gateway's one
@@ -148,5 +166,30 @@ pub(crate) fn spawn_stream(
     match other {
         Some(other) => other.runtime.spawn(task).abort_handle(),
         None => tokio::spawn(task).abort_handle(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn tasks_from_other_threads_wait_no_longer_than_a_threads_own() {
+        let (runtime, begun) = (runtime().build().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let (handle, counted) = (runtime.handle().clone(), begun.clone());
+        let send_some = move || {
+            for begun in std::iter::repeat_n(counted, 1000) {
+                handle.spawn(async move { begun.fetch_add(1, Relaxed) });
+            }
+        };
+        let own = async move {
+            std::thread::spawn(send_some).join().unwrap();
+            let others = Vec::from_iter((0..1000).map(|_| tokio::spawn(async {})));
+            futures_util::future::join_all(others).await;
+            begun.load(Relaxed)
+        };
+        assert_eq!(runtime.block_on(runtime.spawn(own)).unwrap(), 1000);
     }
 }

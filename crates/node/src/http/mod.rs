@@ -31,8 +31,10 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode, Version};
 use hyper_util::rt::TokioIo;
+use rustix::net::{SendFlags, SocketFlags, accept_with, send};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -102,6 +104,12 @@ pub trait Handler: Send + Sync + 'static {
         request: Request<Inbound>,
         connection: Arc<Connection>,
     ) -> impl Future<Output = Response<Self::Body>> + Send + 'static;
+
+    /// The HTTP/1.1 response for a new connection whose request could not be read in time. With none,
+    /// it waits all the same.
+    fn turn_away(&self) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
@@ -188,15 +196,27 @@ impl<H: Handler> Server<H> {
         listener: TcpListener,
         tls: Option<Renewed<TlsAcceptor>>,
     ) -> Infallible {
+        // Tokio's own would register each socket here, although another thread will serve it.
+        let listener = listener.into_std().expect("it is registered");
+        #[expect(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
+        // SAFETY: the listener owns its descriptor, and nothing replaces it.
+        let listener = unsafe { AsyncFd::register(listener) }.expect("it was registered before");
+        let accept = |it: &_| Ok(accept_with(it, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC)?);
         loop {
-            let socket = match listener.accept().await {
-                Ok((socket, _)) => socket,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client");
-                    sleep(Duration::from_millis(100)).await;
-                    continue;
-                }
-            };
+            let socket: std::net::TcpStream =
+                match listener.async_io(Interest::READABLE, accept).await {
+                    Ok(socket) => socket.into(),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a client");
+                        sleep(Duration::from_millis(100)).await;
+                        continue;
+                    }
+                };
+            if let Some(response) = cores::is_jammed().then(|| self.handler.turn_away()).flatten() {
+                // Closing resets a client that has sent anything, and it may then miss this.
+                tls.is_none().then(|| send(&socket, &response, SendFlags::NOSIGNAL));
+                continue;
+            }
             let (server, entry) = (self.clone(), self.connections.enter().await);
             // Separate tasks, so that a plain connection does not carry room for a TLS session.
             match tls.as_ref().map(Renewed::get) {
