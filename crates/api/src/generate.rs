@@ -130,14 +130,15 @@ impl<B: Backend> Service<B> {
             let told = head.visit.as_ref().and_then(|it| it.cached_tokens);
             let usage = Usage { cached_tokens: told.unwrap_or(usage.cached_tokens), ..usage };
             Ok((admitted.asked, plan, answer, usage, earlier))
-        };
+        }
+        .await;
         let (
             Asked { envelope, is_streamed, max_tokens, stop, images, mendable, .. },
             plan,
             mut answer,
             usage,
             earlier,
-        ) = match begun.await {
+        ) = match begun {
             Ok(begun) => begun,
             Err(error) => return tally.refuse(error).await,
         };
