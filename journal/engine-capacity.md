@@ -41,5 +41,5 @@ Asking the engine for an older prompt would be a proof, but needs its tokens, an
 
 ## What is left
 
-With a hybrid model, no reported hits, another language than the opening's and turns of a few tokens, both counts are too high at once. Of 400 such turns at 62%, three missed.
+With a hybrid model, no reported hits, another language than the opening's and turns of a few tokens, both counts are too high at once. In three runs of 400 such turns at 62%, up to three missed.
 `kv_cache_size_tokens` is for prompts of a whole window, so a hybrid model holds fewer tokens of short ones.

@@ -51,10 +51,30 @@ And a limit that was scaled by the engine's [counter](engine-capacity.md) was te
 
 ## Results
 
-RESULTS
+These are single runs of `up --engines` before six scripted engines with no events, on a busy machine. A turn missed if it lost a tenth of its own part.
+
+| Sessions | Fill | Before | After |
+|---|--:|--:|--:|
+| 48 of 8,000 tokens, after an opening of 1,000 | 66% | 80.7% | 0 |
+| 44, after an opening of 11,000, from three clients | 71% | 14.2% | 0 |
+| 36 that grow from 50 tokens, after the same | 72% | 22.8% | 0 |
+| 24 that grow from 300, after an opening of 20,000 | 69% | 37.1% | 0 |
+| 48 in Chinese | 66% | 92.2% | 0 |
+| 40 in Chinese after an English opening, on a hybrid model | 60% | 86.9% | 0 |
+| 48, with a host tier of untold size that is eight times the GPU | 66% | 84.9% | 0 |
+| 48, on engines of three sizes | 66% | 77.6% | 0 |
+| 48 of uneven sizes that come and go | up to 76% | 12.1% | 0.5% |
+
+Three live vLLM 0.32s on CPUs had one layer of random weights and no flags for caches. OpenAI's client gave 18 sessions four later turns each, at 68%.
+Before, 25 of 72 missed and one engine got nothing. After, three runs missed 0, 5 and 1, by counters that also take a bridge's trial for a miss.
+The worst had 9, 6 and 3 sessions on its engines.
+
+On eight batching engines with three seeds, agents' extra wait at p90 was 0.24 to 0.27 s before, and 0.19 to 0.26 s after. Its p99 was 0.51 to 0.81 s, and then 0.59 to 0.91 s.
+With two seeds of editors it was 0.38 and 0.68 s, and then 0.40 and 0.52 s. The simulator's stand-ins gave the same figures before and after, digit for digit.
 
 ## What is left
 
 - Stand-ins have none of these terms. They copy blocks, and a store backs them.
 - Each router learns forks and growth by itself, so with many routers an opening spreads later.
+- Engines on CPUs are placed less evenly. We suspect their measured rates: a difference beyond twofold can cost more than the 2 s of a full cache.
 - A burst of sessions whose own parts are tiny can still lose those at the second turn, if their engine is busy just then.
