@@ -118,7 +118,7 @@ pub struct ApiArgs {
     pub request_log: Option<PathBuf>,
 
     /// Memory for remembering what prompts' openings tokenised to [default: an eighth of the
-    /// host's or cgroup's memory up to 1600, or a twentieth if that is more]
+    /// host's or cgroup's memory up to 1600. Past 32 GB it is a twentieth, up to 4096]
     #[arg(long, value_name = "MIB")]
     pub memo_mib: Option<u32>,
 
@@ -180,7 +180,10 @@ impl Sizes {
         let affordable = (memory / 8 / http::BUFFER_BYTES).min(100_000);
         let connections = args.max_connections.map_or(affordable, |count| count as usize);
         Self {
-            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1600 << 20).max(memory / 20)),
+            memo_bytes: bytes(
+                args.memo_mib,
+                (memory / 8).min((memory / 20).clamp(1600 << 20, 4 << 30)),
+            ),
             // The most holds 50,000 streams with prompts of 140 KB.
             request_bytes: bytes(args.request_mib, (memory / 3).min(24 << 30)),
             // Fewer could not be divided between tenants.

@@ -145,7 +145,8 @@ fn defaults_follow_the_memory_and_open_files_that_the_process_may_use() {
     let sizes = |memory, files| Sizes::new(&args(&[]), memory, files);
     let small = Sizes { memo_bytes: 96 << 20, request_bytes: 256 << 20, connections: 3072 };
     assert_eq!(sizes(768 << 20, 10_000), small);
-    let large = Sizes { memo_bytes: 1600 << 20, request_bytes: 24 << 30, connections: 512 };
+    assert_eq!([16, 31, 40].map(|gib| sizes(gib << 30, 512).memo_bytes >> 20), [1600, 1600, 2048]);
+    let large = Sizes { memo_bytes: 4 << 30, request_bytes: 24 << 30, connections: 512 };
     assert_eq!(sizes(512 << 30, 512), large);
 }
 
