@@ -66,11 +66,12 @@ These are single runs of `up --engines` before six scripted engines with no even
 | 48 of uneven sizes that come and go | up to 76% | 12.1% | 0.5% |
 
 Three live vLLM 0.32s on CPUs had one layer of random weights and no flags for caches. OpenAI's client gave 18 sessions four later turns each, at 68%.
-Before, 25 of 72 missed and one engine got nothing. After, three runs missed 0, 5 and 1, by counters that also take a bridge's trial for a miss.
+Before, 25 of 72 missed and one engine got nothing. After, five runs missed 0, 5, 1, 0 and 0, by counters that also take a bridge's trial for a miss.
 The worst had 9, 6 and 3 sessions on its engines.
 
 On eight batching engines with three seeds, agents' extra wait at p90 was 0.24 to 0.27 s before, and 0.19 to 0.26 s after. Its p99 was 0.51 to 0.81 s, and then 0.59 to 0.91 s.
 With two seeds of editors it was 0.38 and 0.68 s, and then 0.40 and 0.52 s. The simulator's stand-ins gave the same figures before and after, digit for digit.
+One run each of a flash crowd was short of CPU, and says little: 4.2 s before and 3.6 s after.
 
 ## What is left
 
