@@ -113,7 +113,8 @@ class Stage(ExitStack):
         await_page(ADMIN_PORT, "/ready")
 
     def start_bridges(self, program: str) -> None:
-        self.start_nodes(program, "bridge", [[f"--engine={it}"] for it in ENGINES])
+        flags = [[f"--engine={it}", "--trust-engine-cache"] for it in ENGINES]
+        self.start_nodes(program, "bridge", flags)
 
     def start_stand_ins(self, program: str, count: int) -> None:
         (secret := self.folder / "secret").write_text(os.urandom(32).hex())
