@@ -12,7 +12,9 @@ use hyper::{Response, StatusCode};
 use quillpath_core::model::OutputToken;
 use quillpath_core::quota::Limits;
 use quillpath_core::scheduler::Priority;
-use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update, in_proportion};
+use quillpath_core::wire::{
+    MAX_ORDER_WEIGHT, PROGRESS_INTERVAL, Relay, TokenSources, Update, in_proportion,
+};
 use quillpath_core::{Tenant, Time};
 use quillpath_prompt::{Prompt, rendering_bytes, without_refused_images};
 use serde_json::json;
@@ -116,6 +118,11 @@ impl<B: Backend> Service<B> {
                 _ => (0..admitted.max_tokens(), admitted.likely_engine_tokens()),
             };
             let mut request = self.request(&mut admitted, head, wanted);
+            // Nothing but its last token matters to such an answer, and that never waits.
+            if matches!(&plan, Plan::StandIn { output, .. } if !request.is_streamed && !output.has_stops())
+            {
+                request.batch = PROGRESS_INTERVAL;
+            }
             self.check_countable(&admitted.asked, &mut tally)?;
             let limits = admitted.asked.grant.limits();
             standing =

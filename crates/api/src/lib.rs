@@ -129,7 +129,7 @@ pub struct ApiArgs {
 
     /// Write to each stream at most this often, which saves CPU. A first token is never delayed.
     /// 0 writes every token at once
-    #[arg(long, value_name = "MS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(..=1000))]
+    #[arg(long, value_name = "MS", default_value_t = 100, value_parser = clap::value_parser!(u32).range(..=1000))]
     pub token_batch_ms: u32,
 
     /// Client connections open at once. Idle ones are closed to make room, and requests past it

@@ -30,6 +30,10 @@ impl Output {
         self.wanted.clone()
     }
 
+    pub fn has_stops(&self) -> bool {
+        self.scanner.reach() > 0
+    }
+
     pub fn resumed_at(&self) -> u32 {
         self.resumed_at
     }

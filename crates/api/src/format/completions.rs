@@ -3,27 +3,33 @@
 
 use std::mem::replace;
 
+use quillpath_prompt::StreamOptions;
 use serde_json::json;
+use smallvec::SmallVec;
 
 use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, unix_seconds};
 use crate::error::{ApiError, Dialect};
 
+/// All that a delta needs lies together, since it has left the processor's caches by the next batch.
+#[repr(C)]
 pub struct Completions {
     is_chat: bool,
-    envelope: Envelope,
-    /// A stream's chunk up to its first choice, which is written once and then copied.
-    opening: String,
-    usage: Usage,
-    block: Block,
+    has_role: bool,
+    options: StreamOptions,
     /// How many have begun.
     calls: u32,
-    has_role: bool,
+    block: Block,
+    /// A stream's chunk up to its first choice, which is written once and then copied.
+    opening: SmallVec<[u8; 160]>,
+    usage: Usage,
+    envelope: Envelope,
 }
 
 impl Completions {
     pub fn new(is_chat: bool, envelope: Envelope) -> Self {
         let (opening, usage, calls, has_role) = Default::default();
-        Self { is_chat, envelope, opening, usage, block: Block::Text, calls, has_role }
+        let options = envelope.stream_options;
+        Self { is_chat, options, envelope, opening, usage, block: Block::Text, calls, has_role }
     }
 
     fn opening(&self, chat_object: &str) -> String {
@@ -38,7 +44,7 @@ impl Completions {
     /// Writes a chat's chunk up to its delta's contents. A resumed stream has had its role.
     fn begin_delta<'a>(&mut self, out: &'a mut Sink) -> &'a mut Sink {
         let is_first = !replace(&mut self.has_role, true) && out.tokens <= 1;
-        out.unnamed_event().put(&self.opening).put(r#"{"index":0,"delta":{"#);
+        out.unnamed_event().put_bytes(&self.opening).put(r#"{"index":0,"delta":{"#);
         if is_first { out.put(r#""role":"assistant","#) } else { out }
     }
 
@@ -73,9 +79,8 @@ impl Completions {
     }
 
     fn end_chunk(&self, out: &mut Sink) {
-        let options = self.envelope.stream_options;
         out.put("]");
-        if options.include_usage && options.continuous_usage_stats {
+        if self.options.include_usage && self.options.continuous_usage_stats {
             write_usage(out, Usage { output_tokens: out.tokens, ..self.usage });
         }
         out.end_event();
@@ -121,7 +126,8 @@ impl Format for Completions {
     }
 
     fn open(&mut self, _: &mut Sink, usage: Usage) {
-        (self.opening, self.usage) = (self.opening("chat.completion.chunk"), usage);
+        (self.opening, self.usage) =
+            (self.opening("chat.completion.chunk").as_bytes().into(), usage);
     }
 
     fn block(&mut self, out: &mut Sink, block: Block) {
@@ -137,7 +143,7 @@ impl Format for Completions {
     fn delta(&mut self, out: &mut Sink, text: &str) {
         match self.block {
             _ if !self.is_chat => {
-                out.unnamed_event().put(&self.opening).put(r#"{"index":0,"text":"#);
+                out.unnamed_event().put_bytes(&self.opening).put(r#"{"index":0,"text":"#);
                 out.json(text).put(r#","logprobs":null"#)
             }
             Block::Text => self.begin_delta(out).put(r#""content":"#).json(text).put("}"),
@@ -156,10 +162,13 @@ impl Format for Completions {
             true => r#"{"index":0,"delta":{}"#,
             false => r#"{"index":0,"text":"","logprobs":null"#,
         };
-        out.unnamed_event().put(&self.opening).put(empty).put(self.finish_reason(&ending.finish));
+        out.unnamed_event()
+            .put_bytes(&self.opening)
+            .put(empty)
+            .put(self.finish_reason(&ending.finish));
         self.end_chunk(out);
-        if self.envelope.stream_options.include_usage {
-            write_usage(out.unnamed_event().put(&self.opening).put("]"), ending.usage);
+        if self.options.include_usage {
+            write_usage(out.unnamed_event().put_bytes(&self.opening).put("]"), ending.usage);
             out.end_event();
         }
         out.put("data: [DONE]\n\n");

@@ -4,19 +4,23 @@ use std::mem::{replace, take};
 
 use bytes::Bytes;
 use serde::Serialize;
+use smallvec::SmallVec;
 
 #[derive(Default)]
 pub struct Sink {
     bytes: Vec<u8>,
     /// An event's id up to its count of tokens. Empty if the stream cannot be resumed.
-    id: String,
+    id: SmallVec<[u8; 48]>,
     /// The tokens of the answer so far. Events before the first have no id.
     pub tokens: u32,
 }
 
 impl Sink {
     pub fn resumable(digest: &str) -> Self {
-        Self { id: format!("id: {digest}:"), ..Self::default() }
+        Self {
+            id: ["id: ", digest, ":"].iter().flat_map(|it| it.bytes()).collect(),
+            ..Self::default()
+        }
     }
 
     pub fn with_capacity(bytes: usize) -> Self {
@@ -61,12 +65,13 @@ impl Sink {
         if self.id.is_empty() || self.tokens == 0 {
             return self;
         }
-        self.bytes.extend_from_slice(self.id.as_bytes());
+        self.bytes.extend_from_slice(&self.id);
         self.number(self.tokens).put("\n")
     }
 
-    pub fn put_bytes(&mut self, bytes: &[u8]) {
+    pub fn put_bytes(&mut self, bytes: &[u8]) -> &mut Self {
         self.bytes.extend_from_slice(bytes);
+        self
     }
 
     pub fn as_bytes(&self) -> &[u8] {

@@ -23,7 +23,7 @@ async fn an_engine_gets_the_request_whole_and_its_stream_is_passed_on() {
 async fn a_routers_only_stream_is_asked_for_in_batches_too() {
     let router = Router::start(Script::Relay(200, EVENTS, vec![Ok("data: [DONE]\n\n")]));
     router.complete(json!({"model": "engine", "stream": true})).await;
-    assert_eq!(router.fleet.last_relayed.lock().take().unwrap().batch, Duration::from_millis(90));
+    assert_eq!(router.fleet.last_relayed.lock().take().unwrap().batch, Duration::from_millis(100));
 }
 
 #[tokio::test]

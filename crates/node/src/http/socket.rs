@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -65,6 +66,8 @@ impl Ending {
 
 pub(super) struct Socket {
     tcp: Arc<TcpStream>,
+    /// That of `tcp`, at hand.
+    descriptor: RawFd,
     connection: Arc<Connection>,
     read_at: Option<Instant>,
     write_time: Duration,
@@ -84,6 +87,7 @@ impl Socket {
     pub fn new(tcp: TcpStream, connection: &Arc<Connection>, write_time: Duration) -> Self {
         connection.note_age(age(&tcp));
         Self {
+            descriptor: tcp.as_raw_fd(),
             tcp: tcp.into(),
             connection: connection.clone(),
             read_at: None,
@@ -94,6 +98,12 @@ impl Socket {
 
     pub fn ending(&self) -> Ending {
         Ending(self.tcp.clone())
+    }
+
+    #[expect(unsafe_code, reason = "asking the shared socket would miss the processor's caches")]
+    fn descriptor(&self) -> BorrowedFd<'_> {
+        // SAFETY: it stays open for as long as `tcp` is held.
+        unsafe { BorrowedFd::borrow_raw(self.descriptor) }
     }
 
     fn write(
@@ -160,7 +170,7 @@ impl AsyncWrite for Socket {
         if bytes.len() <= SHORT_BYTES
             && self.stall.is_none()
             && let Ok(written) =
-                SockRef::from(&*self.tcp).send_with_flags(bytes, libc::MSG_NOSIGNAL)
+                SockRef::from(&self.descriptor()).send_with_flags(bytes, libc::MSG_NOSIGNAL)
         {
             return Poll::Ready(Ok(written));
         }

@@ -119,7 +119,7 @@ impl Tapping {
 impl Queue {
     /// Nothing may pass news that the request has yet to read, so only one that waits has a tap.
     fn open_tap(&mut self) -> Option<&mut Tapping> {
-        self.tapping.as_mut().filter(|_| self.reader.is_some())
+        self.tapping.as_mut().filter(|_| self.reader.is_some() && self.news.is_empty())
     }
 
     fn send(&mut self) {
@@ -221,14 +221,12 @@ impl Inbox {
             return false;
         }
         queue.news.push_back(news);
-        let reader = queue.reader.take();
-        drop(queue);
-        match reader {
+        // One that waits for its turn stays the reader, so that urgent news can wake it sooner.
+        match &queue.reader {
             Some(Reader { waker, seat: Some(seat) }) if may_wait => {
-                seat.wake_in_turn(waker, self.batch)
+                (queue.news.len() == 1).then(|| seat.wake_in_turn(waker.clone(), self.batch));
             }
-            Some(reader) => reader.waker.wake(),
-            None => {}
+            _ => queue.call_task(),
         }
         true
     }
@@ -236,12 +234,9 @@ impl Inbox {
 
 impl Drop for Inbox {
     fn drop(&mut self) {
-        let reader = {
-            let mut queue = self.queue.0.lock();
-            queue.is_closed = true;
-            queue.reader.take()
-        };
-        reader.into_iter().for_each(|it| it.waker.wake());
+        let queue = &mut *self.queue.0.lock();
+        queue.is_closed = true;
+        queue.call_task();
     }
 }
 
@@ -276,6 +271,7 @@ impl Updates {
             queue.reader = Some(Reader { waker, seat: cores::seat() });
             return Poll::Pending;
         }
+        queue.reader = None;
         if let Some((memory, news)) = queue.memory.as_mut().zip(news.as_ref()) {
             memory.remove(bytes_of(news));
         }
