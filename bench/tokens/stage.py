@@ -113,7 +113,9 @@ class Stage(ExitStack):
         await_page(ADMIN_PORT, "/ready")
 
     def start_bridges(self, program: str) -> None:
-        flags = [[f"--engine={it}", "--trust-engine-cache"] for it in ENGINES]
+        # These engines show no hits, so they need an owner, in releases that know of owners.
+        has_owners = b"--engine-owner" in subprocess.check_output([program, "bridge", "--help"])
+        flags = [[f"--engine={it}", *["--engine-owner=default"] * has_owners] for it in ENGINES]
         self.start_nodes(program, "bridge", flags)
 
     def start_stand_ins(self, program: str, count: int) -> None:
@@ -137,7 +139,9 @@ class Stage(ExitStack):
         pages = int(Path(f"/proc/{self.pids['router'][0]}/statm").read_text().split()[1])
         return pages * os.sysconf("SC_PAGE_SIZE") / 1000
 
-    def measure(self, settle: float, seconds: float, *flags: object) -> dict[str, Any]:
+    def measure(
+        self, settle: float, seconds: float, *flags: object, during: str = ""
+    ) -> dict[str, Any]:
         """What a client sees in so many `seconds`, once it has run for the time to `settle`."""
         client = self.helper("client", f"--port={PORT}", "--corpus", self.corpus, *flags)
 
@@ -150,8 +154,10 @@ class Stage(ExitStack):
         mark()
         time.sleep(settle)
         _, before = mark()
-        time.sleep(seconds)
-        seen, after = mark()
+        pids = {f"{role.upper()}S": ",".join(map(str, its)) for role, its in self.pids.items()}
+        with subprocess.Popen(during, shell=True, env=os.environ | pids):
+            time.sleep(seconds)
+            seen, after = mark()
         seen.update(seconds={it: after[it] - before[it] for it in after}, kb=self.router_kb())
         client.communicate()
         del self.pids["client"]

@@ -105,7 +105,7 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
         if case.behind == "smg":
             stage.start_smg()
         else:
-            flags.append("--expect-model=stand-in=light")
+            flags += ["--expect-model=stand-in=light"] * (case.behind != "bridges")
             stage.start_router(program, *flags, *(stage.tls_flags() if case.tls else []))
         if case.behind == "bridges":
             stage.start_bridges(program)
@@ -125,7 +125,8 @@ def run(case: Case, command: str, cores: int, args: argparse.Namespace) -> dict[
             load = [f"--rate={args.full_rate * cores}", f"--most-waiting={64 * cores}"]
             client.append(f"--spread={1 if case.is_packed or not case.http2 else 3 * cores}")
             settle, load = 2 * ANSWER_SECONDS, [*load, f"--threads={threads}"]
-        seen = stage.measure(settle, args.seconds, *client, *load, f"--tokens={case.tokens}")
+        load.append(f"--tokens={case.tokens}")
+        seen = stage.measure(settle, args.seconds, *client, *load, during=args.during)
         if case.overload:
             rate = case.overload * seen["tokens"] / case.tokens / seen["seconds"]["wall"]
             load = [f"--rate={rate}", f"--threads={threads}", f"--tokens={case.tokens}"]
@@ -162,6 +163,7 @@ def main() -> None:
     add("--full-rate", type=float, default=5000, help="the most that the full cases send")
     add("--seconds", type=float, default=4)
     add("--rounds", type=int, default=3)
+    add("--during", default="", help="a command for each timed span; $BRIDGES has pids, and so on")
     add("--isolated", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     if not args.isolated:
@@ -195,7 +197,7 @@ def main() -> None:
         costs = [row["router_us"] for row in rows]
         show(name, results[name], f"{min(costs):.0f} to {max(costs):.0f}")
     print(json.dumps(results))
-    sys.exit(any(it["wrong"] or it["broken"] for it in results.values()))
+    sys.exit(any(it["wrong"] or it["broken"] or it["chats_per_s"] < 1 for it in results.values()))
 
 
 if __name__ == "__main__":
