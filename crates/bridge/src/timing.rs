@@ -1,5 +1,6 @@
 //! The intervals that several of a bridge's tasks keep.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use quillpath_core::Time;
@@ -13,8 +14,10 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request of the bridge's own may have to wait for a seat. One that is withdrawn could never get to the front.
 pub const SEAT_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Work that is done at such moments shares its wake-up and its link's write.
+/// Work that is done at such moments shares its wake-up and its link's write. Each process has
+/// moments of its own, so that a router does not get all of a host's batches at once.
 pub fn next_multiple(now: Time, step: Duration) -> Time {
+    static PHASE: LazyLock<u64> = LazyLock::new(|| fastrand::u64(..1_000_000));
     let (now, step) = ((now - Time::ZERO).as_micros() as u64, step.as_micros().max(1) as u64);
-    Time::ZERO + Duration::from_micros((now + 1).next_multiple_of(step))
+    Time::ZERO + Duration::from_micros((now + *PHASE + 1).next_multiple_of(step) - *PHASE)
 }

@@ -18,7 +18,7 @@ const NAMES: [&[u8]; 2] = [br#""messages""#, br#""tools""#];
 const STAND_IN: &[u8] = b"[0]";
 
 /// The values of the [`NAMES`] that have been set aside.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Bulk([Option<Bytes>; 2]);
 
 /// The values of those names, in their order, unless one could be hidden by a repeat or an escape.

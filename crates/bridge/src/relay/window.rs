@@ -18,6 +18,7 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use super::RelayJob;
 use super::body::whole_number;
+use super::bulk::Bulk;
 use crate::engine::Tokenised;
 use crate::work::work_on;
 
@@ -35,16 +36,24 @@ const NO_ROOM: &[u8] = b"max_tokens must be at least 1, got 0";
 /// A request's fields, as they were written.
 struct Fields {
     all: BTreeMap<String, Box<RawValue>>,
+    bulk: Bulk,
     kind: EngineKind,
-    has_media: bool,
     /// All of them as JSON, unless one has been changed since.
     body: Option<Bytes>,
 }
 
 impl Fields {
-    fn parse(body: Bytes, kind: EngineKind) -> serde_json::Result<Self> {
-        let (all, has_media) = (serde_json::from_slice(&body)?, has_media(&body));
-        Ok(Self { all, kind, has_media, body: Some(body) })
+    /// Takes a `body`, and its two parts.
+    fn parse(
+        body: Bytes,
+        (bulk, rest): (Bulk, Bytes),
+        kind: EngineKind,
+    ) -> serde_json::Result<Self> {
+        Ok(Self { all: serde_json::from_slice(&rest)?, bulk, kind, body: Some(body) })
+    }
+
+    async fn has_media(&mut self) -> anyhow::Result<bool> {
+        work_on(self.body(), |it| has_media(&it)).await
     }
 
     fn get(&self, name: &str) -> Option<&RawValue> {
@@ -96,7 +105,8 @@ impl Fields {
     }
 
     fn body(&mut self) -> Bytes {
-        let write = || serde_json::to_vec(&self.all).expect("its values are JSON").into();
+        let rest = || serde_json::to_vec(&self.all).expect("its values are JSON").into();
+        let write = || self.bulk.clone().put_back(rest());
         self.body.get_or_insert_with(write).clone()
     }
 }
@@ -121,7 +131,9 @@ impl RelayJob {
             // It has been restarted, and its router is yet to hear.
             return Ok(Some(self.hand_back()));
         }
-        let mut fields = work_on(body.clone(), move |it| Fields::parse(it, kind)).await??;
+        let (whole, (bulk, rest)) = (body.clone(), Bulk::take(body));
+        let mut fields =
+            work_on(rest, move |rest| Fields::parse(whole, (bulk, rest), kind)).await??;
         // Engines refuse a limit that passes their window by itself, and SGLang will not even count.
         if fields.limit() > Some(window) {
             fields.set_limit(window);
@@ -147,7 +159,7 @@ impl RelayJob {
             match limit {
                 Some(limit) if limit <= room => {}
                 // SGLang counts an image only when it answers. With no limit it fills what is left.
-                Some(_) if fields.has_media && !is_larger && kind.is_sglang() => {
+                Some(_) if !is_larger && kind.is_sglang() && fields.has_media().await? => {
                     fields.lift_limit()
                 }
                 Some(_) => fields.set_limit(room),
@@ -185,7 +197,7 @@ impl RelayJob {
         if fields.is_chat() {
             let body = fields.body();
             lengths.push(match if_ample(body.len() + TEMPLATE_TOKENS) {
-                Some(most) if !fields.has_media => Some(most),
+                Some(most) if !fields.has_media().await? => Some(most),
                 _ => count(body).await?,
             });
         } else {
@@ -222,8 +234,8 @@ impl RelayJob {
     /// The usual refusal in place of vLLM's `error`, if that is for a prompt which just fills its window.
     pub(super) fn refusal_of_full_window(&self, error: &[u8]) -> Option<Update> {
         memmem::find(error, NO_ROOM)?;
-        let (fields, window) =
-            (Fields::parse(self.relay.body.clone(), EngineKind::Vllm).ok()?, self.window()?);
+        let (body, window) = (&self.relay.body, self.window()?);
+        let fields = Fields::parse(body.clone(), Bulk::take(body), EngineKind::Vllm).ok()?;
         (fields.limit() != Some(0)).then(|| self.refuse_as_too_long(window, window))
     }
 

@@ -12,7 +12,7 @@ use super::survey::{OtherModel, Survey};
 use crate::engine::{Listing, MIXES_ADAPTERS, Unsuccessful};
 use crate::state::State;
 use crate::state::{PROBE, Planted, is_hit};
-use crate::timing::{CALL_TIMEOUT, INTERVAL, SEAT_TIMEOUT, TICK};
+use crate::timing::{CALL_TIMEOUT, INTERVAL, SEAT_TIMEOUT, TICK, next_multiple};
 use crate::watch::Watch;
 use quillpath_node::clock::now;
 
@@ -160,7 +160,8 @@ impl Watch {
         let mut woke = now();
         loop {
             let wake_at = self.state.lock().queue.wake_at(now());
-            let pause = wake_at.map_or(TICK, |at| TICK.min(at - now()));
+            let tick = next_multiple(now(), TICK);
+            let pause = wake_at.map_or(tick, |at| tick.min(at)) - now();
             let _ = timeout(pause, self.signals.rescheduled.notified()).await;
             let late = (now() - std::mem::replace(&mut woke, now())).saturating_sub(pause);
             if late > TICK {
