@@ -69,6 +69,19 @@ def test_streams_in_every_api_outlast_their_cells_loss_of_workers_and_the_next_o
     assert len({data["id"] for *_, data in streams[1].result().events[:-1]}) == 1
 
 
+def test_streams_that_have_gone_straight_to_their_clients_move_from_their_last_batch(world, pool):
+    world.start("ab", worker=PACED)
+    world.ready()
+    router = world["a"]
+    streams = begin_streams(pool, router, headers := session_at(router, "a"))
+    time.sleep(0.7)
+    world.cells["a"]["worker-0"].kill()
+    moved = [it.result() for it in streams]
+    assert metric(router, "cell_moved_streams") > 0 and metric(router, "direct_writes") > 0
+    unbroken = [it.result() for it in begin_streams(pool, router, headers)]
+    assert list(map(told, moved)) == list(map(told, unbroken))
+
+
 def test_a_stream_outlasts_a_cut_in_one_direction_and_then_in_both(world, pool):
     world.start("abc", worker=PACED)
     router, prompt, ours = world["a"], prompt_at(world["a"], "b"), prompt_at(world["a"], "a")

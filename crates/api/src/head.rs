@@ -46,7 +46,7 @@ pub struct Head {
     pub is_codex: bool,
     /// The only version of the weights that may answer.
     pub version: Option<String>,
-    /// A request that comes from another router, or through a journey, has none.
+    /// A request that comes from another router has none.
     pub outlet: Option<Outlet>,
 }
 
@@ -140,8 +140,14 @@ impl Head {
         all.map(|(name, value)| (name.to_string(), Bytes::copy_from_slice(value))).collect()
     }
 
-    pub fn forwarded(self, visit: Arc<Visit>, answer_id: u64, grant: Arc<Grant>) -> Self {
-        Self { grant: Ok(grant), visit: Some(visit), answer_id, ..self }
+    pub fn forwarded(
+        self,
+        visit: Arc<Visit>,
+        answer_id: u64,
+        grant: Arc<Grant>,
+        outlet: Option<Outlet>,
+    ) -> Self {
+        Self { grant: Ok(grant), visit: Some(visit), answer_id, outlet, ..self }
     }
 
     /// Whether a router that was then lost has let it pass its tenant's limits, and counted it.

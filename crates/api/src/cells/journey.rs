@@ -18,6 +18,7 @@ use quillpath_node::http::Connection;
 use quillpath_routing::{MAX_FAULTS, MOST_AGEING};
 use tokio::time::{sleep, timeout};
 
+use super::shortcut::{Passed, Shortcut};
 use crate::Backend;
 use crate::admission::account::Reservation;
 use crate::answer::resume::last_id;
@@ -50,6 +51,8 @@ pub struct Journey<B> {
     /// The cell that is being asked, and its reply.
     cell: Arc<str>,
     reply: BoxStream<'static, ReplyPart>,
+    /// The way past this journey, if that cell is this one.
+    shortcut: Option<Arc<Shortcut>>,
     /// That of the other cell's router, until its response begins.
     heartbeat: Option<Heartbeat>,
     /// How many of its routers have failed.
@@ -100,6 +103,7 @@ impl<B: Backend> Journey<B> {
             body,
             bearing,
             reply: stream::empty().boxed(),
+            shortcut: None,
             heartbeat: None,
             failures: 0,
             progress: None,
@@ -171,13 +175,14 @@ impl<B: Backend> Journey<B> {
             is_question: false,
         };
         self.heartbeat = None;
+        self.shortcut = self.head.outlet.clone().filter(|_| self.is_here()).map(Shortcut::to);
         let reply = match self.is_here() {
             true => Some(self.service.visit(
                 &self.cells,
                 request,
                 Arc::default(),
                 &self.connection,
-                Some(self.grant.clone()),
+                Some((self.grant.clone(), self.shortcut.clone())),
             )),
             false => self.cells.call(request, Some(self.failures)).map(|call| {
                 self.heartbeat = (!is_accepted).then(|| call.heartbeat());
@@ -254,7 +259,13 @@ impl<B: Backend> Journey<B> {
     }
 
     async fn part(&mut self) -> Result<ReplyPart, ApiError> {
+        self.shortcut.iter().for_each(|it| it.open());
         let part = self.watch.run_until_cancelled(self.reply.next()).await;
+        if let Some(Passed { bytes, tokens, at }) = self.shortcut.as_ref().and_then(|it| it.close())
+        {
+            self.tokens_sent = Some(tokens.saturating_add(self.past.tokens));
+            (self.sent, self.waiting_since) = (Some(bytes.into()), at);
+        }
         Ok(part.ok_or_else(ApiError::removed)?.unwrap_or(ReplyPart::Failed))
     }
 

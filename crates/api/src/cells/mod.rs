@@ -5,6 +5,7 @@
 
 mod guest;
 mod journey;
+mod shortcut;
 mod visit;
 
 use std::sync::Arc;

@@ -18,9 +18,10 @@ use hyper::{Method, Response};
 use quillpath_cells::{Cells, Spill, TICK};
 use quillpath_core::wire::{Forwarded, KeptId, ReplyPart};
 use quillpath_node::clock;
-use quillpath_node::http::{BUFFER_BYTES, Connection};
+use quillpath_node::http::{BUFFER_BYTES, Connection, Outlet};
 use tokio::time::{sleep, timeout};
 
+use super::shortcut::Shortcut;
 use super::{Visit, header_map, is_stream};
 use crate::Backend;
 use crate::admission::intake::Upload;
@@ -47,21 +48,23 @@ impl<B: Backend> Service<B> {
         });
     }
 
-    /// A request that has its `grant` has come from a client of this router, on `connection`.
+    /// A request that is this router's `own` has come from its client, on `connection`.
     pub(super) fn visit(
         &self,
         cells: &Arc<Cells>,
         request: Forwarded,
         is_cut_off: Arc<AtomicBool>,
         connection: &Arc<Connection>,
-        grant: Option<Arc<Grant>>,
+        own: Option<(Arc<Grant>, Option<Arc<Shortcut>>)>,
     ) -> BoxStream<'static, ReplyPart> {
+        let (grant, shortcut) = own.unzip();
         let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
         let (model, is_own) = (request.model.clone(), grant.is_some());
         let reply = stream! {
             let visit = Visit::new(&own, &request, is_cut_off);
+            let outlet = shortcut.flatten().map(|it| it.outlet(visit.clone()));
             // Boxed, so that an open stream carries no room for them.
-            let mut welcome = Box::pin(service.welcome(&own, request, visit.clone(), &connection, grant));
+            let mut welcome = Box::pin(service.welcome(&own, request, visit.clone(), &connection, grant, outlet));
             let outcome = loop {
                 let news = Box::pin(timeout(PROGRESS_INTERVAL, visit.news.notified()));
                 if let Either::Left((outcome, _)) = select(&mut welcome, news).await {
@@ -100,6 +103,7 @@ impl<B: Backend> Service<B> {
         visit: Arc<Visit>,
         connection: &Arc<Connection>,
         grant: Option<Arc<Grant>>,
+        outlet: Option<Outlet>,
     ) -> Result<Response<Reply>, ReplyPart> {
         let arrived = clock::now() - request.age;
         let endpoint = Endpoint::at(&request.path, &Method::POST).or(Err(ReplyPart::Failed))?;
@@ -114,7 +118,7 @@ impl<B: Backend> Service<B> {
                 self.api.tenants.recognise(&request).ok_or(ReplyPart::Failed)?.into()
             }
         };
-        let head = Head::read(&parts).forwarded(visit, request.answer_id, grant);
+        let head = Head::read(&parts).forwarded(visit, request.answer_id, grant, outlet);
         let patience = self.patience(&head, request.body.len()).or(Err(ReplyPart::Failed))?;
         if !is_own {
             hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;
