@@ -24,6 +24,8 @@ const ROUTER_LISTING: Duration = Duration::from_secs(25);
 const MAX_ROUTERS: usize = 1024;
 /// While nodes join more often than this, more are taken to be on their way.
 const JOINING_LULL: Duration = Duration::from_millis(250);
+/// Each that joins is told all, and may add to the news. So the others are told less often meanwhile.
+const PAUSES_WHILE_JOINING: u32 = 4;
 /// Newcomers whose events are lost or late may answer and yet never be credited. They are not waited
 /// for once none has got anywhere for so many looks, about 3 s. A count is not misled by a pause.
 const FRUITLESS_LOOKS: u32 = 60;
@@ -103,8 +105,7 @@ struct Telling {
     ledger: Arc<Ledger>,
     /// The last edition that they were asked to confirm.
     asked: u64,
-    /// Routine news waits until then.
-    next: Time,
+    at: Time,
 }
 
 #[derive(Default)]
@@ -312,6 +313,12 @@ impl Members {
         now - self.last_join >= JOINING_LULL
     }
 
+    /// Whether routine news may follow that which was told `at` that time.
+    fn has_paused(&self, at: Time, now: Time) -> bool {
+        let pauses = if self.have_all_joined(now) { 1 } else { PAUSES_WHILE_JOINING };
+        now - at >= pauses * gossip_pause(self.routers.len())
+    }
+
     fn news(&self, mut ledger: Ledger, wants_note: bool) -> News {
         ledger.seal = self.seal;
         let mut parts = ledger.into_parts();
@@ -341,7 +348,7 @@ impl Members {
         }
         let (ledger, told) = (&self.told_ledger, &self.workers_told);
         let is_pressing = is_new && ledger.is_pressing_for(&told.ledger);
-        if is_pressing || now >= told.next && !Arc::ptr_eq(ledger, &told.ledger) {
+        if is_pressing || self.has_paused(told.at, now) && !Arc::ptr_eq(ledger, &told.ledger) {
             self.tell_workers(is_pressing, now);
         }
         is_new
@@ -363,7 +370,7 @@ impl Members {
         } else if news.is_empty() {
             return;
         }
-        self.workers_told.next = now + gossip_pause(self.routers.len());
+        self.workers_told.at = now;
         let news = self.news(news, wants_note);
         let workers = self.nodes.values_mut().filter(|it| it.role != Role::Store);
         for worker in workers.filter(|it| wants_note || it.edition != news.edition) {

@@ -27,6 +27,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     // Before anything is allocated, which is before the subcommand is known.
     process::allow_huge_pages(false);
+    process::keep_errors_cheap();
     quillpath_node::release::set_commit(env!("BUILT_FROM"));
     let cli = cli::Cli::read(std::env::args_os()).unwrap_or_else(|error| error.exit());
     let log = logs::start(&cli.log);

@@ -11,6 +11,14 @@ use tokio::runtime::Builder;
 /// not a flag, since a node that is started again from its `argv` has another parent.
 pub const LAUNCHER_VARIABLE: &str = "QUILLPATH_LAUNCHER_PID";
 
+/// With `RUST_BACKTRACE` set for panics, every error would record its stack too, though none is shown.
+/// Each refused dial is an error. Call it before there is a second thread.
+#[expect(unsafe_code, reason = "only the environment switches that off")]
+pub fn keep_errors_cheap() {
+    // SAFETY: no other thread reads the environment yet.
+    unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") }
+}
+
 pub fn prepare() -> anyhow::Result<()> {
     raise_open_files_limit()?;
     die_with_launcher()

@@ -78,7 +78,7 @@ impl Dialler {
         let it = dialler.clone();
         dialler.shared.spawn(async move {
             let fleet_size = || *it.shared.fleet_size.lock();
-            tokio::join!(it.gossip.pass_ledger_on(), it.gossip.vouch(fleet_size));
+            tokio::join!(it.gossip.pass_ledger_on(fleet_size), it.gossip.vouch(fleet_size));
         });
         dialler.retire(false);
         let sweeper = dialler.clone();

@@ -20,8 +20,9 @@ use crate::link::Sender;
 
 /// How often some nodes tell every router again of all the routers that they reach.
 const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
-/// About so many do.
+/// About so many do. As many pass routine news on when it is due, and the others only much later.
 const WITNESSES: usize = 60;
+const LATER: u32 = 10;
 
 struct Router {
     address: Arc<str>,
@@ -59,6 +60,10 @@ pub struct Gossip {
 
 fn addresses(routers: &BTreeMap<Incarnation, Router>) -> Vec<Arc<str>> {
     routers.values().map(|it| it.address.clone()).collect()
+}
+
+fn draws_witness(fleet: FleetSize) -> bool {
+    fastrand::usize(..=fleet.least_nodes()) < WITNESSES
 }
 
 impl Gossip {
@@ -109,23 +114,27 @@ impl Gossip {
         gossip_pause(self.routers.lock().len())
     }
 
-    pub async fn pass_ledger_on(&self) {
+    pub async fn pass_ledger_on(&self, fleet_size: impl Fn() -> FleetSize) {
         let (mut changes, mut due) = (self.ledger.subscribe(), None);
+        let mut last = self.ledger.get();
         loop {
             let is_due = match due {
                 Some(due) => timeout_at(due, changes.changed()).await.is_err(),
                 None => changes.changed().await.is_err(),
             };
             // In that time a router has as a rule heard from its peers, and has had its turn to speak.
-            let wait = || self.pause().mul_f32(2.0 + fastrand::f32());
+            let wait = || {
+                let wait = self.pause().mul_f32(2.0 + fastrand::f32());
+                if draws_witness(fleet_size()) { wait } else { LATER * wait }
+            };
             due = (!is_due).then(|| due.unwrap_or_else(|| Instant::now() + wait()));
             let routers = &mut *self.routers.lock();
             let ours = self.ledger.get();
-            for router in routers.values_mut().filter(|it| !Arc::ptr_eq(&it.has, &ours)) {
-                if is_due || self.is_store || ours.is_pressing_for(&router.has) {
-                    router.tell(&ours);
-                }
+            if is_due || self.is_store || ours.is_pressing_for(&last) {
+                let behind = routers.values_mut().filter(|it| !Arc::ptr_eq(&it.has, &ours));
+                behind.for_each(|router| router.tell(&ours));
             }
+            last = ours;
         }
     }
 
@@ -133,7 +142,7 @@ impl Gossip {
         let mut next_round = Instant::now() + VOUCH_INTERVAL;
         loop {
             let is_round = timeout_at(next_round, self.lists_changed.notified()).await.is_err();
-            let is_witness = is_round && fastrand::usize(..=fleet_size().least_nodes()) < WITNESSES;
+            let is_witness = is_round && draws_witness(fleet_size());
             if is_round {
                 next_round = Instant::now() + VOUCH_INTERVAL;
             }
