@@ -11,7 +11,9 @@ use super::sessions::Part;
 use super::sides::Scope;
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
-use crate::admission::tuning::LINK_QUEUE_S;
+use crate::admission::tuning::{
+    GAIN, LAST_CALL, LEAST_SPARE, LINK_QUEUE_S, QUEUE_S, SHORT_HEADROOM, SMALL_PROMPT_S, SURPRISE_S,
+};
 use crate::admission::{Cost, Network, Ticket};
 use quillpath_core::DEADLINE;
 use quillpath_core::names::Needs;
@@ -25,24 +27,6 @@ use quillpath_index::stream::Leases;
 /// worth a wide search, and a sample keeps routers from all picking the same worker. A wide sample
 /// is cut down to the size of a small one before it is weighed in full.
 const SAMPLES: [usize; 2] = [4, 96];
-/// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
-/// would wait longer stays at the door, so an overload leaves little at workers to drain.
-const QUEUE_S: f32 = 0.7;
-/// Being held would add so much to that by the request's deadline. It gains no faster, or a backlog
-/// would reach the workers before an overload was known.
-const GAIN: Duration = Duration::from_secs(5);
-/// With no overload and so little time left, a request takes any wait that keeps its deadline.
-const LAST_CALL: Duration = Duration::from_secs(6);
-/// A worker's backlog of short jobs, or of long ones, is taken to drain with at least this share of its
-/// compute. Short jobs give way to long ones in the end, or go elsewhere.
-const LEAST_SPARE: [f32; 2] = [0.05, 0.25];
-/// Short jobs are left so many times the workers that they keep busy.
-const SHORT_HEADROOM: f32 = 1.5;
-/// A worker hands a job back if it would wait this much longer than the router predicted.
-const SURPRISE_S: f32 = 0.4;
-/// A prompt that takes no longer than this to compute is due by its deadline with that included.
-/// It is 45,000 tokens, at a measured pace that is a little below the nominal one.
-const SMALL_PROMPT_S: f32 = 3.3;
 
 /// An accepted answer that has waited for so long takes the memory of running ones, if it has to. The
 /// rest of its time is for the others that do the same.

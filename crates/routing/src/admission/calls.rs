@@ -5,17 +5,12 @@
 //! and looks again once that has tried.
 
 use std::task::Waker;
-use std::time::Duration;
 
 use foldhash::HashMap;
 
 use super::Line;
+use super::tuning::{MOST_IN_VAIN, OFFER_LASTS};
 use quillpath_core::Time;
-
-/// An offer is waited for this long, and a request that could not use one gets no other for as long.
-const OFFER_LASTS: Duration = Duration::from_millis(100);
-/// After so many offers in vain, a request keeps what it finds.
-const MOST_IN_VAIN: u32 = 4;
 
 #[derive(Clone, Copy)]
 enum Call {

@@ -2,11 +2,9 @@
 
 use foldhash::HashMap;
 
+use super::tuning::HOLDINGS_MEMORY_S;
 use quillpath_core::scheduler::Answers;
 use quillpath_core::{TenantTag, Time};
-
-/// A tenant with nothing open is forgotten after so long.
-const MEMORY_S: f32 = 40.0;
 
 /// The two times from which a request holds something until it ends.
 #[derive(Clone, Copy)]
@@ -84,8 +82,9 @@ impl Holdings {
     pub fn begin(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since) -> u32 {
         // Without a tenants file there is no end to their number.
         if self.accounts.len() == self.accounts.capacity() {
-            self.accounts
-                .retain(|_, it| it.ages[0].count > 0 || (now - it.ended).as_secs_f32() < MEMORY_S);
+            self.accounts.retain(|_, it| {
+                it.ages[0].count > 0 || (now - it.ended).as_secs_f32() < HOLDINGS_MEMORY_S
+            });
             self.accounts.reserve(self.accounts.len());
         }
         let own = &mut self.accounts.entry(tenant).or_default().ages[since as usize];

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::FIXED_TOKENS;
-use super::window::{MEMORY, Network};
+use super::tuning::{FIXED_TOKENS, MEMORY};
+use super::window::Network;
 use quillpath_core::Time;
 use quillpath_core::scheduler::SHORT_TOKENS;
 

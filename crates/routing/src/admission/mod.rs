@@ -20,7 +20,6 @@ mod window;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use slab::Slab;
@@ -32,25 +31,13 @@ pub use self::line::{Ask, Line};
 pub use self::link::{LinkDelay, Pong};
 pub use self::overload::Beyond;
 use self::seats::Seats;
+pub use self::tuning::MOST_DISTANCE;
+use self::tuning::{AMPLE_LINE, FIXED_TOKENS, READS_A_TOKEN, RENT, UNSEATED};
+pub use self::window::Network;
 use self::window::Window;
-pub use self::window::{MOST_DISTANCE, Network};
 use quillpath_core::scheduler::{Priority, SHORT_TOKENS, Standing};
 use quillpath_core::wire::Load;
 use quillpath_core::{TenantTag, Time};
-
-/// A request's fixed messages load the network as much as so many tokens.
-const FIXED_TOKENS: u32 = 512;
-
-/// A line this long cannot run dry before new requests are ready to join it.
-const AMPLE_LINE: usize = 64;
-
-/// In an overload, no request is sent to wait at a bridge for this long.
-const UNSEATED: Duration = Duration::from_secs(2);
-
-/// An answer under way is charged as this share of a worker, which is about a seat's part of an engine.
-const RENT: f32 = 1.0 / 64.0;
-/// So many tokens are read from the store in the time that computing one takes.
-const READS_A_TOKEN: f32 = 5.0;
 
 /// A tenant's claim on the fleet.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -4,28 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Line;
+use super::tuning::{
+    CATCHING_UP, DEEP_S, FULL_FOR, GROWTH_INTERVAL, LASTING, LEAST_KEPT_S, MOST_KEPT_S, NEAR_PEAK,
+    STANDING,
+};
 use quillpath_core::scheduler::Meter;
 use quillpath_core::{DEADLINE, Time};
-
-/// The promises allow no shedding before an overload has lasted this long.
-const LASTING: Duration = Duration::from_secs(2);
-/// A line keeps so many seconds of work while it sheds as much as it serves, or more.
-const LEAST_KEPT_S: f32 = 0.25;
-/// It keeps more as it sheds less, or chance would keep an overload going. At this, it is over.
-const MOST_KEPT_S: f32 = 1.5;
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-/// In a shorter lull, a backlog would reach the workers, where the line cannot order it.
-const FULL_FOR: Duration = Duration::from_secs(8);
-/// A fleet is catching up while all that waits is under this part of its recent peak.
-const NEAR_PEAK: f32 = 0.95;
-/// A wait this long is no burst's, unless it is getting shorter.
-const STANDING: Duration = Duration::from_secs(5);
-/// No overload begins until so many seconds of the fleet's work wait, or of what this line is being served.
-/// Less than that keeps every deadline, and chance or a brief fault can bring it.
-const DEEP_S: [f32; 2] = [3.0, 4.0];
-/// No overload begins for this long after a woken router's requests reach the workers. Nor is another
-/// pause excused for half as long again, or a router that keeps stalling would stop all shedding.
-const CATCHING_UP: Duration = Duration::from_secs(10);
 
 /// The work that has left a line, and waits further on.
 #[derive(Clone, Copy, Default)]
@@ -58,7 +42,7 @@ impl Overload {
     pub fn observe(&mut self, now: Time, longest: Duration, work: f32, per_s: f32, beyond: Beyond) {
         while self.samples.pop_front_if(|it| now - it.0 > 3 * LASTING).is_some() {}
         let last = (now, work, beyond.work);
-        if self.samples.back().is_none_or(|it| now - it.0 >= SAMPLE_INTERVAL) {
+        if self.samples.back().is_none_or(|it| now - it.0 >= GROWTH_INTERVAL) {
             self.samples.push_back(last);
         }
         let [first, middle] = [LASTING, LASTING / 2]
@@ -132,7 +116,7 @@ mod tests {
             overload.observe(now, passed.min(LASTING), work, 1.0, beyond);
             overload.kept_s(now).is_some()
         };
-        (0..100).map(|step| step * SAMPLE_INTERVAL).find(is_found).unwrap().as_secs()
+        (0..100).map(|step| step * GROWTH_INTERVAL).find(is_found).unwrap().as_secs()
     }
 
     #[test]

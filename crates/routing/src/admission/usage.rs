@@ -4,12 +4,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
+use super::tuning::IDLE_HASTE;
 use quillpath_core::scheduler::{Meter, Standing};
 use quillpath_core::{TenantTag, Time};
-
-/// A tenant that has nothing waiting is forgiven so many times as fast. That tells a quiet one from
-/// any that is backlogged, however little each of those is served.
-const IDLE_HASTE: f32 = 4.0;
 
 /// An amount that is forgotten with time, and may be added to at a steady rate.
 #[derive(Clone, Copy, Default)]

@@ -15,34 +15,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::FIXED_TOKENS;
 use super::link::{LinkDelay, Ping, Pong, SAMPLES_A_LINK};
+use super::tuning::{
+    LEAST_ORDERS, LEAST_WORK, LIGHT_WORK, MEMORY, MOST_DISTANCE, NOISE_S, ROUND, SAMPLE_INTERVAL,
+    SAMPLES, TARGET_S, TOKENS_PER_DELAY,
+};
 use quillpath_core::Time;
 use quillpath_core::scheduler::Meter;
 use quillpath_core::wire::TokenSources;
 use quillpath_index::stream::PROBE_INTERVAL;
-
-/// The queueing delay that is aimed for. It is half of the limit on extra wait.
-const TARGET_S: f32 = 0.25;
-/// A ping that speaks for the fleet follows an order this often, and so many of them are judged.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-const SAMPLES: usize = 12;
-/// The limit changes this often.
-const ROUND: Duration = Duration::from_millis(100);
-/// The limit while the queues drain, and the least at any time.
-const LEAST_ORDERS: u32 = 6;
-const LEAST_WORK: f32 = (LEAST_ORDERS * 2 * FIXED_TOKENS) as f32;
-/// On clear links a limit does not shrink below this. So few orders arrive in a round that their rate
-/// is mostly chance.
-const LIGHT_WORK: f32 = 8.0 * LEAST_WORK;
-/// A longer delay is never put down to distance, which keeps it well within a lease.
-pub const MOST_DISTANCE: Duration = Duration::from_millis(800);
-/// An unanswered ping, a measured delay and a limit that nothing waits for count for this long.
-pub(super) const MEMORY: Duration = Duration::from_secs(2);
-/// A copy is charged the network's delay once for every so many tokens.
-const TOKENS_PER_DELAY: f32 = 2048.0;
-/// Shorter delays come and go on any busy machine.
-const NOISE_S: f32 = 0.03;
 
 struct Limit {
     work: f32,

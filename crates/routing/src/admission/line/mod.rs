@@ -10,32 +10,14 @@ use slab::Slab;
 
 use super::elsewhere::Elsewhere;
 use super::overload::{Beyond, Overload};
-use super::tuning::LONGEST_HOLD;
+use super::tuning::{
+    CHANCE, DESERTED, FULL_QUEUE_S, LITTLE_S, LONGEST_HOLD, MINOR, NEAR_SHARE, SHED_COUNTS_S,
+    SLIGHT, UNDER_SHARE_S,
+};
 use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
 use quillpath_core::wire::Traffic;
 use quillpath_core::{DEADLINE, TenantTag, Time};
-
-/// A tenant has had its share at this part of the mean usage of those that are kept waiting.
-const NEAR_SHARE: f32 = 0.8;
-/// For one that has not, the line may be so many seconds longer.
-const UNDER_SHARE_S: f32 = 2.0;
-/// A line with fewer requests and less work than this is no overload, however little is being served.
-/// It gathers behind any slow step of an idle fleet.
-const SLIGHT: (u32, f32) = (24, 1.0);
-/// Where requests are few and long, chance alone brings so many at once. They are added to a second's work.
-const CHANCE: f32 = 5.0;
-/// A tenant with little in line is not shed while its unserved work is under this part of the median.
-/// Its dearest request counts as a usual one, since one request is no flood.
-const MINOR: f32 = 1.0 / 3.0;
-/// It has little if [`CHANCE`] explains its requests, or the line serves as much in so many seconds.
-const LITTLE_S: f32 = 0.5;
-/// What was shed in so many seconds counts as unserved.
-const SHED_COUNTS_S: f32 = 4.0;
-/// Workers with so many seconds queued at the median are full, even if nothing waits here.
-const DEEP_S: f32 = 2.5;
-/// An overload is over once the line is empty, and nothing has joined it for this long.
-const DESERTED: Duration = Duration::from_millis(500);
 
 /// What one request asks for.
 #[derive(Clone, Copy, Debug)]
@@ -177,7 +159,7 @@ impl Line {
             new_work: self.all_new_work(now),
             is_turn: ask.is_turn,
             is_overloaded: self.pressures[usize::from(ask.is_patient)].overload.is_full(now)
-                || self.beyond.seconds > DEEP_S,
+                || self.beyond.seconds > FULL_QUEUE_S,
             ..Standing::default()
         }
     }
